@@ -1,0 +1,22 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+find_program(CCACHE_PROGRAM ccache)
+if(CCACHE_PROGRAM)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+endif()
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
+add_link_options(-fuse-ld=lld)
+
+if(FEDPOOL_BUILD_TESTS)
+  add_compile_definitions(FEDPOOL_TEST_HOOKS)
+endif()
+if(FEDPOOL_SANITIZERS)
+  add_compile_options(-O1 -fsanitize=${FEDPOOL_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${FEDPOOL_SANITIZERS})
+endif()

@@ -1,0 +1,46 @@
+# Defines fedpool_messages from every .proto file under src/.
+function(add_message_library)
+  set(output_directory ${CMAKE_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  file(GLOB_RECURSE schemas CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.proto)
+  foreach(schema ${schemas})
+    file(RELATIVE_PATH relative_path ${PROJECT_SOURCE_DIR}/src ${schema})
+    string(REGEX REPLACE "proto$" "pb" stem ${output_directory}/${relative_path})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc --proto_path=${PROJECT_SOURCE_DIR}/src --cpp_out=lite:${output_directory} ${schema}
+      DEPENDS ${schema})
+    list(APPEND sources ${stem}.cc)
+  endforeach()
+  add_library(fedpool_messages STATIC ${sources})
+  target_include_directories(fedpool_messages SYSTEM PUBLIC ${output_directory})
+  target_include_directories(fedpool_messages PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_compile_options(fedpool_messages PRIVATE -w)
+  target_link_libraries(fedpool_messages PUBLIC fedpool_dependencies)
+endfunction()
+
+# Defines the library fedpool_MODULE from src/MODULE for each argument, linked to the preceding module.
+function(add_modules)
+  add_message_library()
+  set(previous_library fedpool_messages)
+  foreach(module ${ARGN})
+    file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${module}/*.cc)
+    list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+    if(sources)
+      add_library(fedpool_${module} STATIC ${sources})
+      target_link_libraries(fedpool_${module} PUBLIC ${previous_library})
+    else()
+      add_library(fedpool_${module} INTERFACE)
+      target_link_libraries(fedpool_${module} INTERFACE ${previous_library})
+    endif()
+    set(previous_library fedpool_${module})
+  endforeach()
+endfunction()
+
+# Adds the directory of each CMakeLists.txt path in the arguments.
+function(add_listed_subdirectories)
+  foreach(list_path ${ARGN})
+    get_filename_component(directory ${list_path} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()

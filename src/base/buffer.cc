@@ -1,0 +1,46 @@
+#include "base/buffer.h"
+
+#include <algorithm>
+#include <memory>
+#include <new>
+
+#include "base/check.h"
+#include "base/units.h"
+
+namespace fedpool {
+
+Buffer Buffer::allocate(size_t size) {
+  Buffer buffer;
+  if (size == 0) return buffer;
+  const size_t alignment = size % kBlockBytes == 0 ? kBlockBytes : alignof(Storage);
+  size_t capacity = size + alignment - alignof(Storage);
+  buffer.storage_ = new (::operator new(sizeof(Storage) + capacity)) Storage;
+  void* start = buffer.storage_.get() + 1;
+  buffer.data_ = static_cast<uint8_t*>(std::align(alignment, size, start, capacity));
+  buffer.size_ = size;
+  return buffer;
+}
+
+Buffer Buffer::allocate_zeroed(size_t size) {
+  Buffer buffer = allocate(size);
+  std::fill_n(buffer.data(), size, 0);
+  return buffer;
+}
+
+Buffer Buffer::copy_from(ByteSpan bytes) {
+  Buffer buffer = allocate(bytes.size());
+  std::copy_n(bytes.data(), bytes.size(), buffer.data());
+  return buffer;
+}
+
+Buffer Buffer::get_slice(size_t offset, size_t size) const {
+  FEDPOOL_CHECK(offset <= size_ && size <= size_ - offset, "offset={} size={} buffer_size={}", offset, size, size_);
+  Buffer slice = *this;
+  slice.data_ += offset;
+  slice.size_ = size;
+  return slice;
+}
+
+void Buffer::free_storage(Storage* storage) { ::operator delete(storage); }
+
+}  // namespace fedpool

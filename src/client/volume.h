@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/status.h"
+#include "base/task.h"
+
+namespace fedpool::client {
+
+// The connection on which a write arrived.
+class RequestOrigin {
+ public:
+  virtual ~RequestOrigin() = default;
+
+  // Whether the tenant has disconnected by now, and so may have resent its writes elsewhere. Called after each fence.
+  [[nodiscard]] virtual bool is_disconnected() const = 0;
+};
+
+struct AllocationExtent {
+  uint64_t length = 0;
+  bool is_zero = false;
+};
+
+// A linearizable block device. Offsets and lengths are in bytes, with any alignment; the range must be nonempty and
+// within the volume. Requests may run concurrently and may be cancelled; each 4 KiB block is updated atomically.
+//
+// Errors: kAborted if another gateway took over and the outcome of a write is unknown (close the connection without a
+// reply); kResourceExhausted if there is no space; any other code is an I/O error.
+class Volume {
+ public:
+  virtual ~Volume() = default;
+
+  // May grow when the volume is opened again.
+  [[nodiscard]] virtual uint64_t get_size_bytes() const = 0;
+  virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t length) = 0;
+  // Both return once the write is durable on a write quorum. `origin` must outlive the task.
+  virtual Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) = 0;
+  virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) = 0;
+  // Describes a nonempty prefix of the range, with the consistency of a read. Adjacent extents differ in is_zero.
+  virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) = 0;
+};
+
+// The volumes of a cluster. It must outlive them, and a volume must outlive its requests.
+class VolumeCatalog {
+ public:
+  virtual ~VolumeCatalog() = default;
+
+  // Fails with kNotFound if the pool or the volume does not exist.
+  virtual Task<Result<std::shared_ptr<Volume>>> open_volume(std::string pool_name, std::string volume_name) = 0;
+  virtual Task<Result<std::vector<std::string>>> list_pools() = 0;
+  virtual Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name) = 0;
+  // Returns the pre-shared key of a credential of the pool, or kNotFound if there is none or it is revoked.
+  virtual Task<Result<std::string>> get_credential_key(std::string pool_name, std::string identity) = 0;
+};
+
+}  // namespace fedpool::client

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/task.h"
+#include "replication/layout.pb.h"
+
+namespace fedpool::replication {
+
+struct ReplicaStatus {
+  uint64_t config_number = 0;  // 0 until a config names this incarnation.
+  uint64_t synced_number = 0;  // The latest config under which this replica has synchronized. 0 on a standby.
+  bool is_current = false;     // Counts in read quorums.
+  bool needs_sync = false;     // Asks for renew_config(): a standby has writes to hand off or space to free.
+  uint64_t used_bytes = 0;
+  uint64_t copied_bytes = 0;         // Fetched from peers since the process started.
+  uint64_t remaining_bytes = 0;      // Estimate for the synchronization in progress.
+  uint64_t corrupt_block_count = 0;  // Detected and not yet repaired.
+
+  bool operator==(const ReplicaStatus&) const = default;
+};
+
+// The control plane's view of the replicas and standbys on one server. It stores no configs: after a restart the caller
+// adds each grant again, and the manager issues configs with rejoin_server(). All methods are idempotent.
+class ReplicaHost {
+ public:
+  virtual ~ReplicaHost() = default;
+
+  // Call before the award is acknowledged, because gateways and peers may deliver the first config.
+  virtual void add_replica(PoolId pool_id, GrantId grant_id, uint64_t capacity_bytes) = 0;
+  // Stops serving the grant at once, and returns when its data is durably deleted. Free the grant in the ledger after.
+  virtual Task<> remove_replica(GrantId grant_id) = 0;
+  // Delivers a committed config to the local members that it names. An older config is ignored.
+  virtual void apply_config(const proto::ShardConfig& config) = 0;
+  // Deletes, and refuses I/O to, each volume below `next_volume_id` that is not in `volume_ids`.
+  virtual void set_volumes(PoolId pool_id, std::vector<VolumeId> volume_ids, VolumeId next_volume_id) = 0;
+  // Limits the data of all standbys together to the capacity that is not granted to replicas.
+  virtual void set_standby_capacity(uint64_t capacity_bytes) = 0;
+
+  [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(GrantId grant_id) const = 0;
+  // `listener` runs when a status changes in a field other than a byte count. It must not call this object's mutators.
+  virtual void set_status_listener(std::function<void(PoolId, GrantId)> listener) = 0;
+};
+
+}  // namespace fedpool::replication

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/checksum.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "base/units.h"
+
+namespace fedpool::rpc {
+
+// One authenticated connection. A closed link stays closed; Endpoint::get_link then returns a new one.
+class Link {
+ public:
+  virtual ~Link() = default;
+
+  // Queues a one-way data frame; copies `header` but not `payload`. Frames arrive in order until the link closes.
+  virtual void send_frame(ByteSpan header, Buffer payload) = 0;
+  // False while connecting.
+  [[nodiscard]] virtual bool is_closed() const = 0;
+  [[nodiscard]] virtual size_t get_pending_write_bytes() const = 0;
+};
+
+using LinkPtr = std::shared_ptr<Link>;
+
+// Callbacks run from the event loop, never inside a Link or Endpoint method.
+class FrameHandler {
+ public:
+  virtual ~FrameHandler() = default;
+
+  // `header` is valid only during the call, and has no particular alignment.
+  virtual void handle_frame(const LinkPtr& link, ByteSpan header, Buffer payload) = 0;
+  virtual void handle_link_close(const LinkPtr& link) = 0;
+};
+
+// Destruction unregisters a method and cancels its running handlers.
+class MethodRegistration {
+ public:
+  virtual ~MethodRegistration() = default;
+};
+
+using Registration = std::unique_ptr<MethodRegistration>;
+
+// The peer links of one process: Protobuf calls for control, and data frames for block I/O.
+// A method is a request message with a nested message `Response`, and is identified by its type name.
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+
+  // Returns the outgoing link to `address`, and connects in the background if there is none.
+  // An idle link is closed only while no caller holds a reference to it.
+  virtual LinkPtr get_link(const Address& address) = 0;
+  // Sets the receiver of all data frames; nullptr discards them.
+  virtual void set_frame_handler(FrameHandler* handler) = 0;
+
+  // Sends `request` once, also to this endpoint's own address. Returns the handler's result, kUnavailable if the link
+  // fails, or kDeadlineExceeded. `request` is serialized before this function returns.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(const Address& address, const Request& request, Duration timeout) {
+    return parse_response<typename Request::Response>(
+        call_method(address, get_method_id<Request>(), request.SerializeAsString(), timeout));
+  }
+
+  // `handler(Request)` or `handler(Request, LinkPtr)` returns Task<Result<Request::Response>>. Handlers run
+  // concurrently, and to completion even if the caller disconnects.
+  template <typename Request, typename Handler>
+  [[nodiscard]] Registration serve(Handler handler) {
+    return register_method(get_method_id<Request>(), [handler = std::move(handler)](Buffer body, LinkPtr link) {
+      return run_handler<Request>(handler, std::move(body), std::move(link));
+    });
+  }
+
+ protected:
+  using MethodHandler = std::function<Task<Result<std::string>>(Buffer body, LinkPtr link)>;
+
+  virtual Task<Result<Buffer>> call_method(Address address, uint32_t method_id, std::string body, Duration timeout) = 0;
+  virtual Registration register_method(uint32_t method_id, MethodHandler handler) = 0;
+
+ private:
+  template <typename Request>
+  static uint32_t get_method_id() {
+    static const uint32_t method_id = compute_crc32c(to_bytes(Request().GetTypeName()));
+    return method_id;
+  }
+
+  template <typename Message>
+  static Result<Message> parse_message(Buffer body) {
+    Message message;
+    if (message.ParseFromArray(body.data(), static_cast<int>(body.size()))) return message;
+    return absl::InvalidArgumentError("malformed message of type " + message.GetTypeName());
+  }
+
+  template <typename Response>
+  static Task<Result<Response>> parse_response(Task<Result<Buffer>> pending_call) {
+    Result<Buffer> body = co_await pending_call;
+    if (!body.ok()) co_return body.status();
+    co_return parse_message<Response>(*std::move(body));
+  }
+
+  template <typename Request, typename Handler>
+  static Task<Result<std::string>> run_handler(const Handler& handler, Buffer body, LinkPtr link) {
+    Result<Request> request = parse_message<Request>(std::move(body));
+    if (!request.ok()) co_return request.status();
+    Result<typename Request::Response> response;
+    if constexpr (std::is_invocable_v<Handler, Request, LinkPtr>) {
+      response = co_await handler(*std::move(request), std::move(link));
+    } else {
+      response = co_await handler(*std::move(request));
+    }
+    if (!response.ok()) co_return response.status();
+    co_return response->SerializeAsString();
+  }
+};
+
+}  // namespace fedpool::rpc

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "base/units.h"
+
+namespace fedpool {
+
+// Callbacks run from the event loop, never inside a Stream method. Each may destroy the stream.
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+
+  virtual void handle_data(Buffer data) = 0;
+  // Stream::get_pending_write_bytes() has dropped to zero.
+  virtual void handle_drain() {}
+  // The last callback. `status` is OK after an orderly end of stream.
+  virtual void handle_close(Status status) = 0;
+};
+
+// A connected byte stream. Destruction closes it and discards pending writes.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Starts reading, or replaces the handler. `handler` must outlive the stream.
+  virtual void set_handler(StreamHandler& handler) = 0;
+  // Pauses or resumes handle_data() calls, for backpressure.
+  virtual void set_reading(bool is_enabled) = 0;
+  // Both queue bytes without a bound. The writes of one event-loop iteration are sent together.
+  virtual void write(Buffer data) = 0;
+  virtual void write_copy(ByteSpan data) = 0;
+  [[nodiscard]] virtual size_t get_pending_write_bytes() const = 0;
+  // Whether the peer has closed its end by now, even if reading is paused or unread data remains. May cost a system
+  // call.
+  [[nodiscard]] virtual bool is_peer_closed() const = 0;
+  // Whether the connection stays on this host.
+  [[nodiscard]] virtual bool is_local() const = 0;
+  [[nodiscard]] virtual Address get_peer_address() const = 0;
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Returns the bound address, with the assigned port if port 0 was requested.
+  [[nodiscard]] virtual Address get_address() const = 0;
+};
+
+// Datagrams may be lost, duplicated or reordered.
+class DatagramSocket {
+ public:
+  virtual ~DatagramSocket() = default;
+
+  virtual void send_to(const Address& destination, ByteSpan datagram) = 0;
+};
+
+// No method blocks the event loop, name resolution of remote addresses included.
+class Network {
+ public:
+  using AcceptHandler = std::function<void(std::unique_ptr<Stream>)>;
+  using DatagramHandler = std::function<void(const Address& source, ByteSpan datagram)>;
+
+  virtual ~Network() = default;
+
+  // A Unix socket gets mode 0600.
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler handler) = 0;
+  virtual Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) = 0;
+  virtual Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(const Address& address,
+                                                                       DatagramHandler handler) = 0;
+};
+
+}  // namespace fedpool

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <boost/intrusive/set.hpp>
+#include <functional>
+#include <optional>
+
+#include "base/intrusive_list.h"
+#include "base/units.h"
+
+namespace fedpool {
+
+class Scheduler;
+
+using TimerSetHook = boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+// Runs a callback from the event loop, once per start. Starting a pending timer reschedules it; destruction cancels it.
+// The callback may destroy the timer, provided that it uses none of its captures afterwards.
+class Timer : public ListHook, public TimerSetHook {
+ public:
+  Timer(Scheduler& scheduler, std::function<void()> callback) : scheduler_(scheduler), callback_(std::move(callback)) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+
+  void start_at(TimePoint deadline);
+  void start_after(Duration delay);
+  // Runs the callback before the event loop next waits for I/O, in the order of the post() calls.
+  void post();
+  void cancel();
+  [[nodiscard]] bool is_pending() const { return ListHook::is_linked() || TimerSetHook::is_linked(); }
+
+  friend bool operator<(const Timer& left, const Timer& right) { return left.deadline_ < right.deadline_; }
+
+ private:
+  friend class Scheduler;
+
+  Scheduler& scheduler_;
+  std::function<void()> callback_;
+  TimePoint deadline_;
+};
+
+// The clock and the timer queue of one single-threaded event loop.
+class Scheduler {
+ public:
+  virtual ~Scheduler() = default;
+
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+
+ protected:
+  // Runs posted and expired timers until none remains.
+  void run_due_timers();
+  // Returns when run_due_timers() next has work: TimePoint::min() if a timer is posted, nullopt if none is pending.
+  [[nodiscard]] std::optional<TimePoint> get_next_deadline() const;
+  // Called when get_next_deadline() may have decreased.
+  virtual void handle_earlier_deadline() {}
+
+ private:
+  friend class Timer;
+
+  IntrusiveList<Timer> posted_timers_;
+  boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> scheduled_timers_;
+};
+
+}  // namespace fedpool

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/checksum.h"
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "store/extent.h"
+
+namespace fedpool::store {
+
+// The blocks of one volume within one replica. An object exists from its first write.
+struct ObjectId {
+  GrantId grant_id{};
+  VolumeId volume_id{};
+
+  auto operator<=>(const ObjectId&) const = default;
+};
+
+// Limit for a read and for a write with data. A write of zeros may have any length.
+inline constexpr uint64_t kMaxTransferBlocks = 256;
+// get_digest() is fastest for ranges that are aligned to this.
+inline constexpr uint64_t kDigestRegionBlocks = 1024;
+
+struct BlockWrite {
+  ObjectId object_id;
+  BlockRange blocks;
+  Version version;
+  Buffer data;               // Any alignment. Empty: write zeros, as a tombstone.
+  BlockChecksums checksums;  // Of `data`; the caller has verified them.
+  Version watermark;         // See BlockStore::get_watermark.
+  bool is_repair = false;    // Also replace blocks of an equal version.
+};
+
+struct BlockData {
+  ExtentList extents;        // The written parts of the range.
+  Buffer data;               // The whole range, with zeros where there is no data. Empty if no extent has data.
+  BlockChecksums checksums;  // One per block of `data`.
+};
+
+// Versioned, checksummed blocks on one device. Queries see a write from the time it is durable, and not before.
+// A cancelled operation may still take effect.
+class BlockStore {
+ public:
+  virtual ~BlockStore() = default;
+
+  // Stores each block whose present version is lower, and returns once every block of the range durably has at least
+  // write.version. Concurrent writes may overlap. A crash leaves each block wholly old or wholly new.
+  // Fails with kResourceExhausted if the device is full; zero writes and overwrites succeed on a full device.
+  virtual Task<Status> write_blocks(BlockWrite write) = 0;
+  // Returns versions and the matching data, as of one instant during the call. Fails with kDataLoss on a bad checksum.
+  virtual Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) = 0;
+
+  // Returns the first `max_count` extents with a version in `versions`, clipped to `blocks`. Does no I/O, and skips
+  // regions that have no version above versions.after without visiting their extents.
+  [[nodiscard]] virtual ExtentList list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
+                                                size_t max_count) const = 0;
+  // Returns a hash of the (block index, version) pairs in `blocks`; 0 if there are none. It is equal on all servers for
+  // equal pairs, however they are split into extents. Does no I/O.
+  [[nodiscard]] virtual uint64_t get_digest(ObjectId object_id, BlockRange blocks) const = 0;
+  // Returns the highest BlockWrite::watermark among the writes that changed the object, also after a restart.
+  [[nodiscard]] virtual Version get_watermark(ObjectId object_id) const = 0;
+
+  // Returns the blocks with a version of at most `through` to the never-written state; kMaxVersion deletes the object.
+  // Is ordered after the writes that started earlier. Durable on return; succeeds on a full device.
+  virtual Task<Status> discard_blocks(ObjectId object_id, Version through) = 0;
+
+  // Both are sorted.
+  [[nodiscard]] virtual std::vector<GrantId> list_grants() const = 0;
+  [[nodiscard]] virtual std::vector<VolumeId> list_volumes(GrantId grant_id) const = 0;
+
+  // Returns how many bytes of block data the store can hold at any fragmentation.
+  [[nodiscard]] virtual uint64_t get_capacity_bytes() const = 0;
+  [[nodiscard]] virtual uint64_t get_used_bytes() const = 0;
+  [[nodiscard]] virtual uint64_t get_used_bytes(GrantId grant_id) const = 0;
+};
+
+}  // namespace fedpool::store

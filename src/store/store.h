@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "runtime/device.h"
+#include "runtime/runtime.h"
+#include "store/block_store.h"
+#include "store/metadata_store.h"
+
+namespace fedpool::store {
+
+inline constexpr uint64_t kMinDeviceBytes = 4 * kMiB;
+inline constexpr uint64_t kMaxDeviceBytes = 16 * kTiB - kMiB;
+
+struct StoreOptions {
+  // Called at most once, from the event loop, when a device write or sync fails after open_store() has returned. The
+  // server must stop: every pending and later change fails with kUnavailable. The callback may destroy the store.
+  std::function<void(const Status&)> handle_fatal_error;
+};
+
+// The blocks and the metadata map of one device; docs/formats.md describes the format.
+// Destroying a store is equivalent to a crash, and needs no preparation. Destroy the tasks that await it first.
+class Store : public BlockStore, public MetadataStore {
+ public:
+  // Drawn at random when the device is formatted.
+  [[nodiscard]] virtual ServerId get_server_id() const = 0;
+  // Whether open_store() found the device empty.
+  [[nodiscard]] virtual bool is_newly_formatted() const = 0;
+};
+
+// Recovers the store on `device`, or formats the device if it is empty. `runtime` and `device` must outlive the store.
+// Writes nothing if it fails with one of these codes:
+//   kInvalidArgument     the device size is outside [kMinDeviceBytes, kMaxDeviceBytes];
+//   kFailedPrecondition  foreign data, an unknown format version, or a size other than the formatted one;
+//   kDataLoss            corrupt metadata that has no intact copy.
+Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device, StoreOptions options);
+
+}  // namespace fedpool::store

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "market/market.pb.h"
+
+namespace fedpool::market {
+
+enum class Purpose {
+  kGrowth,     // A new pool or a higher target.
+  kRepair,     // Restores redundancy. If nothing fits, it risks latency, makes room, and at last accepts fewer IOPS.
+  kDrain,      // Empties a draining or slow server. Like kRepair, but never accepts fewer IOPS.
+  kEviction,   // Moves out for another pool's repair. May risk latency; makes no room itself.
+  kRebalance,  // Assigns a server only if the move from ShardDemand::leaving_server is a clear gain.
+};
+
+// The new members that one shard needs.
+struct ShardDemand {
+  // Template for the new grants, from make_replica_grant().
+  proto::Grant grant;
+  size_t replica_count = 0;
+  // Standbys in racks that hold no replica. Best effort: a missing standby is no shortfall.
+  size_t standby_count = 0;
+  // If no further rack has a bidder: place one standby beside each replica that has none in its rack.
+  bool allows_standby_per_rack = false;
+  // The members that stay. New replicas avoid the racks of `replicas`, and if possible those of `standbys`.
+  std::vector<proto::ServerRef> replicas;
+  std::vector<proto::ServerRef> standbys;
+  // The server of the replica that is being replaced. It gets no new grant of this shard.
+  std::optional<proto::ServerRef> leaving_server;
+};
+
+struct PlacementRequest {
+  Purpose purpose = Purpose::kGrowth;
+  std::vector<ShardDemand> shards;
+  // The pool's responsive servers. They and their racks are preferred.
+  std::vector<proto::ServerRef> members;
+  // Servers that the manager knows to be silent or removed.
+  std::set<ServerId> excluded_servers;
+  // Consecutive earlier attempts that ended in a shortfall or a rejected award. Widens the sample, and escalates.
+  uint32_t miss_count = 0;
+};
+
+struct Assignment {
+  proto::ServerRef server;
+  proto::Grant grant;
+};
+
+struct Placement {
+  // Each grant has a new grant_id, and the shard_index of its demand. Partial if there is a shortfall.
+  std::vector<Assignment> assignments;
+  // Empty if every replica is assigned in full. Otherwise names what is short and what would cure it.
+  std::string shortfall;
+};
+
+// Returns the grant, without an identifier, for one replica of a shard that stores `capacity_bytes` and gets
+// `traffic_fraction` of the pool's requests.
+proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const proto::PoolTarget& target,
+                                uint64_t capacity_bytes, double traffic_fraction);
+
+proto::GrantPriority get_priority(Purpose purpose);
+
+}  // namespace fedpool::market

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/task_scope.h"
+#include "market/market.pb.h"
+#include "runtime/condition.h"
+#include "runtime/device.h"
+#include "shaper/shaper.h"
+#include "store/metadata_store.h"
+
+namespace fedpool::market {
+
+struct LedgerOptions {
+  proto::ServerRef server;
+  Incarnation incarnation{};
+  uint64_t capacity_bytes = 0;  // BlockStore::get_capacity_bytes().
+  DeviceProfile profile;
+  // Limits the capacity for sale to what a fully fragmented index of this size can address.
+  uint64_t index_memory_bytes = UINT64_MAX;
+};
+
+// Every hook is optional.
+struct LedgerHooks {
+  // Runs when a new or resized grant is durable, before the award is acknowledged, and for each grant in load().
+  std::function<void(const proto::Grant&)> on_admit;
+  // Deletes the data. Awaited before the grant is freed; must be idempotent.
+  std::function<Task<>(proto::Grant)> on_release;
+  // Runs after any change of the grants or the draining flag.
+  std::function<void()> on_change;
+  // A repair needs the resources of the grant: ask its manager for a move with Purpose::kEviction.
+  std::function<void(const proto::Grant&)> on_eviction_request;
+};
+
+// The durable record of what one server has granted, and the only authority on its resources.
+// Invariant: no award raises the sum of the replica grants above the sellable amount, in memory or on disk.
+// Invariant: an award that is older than a processed award or release of its pool changes nothing.
+//
+// A ledger restored from an old disk keeps both invariants, but may lack grants or hold released ones. So a manager
+// awards its grants again to each new incarnation, and the server asks each pool about the grants that it doubts.
+class Ledger {
+ public:
+  // Keeps the pool shares of `shaper` equal to the grants.
+  Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Shaper& shaper, LedgerOptions options);
+
+  void set_hooks(LedgerHooks hooks) { hooks_ = std::move(hooks); }
+  // Reads the durable state. Call once, before any method below. Fails with kDataLoss on a malformed record.
+  Status load();
+
+  // Admits each grant that fits, and returns once they are durable. Idempotent; a known grant_id is resized, and a
+  // resize that asks for no more always succeeds. Fails with kAborted if the stamp is stale, and with kNotFound if the
+  // request names another server.
+  Task<Result<proto::AwardRequest::Response>> award_grants(proto::AwardRequest request);
+  // Idempotent, and accepted with any stamp. Fails with kNotFound if the request names another server.
+  Task<Status> release_grants(proto::ReleaseRequest request);
+  // A draining server admits no new grant. Durable on return.
+  Task<Status> set_draining(bool is_draining);
+  void request_eviction(GrantId grant_id);
+
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  // The durable grants.
+  [[nodiscard]] const std::map<GrantId, proto::Grant>& get_grants() const { return grants_; }
+  [[nodiscard]] std::vector<proto::Grant> list_movable_grants() const;
+  // Has the sellable and granted totals.
+  [[nodiscard]] proto::Bid get_bid() const;
+
+ private:
+  LedgerHooks hooks_;
+  bool is_draining_ = false;
+  std::map<GrantId, proto::Grant> grants_;
+};
+
+}  // namespace fedpool::market

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "runtime/device.h"
+#include "runtime/scheduler.h"
+
+namespace fedpool::shaper {
+
+// The gateway marks a tenant request as within or above its pool's budget.
+enum class IoClass { kWithinBudget, kRepair, kAboveBudget, kScrub };
+inline constexpr size_t kIoClassCount = 4;
+
+struct IoRequest {
+  PoolId pool_id{};
+  IoClass io_class = IoClass::kWithinBudget;
+  uint64_t byte_count = 0;
+  bool is_write = false;
+};
+
+// The sum of one pool's grants on this server.
+struct PoolShare {
+  double iops = 0;  // 0 if the pool has only standbys here.
+  Duration p99{};
+};
+
+// Counters since the pool got its share.
+struct PoolCounters {
+  std::array<double, kIoClassCount> delivered_units{};  // Indexed by IoClass.
+  uint64_t rejected_count = 0;
+};
+
+struct DeviceHealth {
+  // Measured over declared service time, averaged over seconds. Near or below 1 for a healthy device.
+  double slowdown = 1;
+  bool is_slow = false;     // Has delivered far less than declared for seconds: move the replicas off.
+  bool is_stalled = false;  // Has operations pending, and has completed none for seconds.
+};
+
+struct DeviceCounters {
+  uint64_t operation_count = 0;
+  double io_units = 0;
+  Duration busy_time{};  // By the declared profile.
+};
+
+class Shaper;
+
+// The right to run one store operation. Start the operation without delay, and hold the permit until it completes.
+struct PermitReleaser {
+  void operator()(Shaper* shaper) const;
+};
+using Permit = std::unique_ptr<Shaper, PermitReleaser>;
+
+// The I/O scheduler of one device. It must outlive its permits and the tasks that wait for one.
+class Shaper {
+ public:
+  virtual ~Shaper() = default;
+
+  // Returns when the request is next for the device. Fails with kResourceExhausted if the pool's queue for the class is
+  // full.
+  virtual Task<Result<Permit>> acquire_permit(IoRequest request) = 0;
+  // Returns the queueing delay plus device latency that a small request within the pool's budget would see now.
+  [[nodiscard]] virtual Duration get_expected_latency(PoolId pool_id) const = 0;
+
+  virtual void set_share(PoolId pool_id, PoolShare share) = 0;
+  virtual void remove_share(PoolId pool_id) = 0;
+
+  // Returns the device on which to open the store. It charges every operation, also those without a permit (metadata,
+  // checkpoints), and measures the device.
+  virtual Device& get_metered_device() = 0;
+
+  [[nodiscard]] virtual PoolCounters get_pool_counters(PoolId pool_id) const = 0;
+  [[nodiscard]] virtual DeviceCounters get_device_counters() const = 0;
+  [[nodiscard]] virtual DeviceHealth get_device_health() const = 0;
+
+ private:
+  friend PermitReleaser;
+  virtual void release_permit() = 0;
+};
+
+inline void PermitReleaser::operator()(Shaper* shaper) const { shaper->release_permit(); }
+
+// `scheduler` and `device` must outlive the result. `profile` is the declared performance of `device`.
+std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile);
+
+}  // namespace fedpool::shaper

@@ -41,6 +41,18 @@ Buffer Buffer::get_slice(size_t offset, size_t size) const {
   return slice;
 }
 
+void Buffer::remove_prefix(size_t byte_count) {
+  FEDPOOL_CHECK(byte_count <= size_, "byte_count={} buffer_size={}", byte_count, size_);
+  data_ += byte_count;
+  size_ -= byte_count;
+}
+
+bool Buffer::try_append(const Buffer& next) {
+  if (storage_ != next.storage_ || end() != next.begin()) return false;
+  size_ += next.size_;
+  return true;
+}
+
 void Buffer::free_storage(Storage* storage) { ::operator delete(storage); }
 
 }  // namespace fedpool

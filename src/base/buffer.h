@@ -39,6 +39,9 @@ class Buffer {
   [[nodiscard]] const uint8_t* end() const { return data_ + size_; }
 
   [[nodiscard]] Buffer get_slice(size_t offset, size_t size) const;
+  void remove_prefix(size_t byte_count);
+  // Extends this buffer by `next` and returns true, if `next` directly follows it in the same allocation.
+  bool try_append(const Buffer& next);
   [[nodiscard]] bool is_shared() const { return storage_ && storage_->reference_count > 1; }
 
  private:

@@ -13,6 +13,12 @@
 
 namespace fedpool::rpc {
 
+inline constexpr size_t kMaxFrameHeaderBytes = 1 * kMiB;
+// Also the limit of a serialized request or response.
+inline constexpr size_t kMaxFramePayloadBytes = 32 * kMiB;
+// A link closes if its peer leaves more than this unread.
+inline constexpr size_t kMaxPendingWriteBytes = 128 * kMiB;
+
 // One authenticated connection. A closed link stays closed; Endpoint::get_link then returns a new one.
 class Link {
  public:

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "rpc/cluster_secret.h"
+#include "rpc/endpoint.h"
+#include "runtime/runtime.h"
+
+namespace fedpool::rpc {
+
+struct EndpointOptions {
+  ClusterSecret secret;
+  // Without it, the endpoint has outgoing links only.
+  std::optional<Address> listen_address;
+  // Links to this address or to listen_address stay inside the process.
+  std::optional<Address> advertised_address;
+  // Links that leave the host always use TLS 1.3. This encrypts the others too, which protects against a local process
+  // that can capture or redirect loopback traffic. Off because such a process usually can read the secret as well.
+  bool encrypts_local_links = false;
+};
+
+// Fails if listen_address cannot be bound. Calls to a peer with another secret fail with kUnauthenticated, and calls to
+// a peer with another wire version fail with kFailedPrecondition. Calls to a method that the peer does not serve fail
+// with kUnimplemented. Registrations and calls must be destroyed before the endpoint; links may outlive it.
+Result<std::unique_ptr<Endpoint>> create_endpoint(Runtime& runtime, EndpointOptions options);
+
+}  // namespace fedpool::rpc

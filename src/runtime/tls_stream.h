@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "runtime/network.h"
+#include "runtime/scheduler.h"
+
+// TLS with pre-shared keys over any Stream. Both handshake functions replace the handler of `transport` and enable
+// reading when they are awaited, and close `transport` if they fail. The resulting stream delivers no data until
+// set_handler() is called. Errors: kUnauthenticated (unknown identity, wrong key or no common parameters),
+// kDeadlineExceeded, and kUnavailable if the peer disconnects.
+
+namespace fedpool {
+
+struct TlsServerOptions {
+  // Returns the raw key of `identity`, which is not yet authenticated. Called at most once per handshake.
+  std::function<Task<Result<std::string>>(std::string identity)> find_key;
+  // Covers the whole handshake, including find_key.
+  Duration timeout = 10s;
+  bool allows_tls_1_2 = false;
+};
+
+struct TlsClientOptions {
+  std::string identity;
+  std::string key;  // Raw bytes, at most 64.
+  Duration timeout = 10s;
+};
+
+struct AcceptedTlsStream {
+  std::unique_ptr<Stream> stream;
+  std::string identity;  // The client has proved that it holds the key of this identity.
+};
+
+Task<Result<AcceptedTlsStream>> accept_tls(Scheduler& scheduler, std::unique_ptr<Stream> transport,
+                                           TlsServerOptions options);
+
+// Uses TLS 1.3.
+Task<Result<std::unique_ptr<Stream>>> connect_tls(Scheduler& scheduler, std::unique_ptr<Stream> transport,
+                                                  TlsClientOptions options);
+
+}  // namespace fedpool

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "membership/membership.pb.h"
+#include "rpc/endpoint.h"
+#include "runtime/runtime.h"
+
+namespace fedpool::membership {
+
+// Returns "up", "draining", "drained" or "down".
+std::string_view get_state_name(const proto::ServerRecord& record);
+
+// Queries the fleet from any process. Every method needs one live server among the join addresses, and returns within
+// 2 s however many servers are silent. `runtime` and `endpoint` must outlive it.
+class FleetClient {
+ public:
+  FleetClient(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> join_addresses)
+      : runtime_(runtime), endpoint_(endpoint), join_addresses_(std::move(join_addresses)) {}
+
+  // The cluster_id is zero if no join address that answers knows of an initialized cluster.
+  Task<Result<proto::GetClusterRecordRequest::Response>> get_cluster_record();
+  // Returns one record per name, sorted by name: the newest identity. The offers of live servers are at most about 1 s
+  // old. Silent servers have their last known values, and those of a rack that does not answer are DOWN.
+  Task<Result<std::vector<proto::ServerRecord>>> list_servers();
+  // Returns a summary of each rack, sorted by rack, without transferring the servers' records.
+  Task<Result<std::vector<proto::RackSummary>>> list_racks();
+  // Returns every known identity with this name, the newest first, or kNotFound.
+  Task<Result<std::vector<proto::ServerRecord>>> find_servers_by_name(std::string name);
+  // See Membership::forget_server.
+  Task<Status> forget_servers(std::vector<ServerId> server_ids);
+
+ private:
+  Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
+  std::vector<Address> join_addresses_;
+};
+
+}  // namespace fedpool::membership

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "membership/membership.pb.h"
+#include "rpc/cluster_secret.h"
+#include "rpc/endpoint.h"
+#include "runtime/runtime.h"
+#include "store/metadata_store.h"
+
+namespace fedpool::membership {
+
+struct CandidateQuery {
+  enum class Weighting { kUniform, kSpareResources };
+
+  size_t count = 0;
+  Weighting weighting = Weighting::kUniform;
+  // An empty function permits everything.
+  std::function<bool(const std::string& rack)> is_rack_permitted;
+  std::function<bool(const proto::ServerRecord&)> is_server_permitted;
+};
+
+// One server's view of the fleet: all servers of its own rack, and a summary and a rotating sample of each other rack.
+// The samples are complete in a fleet of up to about 700 servers. Everything here is a hint, and may be stale or wrong.
+class Membership {
+ public:
+  virtual ~Membership() = default;
+
+  // Replaces this server's offer. Cheap enough to call after every change of the ledger.
+  virtual void publish_offer(const proto::ServerOffer& offer) = 0;
+
+  // Draws up to query.count distinct servers that are reachable and in state UP. This server may be among them.
+  virtual std::vector<proto::ServerRecord> sample_candidates(const CandidateQuery& query) = 0;
+  // Sorted by rack. All servers of a silent rack count as down.
+  [[nodiscard]] virtual std::vector<proto::RackSummary> get_rack_summaries() const = 0;
+
+  // Both search the local view only. Of several identities with one name, the newest is returned.
+  [[nodiscard]] virtual std::optional<proto::ServerRecord> find_server(ServerId server_id) const = 0;
+  [[nodiscard]] virtual std::optional<proto::ServerRecord> find_server_by_name(std::string_view name) const = 0;
+  // Like find_server, but asks server.rack() if the local view has no live record. Use it to learn the new address of a
+  // silent server. Fails with kNotFound, or with the error of the calls.
+  virtual Task<Result<proto::ServerRecord>> locate_server(proto::ServerRef server) = 0;
+
+  // Drops a server from the view of every server, and keeps it out even if it still runs.
+  virtual void forget_server(ServerId server_id) = 0;
+  // True only if forget_server() was called for it on some server. The latest 4,096 are remembered.
+  [[nodiscard]] virtual bool is_forgotten(ServerId server_id) const = 0;
+
+  // Survives a restart, though the latest version may take a moment to become durable.
+  [[nodiscard]] virtual const proto::ClusterRecord& get_cluster_record() const = 0;
+  // Spreads `record` if its version is higher than the present one's. Fails with kFailedPrecondition if this server
+  // already has another cluster_id. Servers with different nonzero identifiers ignore each other.
+  virtual Status publish_cluster_record(const proto::ClusterRecord& record) = 0;
+};
+
+struct MembershipOptions {
+  proto::ServerRef server;  // With the advertised address.
+  Incarnation incarnation{};
+  proto::ServerOffer offer;
+  Address listen_address;  // Gossip uses the UDP port with the number of the RPC port.
+  // May contain dead addresses and this server's own. Peers that were known before a restart are contacted too.
+  std::vector<Address> join_addresses;
+};
+
+// Starts gossiping in the background. Fails if listen_address cannot be bound, or if the name or rack is empty or
+// longer than 128 bytes. `runtime`, `endpoint` and `metadata` must outlive the result.
+Result<std::unique_ptr<Membership>> start_membership(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                     store::MetadataStore& metadata, const rpc::ClusterSecret& secret,
+                                                     MembershipOptions options);
+
+}  // namespace fedpool::membership

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/volume.h"
+#include "runtime/runtime.h"
+
+namespace fedpool::nbd {
+
+struct ServerOptions {
+  // From the connection to the end of option negotiation, not counting time spent waiting for the catalog.
+  Duration handshake_timeout = 10s;
+  // A connection stops reading while its unanswered requests and unsent replies exceed either bound.
+  uint64_t max_in_flight_bytes = 512 * kMiB;
+  size_t max_in_flight_requests = 16384;
+  // Per listener. Beyond it, a new connection replaces the oldest one that has not yet authenticated.
+  size_t max_unauthenticated_connections = 256;
+  // Per pool, over TLS. Further connections are refused.
+  size_t max_connections_per_pool = 256;
+  // How often the credential of a TLS connection is checked for revocation.
+  Duration credential_check_interval = 2s;
+};
+
+// Exports each volume of a catalog as "POOL/VOLUME". Destruction closes all connections and cancels their requests.
+class Server {
+ public:
+  virtual ~Server() = default;
+
+  // Returns the bound address. A "unix:PATH" address serves all pools without TLS. Any other address requires TLS with
+  // a pre-shared key whose identity is "POOL" or "POOL+LABEL", and serves only that pool. The whole identity is passed
+  // to VolumeCatalog::get_credential_key.
+  virtual Result<Address> listen(const Address& address) = 0;
+  // Stops accepting connections and requests, answers the requests in progress, and closes each connection. Those that
+  // are still busy after `timeout` are closed without a reply.
+  virtual Task<> shut_down(Duration timeout) = 0;
+  [[nodiscard]] virtual size_t get_connection_count() const = 0;
+};
+
+// `runtime` and `catalog` must outlive the result.
+std::unique_ptr<Server> create_server(Runtime& runtime, client::VolumeCatalog& catalog, ServerOptions options = {});
+
+}  // namespace fedpool::nbd

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "base/types.pb.h"
+#include "consensus/group_id.h"
+
+namespace fedpool::consensus {
+
+// The replicated state of a group on one server. Its methods are never called inside a Group method.
+class StateMachine {
+ public:
+  // Runs when this server leaves the group, the group is destroyed, or the host stops; stop_leading() comes first.
+  virtual ~StateMachine() = default;
+
+  // Applies a committed command, deterministically. The result, error or not, is returned to the proposer.
+  // After a restart, the commands since the last snapshot are applied again.
+  virtual Result<std::string> apply_command(std::string_view command) = 0;
+  [[nodiscard]] virtual std::string save_snapshot() const = 0;
+  // Replaces the whole state. It is the first call after construction.
+  virtual void restore_snapshot(std::string_view snapshot) = 0;
+
+  // This server leads `term`, and has applied every command of earlier terms. It may already be deposed.
+  virtual void start_leading(uint64_t term) = 0;
+  virtual void stop_leading() = 0;
+  // The result of Group::get_voters() has changed.
+  virtual void handle_voter_change() {}
+};
+
+// One server's replica of a Raft group. It outlives its state machine, but may be deleted at any suspension point of
+// other code; its pending tasks then fail with kUnavailable.
+//
+// The leader keeps five responsive voters, in distinct racks as far as racks allow. A voter is replaced when it drains,
+// is removed, or has been silent for three seconds. If removed servers leave the voters without a majority, the others
+// rebuild the group as soon as all of them are reachable.
+class Group {
+ public:
+  virtual ~Group() = default;
+
+  [[nodiscard]] virtual GroupId get_id() const = 0;
+  [[nodiscard]] virtual StateMachine& get_state_machine() = 0;
+  // True from start_leading() until stop_leading().
+  [[nodiscard]] virtual bool is_leader() const = 0;
+  [[nodiscard]] virtual uint64_t get_term() const = 0;
+  // During apply_command(), the index of that command.
+  [[nodiscard]] virtual uint64_t get_applied_index() const = 0;
+  // nullopt during an election.
+  [[nodiscard]] virtual std::optional<proto::ServerRef> get_leader() const = 0;
+  // With their latest known addresses; during a change, the old and the new ones. Not deterministic, so not for use in
+  // apply_command().
+  [[nodiscard]] virtual std::vector<proto::ServerRef> get_voters() const = 0;
+  // How often the group was rebuilt from a minority. Each rebuild may have lost the latest committed commands, and
+  // raises the term by at least 2^20.
+  [[nodiscard]] virtual uint64_t get_rebuild_count() const = 0;
+
+  // The following tasks fail with kUnavailable if this server is not the leader or stops being it. The outcome is then
+  // unknown.
+
+  // Returns the result of apply_command(). Commands are applied in the order in which the tasks started.
+  virtual Task<Result<std::string>> propose_command(std::string command) = 0;
+  // Returns once the state machine includes every command that was committed before the call. Writes nothing.
+  virtual Task<Status> confirm_leadership() = 0;
+  // Returns once no change of the voters is in progress or due.
+  virtual Task<Status> wait_for_voters() = 0;
+  // Commits the end of the group. Every voter then deletes its state, an unreachable one after it returns. A task that
+  // the state machine owns is cancelled instead of resumed.
+  virtual Task<Status> destroy_group() = 0;
+
+  // On the leader: servers that should be the voters, as far as rack diversity allows. A leader that is not among them
+  // hands over to one that is. Reset when the leadership ends.
+  virtual void set_preferred_voters(std::vector<proto::ServerRef> servers) = 0;
+};
+
+}  // namespace fedpool::consensus

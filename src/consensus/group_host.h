@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "consensus/group.h"
+#include "consensus/peer_monitor.h"
+#include "store/metadata_store.h"
+
+namespace fedpool::consensus {
+
+using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(Group&)>;
+
+// Runs the replicas of all groups on one server. A replica appears when a leader chooses this server as a voter, and is
+// deleted when it no longer is one. Destruction destroys the state machines and keeps their durable state.
+class GroupHost {
+ public:
+  virtual ~GroupHost() = default;
+
+  // Restores the stored groups of `kind` before it returns, and accepts new ones from then on. Call it before the event
+  // loop next runs. Destroying the result stops these groups and destroys their state machines; the host must outlive
+  // it.
+  [[nodiscard]] virtual rpc::Registration register_kind(GroupKind kind, StateMachineFactory factory) = 0;
+
+  // Creates a group with this server as its only voter and its leader, which then adds voters: `preferred_voters` first
+  // (include this server to keep it the leader). Returns after start_leading() and Group::wait_for_voters(). If this
+  // server already has the group, it only waits. Never create one `group_id` on two servers.
+  virtual Task<Status> create_group(GroupId group_id, GroupKind kind, std::string snapshot,
+                                    std::vector<proto::ServerRef> preferred_voters) = 0;
+
+  // nullptr if this server has no replica. Valid until the caller's next suspension point.
+  [[nodiscard]] virtual Group* find_group(GroupId group_id) = 0;
+  [[nodiscard]] virtual size_t get_group_count() const = 0;
+
+  // For a clean shutdown: hands every leadership to another voter. Returns within a second.
+  virtual Task<> transfer_leaderships() = 0;
+};
+
+// The references must outlive the result.
+std::unique_ptr<GroupHost> start_group_host(Runtime& runtime, rpc::Endpoint& endpoint, store::MetadataStore& metadata,
+                                            membership::Membership& membership, PeerMonitor& monitor);
+
+}  // namespace fedpool::consensus

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/types.pb.h"
+#include "membership/membership.h"
+#include "rpc/endpoint.h"
+#include "runtime/runtime.h"
+
+namespace fedpool::consensus {
+
+// A hint: nothing may depend on it for safety, except on is_removed.
+struct PeerState {
+  proto::ServerRef server;    // With the latest known address.
+  Incarnation incarnation{};  // Zero until the first heartbeat succeeds.
+  // False after about 1.2 s without a heartbeat, not counting pauses of this process, and while the peer's disk is
+  // stalled. A peer starts as responsive when it is first watched.
+  bool is_responsive = true;
+  TimePoint silent_since;    // Valid while is_responsive is false.
+  bool is_replaced = false;  // A server with the same name and another identity answers at its address.
+  bool is_removed = false;   // The operator has declared it permanently gone. Implies !is_responsive.
+  bool is_draining = false;
+};
+
+// Keeps a peer monitored until it is destroyed.
+class PeerWatch {
+ public:
+  virtual ~PeerWatch() = default;
+
+  [[nodiscard]] virtual const PeerState& get_state() const = 0;
+};
+
+// Exchanges heartbeats with each watched server, once per server pair however many watches exist. It follows a server
+// to a new address. Of two processes with one identity it keeps the first, for as long as that one responds.
+class PeerMonitor {
+ public:
+  virtual ~PeerMonitor() = default;
+
+  // `server` may be this server. `listener` runs from the event loop after the state changes; it may be empty, and may
+  // create and destroy watches. The monitor must outlive the watch.
+  [[nodiscard]] virtual std::unique_ptr<PeerWatch> watch_peer(const proto::ServerRef& server,
+                                                              std::function<void()> listener) = 0;
+  // Reports that a message came from `server`. A silent peer or a new incarnation gets a heartbeat at once.
+  virtual void report_contact(const proto::ServerRef& server, Incarnation incarnation) = 0;
+
+  // A draining server hands over its leaderships and is replaced as a voter. Not durable.
+  virtual void set_draining(bool is_draining) = 0;
+  [[nodiscard]] virtual const PeerState& get_local_state() const = 0;
+};
+
+struct PeerMonitorOptions {
+  proto::ServerRef server;  // With the advertised address.
+  Incarnation incarnation{};
+  // Optional. Whether the device has had operations pending for some seconds without completing any.
+  std::function<bool()> is_disk_stalled;
+};
+
+// The references must outlive the result.
+std::unique_ptr<PeerMonitor> start_peer_monitor(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                membership::Membership& membership, PeerMonitorOptions options);
+
+}  // namespace fedpool::consensus

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "membership/membership.pb.h"
+#include "pool/pool.pb.h"
+#include "rpc/endpoint.h"
+#include "runtime/runtime.h"
+
+namespace fedpool::directory {
+
+// Access to the directory for tools, gateways and servers. Calls may run concurrently; the client must outlive them.
+// All methods are idempotent. They fail with kFailedPrecondition if the cluster is not initialized, and with
+// kUnavailable if no server or no directory answers.
+class DirectoryClient {
+ public:
+  // `join_addresses` may contain dead and silent addresses. A server passes its own address.
+  DirectoryClient(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> join_addresses);
+  ~DirectoryClient();
+
+  // Returns the manager's layout if it answers promptly, otherwise the newest from a voter or member. Needs no manager,
+  // pool quorum or directory. Fails with kNotFound only if the directory's leader confirms that there is no such pool.
+  Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name);
+
+  // The next three prefer the leader's answer, and use another voter's if there is none within half a second.
+  // Sorted by name.
+  Task<Result<std::vector<proto::PoolRef>>> list_pools();
+  Task<Result<std::vector<std::string>>> list_pool_names();
+  // kNotFound is always confirmed by the leader.
+  Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
+
+  // Fails with kNotFound only if unregister_pool(pool_id) was committed, so that its data may be deleted. An identifier
+  // that the directory does not know yields kFailedPrecondition.
+  Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id);
+
+  // Claims the name, or updates the voters unless a higher `revision` is registered. Fails with kAlreadyExists if
+  // another pool has the name, and with kNotFound if this pool_id was unregistered.
+  Task<Status> register_pool(proto::PoolRef pool, uint64_t revision);
+  // Frees the name, and refuses later registrations of `pool_id`, even if it was never registered. The latest 16,384
+  // identifiers are remembered.
+  Task<Status> unregister_pool(PoolId pool_id);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace fedpool::directory

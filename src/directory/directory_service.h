@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "consensus/group_host.h"
+
+namespace fedpool::directory {
+
+inline constexpr consensus::GroupId kDirectoryGroupId{1};
+
+// The part of the directory that runs on every server: it serves cluster initialization, and the directory's methods
+// while this server is one of its voters.
+class DirectoryService {
+ public:
+  virtual ~DirectoryService() = default;
+};
+
+// `join_addresses` are those of the server. The references must outlive the result.
+std::unique_ptr<DirectoryService> start_directory_service(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                          membership::Membership& membership,
+                                                          consensus::GroupHost& host,
+                                                          std::vector<Address> join_addresses);
+
+}  // namespace fedpool::directory

@@ -1,0 +1,10 @@
+file(GLOB runtime_sources CONFIGURE_DEPENDS runtime/*.cc)
+add_library(fedpool_simulated_runtime STATIC ${runtime_sources})
+target_include_directories(fedpool_simulated_runtime PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(fedpool_simulated_runtime PUBLIC fedpool_runtime)
+target_link_libraries(fedpool_test_support INTERFACE fedpool_simulated_runtime)
+
+file(GLOB self_test_sources CONFIGURE_DEPENDS self_tests/*.cc)
+add_executable(simulation_self_test ${self_test_sources})
+target_link_libraries(simulation_self_test PRIVATE fedpool_test_support)
+add_test(NAME simulation_self_test COMMAND simulation_self_test)

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "runtime/runtime.h"
+
+namespace fedpool::simulation {
+
+class Simulation;
+
+enum class CrashKind {
+  kKill,       // The kernel survives: peers get resets and refusals, and unsynced writes stay readable.
+  kPowerLoss,  // Peers get no reply until the restart, and unsynced writes are lost or torn.
+};
+
+// A socket or device that is subject to the faults of its process.
+class ProcessResource : public ListHook {
+ public:
+  virtual ~ProcessResource() = default;
+
+  virtual void handle_crash(CrashKind kind) = 0;
+  virtual void reset_connection() {}
+};
+
+// One process on a host of its own. The object lives as long as its Simulation, across crashes and restarts.
+class SimulatedProcess final : public Runtime {
+ public:
+  SimulatedProcess(Simulation& simulation, std::string name, size_t index);
+
+  [[nodiscard]] TimePoint get_time() const override;
+  [[nodiscard]] WallTime get_wall_time() const override;
+  Network& get_network() override { return *network_; }
+  Random& get_random() override { return random_; }
+  void fill_secure_random(std::span<uint8_t> output) override;
+
+  // As SIGSTOP and SIGCONT: no callback runs meanwhile, but the kernel accepts connections and buffers data.
+  void pause();
+  void resume();
+  // Stops all callbacks and closes all sockets. Destroy the objects that ran in the process before restart().
+  void crash(CrashKind kind);
+  void restart();
+
+  // Sets how many seconds pass on this process's clocks per simulated second.
+  void set_clock_rate(double rate);
+  // Moves both clocks forward.
+  void jump_clock(Duration delta);
+  void jump_wall_clock(Duration delta) { wall_offset_ += delta; }
+
+  [[nodiscard]] bool is_running() const { return state_ == State::kRunning; }
+  [[nodiscard]] bool is_paused() const { return state_ == State::kPaused; }
+  [[nodiscard]] bool is_crashed() const { return !is_running() && !is_paused(); }
+  [[nodiscard]] bool has_power() const { return state_ != State::kPoweredOff; }
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] size_t get_index() const { return index_; }
+  [[nodiscard]] Simulation& get_simulation() const { return simulation_; }
+
+  IntrusiveList<ProcessResource>& get_resources() { return resources_; }
+
+ private:
+  enum class State { kRunning, kPaused, kKilled, kPoweredOff };
+
+  void handle_earlier_deadline() override;
+  void run_event_loop();
+  void set_state(State state);
+  void rebase_clock();
+  void schedule_wakeup();
+
+  Simulation& simulation_;
+  std::string name_;
+  size_t index_;
+  State state_ = State::kRunning;
+  // The local clock read local_base_ at the simulated time global_base_.
+  TimePoint global_base_;
+  TimePoint local_base_;
+  double clock_rate_ = 1;
+  Duration wall_offset_;
+  Timer wakeup_timer_;
+  IntrusiveList<ProcessResource> resources_;
+  std::unique_ptr<Network> network_;
+  Random random_;
+};
+
+}  // namespace fedpool::simulation

@@ -35,6 +35,8 @@ class Buffer {
   [[nodiscard]] const uint8_t* data() const { return data_; }
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] uint8_t* begin() { return data_; }
+  [[nodiscard]] uint8_t* end() { return data_ + size_; }
   [[nodiscard]] const uint8_t* begin() const { return data_; }
   [[nodiscard]] const uint8_t* end() const { return data_ + size_; }
 

@@ -1,0 +1,32 @@
+# Each target first installs the Debian 12 packages that it lacks (scripts/packages/).
+
+PYTHON := /usr/bin/python3
+CORE_COUNT := $(shell nproc)
+# Each integration test runs a cluster of its own.
+PYTEST_WORKER_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+
+.PHONY: build build-test test lint demo clean
+
+build:
+	@scripts/install_packages.sh build
+	cmake --preset release --log-level=WARNING
+	cmake --build build/release
+
+build-test:
+	@scripts/install_packages.sh build test
+	cmake --preset test --log-level=WARNING
+	cmake --build build/test
+
+test: build-test
+	ctest --test-dir build/test --parallel $(CORE_COUNT) --output-on-failure
+	$(PYTHON) -m pytest --quiet --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadfile
+
+lint: build-test
+	@scripts/install_packages.sh lint
+	scripts/lint.sh
+
+demo: build
+	$(PYTHON) tools/run_demo.py build/release/fedpool
+
+clean:
+	rm -rf build

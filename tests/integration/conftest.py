@@ -1,0 +1,46 @@
+"""Fixtures that run real clusters. FEDPOOL_BINARY selects the binary (default: build/test/fedpool)."""
+
+import os
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from harness.local_cluster import LocalCluster, run_local_cluster
+
+REPOSITORY = Path(__file__).parents[2]
+DEFAULT_FLAGS = ("--uncapped", "--capacity=512MiB")
+LOG_TAIL_LINE_COUNT = 25
+
+
+@pytest.fixture(scope="session")
+def binary() -> Path:
+    return Path(os.environ.get("FEDPOOL_BINARY", REPOSITORY / "build/test/fedpool")).resolve()
+
+
+@pytest.fixture(scope="module")
+def cluster(binary: Path) -> Iterator[LocalCluster]:
+    """Eight servers in four racks, shared by the tests of a module. Use start_cluster to inject faults."""
+    with run_local_cluster(binary, 8, 4, *DEFAULT_FLAGS) as local_cluster:
+        yield local_cluster
+
+
+def print_logs(cluster: LocalCluster) -> None:
+    for path in sorted((cluster.directory / "logs").iterdir()):
+        print(f"--- {path.name}", *path.read_text().splitlines()[-LOG_TAIL_LINE_COUNT:], sep="\n")
+
+
+@pytest.fixture
+def start_cluster(binary: Path) -> Iterator[Callable[..., LocalCluster]]:
+    """start_cluster(server_count, rack_count, *cluster_up_flags) returns a cluster that is private to the test."""
+    with ExitStack() as cleanup:
+
+        def start_private_cluster(server_count: int, rack_count: int, *flags: object) -> LocalCluster:
+            cluster = cleanup.enter_context(
+                run_local_cluster(binary, server_count, rack_count, *(flags or DEFAULT_FLAGS))
+            )
+            cleanup.callback(print_logs, cluster)
+            return cluster
+
+        yield start_private_cluster

@@ -1,0 +1,87 @@
+"""Drives nbd_load, the verifying open-loop load generator."""
+
+import dataclasses
+import json
+import subprocess
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True, kw_only=True)
+class Workload:
+    """nbd_load/load_generator.h describes the fields."""
+
+    uri: str
+    working_set_mib: int
+    duration_s: float
+    request_rate: float
+    p99_ms: float
+    seed: int = 1
+    read_percent: float = 50
+    zipf_theta: float = 0.9
+    hot_fraction: float = 1
+    connection_count: int = 2
+    burst_period_s: float = 1
+    burst_duty: float = 1
+    idle_fraction: float = 1
+    block_sizes: Sequence[Sequence[int]] = ((4096, 70), (8192, 15), (16384, 15))
+
+
+@dataclass(frozen=True)
+class LoadResult:
+    violation_count: int
+    read_error_count: int
+    write_error_count: int
+    is_readable: bool
+    max_read_latency_ms: float
+    max_write_latency_ms: float
+    read_p99_ms: float
+    write_p99_ms: float
+    completed_io_units: float
+    last_acknowledged_write_start_s: float
+    windows: list[dict[str, int]]
+
+
+def make_nbd_uri(socket_path: Path, export_name: str) -> str:
+    return f"nbd+unix:///{export_name}?socket={socket_path}"
+
+
+class LoadProcess:
+    """One nbd_load process, which starts with the prefill. Call the methods in the order of their definition."""
+
+    def __init__(self, fedpool_binary: Path, workload: Workload) -> None:
+        self._uri = workload.uri
+        self._process = subprocess.Popen(
+            [str(fedpool_binary.with_name("nbd_load")), json.dumps(dataclasses.asdict(workload))],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+            bufsize=1,
+        )
+
+    def wait_for_prefill(self) -> None:
+        self._read_line("prefill")
+
+    def start_workload(self) -> None:
+        print(file=self._process.stdin)
+
+    def wait_for_workload(self) -> None:
+        self._read_line("workload")
+
+    def start_verification(self) -> None:
+        print(file=self._process.stdin)
+
+    def read_result(self) -> LoadResult:
+        return LoadResult(**json.loads(self._read_line("verification")))
+
+    def close(self) -> None:
+        self._process.kill()
+        self._process.communicate()
+
+    def _read_line(self, phase: str) -> str:
+        assert self._process.stdout
+        line: str = self._process.stdout.readline()
+        if not line:
+            raise RuntimeError(f"nbd_load exited {self._process.wait()} in the {phase} phase: uri={self._uri}")
+        return line

@@ -1,0 +1,97 @@
+"""A cluster on this host, started with `fedpool cluster up`."""
+
+import os
+import select
+import signal
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from harness.cli import Cli, JsonObject
+from harness.load import make_nbd_uri
+from harness.ports import reserve_ports
+from harness.waiting import wait_until
+
+
+class LocalCluster:
+    """Its processes are named "gateway" and "server-INDEX". Each logs to directory/logs/NAME.log."""
+
+    def __init__(self, binary: Path, directory: Path, base_port: int, server_count: int) -> None:
+        self.directory = directory
+        self.base_port = base_port
+        self.server_names = [f"server-{index}" for index in range(server_count)]
+        self.http_address = f"127.0.0.1:{base_port + server_count}"
+        self.nbd_socket = directory / "nbd.sock"
+        join = ",".join(f"127.0.0.1:{base_port + index}" for index in range(min(server_count, 5)))
+        self.cli = Cli(binary, join, directory / "secret")
+
+    def start_processes(self, *flags: object) -> None:
+        """Start every process that is not running."""
+        Cli(self.cli.binary).run("cluster", "up", "--dir", self.directory, *flags, timeout_s=180)
+
+    def stop_processes(self) -> None:
+        self.cli.run("cluster", "down", "--dir", self.directory)
+
+    def get_process_id(self, name: str) -> int:
+        return int((self.directory / "run" / f"{name}.pid").read_text())
+
+    def send_signal(self, name: str, signal_number: int) -> None:
+        os.kill(self.get_process_id(name), signal_number)
+
+    def kill_processes(self, *names: str, signal_number: int = signal.SIGKILL) -> None:
+        """Signal all of the processes, then wait until they have exited."""
+        descriptors = [os.pidfd_open(self.get_process_id(name)) for name in names]
+        for descriptor in descriptors:
+            signal.pidfd_send_signal(descriptor, signal_number)
+        for name, descriptor in zip(names, descriptors, strict=True):
+            has_exited = select.select([descriptor], [], [], 60)[0]
+            os.close(descriptor)
+            if not has_exited:
+                raise TimeoutError(f"{name} did not exit within 60 s of signal {signal_number}")
+
+    def create_volume(
+        self, pool_name: str, size: str = "64MiB", *, copies: int = 3, iops: int = 300, p99: str = "5s"
+    ) -> str:
+        """Create a pool with the single volume "disk", and return its NBD URI.
+
+        The default p99 keeps the state of the pool independent of the load on the host.
+        """
+        self.cli.run(
+            "pool", "create", pool_name, f"--capacity={size}", f"--iops={iops}", f"--p99={p99}", f"--copies={copies}"
+        )
+        self.cli.run("volume", "create", f"{pool_name}/disk", f"--size={size}")
+        return make_nbd_uri(self.nbd_socket, f"{pool_name}/disk")
+
+    def wait_for_healthy_pool(self, pool_name: str, *excluded_servers: str) -> JsonObject:
+        """Return the status of the pool once it is healthy and has no replica on excluded_servers."""
+
+        def get_healthy_pool() -> JsonObject | None:
+            pool = self.cli.get_pool(pool_name)
+            return pool if pool["state"] == "healthy" and not set(pool["members"]) & set(excluded_servers) else None
+
+        return wait_until(get_healthy_pool, f"pool {pool_name} to be healthy without {excluded_servers}")
+
+
+@contextmanager
+def run_local_cluster(
+    binary: Path, server_count: int, rack_count: int, *flags: object, directory: Path | None = None
+) -> Iterator[LocalCluster]:
+    """Run a cluster on free ports, by default in a temporary directory. `flags` are passed to `cluster up`."""
+    with (
+        tempfile.TemporaryDirectory(prefix="fedpool-") as temporary_directory,
+        reserve_ports(server_count + 1) as base_port,
+    ):
+        cluster = LocalCluster(binary, directory or Path(temporary_directory), base_port, server_count)
+        try:
+            cluster.start_processes(
+                f"--servers={server_count}",
+                f"--racks={rack_count}",
+                f"--base-port={base_port}",
+                f"--http-listen={cluster.http_address}",
+                *flags,
+            )
+            yield cluster
+        finally:
+            if (cluster.directory / "run").exists():
+                cluster.stop_processes()

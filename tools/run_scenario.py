@@ -1,0 +1,116 @@
+#!/usr/bin/python3
+"""Run a scenario file against real server processes, and print a JSON report and a summary line.
+
+Exits 0 only if every safety gate and every expectation of the scenario holds. See docs/scenarios.md.
+"""
+
+import argparse
+import json
+import os
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+from harness.cli import Cli, JsonObject
+from harness.ports import reserve_ports
+from scenario.fleet import Fleet
+from scenario.hosts import HostGroup
+from scenario.partitions import enter_network_namespace
+from scenario.runner import ScenarioRun, validate_event
+from scenario.spec import Scenario, load_scenario
+
+# For the runner itself, new addresses and clones.
+SPARE_PORT_COUNT = 100
+
+
+def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path, help="the fedpool binary; nbd_load must be in the same directory")
+    parser.add_argument("scenario", type=Path, help="the scenario file")
+    parser.add_argument(
+        "--output-directory", type=Path, help="new directory for logs, disks and results (default: under TMPDIR)"
+    )
+    parser.add_argument(
+        "--base-port",
+        type=int,
+        default=os.environ.get("BASE_PORT"),
+        help="first port (default: BASE_PORT, or a free range)",
+    )
+    group = parser.add_argument_group(
+        "multi-host runs", "Start one runner per host, all with the same --base-port and secret."
+    )
+    group.add_argument(
+        "--hosts",
+        type=lambda text: text.split(","),
+        default=["127.0.0.1"],
+        help="comma-separated addresses of all hosts",
+    )
+    group.add_argument(
+        "--host-index",
+        type=int,
+        default=0,
+        help="index of this host in --hosts, which selects its share of servers and pools",
+    )
+    group.add_argument("--secret-file", type=Path, help="from `fedpool secret create`")
+    arguments = parser.parse_args()
+    try:
+        scenario = load_scenario(arguments.scenario)
+        for event in scenario.events:
+            validate_event(event)
+    except (OSError, KeyError, TypeError, ValueError) as error:
+        parser.error(f"{arguments.scenario}: {error!r}")
+    if not 0 <= arguments.host_index < len(arguments.hosts):
+        parser.error(f"--host-index {arguments.host_index} is outside --hosts")
+    if len(arguments.hosts) > 1 and not (arguments.base_port and arguments.secret_file):
+        parser.error("--hosts requires --base-port and --secret-file")
+    if arguments.hosts != ["127.0.0.1"] and scenario.has_action("partition"):
+        parser.error("the partition action does not support --hosts")
+    return arguments, scenario
+
+
+def run_scenario(arguments: argparse.Namespace, scenario: Scenario) -> JsonObject | None:
+    if arguments.output_directory:
+        arguments.output_directory.mkdir(parents=True)
+    directory = (arguments.output_directory or Path(tempfile.mkdtemp(prefix="scenario-"))).resolve()
+    print(f"logs and per-pool results: {directory}", flush=True)
+    if scenario.has_action("partition"):
+        enter_network_namespace()
+    if not arguments.secret_file:
+        Cli(arguments.binary).run("secret", "create", directory / "secret")
+    with ExitStack() as cleanup:
+        cleanup.callback(shutil.rmtree, directory / "data", ignore_errors=True)
+        base_port = arguments.base_port or cleanup.enter_context(
+            reserve_ports(scenario.max_server_count + SPARE_PORT_COUNT)
+        )
+        hosts = HostGroup(arguments.hosts, arguments.host_index, base_port)
+        fleet = Fleet(
+            scenario, hosts, arguments.binary, arguments.secret_file or directory / "secret", directory, base_port + 1
+        )
+        report = ScenarioRun(scenario, hosts, fleet).run()
+    if report:
+        (directory / "report.json").write_text(json.dumps(report))
+    return report
+
+
+def main() -> int:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
+    arguments, scenario = parse_arguments()
+    report = run_scenario(arguments, scenario)
+    if report is None:
+        return 0
+    print(json.dumps(report, indent=1))
+    print(
+        f"{scenario.name}: attainment={report['attainment']} max_latency_ms={report['max_latency_ms']} "
+        f"healthy_after_s={report['healthy_after_s']} failures={report['failures'][:3]}"
+    )
+    return 1 if report["failures"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

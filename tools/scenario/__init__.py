@@ -1,0 +1,1 @@
+"""Runs a scenario file against real server processes and scores it. docs/scenarios.md describes the format."""

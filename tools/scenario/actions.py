@@ -1,0 +1,157 @@
+"""The actions of events. Each public method is an action, and its keyword parameters are keys of the event.
+
+Every host calls each action. Processes and disks change on their own host, and commands run on the coordinator.
+"""
+
+import dataclasses
+import random
+import re
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from harness.waiting import wait_until
+from scenario import partitions
+from scenario.disk_faults import copy_data_directory, corrupt_tenant_blocks
+from scenario.fleet import Fleet, Server
+from scenario.spec import Scenario, format_target
+
+
+class Actions:
+    def __init__(self, scenario: Scenario, fleet: Fleet, is_coordinator: bool) -> None:
+        self._scenario = scenario
+        self._fleet = fleet
+        self._is_coordinator = is_coordinator
+
+    # Actions on each selected server.
+
+    def kill(self, server: Server) -> None:
+        self._send_signal(server, signal.SIGKILL)
+
+    def stop(self, server: Server) -> None:
+        self._send_signal(server, signal.SIGTERM)
+
+    def pause(self, server: Server) -> None:
+        self._send_signal(server, signal.SIGSTOP)
+
+    def resume(self, server: Server) -> None:
+        self._send_signal(server, signal.SIGCONT)
+
+    def restart(self, server: Server) -> None:
+        self._kill_and_wait(server)
+        self._fleet.start_server(server)
+
+    def restart_empty(self, server: Server) -> None:
+        self._kill_and_wait(server)
+        if server.is_local:
+            shutil.rmtree(self._fleet.get_data_directory(server))
+        self._fleet.start_server(server)
+
+    def restart_new_address(self, server: Server) -> None:
+        server.port = self._fleet.allocate_port(server.host)
+        self.restart(server)
+
+    def snapshot_disk(self, server: Server) -> None:
+        """Copy the disk while the server is paused, for restart_old and start_clone."""
+        if server.is_local:
+            with self._suspend_disk_access(server):
+                copy_data_directory(self._fleet.get_data_directory(server), self._get_snapshot_directory(server))
+
+    def restart_old(self, server: Server) -> None:
+        self._kill_and_wait(server)
+        if server.is_local:
+            copy_data_directory(self._get_snapshot_directory(server), self._fleet.get_data_directory(server))
+        self._fleet.start_server(server)
+
+    def start_clone(self, server: Server) -> None:
+        """Run a second process with the same name on the snapshot, until the load ends."""
+        clone = dataclasses.replace(server, port=self._fleet.allocate_port(server.host))
+        self._fleet.start_server(clone, self._get_snapshot_directory(server))
+
+    def corrupt_disk(self, server: Server, *, block_count: int) -> None:
+        if server.is_local:
+            with self._suspend_disk_access(server):
+                corrupt_tenant_blocks(
+                    self._fleet.get_data_directory(server), block_count, random.Random(self._scenario.seed)
+                )
+
+    def slow_disk(self, server: Server, *, factor: int) -> None:
+        server.is_impaired = factor > 1
+        if server.is_local:
+            self._fleet.get_slowdown_file(server).write_text(str(factor))
+
+    def restore_disk_speed(self, server: Server) -> None:
+        self.slow_disk(server, factor=1)
+
+    def partition(self, server: Server, *, direction: str = "both") -> None:
+        server.is_impaired = True
+        partitions.partition_server(server.port, direction)
+
+    def heal(self, server: Server) -> None:
+        server.is_impaired = False
+        partitions.heal_server(server.port)
+
+    def drain(self, server: Server) -> None:
+        server.is_draining = True
+        self._run_command("server", "drain", server.name)
+
+    def cancel_drain(self, server: Server) -> None:
+        server.is_draining = False
+        self._run_command("server", "drain", server.name, "--cancel")
+
+    def remove(self, server: Server) -> None:
+        self._run_command("server", "remove", server.name)
+
+    # Actions without a selector.
+
+    def add(self, *, generation: str, count: int, rack_index: int) -> None:
+        for _ in range(count):
+            self._fleet.start_server(self._fleet.define_server(self._scenario.generations[generation], rack_index))
+
+    def set_target(self, *, pool: str, **target: Any) -> None:
+        self._scenario.pools[pool] = dataclasses.replace(self._scenario.pools[pool], **target)
+        self._run_command("pool", "set", pool, *format_target(target))
+
+    def run_command(self, *, arguments: list[str]) -> None:
+        """Run a fedpool command, which must succeed."""
+        self._run_command(*arguments)
+
+    def expect_state(self, *, pool: str, state: str, within_s: float, reason: str = "") -> None:
+        """Require that the pool reaches the state, with reasons that match the regular expression `reason`."""
+
+        def has_expected_state() -> bool:
+            status = self._fleet.cli.get_pool(pool)
+            return status["state"] == state and re.search(reason, "\n".join(status["reasons"])) is not None
+
+        if self._is_coordinator:
+            wait_until(has_expected_state, f"pool {pool} to be {state} with reason {reason!r}", within_s)
+
+    def _send_signal(self, server: Server, signal_number: int) -> None:
+        server.is_running = signal_number == signal.SIGCONT
+        if server.process:
+            server.process.send_signal(signal_number)
+
+    @contextmanager
+    def _suspend_disk_access(self, server: Server) -> Iterator[None]:
+        was_running = server.is_running
+        self.pause(server)
+        time.sleep(0.1)  # Submitted writes complete.
+        yield
+        if was_running:
+            self.resume(server)
+
+    def _kill_and_wait(self, server: Server) -> None:
+        self.kill(server)
+        if server.process:
+            server.process.wait()
+
+    def _get_snapshot_directory(self, server: Server) -> Path:
+        return self._fleet.get_data_directory(server).with_suffix(".snapshot")
+
+    def _run_command(self, *arguments: object) -> None:
+        if self._is_coordinator:
+            self._fleet.cli.run(*arguments)

@@ -1,0 +1,89 @@
+"""Polls the pools and servers once a second during the load."""
+
+import threading
+import time
+from collections import Counter
+
+from scenario.fleet import Fleet
+from scenario.spec import MIB, Scenario
+
+
+class Monitor:
+    """Times are in seconds since start_polling()."""
+
+    def __init__(self, scenario: Scenario, fleet: Fleet) -> None:
+        self.pools = self.initial_pools = fleet.cli.list_pools()
+        self.servers = self.initial_servers = fleet.cli.list_servers()
+        self.failures: set[str] = set()
+        # The pools with a replica on a selected server, and those with any role on one.
+        self.affected_pools: set[str] = set()
+        self.touched_pools: set[str] = set()
+        self.lost_bytes_by_server: dict[str, int] = {}
+        self.manager_changes: Counter[str] = Counter()
+        self.healthy_since_s: float | None = None
+        self.redundant_since_s: float | None = None
+        self.first_move_s: float | None = None
+        self._scenario = scenario
+        self._fleet = fleet
+        self._managers = {name: pool["manager"] for name, pool in self.pools.items()}
+        self._stop_requested = threading.Event()
+        self._thread = threading.Thread(target=self._poll_until_stopped, daemon=True)
+
+    def start_polling(self) -> None:
+        self._thread.start()
+
+    def stop_polling(self) -> None:
+        self._stop_requested.set()
+        self._thread.join()
+
+    def record_fault(self, server_names: list[str]) -> None:
+        selected = set(server_names)
+        for name, pool in self.pools.items():
+            if selected & set(pool["members"]):
+                self.affected_pools.add(name)
+            if selected & {*pool["members"], *pool["standbys"], *pool["voters"]}:
+                self.touched_pools.add(name)
+        for name in selected & self.servers.keys():
+            self.lost_bytes_by_server.setdefault(name, self.servers[name]["used_bytes"])
+
+    def get_increase(self, counter_name: str, pool_names: set[str] | None = None) -> int:
+        """Return by how much a counter has increased during the load, summed over pool_names (default: all)."""
+        names = self.pools.keys() & self.initial_pools.keys()
+        return sum(
+            self.pools[name][counter_name] - self.initial_pools[name][counter_name]
+            for name in (names if pool_names is None else names & pool_names)
+        )
+
+    def _poll_until_stopped(self) -> None:
+        start_time = time.monotonic()
+        while not self._stop_requested.wait(1):
+            try:
+                self._poll_pools(time.monotonic() - start_time)
+                self._poll_servers()
+            except Exception as error:  # A monitor that has died would pass every check.
+                self.failures.add(f"status query failed: {error!r}"[:240])
+
+    def _poll_pools(self, now_s: float) -> None:
+        self.pools = self._fleet.cli.list_pools()
+        pools = self.pools.values()
+        is_placed = self.pools.keys() >= self._scenario.pools.keys() and all(
+            self._fleet.servers[name].is_active for pool in pools for name in pool["members"]
+        )
+        is_healthy = is_placed and all(pool["state"] == "healthy" for pool in pools)
+        is_redundant = is_placed and all(pool["min_copy_count"] >= pool["target"]["copies"] for pool in pools)
+        self.healthy_since_s = (self.healthy_since_s or now_s) if is_healthy else None
+        self.redundant_since_s = (self.redundant_since_s or now_s) if is_redundant else None
+        if any(pool["move_count"] for pool in pools) or self.get_increase("completed_move_count") > 0:
+            self.first_move_s = self.first_move_s or now_s
+        for name, pool in self.pools.items():
+            if pool["manager"] not in (None, self._managers.get(name)):
+                self.manager_changes[name] += 1
+                self._managers[name] = pool["manager"]
+
+    def _poll_servers(self) -> None:
+        self.servers = self._fleet.cli.list_servers()
+        for name, status in self.servers.items():
+            generation = self._fleet.servers[name].generation
+            for resource, limit in (("capacity_bytes", generation.capacity_mib * MIB), ("iops", generation.iops)):
+                if not status["granted"][resource] <= status["advertised"][resource] <= limit:
+                    self.failures.add(f"overcommit: server={name} resource={resource}")

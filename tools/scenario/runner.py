@@ -1,0 +1,204 @@
+"""The phases of a run: start the fleet, apply the events under load, restart everything, read all data back."""
+
+import dataclasses
+import inspect
+import json
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from harness.cli import JsonObject
+from harness.load import LoadProcess, LoadResult, Workload, make_nbd_uri
+from harness.waiting import wait_until
+from scenario import report
+from scenario.actions import Actions
+from scenario.fleet import Fleet
+from scenario.hosts import HostGroup
+from scenario.monitor import Monitor
+from scenario.selection import SELECTOR_KEYS, ServerSelector
+from scenario.spec import Event, Scenario, format_target
+
+POOLS_PER_GATEWAY = 16
+POOL_CREATION_CONCURRENCY = 8
+TOKEN_REFILL_DELAY_S = 5
+RESTART_DELAY_S = 10
+
+
+def validate_event(event: Event) -> None:
+    """Raise ValueError or TypeError if the action, its arguments or its selector are unknown."""
+    if event.action.startswith("_") or not hasattr(Actions, event.action):
+        raise ValueError(f"unknown action {event.action!r}")
+    if unknown_keys := (event.select or {}).keys() - SELECTOR_KEYS:
+        raise ValueError(f"unknown selector keys {sorted(unknown_keys)}")
+    positional_arguments = ["self"] if event.select is None else ["self", "server"]
+    inspect.signature(getattr(Actions, event.action)).bind(*positional_arguments, **event.arguments)
+
+
+class ScenarioRun:
+    def __init__(self, scenario: Scenario, hosts: HostGroup, fleet: Fleet) -> None:
+        self._scenario = scenario
+        self._hosts = hosts
+        self._fleet = fleet
+        self._cli = fleet.cli
+        self._actions = Actions(scenario, fleet, hosts.is_coordinator)
+        self._selector = ServerSelector(fleet, scenario.seed)
+        self._creation_time = time.monotonic()
+        seeds = [(name, scenario.seed + index) for index, name in enumerate(scenario.pools)]
+        self._local_pool_seeds = dict(seeds[hosts.index :: len(hosts.addresses)])
+        gateway_count = math.ceil(len(self._local_pool_seeds) / POOLS_PER_GATEWAY)
+        self._sockets = [fleet.directory / f"gateway-{index}.sock" for index in range(gateway_count)]
+
+    def run(self) -> JsonObject | None:
+        """Return the report on the coordinator, and None on the other hosts."""
+        with ExitStack() as cleanup:
+            cleanup.callback(self._fleet.kill_processes)
+            self._start_fleet()
+            self._create_pools()
+            loads = self._prefill_volumes(cleanup)
+            monitor = Monitor(self._scenario, self._fleet) if self._hosts.is_coordinator else None
+            self._run_workloads(loads, monitor)
+            self._restart_processes()
+            for load in loads.values():
+                load.start_verification()
+            results = self._hosts.gather({name: dataclasses.asdict(load.read_result()) for name, load in loads.items()})
+            self._hosts.wait_for_all()
+        failures = self._hosts.gather(list(report.check_local_processes(self._fleet)))
+        if not monitor:
+            return None
+        monitor.failures.update(*failures)
+        return self._build_report(monitor, {name: result for share in results for name, result in share.items()})
+
+    def _log_progress(self, message: str) -> None:
+        if self._hosts.is_coordinator:
+            print(
+                f"{time.strftime('%T', time.gmtime())} +{time.monotonic() - self._creation_time:.1f} s: {message}",
+                flush=True,
+            )
+
+    def _start_fleet(self) -> None:
+        for server in self._fleet.servers.values():
+            self._fleet.start_server(server)
+        self._hosts.wait_for_all()
+        if self._hosts.is_coordinator:
+            wait_until(lambda: self._cli.run("cluster", "init"), "cluster init")
+            wait_until(lambda: len(self._cli.list_servers()) == len(self._fleet.servers), "servers to join")
+        self._hosts.wait_for_all()
+        self._log_progress(f"{len(self._fleet.servers)} servers joined")
+
+    def _create_pools(self) -> None:
+        with ThreadPoolExecutor(POOL_CREATION_CONCURRENCY) as executor:
+            list(executor.map(self._create_pool, self._local_pool_seeds))
+        self._hosts.wait_for_all()
+        self._log_progress(f"{len(self._scenario.pools)} pools created")
+        if self._hosts.is_coordinator:
+            wait_until(self._are_pools_healthy, "pools to become healthy")
+            wait_until(self._are_targets_granted, "grants to cover the cost of all targets", 15)
+        self._hosts.wait_for_all()
+
+    def _create_pool(self, name: str) -> None:
+        pool = self._scenario.pools[name]
+        self._cli.run("pool", "create", name, *format_target(dataclasses.asdict(pool)))
+        self._cli.run("volume", "create", f"{name}/disk", f"--size={pool.capacity_mib}MiB")
+
+    def _are_pools_healthy(self) -> bool:
+        return {name for name, pool in self._cli.list_pools().items() if pool["state"] == "healthy"} == set(
+            self._scenario.pools
+        )
+
+    def _are_targets_granted(self) -> bool:
+        servers, pools = self._cli.list_servers().values(), self._scenario.pools.values()
+        return all(
+            sum(server["granted"][resource] for server in servers) >= sum(pool.costs[resource] for pool in pools)
+            for resource in ("capacity_bytes", "iops")
+        )
+
+    def _make_workload(self, name: str, socket_path: Path) -> Workload:
+        pool = self._scenario.pools[name]
+        load = pool.load
+        burst = load.burst or {"period_s": 1, "duty": 1, "idle_fraction": 1}
+        return Workload(
+            uri=make_nbd_uri(socket_path, f"{name}/disk"),
+            seed=self._local_pool_seeds[name],
+            working_set_mib=pool.prefill_mib,
+            duration_s=self._scenario.duration_s,
+            request_rate=pool.iops * load.rate_fraction,
+            read_percent=load.read_percent,
+            zipf_theta=load.zipf_theta,
+            hot_fraction=load.hot_fraction,
+            connection_count=load.connections,
+            p99_ms=pool.p99_ms,
+            burst_period_s=burst["period_s"],
+            burst_duty=burst["duty"],
+            idle_fraction=burst["idle_fraction"],
+            block_sizes=load.block_sizes,
+        )
+
+    def _prefill_volumes(self, cleanup: ExitStack) -> dict[str, LoadProcess]:
+        self._fleet.start_gateways(self._sockets)
+        loads = {}
+        for index, name in enumerate(self._local_pool_seeds):
+            workload = self._make_workload(name, self._sockets[index % len(self._sockets)])
+            loads[name] = cleanup.enter_context(closing(LoadProcess(self._cli.binary, workload)))
+        for load in loads.values():
+            load.wait_for_prefill()
+        self._hosts.wait_for_all()
+        time.sleep(TOKEN_REFILL_DELAY_S)
+        return loads
+
+    def _run_workloads(self, loads: dict[str, LoadProcess], monitor: Monitor | None) -> None:
+        self._hosts.wait_for_all()
+        self._log_progress("load started")
+        for load in loads.values():
+            load.start_workload()
+        start_time = time.monotonic()
+        if monitor:
+            monitor.start_polling()
+        for event in self._scenario.events:
+            time.sleep(max(0, start_time + event.at_s - time.monotonic()))
+            self._apply_event(event, monitor)
+        for load in loads.values():
+            load.wait_for_workload()
+        if monitor:
+            monitor.stop_polling()
+        self._hosts.wait_for_all()
+
+    def _apply_event(self, event: Event, monitor: Monitor | None) -> None:
+        action = getattr(self._actions, event.action)
+        names = []
+        if event.select is None:
+            action(**event.arguments)
+        elif monitor:
+            names = self._selector.select_servers(event.select, event.label)
+            monitor.record_fault(names)
+        for name in self._hosts.broadcast(names):
+            action(self._fleet.servers[name], **event.arguments)
+        self._log_progress(f"{event.action} {' '.join(names[:12]) or event.arguments}")
+
+    def _restart_processes(self) -> None:
+        self._log_progress("load finished; restarting every process")
+        self._fleet.kill_processes()
+        self._hosts.wait_for_all()
+        for server in self._fleet.servers.values():
+            if server.is_running:
+                self._fleet.start_server(server)
+        time.sleep(RESTART_DELAY_S)
+        self._fleet.start_gateways(self._sockets)
+
+    def _build_report(self, monitor: Monitor, raw_results: JsonObject) -> JsonObject:
+        (self._fleet.directory / "results.json").write_text(
+            json.dumps({"loads": raw_results, "pools": monitor.pools, "servers": monitor.servers})
+        )
+        results = {name: LoadResult(**result) for name, result in raw_results.items()}
+        summary = (
+            report.summarize_latency(self._scenario, results, monitor.affected_pools)
+            | report.summarize_repair(self._scenario, monitor)
+            | report.summarize_utilization(self._scenario)
+        )
+        failures = {
+            *monitor.failures,
+            *report.check_load_results(self._scenario, self._fleet, results),
+            *report.check_expectations(self._scenario.expect, summary),
+        }
+        return summary | {"failures": sorted(failures)}

@@ -1,0 +1,163 @@
+"""The contents of a scenario file. An unknown key is an error."""
+
+import dataclasses
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from harness.cli import JsonObject
+
+MIB = 1 << 20
+
+TARGET_FLAGS = {
+    "capacity_mib": "--capacity={}MiB",
+    "iops": "--iops={}",
+    "p99_ms": "--p99={}ms",
+    "copies": "--copies={}",
+    "write_percent": "--write-percent={}",
+}
+
+UNDO_ACTIONS = {
+    "kill": "restart",
+    "stop": "restart",
+    "pause": "resume",
+    "partition": "heal",
+    "slow_disk": "restore_disk_speed",
+    "drain": "cancel_drain",
+}
+
+
+@dataclass(frozen=True)
+class Generation:
+    name: str
+    count: int
+    capacity_mib: int
+    iops: int
+    bandwidth_mib_s: int
+    latency_us: int
+
+
+@dataclass(frozen=True)
+class Load:
+    rate_fraction: float
+    read_percent: float
+    block_sizes: list[list[int]]
+    zipf_theta: float
+    connections: int
+    burst: dict[str, float] | None = None
+    hot_fraction: float = 1
+
+
+@dataclass(frozen=True)
+class Pool:
+    capacity_mib: int
+    iops: int
+    p99_ms: float
+    copies: int
+    write_percent: int
+    prefill_mib: int
+    load: Load
+    # False for a tenant that exceeds its budget by request size rather than by rate_fraction.
+    is_scored: bool = True
+
+    @property
+    def costs(self) -> dict[str, int]:
+        """The device resources that the target needs."""
+        return {
+            "capacity_bytes": self.capacity_mib * MIB * self.copies,
+            "iops": self.iops * (100 + (self.copies - 1) * self.write_percent) // 100,
+        }
+
+    @property
+    def is_within_budget(self) -> bool:
+        return self.load.rate_fraction <= 1 and self.is_scored
+
+
+@dataclass(frozen=True)
+class Event:
+    at_s: float
+    action: str
+    select: JsonObject | None
+    label: str
+    # The remaining keys, which are passed to the action as keyword arguments.
+    arguments: JsonObject = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    description: str
+    seed: int
+    duration_s: float
+    rack_count: int
+    generations: dict[str, Generation]
+    pools: dict[str, Pool]
+    events: list[Event]
+    expect: JsonObject
+
+    @property
+    def initial_server_count(self) -> int:
+        return sum(generation.count for generation in self.generations.values())
+
+    @property
+    def max_server_count(self) -> int:
+        return self.initial_server_count + sum(
+            int(event.arguments["count"]) for event in self.events if event.action == "add"
+        )
+
+    @property
+    def last_event_s(self) -> float:
+        return max((event.at_s for event in self.events if event.action != "expect_state"), default=0)
+
+    def has_action(self, action: str) -> bool:
+        return any(event.action == action for event in self.events)
+
+
+def format_target(target: JsonObject) -> list[str]:
+    return [flag.format(target[key]) for key, flag in TARGET_FLAGS.items() if key in target]
+
+
+def _expand_event(entry: JsonObject, entry_index: int) -> list[Event]:
+    """Return the events of one entry, with its repetitions and undo actions."""
+    repeat = entry.pop("repeat", {"count": 1, "period_s": 0})
+    duration_s, undo_action = entry.pop("duration_s", None), entry.pop("undo", None)
+    at_s, action, select, label = (
+        entry.pop("at_s"),
+        entry.pop("action"),
+        entry.pop("select", None),
+        entry.pop("label", ""),
+    )
+    events = []
+    for repetition in range(repeat["count"]):
+        event = Event(
+            at_s + repetition * repeat["period_s"], action, select, label or f"{entry_index}.{repetition}", entry
+        )
+        events.append(event)
+        if duration_s is not None:
+            events.append(
+                dataclasses.replace(
+                    event,
+                    at_s=event.at_s + duration_s,
+                    action=undo_action or UNDO_ACTIONS[action],
+                    select={"label": event.label},
+                    arguments={},
+                )
+            )
+    return events
+
+
+def load_scenario(path: Path) -> Scenario:
+    document = json.loads(path.read_bytes())
+    fleet = document.pop("fleet")
+    pools = {}
+    for entry in document.pop("pools"):
+        prefix, count, load = entry.pop("prefix"), entry.pop("count"), Load(**entry.pop("load"))
+        pools.update({f"{prefix}-{index}": Pool(load=load, **entry) for index in range(count)})
+    events = [event for index, entry in enumerate(document.pop("events")) for event in _expand_event(entry, index)]
+    return Scenario(
+        rack_count=fleet["racks"],
+        generations={entry["name"]: Generation(**entry) for entry in fleet["generations"]},
+        pools=pools,
+        events=sorted(events, key=lambda event: event.at_s),
+        **document,
+    )

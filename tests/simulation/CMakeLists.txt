@@ -1,10 +1,20 @@
-file(GLOB runtime_sources CONFIGURE_DEPENDS runtime/*.cc)
-add_library(fedpool_simulated_runtime STATIC ${runtime_sources})
-target_include_directories(fedpool_simulated_runtime PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(fedpool_simulated_runtime PUBLIC fedpool_runtime)
+# Defines the library `name` from the sources in `directory`, linked to the remaining arguments.
+function(add_simulation_library name directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(${name} STATIC ${sources})
+  target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PUBLIC ${ARGN})
+endfunction()
+
+add_simulation_library(fedpool_simulated_runtime runtime fedpool_runtime)
 target_link_libraries(fedpool_test_support INTERFACE fedpool_simulated_runtime)
+
+add_simulation_library(fedpool_history history fedpool_base)
+add_executable(fedpool_check_history history/main.cc)
+target_link_libraries(fedpool_check_history PRIVATE fedpool_history)
 
 file(GLOB self_test_sources CONFIGURE_DEPENDS self_tests/*.cc)
 add_executable(simulation_self_test ${self_test_sources})
-target_link_libraries(simulation_self_test PRIVATE fedpool_test_support)
+target_link_libraries(simulation_self_test PRIVATE fedpool_history fedpool_test_support)
 add_test(NAME simulation_self_test COMMAND simulation_self_test)

@@ -12,7 +12,16 @@ void ByteQueue::push(Buffer data) {
   if (buffers_.empty() || !buffers_.back().try_append(data)) buffers_.push_back(std::move(data));
 }
 
+void ByteQueue::push_copy(ByteSpan data) {
+  constexpr size_t kMinAllocationBytes = 2000;
+  if (copy_space_.size() < data.size()) copy_space_ = Buffer::allocate(std::max(data.size(), kMinAllocationBytes));
+  std::copy_n(data.data(), data.size(), copy_space_.data());
+  push(copy_space_.get_slice(0, data.size()));
+  copy_space_.remove_prefix(data.size());
+}
+
 void ByteQueue::clear() {
+  copy_space_ = {};
   buffers_.clear();
   size_ = 0;
 }
@@ -34,6 +43,7 @@ void ByteQueue::drop_bytes(size_t byte_count) {
     buffers_.pop_front();
   }
   if (byte_count > 0) buffers_.front().remove_prefix(byte_count);
+  if (size_ == 0) copy_space_ = {};
 }
 
 Buffer ByteQueue::take_bytes(size_t byte_count) {

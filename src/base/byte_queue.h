@@ -13,10 +13,12 @@ namespace fedpool {
 class ByteQueue {
  public:
   void push(Buffer data);
+  void push_copy(ByteSpan data);
   void clear();
 
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] const std::deque<Buffer>& get_buffers() const { return buffers_; }
 
   // Copies the first output.size() bytes, and leaves them in the queue.
   void peek_bytes(std::span<uint8_t> output) const;
@@ -24,6 +26,8 @@ class ByteQueue {
   // Removes the first `byte_count` bytes. Copies them only if they span several buffers, so the result has no
   // particular alignment and may keep a larger allocation alive.
   Buffer take_bytes(size_t byte_count);
+  // Removes the first buffer. The queue must not be empty.
+  Buffer take_buffer() { return take_bytes(buffers_.front().size()); }
 
   template <typename Value>
     requires std::is_trivially_copyable_v<Value>
@@ -42,6 +46,7 @@ class ByteQueue {
 
  private:
   std::deque<Buffer> buffers_;  // None is empty.
+  Buffer copy_space_;           // Unused rest of the allocation that push_copy() fills.
   size_t size_ = 0;
 };
 

@@ -42,6 +42,8 @@ class Stream {
   // Whether the connection stays on this host.
   [[nodiscard]] virtual bool is_local() const = 0;
   [[nodiscard]] virtual Address get_peer_address() const = 0;
+  // Returns a value that is equal at both ends of a direct connection, and differs if a proxy lies between them.
+  [[nodiscard]] virtual std::string get_channel_binding() const { return {}; }
 };
 
 // Accepts connections until it is destroyed.

@@ -24,9 +24,8 @@ void Timer::cancel() {
   TimerSetHook::unlink();
 }
 
-void Scheduler::run_due_timers() {
-  const TimePoint now = get_time();
-  while (get_next_deadline().value_or(TimePoint::max()) <= now) {
+void Scheduler::run_timers_due_by(TimePoint time) {
+  while (get_next_deadline().value_or(TimePoint::max()) <= time) {
     Timer& timer = posted_timers_.empty() ? *scheduled_timers_.begin() : posted_timers_.front();
     timer.cancel();
     timer.callback_();

@@ -47,7 +47,8 @@ class Scheduler {
 
  protected:
   // Runs posted and expired timers until none remains.
-  void run_due_timers();
+  void run_due_timers() { run_timers_due_by(get_time()); }
+  void run_timers_due_by(TimePoint time);
   // Returns when run_due_timers() next has work: TimePoint::min() if a timer is posted, nullopt if none is pending.
   [[nodiscard]] std::optional<TimePoint> get_next_deadline() const;
   // Called when get_next_deadline() may have decreased.

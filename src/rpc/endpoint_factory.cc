@@ -1,0 +1,150 @@
+#include "rpc/endpoint_factory.h"
+
+#include <absl/container/node_hash_map.h>
+
+#include "base/log.h"
+#include "rpc/method_table.h"
+#include "runtime/memory_stream.h"
+
+namespace fedpool::rpc {
+namespace {
+
+constexpr Duration kConnectTimeout = 2s;
+constexpr Duration kMinReconnectInterval = 10ms;
+constexpr Duration kMaxReconnectInterval = 250ms;
+// How long the reconnect interval of an address is remembered after its link has closed.
+constexpr Duration kDestinationLifetime = 2s;
+constexpr Duration kRefusalLogInterval = 10s;
+
+class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
+ public:
+  NetworkEndpoint(Runtime& runtime, EndpointOptions options) : runtime_(runtime), options_(std::move(options)) {}
+
+  ~NetworkEndpoint() override {
+    for (const auto& [link_id, link] : links_) link->shut_down();
+  }
+
+  Status start_listening() {
+    if (!options_.listen_address) return absl::OkStatus();
+    auto listener = runtime_.get_network().listen(*options_.listen_address, [this](std::unique_ptr<Stream> stream) {
+      PeerLink& link = add_link(HandshakeRole::kServer, stream->get_peer_address());
+      link.start({}, authenticate_stream(runtime_, options_, HandshakeRole::kServer, std::move(stream)));
+    });
+    if (!listener.ok()) return listener.status();
+    listener_ = *std::move(listener);
+    return absl::OkStatus();
+  }
+
+  LinkPtr get_link(const Address& address) override { return get_outgoing_link(address); }
+  void set_frame_handler(FrameHandler* handler) override { frame_handler_ = handler; }
+
+ private:
+  struct Destination {
+    PeerLink* link = nullptr;
+    TimePoint next_attempt_time = TimePoint::min();
+    Duration reconnect_interval = kMinReconnectInterval;
+    std::optional<Timer> expiry_timer;  // Set while `link` is null.
+  };
+
+  Task<Result<Buffer>> call_method(Address address, uint32_t method_id, std::string body, Duration timeout) override {
+    const PeerLinkPtr link = get_outgoing_link(address);
+    co_return co_await link->call(method_id, std::move(body), timeout);
+  }
+
+  Registration register_method(uint32_t method_id, MethodHandler handler) override {
+    return methods_.register_method(method_id, std::move(handler));
+  }
+
+  PeerLink& add_link(HandshakeRole role, const Address& peer_address) {
+    const uint64_t link_id = ++last_link_id_;
+    Owner& owner = *this;
+    return *(links_[link_id] = std::make_shared<PeerLink>(runtime_, owner, role, peer_address, link_id));
+  }
+
+  PeerLinkPtr get_outgoing_link(const Address& address) {
+    Destination& destination = destinations_[address];
+    if (destination.link == nullptr || destination.link->is_closed()) {
+      const TimePoint now = runtime_.get_time();
+      const TimePoint attempt_time = std::max(now, destination.next_attempt_time);
+      destination.next_attempt_time = attempt_time + destination.reconnect_interval;
+      destination.reconnect_interval = std::min(2 * destination.reconnect_interval, kMaxReconnectInterval);
+      destination.expiry_timer.reset();
+      destination.link = &add_link(HandshakeRole::kClient, address);
+      const bool is_own_address = address == options_.listen_address || address == options_.advertised_address;
+      destination.link->start(attempt_time - now, is_own_address ? connect_to_self() : connect_to_peer(address));
+    }
+    return destination.link->shared_from_this();
+  }
+
+  Task<Result<AuthenticatedStream>> connect_to_peer(Address address) {
+    auto stream = co_await runtime_.get_network().connect(std::move(address), kConnectTimeout);
+    if (!stream.ok()) co_return absl::UnavailableError(stream.status().message());
+    co_return co_await authenticate_stream(runtime_, options_, HandshakeRole::kClient, *std::move(stream));
+  }
+
+  Task<Result<AuthenticatedStream>> connect_to_self() {
+    auto [client_end, server_end] = create_stream_pair(runtime_);
+    PeerLink& server_link = add_link(HandshakeRole::kServer, server_end->get_peer_address());
+    server_link.start({}, skip_handshake(std::move(server_end)));
+    return skip_handshake(std::move(client_end));
+  }
+
+  static Task<Result<AuthenticatedStream>> skip_handshake(std::unique_ptr<Stream> stream) {
+    co_return AuthenticatedStream{std::move(stream)};
+  }
+
+  void handle_data_frame(const LinkPtr& link, Frame frame) override {
+    if (frame_handler_ != nullptr) frame_handler_->handle_frame(link, frame.header, std::move(frame.payload));
+  }
+
+  void handle_request(PeerLinkPtr link, Frame frame) override {
+    methods_.dispatch_request(std::move(link), std::move(frame));
+  }
+
+  void handle_link_close(const PeerLinkPtr& link) override {
+    links_.erase(link->get_link_id());
+    log_link_close(link->get_close_error());
+    release_destination(*link);
+    if (frame_handler_ != nullptr) frame_handler_->handle_link_close(link);
+  }
+
+  void release_destination(const PeerLink& link) {
+    const auto position = destinations_.find(link.get_peer_address());
+    if (position == destinations_.end() || position->second.link != &link) return;
+    Destination& destination = position->second;
+    destination.link = nullptr;
+    if (link.has_received_input()) destination.reconnect_interval = kMinReconnectInterval;
+    destination.expiry_timer.emplace(
+        runtime_, [this, address = &position->first] { destinations_.erase(destinations_.find(*address)); });
+    destination.expiry_timer->start_after(kDestinationLifetime);
+  }
+
+  // An endpoint without a listener belongs to a command, which reports the error itself.
+  void log_link_close(const Status& error) {
+    if (absl::IsUnavailable(error) || !listener_ || runtime_.get_time() < next_refusal_log_time_) {
+      return log_debug("link closed: {}", get_message(error));
+    }
+    next_refusal_log_time_ = runtime_.get_time() + kRefusalLogInterval;
+    log_warning("link refused: {}", get_message(error));
+  }
+
+  Runtime& runtime_;
+  EndpointOptions options_;
+  FrameHandler* frame_handler_ = nullptr;
+  MethodTable methods_;
+  uint64_t last_link_id_ = 0;
+  absl::btree_map<uint64_t, PeerLinkPtr> links_;
+  absl::node_hash_map<Address, Destination> destinations_;
+  TimePoint next_refusal_log_time_ = TimePoint::min();
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Endpoint>> create_endpoint(Runtime& runtime, EndpointOptions options) {
+  auto endpoint = std::make_unique<NetworkEndpoint>(runtime, std::move(options));
+  FEDPOOL_RETURN_IF_ERROR(endpoint->start_listening());
+  return endpoint;
+}
+
+}  // namespace fedpool::rpc

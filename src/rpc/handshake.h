@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "base/byte_queue.h"
+#include "rpc/endpoint_factory.h"
+
+// Mutual authentication of a peer link.
+//
+//   client -> server   Hello
+//   server -> client   Hello
+//   with encryption:   a TLS 1.3 handshake whose pre-shared key is a MAC of both Hello messages
+//   without:           the server and then the client send a MAC of both Hello messages
+//
+// Encryption is used if either side asks for it, or if the channel bindings differ. The latter keeps a local process
+// from relaying the handshake between two peers and then injecting frames.
+
+namespace fedpool::rpc {
+
+inline constexpr Duration kHandshakeTimeout = 5s;
+
+enum class HandshakeRole { kClient, kServer };
+
+struct AuthenticatedStream {
+  // The caller must set its handler before returning to the event loop.
+  std::unique_ptr<Stream> stream;
+  // Bytes that followed the handshake.
+  Buffer early_input;
+};
+
+// Errors: kUnauthenticated (another secret), kFailedPrecondition (another protocol or wire version), kUnavailable.
+Task<Result<AuthenticatedStream>> authenticate_stream(Runtime& runtime, const EndpointOptions& options,
+                                                      HandshakeRole role, std::unique_ptr<Stream> stream);
+
+}  // namespace fedpool::rpc

@@ -1,0 +1,193 @@
+#include "rpc/peer_link.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/check.h"
+#include "base/test_hooks.h"
+
+namespace fedpool::rpc {
+namespace {
+
+Status make_message_size_error(size_t byte_count) {
+  return absl::ResourceExhaustedError(
+      fmt::format("a message of {} bytes exceeds the limit of {} bytes", byte_count, kMaxFramePayloadBytes));
+}
+
+}  // namespace
+
+PeerLink::PeerLink(Scheduler& scheduler, Owner& owner, HandshakeRole role, Address peer_address, uint64_t link_id)
+    : scheduler_(scheduler),
+      owner_(owner),
+      role_(role),
+      peer_address_(std::move(peer_address)),
+      link_id_(link_id),
+      early_input_timer_(scheduler, [this] { handle_data({}); }),
+      liveness_timer_(scheduler, [this] { check_liveness(); }),
+      close_timer_(scheduler, [this] {
+        release_resources();
+        owner_.handle_link_close(shared_from_this());
+      }) {}
+
+void PeerLink::start(Duration delay, Task<Result<AuthenticatedStream>> connection) {
+  tasks_.spawn(establish(delay, std::move(connection)));
+}
+
+Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> connection) {
+  if (delay > Duration::zero()) co_await sleep_for(scheduler_, delay);
+  Result<AuthenticatedStream> result = co_await connection;
+  if (!result.ok()) co_return close(result.status().code(), get_message(result.status()));
+  stream_ = std::move(result->stream);
+  stream_->set_handler(*this);
+  while (!queued_output_.empty()) stream_->write(queued_output_.take_buffer());
+  if (role_ == HandshakeRole::kClient) liveness_timer_.start_after(kPingInterval);
+  input_.push(std::move(result->early_input));
+  if (!input_.empty()) early_input_timer_.post();
+}
+
+void PeerLink::send_frame(ByteSpan header, Buffer payload) {
+  FEDPOOL_CHECK(header.size() <= kMaxFrameHeaderBytes && payload.size() <= kMaxFramePayloadBytes,
+                "header_bytes={} payload_bytes={}", header.size(), payload.size());
+  write_frame(FrameType::kData, header, std::move(payload));
+}
+
+size_t PeerLink::get_pending_write_bytes() const {
+  return stream_ ? stream_->get_pending_write_bytes() : queued_output_.size();
+}
+
+void PeerLink::write_frame(FrameType type, ByteSpan header, Buffer payload) {
+  if (get_pending_write_bytes() > kMaxPendingWriteBytes)
+    close(absl::StatusCode::kUnavailable, "the send queue is full");
+  if (is_closed()) return;
+  const FramePrefix prefix{type, static_cast<uint32_t>(header.size()), static_cast<uint32_t>(payload.size())};
+  if (stream_) {
+    stream_->write_copy(get_object_bytes(prefix));
+    if (!header.empty()) stream_->write_copy(header);
+    if (!payload.empty()) stream_->write(std::move(payload));
+  } else {
+    queued_output_.push_copy(get_object_bytes(prefix));
+    queued_output_.push_copy(header);
+    queued_output_.push(std::move(payload));
+  }
+  is_answer_expected_ = true;
+  if (std::exchange(is_idle_, false)) liveness_timer_.start_after(kPingInterval);
+}
+
+Task<Result<Buffer>> PeerLink::call(uint32_t method_id, std::string body, Duration timeout) {
+  if (body.size() > kMaxFramePayloadBytes) co_return make_message_size_error(body.size());
+  const CallHeader header{.call_id = ++last_call_id_, .method_id = method_id};
+  write_frame(FrameType::kRequest, get_object_bytes(header), Buffer::copy_from(to_bytes(body)));
+
+  PendingCall call{Condition(scheduler_)};
+  pending_calls_.emplace(header.call_id, &call);
+  const absl::Cleanup unregister_call = [&] { pending_calls_.erase(header.call_id); };
+  if (!is_closed()) co_await call.completed.wait_for(timeout);
+  if (call.response) co_return *std::move(call.response);
+  if (is_closed()) co_return close_error_;
+  co_return absl::DeadlineExceededError(fmt::format("{}: no response within {} ms", peer_address_, timeout / 1ms));
+}
+
+void PeerLink::send_response(uint64_t call_id, const Result<std::string>& response) {
+  if (response.ok() && response->size() > kMaxFramePayloadBytes) {
+    return send_response(call_id, make_message_size_error(response->size()));
+  }
+  const CallHeader header{.call_id = call_id, .status_code = static_cast<uint32_t>(response.status().code())};
+  write_frame(FrameType::kResponse, get_object_bytes(header),
+              Buffer::copy_from(response.ok() ? to_bytes(*response) : to_bytes(get_message(response.status()))));
+}
+
+void PeerLink::handle_data(Buffer data) {
+  const LinkPtr self = shared_from_this();
+  last_input_time_ = scheduler_.get_time();
+  is_answer_expected_ = false;
+  unanswered_ping_count_ = 0;
+  input_.push(std::move(data));
+  while (!is_closed() && !input_.empty()) {
+    Result<std::optional<Frame>> frame = take_frame(input_);
+    if (!frame.ok()) return close(absl::StatusCode::kUnavailable, get_message(frame.status()));
+    if (!*frame) return report_progress();
+    dispatch_frame(self, **std::move(frame));
+  }
+}
+
+void PeerLink::handle_close(Status status) {
+  close(absl::StatusCode::kUnavailable, status.ok() ? "the peer closed the connection" : get_message(status));
+}
+
+void PeerLink::dispatch_frame(const LinkPtr& self, Frame frame) {
+  switch (frame.type) {
+    case FrameType::kData:
+      return owner_.handle_data_frame(self, std::move(frame));
+    case FrameType::kRequest:
+      return owner_.handle_request(shared_from_this(), std::move(frame));
+    case FrameType::kResponse:
+      return complete_call(std::move(frame));
+    case FrameType::kPing:
+      return write_frame(FrameType::kPong, {}, {});
+    case FrameType::kPong:
+      return;
+  }
+}
+
+void PeerLink::complete_call(Frame frame) {
+  const CallHeader header = frame.get_call_header();
+  const auto position = pending_calls_.find(header.call_id);
+  if (position == pending_calls_.end()) return;
+  PendingCall& call = *position->second;
+  if (header.status_code == 0) {
+    call.response = std::move(frame.payload);
+  } else {
+    call.response = Status(static_cast<absl::StatusCode>(header.status_code), std::string(to_text(frame.payload)));
+  }
+  call.completed.notify_all();
+}
+
+// On a slow network the client's pings wait behind its large frames, so the server answers before they arrive.
+void PeerLink::report_progress() {
+  if (role_ == HandshakeRole::kClient || last_input_time_ < next_progress_report_time_) return;
+  next_progress_report_time_ = last_input_time_ + kPingInterval;
+  write_frame(FrameType::kPong, {}, {});
+}
+
+// Counts pings instead of elapsed time, so that a pause of this process does not close the link.
+void PeerLink::check_liveness() {
+  const Duration silence = has_received_input() ? scheduler_.get_time() - last_input_time_ : Duration::max();
+  if (!is_answer_expected_ && pending_calls_.empty()) {
+    if (is_idle_ && silence >= kIdleTimeout && weak_from_this().use_count() == 1) {
+      return close(absl::StatusCode::kUnavailable, "the link is idle");
+    }
+    is_idle_ = true;
+    return liveness_timer_.start_after(kIdleTimeout);
+  }
+  if (silence >= kPingInterval) {
+    if (++unanswered_ping_count_ >= kSilenceTimeout / kPingInterval) {
+      FEDPOOL_COVER("rpc.silent_link_closed");
+      return close(absl::StatusCode::kUnavailable, "the peer does not respond");
+    }
+    write_frame(FrameType::kPing, {}, {});
+  }
+  liveness_timer_.start_after(kPingInterval);
+}
+
+void PeerLink::close(absl::StatusCode code, std::string_view reason) {
+  if (is_closed()) return;
+  close_error_ = Status(code, fmt::format("{}: {}", peer_address_, reason));
+  close_timer_.post();
+  for (const auto& [call_id, call] : pending_calls_) call->completed.notify_all();
+}
+
+void PeerLink::shut_down() {
+  close(absl::StatusCode::kUnavailable, "the endpoint was destroyed");
+  close_timer_.cancel();
+  release_resources();
+}
+
+void PeerLink::release_resources() {
+  tasks_.cancel_all();
+  early_input_timer_.cancel();
+  liveness_timer_.cancel();
+  stream_.reset();
+  queued_output_.clear();
+  input_.clear();
+}
+
+}  // namespace fedpool::rpc

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/task_scope.h"
+#include "rpc/endpoint.h"
+#include "rpc/frame.h"
+#include "rpc/handshake.h"
+#include "runtime/condition.h"
+
+namespace fedpool::rpc {
+
+class PeerLink;
+using PeerLinkPtr = std::shared_ptr<PeerLink>;
+
+// Frames, calls and failure detection on one connection.
+//
+// The client side detects a dead connection: while it awaits an answer it pings a silent peer, and closes the link
+// after kSilenceTimeout. Otherwise TCP's exponential retransmission delay would outlast a partition by as long again.
+class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink>, private StreamHandler {
+ public:
+  static constexpr Duration kPingInterval = 500ms;
+  static constexpr Duration kSilenceTimeout = 3s;
+  static constexpr Duration kIdleTimeout = 30s;
+
+  // Holds exactly one reference to each open link. Callbacks run from the event loop.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void handle_data_frame(const LinkPtr& link, Frame frame) = 0;
+    virtual void handle_request(PeerLinkPtr link, Frame frame) = 0;
+    virtual void handle_link_close(const PeerLinkPtr& link) = 0;
+  };
+
+  PeerLink(Scheduler& scheduler, Owner& owner, HandshakeRole role, Address peer_address, uint64_t link_id);
+
+  // Runs `connection` after `delay`. Frames are queued until it completes.
+  void start(Duration delay, Task<Result<AuthenticatedStream>> connection);
+  // Closes the link without a callback to the owner.
+  void shut_down();
+
+  void send_frame(ByteSpan header, Buffer payload) override;
+  [[nodiscard]] bool is_closed() const override { return !close_error_.ok(); }
+  [[nodiscard]] size_t get_pending_write_bytes() const override;
+
+  // The caller must hold a reference to the link until the task ends.
+  Task<Result<Buffer>> call(uint32_t method_id, std::string body, Duration timeout);
+  void send_response(uint64_t call_id, const Result<std::string>& response);
+
+  [[nodiscard]] uint64_t get_link_id() const { return link_id_; }
+  [[nodiscard]] const Address& get_peer_address() const { return peer_address_; }
+  [[nodiscard]] const Status& get_close_error() const { return close_error_; }
+  [[nodiscard]] bool has_received_input() const { return last_input_time_ != TimePoint::min(); }
+
+ private:
+  struct PendingCall {
+    Condition completed;
+    std::optional<Result<Buffer>> response;
+  };
+
+  Task<> establish(Duration delay, Task<Result<AuthenticatedStream>> connection);
+  void write_frame(FrameType type, ByteSpan header, Buffer payload);
+  void handle_data(Buffer data) override;
+  void handle_close(Status status) override;
+  void dispatch_frame(const LinkPtr& self, Frame frame);
+  void complete_call(Frame frame);
+  void report_progress();
+  void check_liveness();
+  void close(absl::StatusCode code, std::string_view reason);
+  void release_resources();
+
+  Scheduler& scheduler_;
+  Owner& owner_;
+  HandshakeRole role_;
+  Address peer_address_;
+  uint64_t link_id_;
+
+  std::unique_ptr<Stream> stream_;  // Null while connecting.
+  ByteQueue queued_output_;         // Used while connecting.
+  ByteQueue input_;
+  Status close_error_;
+
+  uint64_t last_call_id_ = 0;
+  absl::btree_map<uint64_t, PendingCall*> pending_calls_;
+
+  TimePoint last_input_time_ = TimePoint::min();
+  TimePoint next_progress_report_time_ = TimePoint::min();
+  bool is_answer_expected_ = false;  // A frame was sent after the last input.
+  bool is_idle_ = false;             // liveness_timer_ measures kIdleTimeout.
+  int unanswered_ping_count_ = 0;
+
+  Timer early_input_timer_;
+  Timer liveness_timer_;
+  Timer close_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::rpc

@@ -1,0 +1,308 @@
+#include "runtime/tls_stream.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <array>
+#include <boost/endian/conversion.hpp>
+
+#include "base/byte_queue.h"
+#include "base/check.h"
+#include "base/task_scope.h"
+#include "runtime/condition.h"
+#include "runtime/tls_identity.h"
+
+namespace fedpool {
+namespace {
+
+constexpr size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+// Reading from the transport pauses while this much input cannot be processed.
+constexpr size_t kMaxBufferedInputBytes = 128 * kKiB;
+
+std::string take_openssl_error() {
+  const char* reason = ERR_reason_error_string(ERR_peek_error());
+  ERR_clear_error();
+  return reason != nullptr ? reason : "unknown error";
+}
+
+class TlsStream final : public Stream, private StreamHandler {
+ public:
+  TlsStream(Scheduler& scheduler, std::unique_ptr<Stream> transport, Duration handshake_timeout)
+      : transport_(std::move(transport)),
+        handshake_deadline_(scheduler.get_time() + handshake_timeout),
+        handshake_event_(scheduler),
+        read_timer_(scheduler, [this] { deliver_input(); }),
+        write_timer_(scheduler, [this] { encrypt_output(); }) {
+    FEDPOOL_CHECK(session_ && input_bio_ && output_bio_, "cannot create a TLS session: {}", take_openssl_error());
+    SSL_set_bio(session_.get(), input_bio_, output_bio_);
+    SSL_set_app_data(session_.get(), this);
+    transport_->set_handler(*this);
+    transport_->set_reading(true);
+  }
+
+  Task<Status> connect(const TlsClientOptions& options) {
+    identity_ = options.identity;
+    key_ = options.key;
+    SSL_set_connect_state(session_.get());
+    return run_handshake();
+  }
+
+  Task<Status> accept(const TlsServerOptions& options) {
+    find_key_ = options.find_key;
+    if (options.allows_tls_1_2) SSL_set_min_proto_version(session_.get(), TLS1_2_VERSION);
+    SSL_set_accept_state(session_.get());
+    return run_handshake();
+  }
+
+  [[nodiscard]] const std::string& get_identity() const { return *identity_; }
+
+  void set_handler(StreamHandler& handler) override {
+    handler_ = &handler;
+    read_timer_.post();
+  }
+  void set_reading(bool is_enabled) override {
+    if (std::exchange(is_reading_, is_enabled) == is_enabled) return;
+    transport_->set_reading(is_enabled);
+    read_timer_.post();
+  }
+  void write(Buffer data) override {
+    plaintext_output_.push(std::move(data));
+    write_timer_.post();
+  }
+  void write_copy(ByteSpan data) override {
+    plaintext_output_.push_copy(data);
+    write_timer_.post();
+  }
+  [[nodiscard]] size_t get_pending_write_bytes() const override {
+    return plaintext_output_.size() + transport_->get_pending_write_bytes();
+  }
+  [[nodiscard]] bool is_peer_closed() const override { return close_status_ || transport_->is_peer_closed(); }
+  [[nodiscard]] bool is_local() const override { return transport_->is_local(); }
+  [[nodiscard]] Address get_peer_address() const override { return transport_->get_peer_address(); }
+
+ private:
+  static SSL_CTX* create_context() {
+    SSL_CTX* context = SSL_CTX_new(TLS_method());
+    // The key callbacks imply SHA-256 in TLS 1.3. The TLS 1.2 suites all have forward secrecy.
+    FEDPOOL_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") == 1 &&
+                      SSL_CTX_set_cipher_list(context, "ECDHE-PSK-CHACHA20-POLY1305:DHE-PSK-AES128-GCM-SHA256") == 1,
+                  "cannot configure OpenSSL: {}", take_openssl_error());
+    SSL_CTX_set_dh_auto(context, 1);
+    SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION | SSL_OP_CIPHER_SERVER_PREFERENCE);
+    SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_num_tickets(context, 0);
+    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+    SSL_CTX_set_client_hello_cb(context, inspect_client_hello, nullptr);
+    SSL_CTX_set_psk_server_callback(context, provide_server_key);
+    SSL_CTX_set_psk_client_callback(context, provide_client_key);
+    return context;
+  }
+
+  static SSL* create_session() {
+    static SSL_CTX* const context = create_context();
+    return SSL_new(context);
+  }
+
+  static TlsStream& get_stream(SSL* session) { return *static_cast<TlsStream*>(SSL_get_app_data(session)); }
+
+  // Suspends the handshake once the identity of a TLS 1.3 client is known.
+  static int inspect_client_hello(SSL* session, int* /*alert*/, void* /*argument*/) {
+    TlsStream& stream = get_stream(session);
+    const uint8_t* extension = nullptr;
+    size_t size = 0;
+    if (stream.identity_ || SSL_client_hello_get0_ext(session, TLSEXT_TYPE_psk, &extension, &size) != 1) {
+      return SSL_CLIENT_HELLO_SUCCESS;
+    }
+    stream.identity_ = parse_psk_extension_identity({extension, size});
+    return stream.identity_ ? SSL_CLIENT_HELLO_RETRY : SSL_CLIENT_HELLO_SUCCESS;
+  }
+
+  static unsigned provide_server_key(SSL* session, const char* identity, uint8_t* key, unsigned key_capacity) {
+    TlsStream& stream = get_stream(session);
+    return identity != nullptr && stream.identity_ == identity ? stream.copy_key({key, key_capacity}) : 0;
+  }
+
+  static unsigned provide_client_key(SSL* session, const char* /*hint*/, char* identity, unsigned identity_capacity,
+                                     uint8_t* key, unsigned key_capacity) {
+    TlsStream& stream = get_stream(session);
+    if (stream.identity_->size() >= identity_capacity) return 0;
+    std::copy_n(stream.identity_->c_str(), stream.identity_->size() + 1, identity);
+    return stream.copy_key({key, key_capacity});
+  }
+
+  unsigned copy_key(std::span<uint8_t> output) {
+    if (!key_ || key_->empty() || key_->size() > output.size()) return 0;
+    std::ranges::copy(*key_, output.begin());
+    return key_->size();
+  }
+
+  Task<Status> run_handshake() {
+    while (true) {
+      if (identity_ && !key_) FEDPOOL_CO_RETURN_IF_ERROR(co_await load_key());
+      ERR_clear_error();
+      const int error = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
+      send_ciphertext();
+      if (error == SSL_ERROR_NONE) break;
+      if (error == SSL_ERROR_WANT_CLIENT_HELLO_CB) continue;
+      if (error != SSL_ERROR_WANT_READ) co_return co_await fail_handshake(take_openssl_error());
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await read_handshake_record());
+    }
+    // A TLS 1.3 server may ignore the key and present a certificate, which proves nothing here.
+    if (SSL_is_server(session_.get()) == 0 && SSL_session_reused(session_.get()) == 0) {
+      co_return absl::UnauthenticatedError("TLS handshake failed: the server did not use the pre-shared key");
+    }
+    co_return absl::OkStatus();
+  }
+
+  // Waits until the alert is sent, because closing the transport would discard it.
+  Task<Status> fail_handshake(std::string reason) {
+    while (transport_->get_pending_write_bytes() > 0 && (co_await wait_for_transport()).ok()) {
+    }
+    if (!key_status_.ok()) reason = get_message(key_status_);
+    co_return absl::UnauthenticatedError("TLS handshake failed: " + reason);
+  }
+
+  Task<Status> load_key() {
+    TaskScope lookup;
+    lookup.spawn([this]() -> Task<> {
+      const Result<std::string> key = co_await find_key_(*identity_);
+      key_status_ = key.status();
+      key_ = key.value_or("");
+      handshake_event_.notify_all();
+    });
+    while (!key_) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_transport());
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> read_handshake_record() {
+    using RecordHeader = std::array<uint8_t, SSL3_RT_HEADER_LENGTH>;
+    while (ciphertext_input_.size() < sizeof(RecordHeader)) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_transport());
+    const auto header = ciphertext_input_.peek_value<RecordHeader>();
+    if (header[1] != SSL3_VERSION_MAJOR) co_return absl::UnauthenticatedError("the peer did not send a TLS record");
+    const size_t size = sizeof(header) + boost::endian::load_big_u16(&header[3]);
+    while (ciphertext_input_.size() < size) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_transport());
+    const Buffer record = ciphertext_input_.take_bytes(size);
+    if (!identity_) identity_ = parse_key_exchange_identity(record);
+    BIO_write(input_bio_, record.data(), static_cast<int>(size));
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> wait_for_transport() {
+    if (close_status_) co_return absl::UnavailableError("the peer disconnected during the TLS handshake");
+    transport_->set_reading(ciphertext_input_.size() < kMaxBufferedInputBytes);
+    if (co_await handshake_event_.wait_until(handshake_deadline_)) co_return absl::OkStatus();
+    co_return absl::DeadlineExceededError("the TLS handshake timed out");
+  }
+
+  void handle_data(Buffer data) override {
+    ciphertext_input_.push(std::move(data));
+    if (handler_ != nullptr) return deliver_input();
+    if (ciphertext_input_.size() >= kMaxBufferedInputBytes) transport_->set_reading(false);
+    handshake_event_.notify_all();
+  }
+
+  void handle_drain() override {
+    handshake_event_.notify_all();
+    if (handler_ != nullptr && plaintext_output_.empty()) handler_->handle_drain();
+  }
+
+  void handle_close(Status status) override {
+    if (!close_status_) close_status_ = std::move(status);
+    handshake_event_.notify_all();
+    read_timer_.post();
+  }
+
+  // Makes at most one callback, because the handler may destroy this stream.
+  void deliver_input() {
+    if (handler_ == nullptr) return;
+    if (is_reading_) {
+      transport_->set_reading(true);
+      Buffer plaintext = decrypt_input();
+      if (close_status_) read_timer_.post();
+      if (!plaintext.empty()) return handler_->handle_data(std::move(plaintext));
+    }
+    if (close_status_ && (is_reading_ || !close_status_->ok())) {
+      std::exchange(handler_, nullptr)->handle_close(*close_status_);
+    }
+  }
+
+  Buffer decrypt_input() {
+    if (ciphertext_input_.empty()) return {};
+    // The session may hold the first part of one record.
+    Buffer plaintext = Buffer::allocate(ciphertext_input_.size() + SSL3_RT_MAX_PACKET_SIZE);
+    for (const Buffer& data : ciphertext_input_.get_buffers()) {
+      BIO_write(input_bio_, data.data(), static_cast<int>(data.size()));
+    }
+    ciphertext_input_.clear();
+    size_t size = 0;
+    size_t read_bytes = 0;
+    while (SSL_read_ex(session_.get(), plaintext.data() + size, plaintext.size() - size, &read_bytes) == 1) {
+      size += read_bytes;
+    }
+    const int error = SSL_get_error(session_.get(), 0);
+    if (error == SSL_ERROR_ZERO_RETURN) {
+      handle_close(absl::OkStatus());
+    } else if (error != SSL_ERROR_WANT_READ) {
+      handle_close(absl::UnavailableError("cannot decrypt a TLS record: " + take_openssl_error()));
+    }
+    return plaintext.get_slice(0, size);
+  }
+
+  void encrypt_output() {
+    while (!plaintext_output_.empty()) {
+      const Buffer record = plaintext_output_.take_bytes(std::min(plaintext_output_.size(), kMaxRecordBytes));
+      if (SSL_write(session_.get(), record.data(), static_cast<int>(record.size())) <= 0) {
+        plaintext_output_.clear();
+        handle_close(absl::UnavailableError("cannot encrypt a TLS record: " + take_openssl_error()));
+      }
+      send_ciphertext();
+    }
+  }
+
+  void send_ciphertext() {
+    Buffer ciphertext = Buffer::allocate(BIO_ctrl_pending(output_bio_));
+    if (ciphertext.empty()) return;
+    BIO_read(output_bio_, ciphertext.data(), static_cast<int>(ciphertext.size()));
+    transport_->write(std::move(ciphertext));
+  }
+
+  std::unique_ptr<Stream> transport_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> session_{create_session(), SSL_free};
+  BIO* input_bio_ = BIO_new(BIO_s_mem());  // Both are owned by session_.
+  BIO* output_bio_ = BIO_new(BIO_s_mem());
+  ByteQueue ciphertext_input_;
+  ByteQueue plaintext_output_;
+
+  TimePoint handshake_deadline_;
+  decltype(TlsServerOptions::find_key) find_key_;
+  std::optional<std::string> identity_;
+  std::optional<std::string> key_;  // An empty string if find_key_ failed with key_status_.
+  Status key_status_;
+
+  StreamHandler* handler_ = nullptr;
+  bool is_reading_ = true;
+  std::optional<Status> close_status_;
+  Condition handshake_event_;
+  Timer read_timer_;
+  Timer write_timer_;
+};
+
+}  // namespace
+
+Task<Result<AcceptedTlsStream>> accept_tls(Scheduler& scheduler, std::unique_ptr<Stream> transport,
+                                           TlsServerOptions options) {
+  auto stream = std::make_unique<TlsStream>(scheduler, std::move(transport), options.timeout);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await stream->accept(options));
+  std::string identity = stream->get_identity();
+  co_return AcceptedTlsStream{std::move(stream), std::move(identity)};
+}
+
+Task<Result<std::unique_ptr<Stream>>> connect_tls(Scheduler& scheduler, std::unique_ptr<Stream> transport,
+                                                  TlsClientOptions options) {
+  auto stream = std::make_unique<TlsStream>(scheduler, std::move(transport), options.timeout);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await stream->connect(options));
+  co_return std::move(stream);
+}
+
+}  // namespace fedpool

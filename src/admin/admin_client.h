@@ -1,0 +1,86 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "directory/cluster_init.h"
+#include "directory/directory_client.h"
+#include "membership/fleet_client.h"
+#include "pool/pool.pb.h"
+#include "rpc/endpoint.h"
+#include "runtime/runtime.h"
+
+namespace fedpool::admin {
+
+struct ClusterStatus {
+  std::vector<proto::RackSummary> racks;
+  std::vector<proto::PoolStatus> pools;
+};
+
+enum class CreateOutcome {
+  kCreated,
+  kAlreadyExists,  // With the same name and the same parameters.
+  kWouldFit,       // A dry run found room.
+};
+
+using DrainStatus = proto::GetDrainStatusRequest::Response;
+// The fields to change; pool_id is ignored.
+using TargetChange = proto::SetPoolTargetRequest;
+
+// Every administrative operation, for the command line, the HTTP API and the simulator. Calls may run concurrently;
+// the client must outlive them. Each may be repeated after kUnavailable or kDeadlineExceeded. Lists are sorted by name.
+class AdminClient {
+ public:
+  // `runtime` and `endpoint` must outlive the client. `join_addresses` may contain dead and silent addresses.
+  AdminClient(Runtime& runtime, rpc::Endpoint& endpoint, const std::vector<Address>& join_addresses);
+
+  Task<Result<directory::InitResult>> initialize_cluster();
+  Task<Result<ClusterStatus>> get_cluster_status();
+
+  Task<Result<std::vector<proto::ServerRecord>>> list_servers();
+  // Returns once the server has recorded the change.
+  Task<Status> set_drain(std::string server_name, bool is_draining);
+  Task<Result<DrainStatus>> get_drain_status(std::string server_name);
+  // Declares that the server and its disk are permanently gone. Refuses a server that is running and not drained.
+  Task<Status> remove_server(std::string server_name);
+
+  // Returns once the grants are held. Holds nothing on failure: kResourceExhausted names the shortfall, and
+  // kAlreadyExists means that the pool exists with another target.
+  Task<Result<CreateOutcome>> create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run = false);
+  // Returns the new target once it is committed.
+  Task<Result<proto::PoolTarget>> set_pool_target(std::string pool_name, TargetChange change);
+  // Deletes the volumes too.
+  Task<Status> delete_pool(std::string pool_name);
+  // These two report the last known values of a pool whose manager is silent.
+  Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
+  Task<Result<std::vector<proto::PoolStatus>>> list_pools();
+  // Oldest first.
+  Task<Result<std::vector<proto::PoolEvent>>> list_pool_events(std::string pool_name);
+
+  // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size.
+  Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
+  Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
+  Task<Status> delete_volume(std::string pool_name, std::string volume_name);
+
+  // The identity of a credential is "POOL+LABEL". Issuing it again returns the same key.
+  Task<Result<proto::PoolCredential>> issue_credential(std::string pool_name, std::string label);
+  Task<Status> revoke_credential(std::string pool_name, std::string label);
+  // Returns the labels.
+  Task<Result<std::vector<std::string>>> list_credentials(std::string pool_name);
+
+ private:
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_manager(std::string pool_name, Request request);
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_server(std::string server_name, Request request);
+  Task<Status> send_pool_creation(proto::CreatePoolRequest request);
+  Task<proto::PoolStatus> fetch_pool_status(proto::PoolRef pool);
+
+  Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
+  std::vector<Address> join_addresses_;
+  membership::FleetClient fleet_;
+  directory::DirectoryClient directory_;
+};
+
+}  // namespace fedpool::admin

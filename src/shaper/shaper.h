@@ -8,6 +8,7 @@
 #include "base/task.h"
 #include "runtime/device.h"
 #include "runtime/scheduler.h"
+#include "shaper/metered_device.h"
 
 namespace fedpool::shaper {
 
@@ -34,25 +35,14 @@ struct PoolCounters {
   uint64_t rejected_count = 0;
 };
 
-struct DeviceHealth {
-  // Measured over declared service time, averaged over seconds. Near or below 1 for a healthy device.
-  double slowdown = 1;
-  bool is_slow = false;     // Has delivered far less than declared for seconds: move the replicas off.
-  bool is_stalled = false;  // Has operations pending, and has completed none for seconds.
-};
-
-struct DeviceCounters {
-  uint64_t operation_count = 0;
-  double io_units = 0;
-  Duration busy_time{};  // By the declared profile.
-};
-
 class Shaper;
 
-// The right to run one store operation. Start the operation without delay, and hold the permit until it completes.
 struct PermitReleaser {
   void operator()(Shaper* shaper) const;
+  Duration service_time{};
 };
+
+// The right to run one store operation. Start the operation without delay, and hold the permit until it completes.
 using Permit = std::unique_ptr<Shaper, PermitReleaser>;
 
 // The I/O scheduler of one device. It must outlive its permits and the tasks that wait for one.
@@ -79,10 +69,10 @@ class Shaper {
 
  private:
   friend PermitReleaser;
-  virtual void release_permit() = 0;
+  virtual void release_permit(Duration service_time) = 0;
 };
 
-inline void PermitReleaser::operator()(Shaper* shaper) const { shaper->release_permit(); }
+inline void PermitReleaser::operator()(Shaper* shaper) const { shaper->release_permit(service_time); }
 
 // `scheduler` and `device` must outlive the result. `profile` is the declared performance of `device`.
 std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile);

@@ -1,0 +1,108 @@
+#include "shaper/metered_device.h"
+
+#include <cmath>
+
+namespace fedpool::shaper {
+namespace {
+
+constexpr Duration kStallTimeout = 5s;
+// Bounds how long work that the device has already finished delays background requests.
+constexpr Duration kMaxDeclaredBacklog = 10ms;
+constexpr double kFasterThroughputRatio = 1.3;
+constexpr double kMaxSlowdown = 100;
+// A period is slow if even its fastest operation took kSlowRatio times the declared latency plus kLatencyTolerance.
+constexpr double kSlowRatio = 3;
+constexpr Duration kLatencyTolerance = 300us;
+constexpr int kSlowPeriodLimit = 50;
+
+}  // namespace
+
+// Accounts for one operation from its submission to its completion or cancellation.
+class MeteredDevice::Operation {
+ public:
+  // `byte_count` is 0 for a sync, which has no declared cost.
+  Operation(MeteredDevice& meter, uint64_t byte_count)
+      : meter_(meter), start_time_(meter.scheduler_.get_time()), queued_time_(meter.pending_time_) {
+    if (meter_.pending_count_++ == 0) meter_.progress_time_ = start_time_;
+    if (byte_count == 0) return;
+    service_time_ = meter_.profile_.get_service_time(byte_count);
+    meter_.pending_time_ += service_time_;
+    meter_.declared_idle_time_ = std::max(meter_.declared_idle_time_, start_time_) + service_time_;
+    ++meter_.counters_.operation_count;
+    meter_.counters_.io_units += count_io_units(byte_count);
+    meter_.counters_.busy_time += service_time_;
+  }
+  Operation(const Operation&) = delete;
+  Operation& operator=(const Operation&) = delete;
+
+  ~Operation() {
+    const TimePoint now = meter_.scheduler_.get_time();
+    --meter_.pending_count_;
+    meter_.progress_time_ = now;
+    if (service_time_ == Duration::zero()) return;
+    meter_.pending_time_ -= service_time_;
+    meter_.declared_idle_time_ = std::min(meter_.declared_idle_time_, now + meter_.pending_time_ + kMaxDeclaredBacklog);
+    meter_.record_latency(now - start_time_, service_time_, queued_time_);
+    if (now - meter_.period_start_ >= kMeasurementPeriod) meter_.finish_period(now);
+    meter_.on_completion_();
+  }
+
+ private:
+  MeteredDevice& meter_;
+  TimePoint start_time_;
+  Duration queued_time_;
+  Duration service_time_{};
+};
+
+MeteredDevice::MeteredDevice(Scheduler& scheduler, Device& device, const DeviceProfile& profile,
+                             std::function<void()> on_completion)
+    : scheduler_(scheduler),
+      device_(device),
+      profile_(profile),
+      on_completion_(std::move(on_completion)),
+      period_start_(scheduler.get_time()),
+      period_min_slowdown_(kMaxSlowdown) {}
+
+Task<Result<Buffer>> MeteredDevice::read(uint64_t offset, size_t length) {
+  const Operation operation(*this, length);
+  co_return co_await device_.read(offset, length);
+}
+
+Task<Status> MeteredDevice::write(uint64_t offset, Buffer data, Durability durability) {
+  const Operation operation(*this, data.size());
+  co_return co_await device_.write(offset, std::move(data), durability);
+}
+
+Task<Status> MeteredDevice::sync() {
+  const Operation operation(*this, 0);
+  co_return co_await device_.sync();
+}
+
+DeviceHealth MeteredDevice::get_health() const {
+  return {.slowdown = slowdown_,
+          .is_slow = is_slow_,
+          .is_stalled = pending_count_ > 0 && scheduler_.get_time() - progress_time_ > kStallTimeout};
+}
+
+void MeteredDevice::record_latency(Duration latency, Duration service_time, Duration queued_time) {
+  const Duration declared_latency = std::max(profile_.latency, queued_time + service_time);
+  const double ratio = std::min(kMaxSlowdown, to_seconds(latency) / to_seconds(declared_latency));
+  recent_slowdown_ = std::lerp(recent_slowdown_, ratio, 1.0 / 16);
+  if (queued_time == Duration::zero()) idle_latency_ += (latency - service_time - idle_latency_) / 8;
+  period_service_time_ += service_time;
+  period_min_slowdown_ =
+      std::min(period_min_slowdown_, to_seconds(latency) / to_seconds(declared_latency + kLatencyTolerance));
+}
+
+void MeteredDevice::finish_period(TimePoint now) {
+  is_faster_than_declared_ = period_service_time_ > (now - period_start_) * kFasterThroughputRatio;
+  slowdown_ = std::lerp(slowdown_, period_min_slowdown_, 1.0 / 16);
+  slow_period_count_ = std::clamp(slow_period_count_ + (period_min_slowdown_ > kSlowRatio ? 1 : -1), 0, kSlowPeriodLimit);
+  if (slow_period_count_ == kSlowPeriodLimit) is_slow_ = true;
+  if (slow_period_count_ == 0) is_slow_ = false;
+  period_start_ = now;
+  period_service_time_ = {};
+  period_min_slowdown_ = kMaxSlowdown;
+}
+
+}  // namespace fedpool::shaper

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+
+#include "runtime/device.h"
+#include "runtime/scheduler.h"
+
+namespace fedpool::shaper {
+
+struct DeviceHealth {
+  // Measured over declared service time, averaged over seconds. Near or below 1 for a healthy device.
+  double slowdown = 1;
+  bool is_slow = false;     // Has delivered far less than declared for seconds: move the replicas off.
+  bool is_stalled = false;  // Has operations pending, and has completed none for seconds.
+};
+
+struct DeviceCounters {
+  uint64_t operation_count = 0;
+  double io_units = 0;
+  Duration busy_time{};  // By the declared profile.
+};
+
+// Forwards every operation without delay, and compares the device with its declared profile.
+class MeteredDevice final : public Device {
+ public:
+  // `on_completion` runs after each read or write ends or is cancelled.
+  MeteredDevice(Scheduler& scheduler, Device& device, const DeviceProfile& profile, std::function<void()> on_completion);
+
+  [[nodiscard]] uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
+  Task<Result<Buffer>> read(uint64_t offset, size_t length) override;
+  Task<Status> write(uint64_t offset, Buffer data, Durability durability) override;
+  Task<Status> sync() override;
+
+  // Returns the declared service time of the operations in flight.
+  [[nodiscard]] Duration get_pending_time() const { return pending_time_; }
+  // Returns when a device of exactly the declared speed would have served every operation so far.
+  [[nodiscard]] TimePoint get_declared_idle_time() const { return declared_idle_time_; }
+  // Returns the latency of a small operation on the idle device: the higher of the declared and the measured one.
+  [[nodiscard]] Duration get_idle_latency() const { return std::max(profile_.latency, idle_latency_); }
+  // Returns the measured over the declared latency of the last few operations.
+  [[nodiscard]] double get_recent_slowdown() const { return recent_slowdown_; }
+  // Whether the device clearly exceeded its declared throughput in the last measurement period.
+  [[nodiscard]] bool is_faster_than_declared() const { return is_faster_than_declared_; }
+  [[nodiscard]] const DeviceCounters& get_counters() const { return counters_; }
+  [[nodiscard]] DeviceHealth get_health() const;
+
+  static constexpr Duration kMeasurementPeriod = 100ms;
+
+ private:
+  class Operation;
+
+  void record_latency(Duration latency, Duration service_time, Duration queued_time);
+  void finish_period(TimePoint now);
+
+  Scheduler& scheduler_;
+  Device& device_;
+  DeviceProfile profile_;
+  std::function<void()> on_completion_;
+  DeviceCounters counters_;
+
+  size_t pending_count_ = 0;
+  Duration pending_time_{};
+  TimePoint progress_time_;
+  TimePoint declared_idle_time_;
+  Duration idle_latency_{};
+  double recent_slowdown_ = 1;
+
+  TimePoint period_start_;
+  Duration period_service_time_{};
+  double period_min_slowdown_;
+  bool is_faster_than_declared_ = false;
+  double slowdown_ = 1;
+  int slow_period_count_ = 0;
+  bool is_slow_ = false;
+};
+
+}  // namespace fedpool::shaper

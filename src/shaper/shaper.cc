@@ -1,0 +1,249 @@
+#include "shaper/shaper.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+#include <boost/intrusive/set.hpp>
+
+#include "runtime/condition.h"
+#include "base/token_bucket.h"
+
+namespace fedpool::shaper {
+namespace {
+
+// In order of priority. kGranted is ordered by deadline; the others by start-time fair queueing among the pools.
+enum Tier : size_t { kGranted, kAboveGrant, kRepair, kBestEffort, kTierCount };
+
+// How much tenant work may wait in the device, where it can no longer be reordered.
+constexpr Duration kDeviceQueueTime = 2ms;
+// A grant's burst absorbs random arrivals. It is small because it delays the requests of other pools.
+constexpr double kGrantBurstUnits = 8;
+constexpr double kGrantBurstSeconds = 0.02;
+// The fraction of device time that each background tier gets even if higher tiers could use all of it.
+constexpr double kBackgroundFloor = 0.02;
+// A background request claims the floor after this wait.
+constexpr Duration kStarvationTime = 100ms;
+constexpr Duration kSpeedProbeInterval = 20s;
+constexpr size_t kMaxQueuedRequests = 4096;
+constexpr uint64_t kMaxQueuedBytes = 64 * kMiB;
+constexpr Duration kDefaultP99 = 100ms;
+
+TokenBucket make_grant_bucket(double iops) { return {iops, iops > 0 ? kGrantBurstUnits + iops * kGrantBurstSeconds : 0}; }
+
+struct PoolQueue {
+  size_t request_count = 0;
+  uint64_t byte_count = 0;
+  Duration service_time{};
+  Duration finish_tag{};
+};
+
+struct Pool {
+  PoolShare share{.p99 = kDefaultP99};
+  TokenBucket grant_bucket;
+  std::array<PoolQueue, kTierCount> queues;
+  PoolCounters counters;
+};
+
+struct QueuedRequest;
+
+struct TierQueue {
+  boost::intrusive::multiset<QueuedRequest, boost::intrusive::base_hook<TimerSetHook>,
+                             boost::intrusive::constant_time_size<false>>
+      requests;
+  Duration service_time{};
+  Duration virtual_time{};
+  TimePoint next_floor_time;
+};
+
+// Lives in the frame of the waiting task, so that cancellation removes it from its queue.
+struct QueuedRequest : TimerSetHook {
+  friend bool operator<(const QueuedRequest& left, const QueuedRequest& right) { return left.tag < right.tag; }
+
+  Duration tag;
+  TimePoint arrival_time;
+  Duration service_time;
+  Condition dispatched;
+  Permit permit;
+};
+
+class DeadlineShaper final : public Shaper {
+ public:
+  DeadlineShaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile)
+      : scheduler_(scheduler),
+        profile_(profile),
+        meter_(scheduler, device, profile, [this] { schedule_dispatch(); }),
+        spare_bucket_(make_grant_bucket(profile.iops)),
+        dispatch_timer_(scheduler, [this] { dispatch_requests(); }) {}
+
+  Task<Result<Permit>> acquire_permit(IoRequest request) override {
+    const TimePoint now = scheduler_.get_time();
+    const std::shared_ptr<Pool> pool = get_pool(request.pool_id);
+    const Duration service_time = profile_.get_service_time(request.byte_count);
+    const double units = count_io_units(request.byte_count);
+    const Tier tier = classify_request(*pool, request.io_class, units, now);
+    double& delivered_units = pool->counters.delivered_units[static_cast<size_t>(request.io_class)];
+    if (find_first_tier() > tier && has_room(tier) && get_paced_time(tier, now) <= now) {
+      delivered_units += units;
+      co_return issue_permit(service_time);
+    }
+
+    PoolQueue& pool_queue = pool->queues[tier];
+    if (pool_queue.request_count >= kMaxQueuedRequests || pool_queue.byte_count >= kMaxQueuedBytes) {
+      ++pool->counters.rejected_count;
+      co_return absl::ResourceExhaustedError(fmt::format("the pool's device queue is full: request_count={} byte_count={}",
+                                                         pool_queue.request_count, pool_queue.byte_count));
+    }
+    TierQueue& tier_queue = tiers_[tier];
+    // Half of the target is left for the device and the network.
+    const Duration tag = tier == kGranted ? now.time_since_epoch() + pool->share.p99 / 2
+                                          : std::max(pool_queue.finish_tag, tier_queue.virtual_time);
+    pool_queue.finish_tag = tag + service_time;
+    const auto count_request = [&](int sign) {
+      pool_queue.request_count += sign;
+      pool_queue.byte_count += sign * request.byte_count;
+      pool_queue.service_time += sign * service_time;
+      tier_queue.service_time += sign * service_time;
+    };
+    count_request(1);
+    const absl::Cleanup uncount_request = [&] { count_request(-1); };
+    QueuedRequest queued{{}, tag, now, service_time, Condition(scheduler_), {}};
+    tier_queue.requests.insert(queued);
+    dispatch_timer_.post();
+    co_await queued.dispatched.wait();
+    delivered_units += units;
+    co_return std::move(queued.permit);
+  }
+
+  [[nodiscard]] Duration get_expected_latency(PoolId pool_id) const override {
+    const Duration backlog =
+        get_pending_time() + tiers_[kGranted].service_time + get_pool(pool_id)->queues[kAboveGrant].service_time;
+    return meter_.get_idle_latency() + from_seconds(to_seconds(backlog) * meter_.get_recent_slowdown());
+  }
+
+  void set_share(PoolId pool_id, PoolShare share) override {
+    std::shared_ptr<Pool>& pool = pools_[pool_id];
+    if (!pool) pool = std::make_shared<Pool>();
+    granted_iops_ += share.iops - pool->share.iops;
+    pool->share = share;
+    pool->grant_bucket = make_grant_bucket(share.iops);
+    spare_bucket_ = make_grant_bucket(std::max(0.0, profile_.iops - granted_iops_));
+  }
+
+  void remove_share(PoolId pool_id) override {
+    set_share(pool_id, {});
+    pools_.erase(pool_id);
+  }
+
+  Device& get_metered_device() override { return meter_; }
+  [[nodiscard]] PoolCounters get_pool_counters(PoolId pool_id) const override {
+    return pools_.contains(pool_id) ? get_pool(pool_id)->counters : PoolCounters{};
+  }
+  [[nodiscard]] DeviceCounters get_device_counters() const override { return meter_.get_counters(); }
+  [[nodiscard]] DeviceHealth get_device_health() const override { return meter_.get_health(); }
+
+ private:
+  [[nodiscard]] const std::shared_ptr<Pool>& get_pool(PoolId pool_id) const {
+    const auto entry = pools_.find(pool_id);
+    return entry == pools_.end() ? default_pool_ : entry->second;
+  }
+
+  Tier classify_request(Pool& pool, IoClass io_class, double units, TimePoint now) {
+    if (io_class == IoClass::kRepair) return kRepair;
+    if (io_class != IoClass::kWithinBudget) return kBestEffort;
+    return pool.grant_bucket.try_consume(units, now) || spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
+  }
+
+  // Returns kTierCount if no request is queued.
+  [[nodiscard]] Tier find_first_tier() const {
+    size_t tier = 0;
+    while (tier < kTierCount && tiers_[tier].requests.empty()) ++tier;
+    return static_cast<Tier>(tier);
+  }
+
+  // A permit covers its operation before it reaches the device; the meter also sees the operations without a permit.
+  [[nodiscard]] Duration get_pending_time() const { return std::max(permitted_time_, meter_.get_pending_time()); }
+
+  // By Little's law, the device is full when the service time in flight equals its idle latency.
+  [[nodiscard]] bool has_room(Tier tier) const {
+    const bool may_queue = tier < kRepair || meter_.is_faster_than_declared();
+    const double cost_scale = meter_.is_faster_than_declared() ? std::min(1.0, meter_.get_recent_slowdown()) : 1;
+    return get_pending_time() * cost_scale <= meter_.get_idle_latency() + (may_queue ? kDeviceQueueTime : 0ms);
+  }
+
+  // Background requests start only when the declared device is idle, which leaves a device's burst allowance to the
+  // tenants. Pacing is suspended on a faster device, and for two measurement periods now and then to detect one.
+  [[nodiscard]] TimePoint get_paced_time(Tier tier, TimePoint now) {
+    if (tier < kRepair || meter_.is_faster_than_declared()) return now;
+    const TimePoint idle_time = meter_.get_declared_idle_time();
+    if (idle_time > now && now >= probe_end_time_ + kSpeedProbeInterval) {
+      probe_end_time_ = now + 2 * MeteredDevice::kMeasurementPeriod;
+    }
+    return now < probe_end_time_ ? now : idle_time;
+  }
+
+  [[nodiscard]] bool is_starved(Tier tier, TimePoint now) const {
+    const TierQueue& queue = tiers_[tier];
+    return !queue.requests.empty() && now >= queue.next_floor_time &&
+           now - queue.requests.begin()->arrival_time >= kStarvationTime;
+  }
+
+  void dispatch_requests() {
+    const TimePoint now = scheduler_.get_time();
+    for (Tier tier = find_first_tier(); tier != kTierCount && has_room(tier); tier = find_first_tier()) {
+      if (const TimePoint paced_time = get_paced_time(tier, now); paced_time > now) {
+        dispatch_timer_.start_at(paced_time);
+        return;
+      }
+      for (const Tier background_tier : {kBestEffort, kRepair}) {
+        if (is_starved(background_tier, now)) tier = background_tier;
+      }
+      dispatch_first_request(tiers_[tier], now);
+    }
+  }
+
+  void dispatch_first_request(TierQueue& queue, TimePoint now) {
+    QueuedRequest& request = *queue.requests.begin();
+    request.unlink();
+    queue.virtual_time = request.tag;
+    queue.next_floor_time = now + from_seconds(to_seconds(request.service_time) / kBackgroundFloor);
+    request.permit = issue_permit(request.service_time);
+    request.dispatched.notify_one();
+  }
+
+  void schedule_dispatch() {
+    if (find_first_tier() != kTierCount) dispatch_timer_.post();
+  }
+
+  Permit issue_permit(Duration service_time) {
+    permitted_time_ += service_time;
+    return {this, PermitReleaser{service_time}};
+  }
+
+  void release_permit(Duration service_time) override {
+    permitted_time_ -= service_time;
+    schedule_dispatch();
+  }
+
+  Scheduler& scheduler_;
+  DeviceProfile profile_;
+  MeteredDevice meter_;
+  // Queued requests share ownership, because a share may be removed while they wait.
+  absl::flat_hash_map<PoolId, std::shared_ptr<Pool>> pools_;
+  std::shared_ptr<Pool> default_pool_ = std::make_shared<Pool>();
+  double granted_iops_ = 0;
+  // The reserve and the unsold IOPS, which give standby writes and skewed traffic a deadline too.
+  TokenBucket spare_bucket_;
+  std::array<TierQueue, kTierCount> tiers_;
+  Duration permitted_time_{};
+  TimePoint probe_end_time_ = TimePoint::min();
+  Timer dispatch_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile) {
+  return std::make_unique<DeadlineShaper>(scheduler, device, profile);
+}
+
+}  // namespace fedpool::shaper

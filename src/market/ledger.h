@@ -2,14 +2,12 @@
 
 #include <functional>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "base/ids.h"
-#include "base/task_scope.h"
-#include "market/market.pb.h"
-#include "runtime/condition.h"
+#include "market/bid.h"
 #include "runtime/device.h"
+#include "runtime/mutex.h"
 #include "shaper/shaper.h"
 #include "store/metadata_store.h"
 
@@ -42,6 +40,7 @@ struct LedgerHooks {
 //
 // A ledger restored from an old disk keeps both invariants, but may lack grants or hold released ones. So a manager
 // awards its grants again to each new incarnation, and the server asks each pool about the grants that it doubts.
+// After one of its tasks is cancelled, a ledger may only be destroyed.
 class Ledger {
  public:
   // Keeps the pool shares of `shaper` equal to the grants.
@@ -69,9 +68,35 @@ class Ledger {
   [[nodiscard]] proto::Bid get_bid() const;
 
  private:
+  using Changes = std::vector<store::MetadataChange>;
+
+  [[nodiscard]] Status check_server_id(uint64_t server_id) const;
+  [[nodiscard]] Status check_award(const proto::AwardRequest& request) const;
+  // Adds `grant` to `bid` in place of its present amounts, unless it is rejected.
+  [[nodiscard]] Rejection try_admit(proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority) const;
+  void raise_stamp(PoolId pool_id, const proto::ManagerStamp& stamp, Changes& changes);
+  void prune_stamps(Changes& changes);
+  void update_share(PoolId pool_id);
+  void notify_change() const;
+
+  Scheduler& scheduler_;
+  store::MetadataStore& metadata_;
+  shaper::Shaper& shaper_;
+  Incarnation incarnation_;
   LedgerHooks hooks_;
+  // Held from the validation of a change until it is durable and applied.
+  Mutex mutex_;
   bool is_draining_ = false;
   std::map<GrantId, proto::Grant> grants_;
+  // The totals of grants_.
+  proto::Bid bid_;
+  TimePoint repair_pending_until_ = TimePoint::min();
+
+  struct PoolStamp {
+    proto::ManagerStamp stamp;
+    TimePoint update_time;
+  };
+  std::map<PoolId, PoolStamp> stamps_;
 };
 
 }  // namespace fedpool::market

@@ -97,7 +97,8 @@ void MeteredDevice::record_latency(Duration latency, Duration service_time, Dura
 void MeteredDevice::finish_period(TimePoint now) {
   is_faster_than_declared_ = period_service_time_ > (now - period_start_) * kFasterThroughputRatio;
   slowdown_ = std::lerp(slowdown_, period_min_slowdown_, 1.0 / 16);
-  slow_period_count_ = std::clamp(slow_period_count_ + (period_min_slowdown_ > kSlowRatio ? 1 : -1), 0, kSlowPeriodLimit);
+  slow_period_count_ =
+      std::clamp(slow_period_count_ + (period_min_slowdown_ > kSlowRatio ? 1 : -1), 0, kSlowPeriodLimit);
   if (slow_period_count_ == kSlowPeriodLimit) is_slow_ = true;
   if (slow_period_count_ == 0) is_slow_ = false;
   period_start_ = now;

@@ -24,7 +24,8 @@ struct DeviceCounters {
 class MeteredDevice final : public Device {
  public:
   // `on_completion` runs after each read or write ends or is cancelled.
-  MeteredDevice(Scheduler& scheduler, Device& device, const DeviceProfile& profile, std::function<void()> on_completion);
+  MeteredDevice(Scheduler& scheduler, Device& device, const DeviceProfile& profile,
+                std::function<void()> on_completion);
 
   [[nodiscard]] uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, size_t length) override;

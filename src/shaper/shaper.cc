@@ -6,8 +6,8 @@
 
 #include <boost/intrusive/set.hpp>
 
-#include "runtime/condition.h"
 #include "base/token_bucket.h"
+#include "runtime/condition.h"
 
 namespace fedpool::shaper {
 namespace {
@@ -29,7 +29,9 @@ constexpr size_t kMaxQueuedRequests = 4096;
 constexpr uint64_t kMaxQueuedBytes = 64 * kMiB;
 constexpr Duration kDefaultP99 = 100ms;
 
-TokenBucket make_grant_bucket(double iops) { return {iops, iops > 0 ? kGrantBurstUnits + iops * kGrantBurstSeconds : 0}; }
+TokenBucket make_grant_bucket(double iops) {
+  return {iops, iops > 0 ? kGrantBurstUnits + iops * kGrantBurstSeconds : 0};
+}
 
 struct PoolQueue {
   size_t request_count = 0;
@@ -91,8 +93,9 @@ class DeadlineShaper final : public Shaper {
     PoolQueue& pool_queue = pool->queues[tier];
     if (pool_queue.request_count >= kMaxQueuedRequests || pool_queue.byte_count >= kMaxQueuedBytes) {
       ++pool->counters.rejected_count;
-      co_return absl::ResourceExhaustedError(fmt::format("the pool's device queue is full: request_count={} byte_count={}",
-                                                         pool_queue.request_count, pool_queue.byte_count));
+      co_return absl::ResourceExhaustedError(
+          fmt::format("the pool's device queue is full: request_count={} byte_count={}", pool_queue.request_count,
+                      pool_queue.byte_count));
     }
     TierQueue& tier_queue = tiers_[tier];
     // Half of the target is left for the device and the network.

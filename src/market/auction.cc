@@ -1,0 +1,244 @@
+#include "market/auction.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "market/bid.h"
+#include "market/planner.h"
+#include "runtime/parallel.h"
+
+namespace fedpool::market {
+namespace {
+
+using membership::CandidateQuery;
+
+constexpr Duration kBidTimeout = 400ms;
+constexpr Duration kAwardTimeout = 3s;
+constexpr Duration kReleaseTimeout = 10s;
+constexpr size_t kMaxConcurrentCalls = 256;
+
+constexpr size_t kCandidatesPerGrant = 8;
+constexpr size_t kMaxFirstSampleSize = 128;
+constexpr size_t kMaxSampleSize = 4096;
+constexpr uint32_t kMaxRoundCount = 4;
+// A first plan that fills a server beyond this is compared with bids from all racks.
+constexpr double kAcceptableUtilization = 0.95;
+// A pool stays within this many racks, unless it would take more than kMaxRackFraction of them.
+constexpr size_t kRacksPerPool = 7;
+constexpr double kMaxRackFraction = 0.05;
+
+// The fraction of a mean server, in either dimension, that one replica may take.
+constexpr double kReplicaFraction = 0.02;
+constexpr uint64_t kMinShardBytes = kMiB;
+constexpr uint32_t kMaxShardCount = 4096;
+
+// Returns the larger of the fractions of the two resources of `rack`.
+double get_fraction(const proto::RackSummary& rack, double capacity_bytes, double iops) {
+  return std::max(capacity_bytes / static_cast<double>(rack.advertised_capacity_bytes() + 1),
+                  iops / static_cast<double>(rack.advertised_iops() + 1));
+}
+
+// Returns the pool's present racks, and the least utilized of a random sample of the others.
+std::set<std::string> choose_preferred_racks(const PlacementRequest& request, std::vector<proto::RackSummary> racks,
+                                             Random& random) {
+  std::set<std::string> preferred_racks;
+  for (const proto::ServerRef& member : request.members) preferred_racks.insert(member.rack());
+  std::erase_if(racks, [&](const auto& rack) { return rack.up_count() == 0 || preferred_racks.contains(rack.rack()); });
+  if (racks.empty()) return preferred_racks;
+  std::shuffle(racks.begin(), racks.end(), random);
+
+  double rack_fraction = 0;
+  for (const ShardDemand& shard : request.shards) {
+    rack_fraction += static_cast<double>(shard.replica_count) *
+                     get_fraction(racks.front(), static_cast<double>(shard.grant.capacity_bytes()), shard.grant.iops());
+  }
+  const size_t rack_count =
+      std::max(kRacksPerPool, static_cast<size_t>(std::min<double>(kMaxSampleSize, rack_fraction / kMaxRackFraction)));
+  racks.resize(std::min(racks.size(), 2 * rack_count));
+  std::ranges::sort(racks, {}, [](const proto::RackSummary& rack) {
+    return get_fraction(rack, static_cast<double>(rack.granted_capacity_bytes()),
+                        static_cast<double>(rack.granted_iops()));
+  });
+  for (const proto::RackSummary& rack : racks) {
+    if (preferred_racks.size() < rack_count) preferred_racks.insert(rack.rack());
+  }
+  return preferred_racks;
+}
+
+// Accumulates the bids of one auction. Asks each server once.
+class BidCollector {
+ public:
+  BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, std::set<ServerId> excluded_servers,
+               bool should_list_grants)
+      : scheduler_(scheduler), endpoint_(endpoint), known_servers_(std::move(excluded_servers)) {
+    request_.set_should_list_grants(should_list_grants);
+  }
+
+  void add_candidate(const proto::ServerRef& server) {
+    if (known_servers_.insert(ServerId{server.server_id()}).second) candidates_.push_back(server);
+  }
+
+  void add_sample(membership::Membership& membership, CandidateQuery query) {
+    query.is_server_permitted = [&](const proto::ServerRecord& record) {
+      return !known_servers_.contains(ServerId{record.server().server_id()});
+    };
+    for (const proto::ServerRecord& record : membership.sample_candidates(query)) add_candidate(record.server());
+  }
+
+  [[nodiscard]] bool has_candidates() const { return !candidates_.empty(); }
+  [[nodiscard]] const BidList& get_bids() const { return bids_; }
+
+  Task<> collect_bids() {
+    co_await run_in_parallel(scheduler_, candidates_.size(), kMaxConcurrentCalls, [&](size_t index) -> Task<> {
+      const proto::ServerRef& server = candidates_[index];
+      auto response = co_await endpoint_.call(server.address(), request_, kBidTimeout);
+      if (response.ok() && response->bid().server().server_id() == server.server_id() &&
+          is_valid_bid(response->bid())) {
+        bids_.push_back(*std::move(response));
+      }
+    });
+    candidates_.clear();
+  }
+
+ private:
+  Scheduler& scheduler_;
+  rpc::Endpoint& endpoint_;
+  proto::BidRequest request_;
+  std::set<ServerId> known_servers_;
+  std::vector<proto::ServerRef> candidates_;
+  BidList bids_;
+};
+
+// Awaits `function(server, indices)` once per server, with the indices of its assignments.
+template <typename Function>
+Task<> run_per_server(Scheduler& scheduler, const std::vector<Assignment>& assignments, Function function) {
+  std::map<uint64_t, std::vector<size_t>> indices_by_server;
+  for (size_t index = 0; index < assignments.size(); ++index)
+    indices_by_server[assignments[index].server.server_id()].push_back(index);
+  auto next_entry = indices_by_server.begin();
+  co_await run_in_parallel(scheduler, indices_by_server.size(), kMaxConcurrentCalls, [&](size_t /*index*/) {
+    const std::vector<size_t>& indices = (next_entry++)->second;
+    return function(assignments[indices.front()].server, indices);
+  });
+}
+
+template <typename Request>
+Request make_request(const proto::ManagerStamp& stamp, const Assignment& assignment) {
+  Request request;
+  request.set_server_id(assignment.server.server_id());
+  request.set_pool_id(assignment.grant.pool_id());
+  *request.mutable_stamp() = stamp;
+  return request;
+}
+
+}  // namespace
+
+Auction::Auction(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership)
+    : runtime_(runtime), endpoint_(endpoint), membership_(membership) {}
+
+uint32_t Auction::choose_shard_count(const proto::PoolTarget& target) const {
+  proto::RackSummary fleet;
+  double server_count = 0;
+  for (const proto::RackSummary& rack : membership_.get_rack_summaries()) {
+    server_count += rack.up_count() + rack.draining_count() + rack.drained_count();
+    fleet.set_advertised_capacity_bytes(fleet.advertised_capacity_bytes() + rack.advertised_capacity_bytes());
+    fleet.set_advertised_iops(fleet.advertised_iops() + rack.advertised_iops());
+  }
+  const proto::Grant copy = make_replica_grant({}, 0, target, target.capacity_bytes(), 1);
+  const double server_fraction =
+      server_count * get_fraction(fleet, static_cast<double>(copy.capacity_bytes()), copy.iops());
+  const uint64_t max_count = std::clamp<uint64_t>(target.capacity_bytes() / kMinShardBytes, 1, kMaxShardCount);
+  return static_cast<uint32_t>(
+      std::clamp(std::ceil(server_fraction / kReplicaFraction), 1.0, static_cast<double>(max_count)));
+}
+
+Task<Placement> Auction::plan_placement(PlacementRequest request) {
+  Random& random = runtime_.get_random();
+  const bool may_make_room =
+      request.miss_count > 0 && (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain);
+  BidCollector collector(runtime_, endpoint_, request.excluded_servers, may_make_room);
+  size_t grant_count = 0;
+  for (const ShardDemand& shard : request.shards) {
+    grant_count += shard.replica_count + shard.standby_count;
+    if (request.purpose == Purpose::kRebalance && shard.leaving_server) collector.add_candidate(*shard.leaving_server);
+  }
+
+  size_t sample_size =
+      std::min(kMaxFirstSampleSize, (kCandidatesPerGrant * grant_count) << std::min(request.miss_count, 2U));
+  const std::set<std::string> preferred_racks =
+      choose_preferred_racks(request, membership_.get_rack_summaries(), random);
+  if (request.purpose == Purpose::kRebalance) {
+    collector.add_sample(membership_, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
+  } else {
+    collector.add_sample(membership_, {.count = sample_size, .is_rack_permitted = [&](const std::string& rack) {
+                                         return preferred_racks.contains(rack);
+                                       }});
+    std::shuffle(request.members.begin(), request.members.end(), random);
+    for (size_t index = 0; index < std::min(request.members.size(), sample_size / 2); ++index)
+      collector.add_candidate(request.members[index]);
+  }
+
+  Plan plan;
+  for (uint32_t round = 0; round == 0 || collector.has_candidates(); ++round) {
+    co_await collector.collect_bids();
+    plan = make_plan(request, collector.get_bids(), random);
+    const bool may_improve = round == 0 && (plan.max_utilization > kAcceptableUtilization || plan.is_standby_missing);
+    const bool may_widen = round + 1 < kMaxRoundCount || sample_size < std::min(grant_count, kMaxSampleSize);
+    if ((plan.placement.shortfall.empty() && !may_improve) || !may_widen) break;
+    sample_size *= 2;
+    collector.add_sample(membership_, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
+  }
+
+  co_await run_per_server(runtime_, plan.evictions,
+                          [&](const proto::ServerRef& server, const std::vector<size_t>& indices) -> Task<> {
+                            proto::EvictionRequest eviction;
+                            for (const size_t index : indices)
+                              eviction.add_grant_ids(plan.evictions[index].grant.grant_id());
+                            (co_await endpoint_.call(server.address(), eviction, kBidTimeout)).IgnoreError();
+                          });
+  co_return std::move(plan.placement);
+}
+
+Task<std::vector<Result<Incarnation>>> Auction::award_grants(proto::ManagerStamp stamp, Purpose purpose,
+                                                             std::vector<Assignment> assignments) {
+  std::vector<Result<Incarnation>> results(assignments.size());
+  co_await run_per_server(
+      runtime_, assignments, [&](const proto::ServerRef& server, const std::vector<size_t>& indices) -> Task<> {
+        auto request = make_request<proto::AwardRequest>(stamp, assignments[indices.front()]);
+        request.set_priority(get_priority(purpose));
+        for (const size_t index : indices) *request.add_grants() = assignments[index].grant;
+        auto response = co_await endpoint_.call(server.address(), request, kAwardTimeout);
+        if (response.ok() && response->rejection_reasons_size() != request.grants_size()) {
+          response = absl::InternalError(fmt::format("{} answered {} of {} awards", server.name(),
+                                                     response->rejection_reasons_size(), request.grants_size()));
+        }
+        for (int grant_index = 0; grant_index < request.grants_size(); ++grant_index) {
+          Result<Incarnation>& result = results[indices[grant_index]];
+          if (!response.ok()) {
+            result = response.status();
+          } else if (const std::string& reason = response->rejection_reasons(grant_index); !reason.empty()) {
+            result = absl::ResourceExhaustedError(fmt::format("{} is {}", server.name(), reason));
+          } else {
+            result = Incarnation{response->incarnation()};
+          }
+        }
+      });
+  co_return results;
+}
+
+Task<std::vector<Status>> Auction::release_grants(proto::ManagerStamp stamp, std::vector<Assignment> assignments) {
+  std::vector<Status> results(assignments.size());
+  co_await run_per_server(
+      runtime_, assignments, [&](const proto::ServerRef& server, const std::vector<size_t>& indices) -> Task<> {
+        auto request = make_request<proto::ReleaseRequest>(stamp, assignments[indices.front()]);
+        for (const size_t index : indices) request.add_grant_ids(assignments[index].grant.grant_id());
+        const Status status = (co_await endpoint_.call(server.address(), request, kReleaseTimeout)).status();
+        for (const size_t index : indices) results[index] = status;
+      });
+  co_return results;
+}
+
+}  // namespace fedpool::market

@@ -1,0 +1,207 @@
+#include "market/bid.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace fedpool::market {
+namespace {
+
+constexpr double kMaxIops = 1e10;
+constexpr uint64_t kMaxCapacityBytes = uint64_t{1} << 56;
+constexpr uint64_t kMaxP99Microseconds = uint64_t{1} << 42;
+constexpr int kMaxCoveredRacks = 16;
+// Absorbs the rounding errors of sums of IOPS.
+constexpr double kIopsTolerance = 1e-6;
+
+// The network, the gateway and NBD.
+constexpr Duration kPathLatency = 500us;
+// Gateways steer reads away from a busy replica, so only this part of the granted reads adds to its queue.
+constexpr double kUnsteeredReadFraction = 0.25;
+constexpr double kTailProbability = 0.01;
+
+constexpr double kImbalanceWeight = 1;
+constexpr double kAbs = 0.3;
+constexpr double kPow = 3;
+constexpr double kLatencyWeight = 0.02;
+constexpr double kLatencyRiskPrice = 0.25;
+
+// Rounds down to one significant digit, or two below 2, which bounds the number of classes.
+uint64_t get_latency_class(uint64_t p99_us) {
+  uint64_t step = 1;
+  while (p99_us / step >= 20) step *= 10;
+  return p99_us / step * step;
+}
+
+void add_latency_load(proto::Bid& bid, const proto::Grant& grant, int sign) {
+  auto& classes = *bid.mutable_latency_classes();
+  const uint64_t p99_us = get_latency_class(grant.p99_us());
+  auto entry =
+      std::find_if(classes.begin(), classes.end(), [&](const auto& other) { return other.p99_us() == p99_us; });
+  if (entry == classes.end()) {
+    classes.Add()->set_p99_us(p99_us);
+    entry = classes.end() - 1;
+  }
+  entry->set_iops(entry->iops() + sign * grant.iops());
+  entry->set_write_iops(entry->write_iops() + sign * grant.write_iops());
+  if (entry->iops() < kIopsTolerance) classes.erase(entry);
+}
+
+void add_standby_load(proto::Bid& bid, const std::string& rack, double write_iops) {
+  auto& loads = *bid.mutable_standby_loads();
+  auto entry = std::find_if(loads.begin(), loads.end(), [&](const auto& load) { return load.rack() == rack; });
+  if (entry == loads.end()) {
+    loads.Add()->set_rack(rack);
+    entry = loads.end() - 1;
+  }
+  entry->set_write_iops(entry->write_iops() + write_iops);
+  if (entry->write_iops() < kIopsTolerance) loads.erase(entry);
+}
+
+void apply_grant(proto::Bid& bid, const proto::Grant& grant, int sign) {
+  bid.set_free_grant_count(bid.free_grant_count() - sign);
+  if (grant.is_standby()) {
+    for (const std::string& rack : grant.covered_racks()) add_standby_load(bid, rack, sign * grant.write_iops());
+    return;
+  }
+  bid.set_granted_bytes(bid.granted_bytes() + sign * grant.capacity_bytes());
+  bid.set_granted_iops(std::max(0.0, bid.granted_iops() + sign * grant.iops()));
+  add_latency_load(bid, grant, sign);
+}
+
+template <typename Load>
+double get_queued_iops(const Load& load) {
+  return std::lerp(load.write_iops(), load.iops(), kUnsteeredReadFraction);
+}
+
+bool keeps_latency(const proto::Bid& bid, const proto::Grant& grant) {
+  const auto is_met = [&](uint64_t p99_us) {
+    return predict_p99(bid, grant, p99_us) <= std::chrono::microseconds(p99_us);
+  };
+  return is_met(grant.p99_us()) &&
+         std::all_of(bid.latency_classes().begin(), bid.latency_classes().end(),
+                     [&](const auto& other) { return other.p99_us() <= grant.p99_us() || is_met(other.p99_us()); });
+}
+
+double get_capacity_utilization(const proto::Bid& bid) {
+  return static_cast<double>(bid.granted_bytes()) / static_cast<double>(bid.sellable_bytes());
+}
+
+// Returns the device utilization after the worst failure of one covered rack.
+double compute_standby_price(const proto::Bid& bid, const proto::Grant& grant) {
+  double failover_iops = 0;
+  for (const auto& load : bid.standby_loads()) {
+    if (std::count(grant.covered_racks().begin(), grant.covered_racks().end(), load.rack()) > 0) {
+      failover_iops = std::max(failover_iops, load.write_iops());
+    }
+  }
+  return (failover_iops + grant.write_iops()) / std::max(1.0, bid.device_iops() - bid.granted_iops());
+}
+
+double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
+  const auto capacity_bytes = static_cast<double>(grant.capacity_bytes());
+  const double capacity_step = capacity_bytes / static_cast<double>(bid.sellable_bytes());
+  const double iops_step = grant.iops() / bid.sellable_iops();
+  if (capacity_step + iops_step == 0) return get_utilization(bid);
+  const double capacity = get_capacity_utilization(bid) + capacity_step;
+  const double iops = bid.granted_iops() / bid.sellable_iops() + iops_step;
+
+  const double iops_weight = grant.iops() / (grant.iops() + capacity_bytes * iops_per_byte);
+  const double scarcity = std::lerp(std::pow(capacity, kPow), std::pow(iops, kPow), iops_weight);
+  // A server that runs out of one resource strands the rest of the other.
+  const double imbalance = capacity - iops;
+  const double old_imbalance = imbalance - capacity_step + iops_step;
+  const double stranding = (kImbalanceWeight * (imbalance * imbalance - old_imbalance * old_imbalance) +
+                            kAbs * (std::abs(imbalance) - std::abs(old_imbalance))) /
+                           (capacity_step + iops_step);
+  // Lax pools leave the fast disks to those that need them.
+  const double unused_speed =
+      std::log1p(static_cast<double>(grant.p99_us()) / static_cast<double>(bid.device_latency_us() + 1000) / 100);
+  return scarcity + stranding + kLatencyWeight * unused_speed;
+}
+
+}  // namespace
+
+std::string_view describe_rejection(Rejection rejection) {
+  switch (rejection) {
+    case Rejection::kNone:
+      return "";
+    case Rejection::kClosed:
+      return "draining or slow";
+    case Rejection::kRepairPending:
+      return "reserved for a pending repair";
+    case Rejection::kGrantCount:
+      return "at the limit of grants";
+    case Rejection::kCapacity:
+      return "short of capacity";
+    case Rejection::kIops:
+      return "short of IOPS";
+    case Rejection::kLatency:
+      return "unable to keep the p99 latency";
+  }
+  return "";
+}
+
+Status validate_grant(const proto::Grant& grant) {
+  const bool are_iops_valid = grant.write_iops() >= 0 && grant.write_iops() <= grant.iops() + kIopsTolerance &&
+                              grant.iops() >= 0 && grant.iops() <= kMaxIops;
+  if (grant.grant_id() != 0 && are_iops_valid && grant.capacity_bytes() <= kMaxCapacityBytes && grant.p99_us() > 0 &&
+      grant.p99_us() <= kMaxP99Microseconds && grant.covered_racks_size() <= kMaxCoveredRacks) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("invalid grant: grant_id={} capacity_bytes={} iops={} write_iops={} p99_us={} covered_rack_count={}",
+                  grant.grant_id(), grant.capacity_bytes(), grant.iops(), grant.write_iops(), grant.p99_us(),
+                  grant.covered_racks_size()));
+}
+
+bool is_valid_bid(const proto::Bid& bid) {
+  double load_sum = bid.granted_iops() + bid.device_iops();
+  for (const auto& load : bid.latency_classes()) load_sum += load.iops() + load.write_iops();
+  for (const auto& load : bid.standby_loads()) load_sum += load.write_iops();
+  return std::isfinite(load_sum) && bid.sellable_bytes() > 0 && bid.granted_bytes() <= kMaxCapacityBytes &&
+         bid.sellable_iops() > 0 && bid.sellable_iops() <= bid.device_iops() &&
+         bid.device_latency_us() <= kMaxP99Microseconds;
+}
+
+void add_grant(proto::Bid& bid, const proto::Grant& grant) { apply_grant(bid, grant, 1); }
+void remove_grant(proto::Bid& bid, const proto::Grant& grant) { apply_grant(bid, grant, -1); }
+
+Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority) {
+  if (bid.is_closed()) return Rejection::kClosed;
+  if (bid.free_grant_count() <= 0) return Rejection::kGrantCount;
+  if (grant.is_standby()) return Rejection::kNone;
+  if (bid.granted_bytes() + grant.capacity_bytes() > bid.sellable_bytes()) return Rejection::kCapacity;
+  if (bid.granted_iops() + grant.iops() > bid.sellable_iops() + kIopsTolerance) return Rejection::kIops;
+  if (priority == proto::GRANT_PRIORITY_REPAIR) return Rejection::kNone;
+  if (bid.is_repair_pending()) return Rejection::kRepairPending;
+  return keeps_latency(bid, grant) ? Rejection::kNone : Rejection::kLatency;
+}
+
+// Under deadline scheduling a request waits for the classes up to its own. They form an M/D/1 queue, for which
+// P(wait > t) is about utilization x exp(-decay x t / service_time), where utilization x (e^decay - 1) = decay.
+Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t p99_us) {
+  double queued_iops = get_latency_class(grant.p99_us()) <= p99_us ? get_queued_iops(grant) : 0;
+  for (const auto& load : bid.latency_classes()) {
+    if (load.p99_us() <= p99_us) queued_iops += get_queued_iops(load);
+  }
+  const double utilization = std::max(kTailProbability, queued_iops / bid.device_iops());
+  if (utilization >= 1 - kTailProbability) return Duration::max();
+  const double decay = 2 * (1 - utilization) / std::cbrt(utilization);  // Within 8% of the root above 0.1.
+  const double wait = std::log(utilization / kTailProbability) / decay;
+  return kPathLatency + std::chrono::microseconds(bid.device_latency_us()) +
+         from_seconds(std::max(1.0, wait) / bid.device_iops());
+}
+
+double get_utilization(const proto::Bid& bid) {
+  return std::max(get_capacity_utilization(bid), bid.granted_iops() / bid.sellable_iops());
+}
+
+double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
+  const double price =
+      grant.is_standby() ? compute_standby_price(bid, grant) : compute_replica_price(bid, grant, iops_per_byte);
+  return keeps_latency(bid, grant) ? price : price + kLatencyRiskPrice;
+}
+
+}  // namespace fedpool::market

@@ -1,0 +1,37 @@
+#pragma once
+
+// Admission and pricing, as pure functions of a bid. A ledger applies them to its own state, and a manager to copies.
+
+#include <string_view>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "market/market.pb.h"
+
+namespace fedpool::market {
+
+enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kCapacity, kIops, kLatency };
+
+std::string_view describe_rejection(Rejection rejection);
+
+// Check values from a peer or a disk. The functions below require valid arguments.
+Status validate_grant(const proto::Grant& grant);
+bool is_valid_bid(const proto::Bid& bid);
+
+void add_grant(proto::Bid& bid, const proto::Grant& grant);
+void remove_grant(proto::Bid& bid, const proto::Grant& grant);
+
+Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority);
+
+// Returns the p99 latency that a tenant with a target of `p99_us` would get from this server after it admits `grant`;
+// Duration::max() if the queue is unstable.
+Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t p99_us);
+
+// Returns the higher of the granted fractions of the sellable capacity and IOPS.
+double get_utilization(const proto::Bid& bid);
+
+// Returns the marginal cost of admitting `grant`, per unit of its size; comparable among the bids for one grant.
+// `iops_per_byte` is the ratio in which the fleet has the two resources.
+double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte);
+
+}  // namespace fedpool::market

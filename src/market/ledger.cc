@@ -1,0 +1,264 @@
+#include "market/ledger.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <cmath>
+#include <set>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::market {
+namespace {
+
+constexpr std::string_view kGrantPrefix = "market/grant/";
+constexpr std::string_view kStampPrefix = "market/stamp/";
+constexpr std::string_view kDrainingKey = "market/draining";
+
+// Held back for standby writes, failover reads, repair and metadata.
+constexpr double kIopsReserve = 0.05;
+constexpr double kCapacityReserve = 0.02;
+constexpr uint64_t kIndexBytesPerBlock = 24;
+// Includes the grant's part of its pool's layout and log.
+constexpr uint64_t kMetadataBytesPerGrant = 1024;
+constexpr uint64_t kMaxGrantCount = 16384;
+// Stamps of pools without a grant. An award that outlives its pool's stamp leaves a grant that the pool disowns.
+constexpr size_t kRetainedStampCount = 256;
+constexpr Duration kRepairPendingTime = 5s;
+
+std::string make_key(std::string_view prefix, uint64_t id) { return fmt::format("{}{:x}", prefix, id); }
+
+bool is_older(const proto::ManagerStamp& left, const proto::ManagerStamp& right) {
+  return std::pair(left.term(), left.log_index()) < std::pair(right.term(), right.log_index());
+}
+
+Status make_corruption_error(const std::string& key) {
+  return absl::DataLossError(fmt::format("malformed ledger record: key={}", key));
+}
+
+}  // namespace
+
+Ledger::Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Shaper& shaper, LedgerOptions options)
+    : scheduler_(scheduler),
+      metadata_(metadata),
+      shaper_(shaper),
+      incarnation_(options.incarnation),
+      mutex_(scheduler) {
+  const uint64_t block_count =
+      std::min(options.capacity_bytes / kBlockBytes, options.index_memory_bytes / kIndexBytesPerBlock);
+  // A tenant may spend every unit on a request of kIoUnitBytes.
+  const double device_iops = std::min(options.profile.iops, options.profile.bandwidth_bytes_per_second / kIoUnitBytes);
+  *bid_.mutable_server() = std::move(options.server);
+  bid_.set_sellable_bytes(static_cast<uint64_t>(static_cast<double>(block_count) * (1 - kCapacityReserve)) *
+                          kBlockBytes);
+  bid_.set_sellable_iops(std::floor(device_iops * (1 - kIopsReserve)));
+  bid_.set_device_iops(device_iops);
+  bid_.set_device_latency_us(options.profile.latency / 1us);
+  bid_.set_free_grant_count(std::min(kMaxGrantCount, metadata.get_metadata_capacity_bytes() / kMetadataBytesPerGrant));
+}
+
+Status Ledger::load() {
+  is_draining_ = metadata_.get_metadata(kDrainingKey).has_value();
+  for (const auto& [key, value] : metadata_.list_metadata(kStampPrefix)) {
+    uint64_t pool_id = 0;
+    if (!absl::SimpleHexAtoi(key.substr(kStampPrefix.size()), &pool_id) ||
+        !stamps_[PoolId{pool_id}].stamp.ParseFromString(value)) {
+      return make_corruption_error(key);
+    }
+  }
+  std::set<PoolId> pool_ids;
+  for (const auto& [key, value] : metadata_.list_metadata(kGrantPrefix)) {
+    proto::Grant grant;
+    if (!grant.ParseFromString(value) || !validate_grant(grant).ok()) return make_corruption_error(key);
+    add_grant(bid_, grant);
+    grants_[GrantId{grant.grant_id()}] = grant;
+    pool_ids.insert(PoolId{grant.pool_id()});
+    if (hooks_.on_admit) hooks_.on_admit(grant);
+  }
+  for (const PoolId pool_id : pool_ids) update_share(pool_id);
+  return absl::OkStatus();
+}
+
+Task<Result<proto::AwardRequest::Response>> Ledger::award_grants(proto::AwardRequest request) {
+  const auto lock = co_await mutex_.lock();
+  FEDPOOL_CO_RETURN_IF_ERROR(check_award(request));
+  const PoolId pool_id{request.pool_id()};
+  proto::AwardRequest::Response response;
+  response.set_incarnation(to_number(incarnation_));
+  proto::Bid next_bid = get_bid();
+  Changes changes;
+  std::vector<const proto::Grant*> changed_grants;
+  for (const proto::Grant& grant : request.grants()) {
+    const Rejection rejection = try_admit(next_bid, grant, request.priority());
+    response.add_rejection_reasons(std::string(describe_rejection(rejection)));
+    store::MetadataChange change{make_key(kGrantPrefix, grant.grant_id()), grant.SerializeAsString()};
+    if (rejection != Rejection::kNone || metadata_.get_metadata(change.key) == change.value) continue;
+    changes.push_back(std::move(change));
+    changed_grants.push_back(&grant);
+  }
+  raise_stamp(pool_id, request.stamp(), changes);
+  if (!changes.empty()) FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata(std::move(changes)));
+  if (changed_grants.empty()) co_return response;
+
+  bid_ = std::move(next_bid);
+  for (const proto::Grant* grant : changed_grants) grants_[GrantId{grant->grant_id()}] = *grant;
+  update_share(pool_id);
+  for (const proto::Grant* grant : changed_grants) {
+    if (hooks_.on_admit) hooks_.on_admit(*grant);
+  }
+  notify_change();
+  co_return response;
+}
+
+Task<Status> Ledger::release_grants(proto::ReleaseRequest request) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_server_id(request.server_id()));
+  const PoolId pool_id{request.pool_id()};
+  Changes deletions;
+  std::vector<proto::Grant> released_grants;
+  {
+    const auto lock = co_await mutex_.lock();
+    Changes changes;
+    raise_stamp(pool_id, request.stamp(), changes);
+    // A full metadata store must not prevent a release. The stamp then holds until a restart.
+    if (!changes.empty()) (co_await metadata_.commit_metadata(std::move(changes))).IgnoreError();
+    for (const uint64_t grant_id : request.grant_ids()) {
+      const auto entry = grants_.find(GrantId{grant_id});
+      if (entry == grants_.end() || entry->second.pool_id() != request.pool_id()) continue;
+      released_grants.push_back(entry->second);
+      deletions.push_back({make_key(kGrantPrefix, grant_id), std::nullopt});
+    }
+  }
+  if (released_grants.empty()) co_return absl::OkStatus();
+  for (const proto::Grant& grant : released_grants) {
+    if (hooks_.on_release) co_await hooks_.on_release(grant);
+  }
+
+  const auto lock = co_await mutex_.lock();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata(std::move(deletions)));
+  for (const proto::Grant& grant : released_grants) {
+    if (const auto node = grants_.extract(GrantId{grant.grant_id()})) remove_grant(bid_, node.mapped());
+  }
+  update_share(pool_id);
+  notify_change();
+  co_return absl::OkStatus();
+}
+
+Task<Status> Ledger::set_draining(bool is_draining) {
+  const auto lock = co_await mutex_.lock();
+  Changes changes{{std::string(kDrainingKey), is_draining ? std::optional<std::string>("1") : std::nullopt}};
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata(std::move(changes)));
+  is_draining_ = is_draining;
+  notify_change();
+  co_return absl::OkStatus();
+}
+
+void Ledger::request_eviction(GrantId grant_id) {
+  const auto entry = grants_.find(grant_id);
+  if (entry == grants_.end()) return;
+  FEDPOOL_COVER("market.eviction_request");
+  repair_pending_until_ = scheduler_.get_time() + kRepairPendingTime;
+  if (hooks_.on_eviction_request) hooks_.on_eviction_request(entry->second);
+}
+
+std::vector<proto::Grant> Ledger::list_movable_grants() const {
+  std::vector<proto::Grant> movable_grants;
+  for (const auto& [grant_id, grant] : grants_) {
+    if (!grant.is_standby()) movable_grants.push_back(grant);
+  }
+  return movable_grants;
+}
+
+proto::Bid Ledger::get_bid() const {
+  proto::Bid bid = bid_;
+  const shaper::DeviceHealth health = shaper_.get_device_health();
+  bid.set_is_closed(is_draining_ || health.is_slow || health.is_stalled);
+  bid.set_is_repair_pending(scheduler_.get_time() < repair_pending_until_);
+  return bid;
+}
+
+Status Ledger::check_server_id(uint64_t server_id) const {
+  if (server_id == bid_.server().server_id()) return absl::OkStatus();
+  return absl::NotFoundError(fmt::format("the request names server_id={:x}, but {} has server_id={:x}", server_id,
+                                         bid_.server().name(), bid_.server().server_id()));
+}
+
+Status Ledger::check_award(const proto::AwardRequest& request) const {
+  FEDPOOL_RETURN_IF_ERROR(check_server_id(request.server_id()));
+  std::set<uint64_t> grant_ids;
+  for (const proto::Grant& grant : request.grants()) {
+    FEDPOOL_RETURN_IF_ERROR(validate_grant(grant));
+    const auto held = grants_.find(GrantId{grant.grant_id()});
+    const bool is_foreign =
+        grant.pool_id() != request.pool_id() || (held != grants_.end() && held->second.pool_id() != request.pool_id());
+    if (is_foreign || !grant_ids.insert(grant.grant_id()).second) {
+      return absl::InvalidArgumentError(fmt::format("grant_id={:x} is repeated or does not belong to pool_id={:x}",
+                                                    grant.grant_id(), request.pool_id()));
+    }
+  }
+  const auto latest = stamps_.find(PoolId{request.pool_id()});
+  if (latest == stamps_.end() || !is_older(request.stamp(), latest->second.stamp)) return absl::OkStatus();
+  FEDPOOL_COVER("market.stale_award");
+  return absl::AbortedError(fmt::format("stale award: term={} log_index={} is before term={} log_index={}",
+                                        request.stamp().term(), request.stamp().log_index(),
+                                        latest->second.stamp.term(), latest->second.stamp.log_index()));
+}
+
+Rejection Ledger::try_admit(proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority) const {
+  const auto entry = grants_.find(GrantId{grant.grant_id()});
+  const proto::Grant* held = entry == grants_.end() ? nullptr : &entry->second;
+  if (held != nullptr) remove_grant(bid, *held);
+  const bool needs_more = held == nullptr || (!grant.is_standby() &&
+                                              (held->is_standby() || grant.capacity_bytes() > held->capacity_bytes() ||
+                                               grant.iops() > held->iops() || grant.p99_us() < held->p99_us()));
+  const Rejection rejection = needs_more ? check_admission(bid, grant, priority) : Rejection::kNone;
+  if (rejection == Rejection::kNone || FEDPOOL_PLANTED_BUG("market.award_skips_admission")) {
+    add_grant(bid, grant);
+    return Rejection::kNone;
+  }
+  FEDPOOL_COVER("market.rejected_award");
+  if (held != nullptr) add_grant(bid, *held);
+  return rejection;
+}
+
+void Ledger::raise_stamp(PoolId pool_id, const proto::ManagerStamp& stamp, Changes& changes) {
+  if (!stamps_.contains(pool_id)) prune_stamps(changes);
+  PoolStamp& latest = stamps_[pool_id];
+  latest.update_time = scheduler_.get_time();
+  if (is_older(latest.stamp, stamp)) latest.stamp = stamp;
+  store::MetadataChange change{make_key(kStampPrefix, to_number(pool_id)), latest.stamp.SerializeAsString()};
+  if (metadata_.get_metadata(change.key) != change.value) changes.push_back(std::move(change));
+}
+
+void Ledger::prune_stamps(Changes& changes) {
+  if (stamps_.size() < kRetainedStampCount) return;
+  std::set<PoolId> active_pool_ids;
+  for (const auto& [grant_id, grant] : grants_) active_pool_ids.insert(PoolId{grant.pool_id()});
+  std::vector<std::pair<TimePoint, PoolId>> inactive_pools;
+  for (const auto& [pool_id, entry] : stamps_) {
+    if (!active_pool_ids.contains(pool_id)) inactive_pools.emplace_back(entry.update_time, pool_id);
+  }
+  if (inactive_pools.size() < kRetainedStampCount) return;
+  const PoolId oldest_pool_id = std::ranges::min(inactive_pools).second;
+  stamps_.erase(oldest_pool_id);
+  changes.push_back({make_key(kStampPrefix, to_number(oldest_pool_id)), std::nullopt});
+}
+
+void Ledger::update_share(PoolId pool_id) {
+  shaper::PoolShare share{.p99 = Duration::max()};
+  for (const auto& [grant_id, grant] : grants_) {
+    if (PoolId{grant.pool_id()} != pool_id) continue;
+    if (!grant.is_standby()) share.iops += grant.iops();
+    share.p99 = std::min<Duration>(share.p99, std::chrono::microseconds(grant.p99_us()));
+  }
+  if (share.p99 == Duration::max()) {
+    shaper_.remove_share(pool_id);
+  } else {
+    shaper_.set_share(pool_id, share);
+  }
+}
+
+void Ledger::notify_change() const {
+  if (hooks_.on_change) hooks_.on_change();
+}
+
+}  // namespace fedpool::market

@@ -1,0 +1,336 @@
+#include "market/planner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/quantity.h"
+#include "base/test_hooks.h"
+#include "market/bid.h"
+
+namespace fedpool::market {
+namespace {
+
+// Surcharges that bound a pool's copysets and the number of pools that a rack failure touches.
+constexpr double kNewServerPrice = 0.02;
+constexpr double kNewRackPrice = 0.1;
+// A voluntary move must leave the destination this much less utilized than the source, so no move is ever reversed.
+constexpr double kRebalanceMargin = 0.25;
+constexpr double kMinRebalanceUtilization = 0.6;
+// Gives evictions time to finish before a repair accepts fewer IOPS.
+constexpr uint32_t kMissesBeforeReducedIops = 20;
+constexpr size_t kMaxEvictionsPerReplica = 4;
+constexpr size_t kMaxEvictionSearches = 8;
+
+bool has_equal_amounts(const proto::Grant& left, const proto::Grant& right) {
+  return left.capacity_bytes() == right.capacity_bytes() && left.iops() == right.iops() &&
+         left.write_iops() == right.write_iops() && left.p99_us() == right.p99_us();
+}
+
+double get_spare_iops(const proto::Bid& bid) { return std::max(0.0, bid.sellable_iops() - bid.granted_iops()); }
+
+// What the pool, and the shard that is being planned, have in one rack.
+struct Rack {
+  bool has_member = false;
+  bool has_replica = false;
+  bool has_standby = false;
+};
+
+struct Bidder {
+  proto::Bid bid;  // Includes the planned grants.
+  Rack* rack = nullptr;
+  std::vector<const proto::Grant*> movable_grants;
+  bool is_member = false;
+  // For one more replica of the shard that is being planned.
+  Rejection rejection = Rejection::kNone;
+  double price = 0;
+};
+
+class Planner {
+ public:
+  Planner(const PlacementRequest& request, const BidList& bids, Random& random) : request_(request), random_(random) {
+    std::set<uint64_t> member_ids;
+    for (const proto::ServerRef& member : request.members) {
+      member_ids.insert(member.server_id());
+      racks_[member.rack()].has_member = true;
+    }
+    double sellable_iops = 0;
+    double sellable_bytes = 1;
+    for (const auto& response : bids) {
+      const proto::Bid& bid = response.bid();
+      bidders_.push_back(
+          {.bid = bid,
+           .rack = &racks_[bid.server().rack()],
+           .movable_grants = {response.movable_grants().pointer_begin(), response.movable_grants().pointer_end()},
+           .is_member = member_ids.contains(bid.server().server_id())});
+      sellable_iops += bid.sellable_iops();
+      sellable_bytes += static_cast<double>(bid.sellable_bytes());
+    }
+    iops_per_byte_ = sellable_iops / sellable_bytes;
+    std::shuffle(bidders_.begin(), bidders_.end(), random);
+  }
+
+  Plan plan_shards() && {
+    for (const ShardDemand& shard : request_.shards) {
+      begin_shard(shard);
+      size_t missing_count = shard.replica_count;
+      while (missing_count > 0 && (place_replica() || handle_shortage(missing_count))) --missing_count;
+      if (missing_count == 0) place_standbys();
+    }
+    if (short_replica_count_ > 0) {
+      plan_.placement.shortfall =
+          fmt::format("{} replicas ({} and {:.0f} IOPS in all) do not fit: {}", short_replica_count_,
+                      format_size(short_bytes_), std::ceil(short_iops_), shortage_cause_);
+    }
+    return std::move(plan_);
+  }
+
+ private:
+  void begin_shard(const ShardDemand& shard) {
+    const bool are_prices_current =
+        shard_ != nullptr && shard_->replica_count > 0 && has_equal_amounts(shard_->grant, shard.grant);
+    shard_ = &shard;
+    if (!are_prices_current && shard.replica_count > 0) {
+      for (Bidder& bidder : bidders_) update_price(bidder);
+    }
+    for (auto& [name, rack] : racks_) rack.has_replica = rack.has_standby = false;
+    for (const proto::ServerRef& server : shard.replicas) racks_[server.rack()].has_replica = true;
+    for (const proto::ServerRef& server : shard.standbys) racks_[server.rack()].has_standby = true;
+    replicas_ = shard.replicas;
+  }
+
+  void update_price(Bidder& bidder) const {
+    bidder.rejection = check_admission(bidder.bid, shard_->grant, get_priority(request_.purpose));
+    if (bidder.rejection == Rejection::kNone) bidder.price = compute_price(bidder.bid, shard_->grant, iops_per_byte_);
+  }
+
+  [[nodiscard]] bool is_leaving(const Bidder& bidder) const {
+    return shard_->leaving_server && shard_->leaving_server->server_id() == bidder.bid.server().server_id();
+  }
+
+  [[nodiscard]] bool may_hold_replica(const Bidder& bidder) const {
+    return !bidder.rack->has_replica && !is_leaving(bidder);
+  }
+
+  // `get_price` returns infinity for a bidder that is not permitted. Returns nullptr if none is.
+  template <typename PriceFunction>
+  Bidder* find_cheapest(PriceFunction get_price) {
+    Bidder* cheapest = nullptr;
+    double lowest_price = INFINITY;
+    for (Bidder& bidder : bidders_) {
+      const double price =
+          get_price(bidder) + (bidder.is_member ? 0 : kNewServerPrice) + (bidder.rack->has_member ? 0 : kNewRackPrice);
+      if (price < lowest_price) {
+        cheapest = &bidder;
+        lowest_price = price;
+      }
+    }
+    return cheapest;
+  }
+
+  void assign_grant(Bidder& bidder, proto::Grant grant) {
+    grant.set_grant_id(to_number(random_.draw_id<GrantId>()));
+    add_grant(bidder.bid, grant);
+    update_price(bidder);
+    bidder.is_member = bidder.rack->has_member = true;
+    if (grant.is_standby()) {
+      bidder.rack->has_standby = true;
+    } else {
+      bidder.rack->has_replica = true;
+      replicas_.push_back(bidder.bid.server());
+      plan_.max_utilization = std::max(plan_.max_utilization, get_utilization(bidder.bid));
+    }
+    plan_.placement.assignments.push_back({bidder.bid.server(), std::move(grant)});
+  }
+
+  // Returns the utilization that a destination must stay below.
+  [[nodiscard]] double get_utilization_limit() const {
+    if (request_.purpose != Purpose::kRebalance) return INFINITY;
+    const auto source = std::ranges::find_if(bidders_, [&](const Bidder& bidder) { return is_leaving(bidder); });
+    if (source == bidders_.end() || get_utilization(source->bid) < kMinRebalanceUtilization) return 0;
+    return get_utilization(source->bid) - kRebalanceMargin;
+  }
+
+  bool place_replica() {
+    const double utilization_limit = get_utilization_limit();
+    const auto is_below_limit = [&](proto::Bid bid) {
+      add_grant(bid, shard_->grant);
+      return get_utilization(bid) < utilization_limit;
+    };
+    Bidder* winner = find_cheapest([&](const Bidder& bidder) -> double {
+      if (bidder.rejection != Rejection::kNone || !may_hold_replica(bidder)) return INFINITY;
+      if (std::isfinite(utilization_limit) && !is_below_limit(bidder.bid)) return INFINITY;
+      // A standby in the winner's rack would have to move to another.
+      return bidder.price + (bidder.rack->has_standby ? 2 * kNewRackPrice : 0);
+    });
+    if (winner == nullptr) return false;
+    assign_grant(*winner, shard_->grant);
+    if (request_.purpose == Purpose::kRebalance) discount_leaving_replica();
+    return true;
+  }
+
+  void discount_leaving_replica() {
+    for (Bidder& bidder : bidders_) {
+      if (is_leaving(bidder) && bidder.bid.granted_bytes() >= shard_->grant.capacity_bytes())
+        remove_grant(bidder.bid, shard_->grant);
+    }
+  }
+
+  // Records that `missing_count` replicas of the shard do not fit. Returns whether one was assigned with fewer IOPS.
+  bool handle_shortage(size_t missing_count) {
+    if (request_.purpose == Purpose::kRebalance) return false;
+    if (shortage_cause_.empty()) shortage_cause_ = describe_shortage(missing_count);
+    const bool is_assigned = request_.purpose == Purpose::kRepair && should_reduce_iops() && place_reduced_replica();
+    if (!is_assigned && eviction_search_count_++ < kMaxEvictionSearches) make_room();
+    const size_t short_count = is_assigned ? 1 : missing_count;
+    short_replica_count_ += short_count;
+    short_bytes_ += short_count * shard_->grant.capacity_bytes();
+    short_iops_ += static_cast<double>(short_count) * shard_->grant.iops();
+    return is_assigned;
+  }
+
+  [[nodiscard]] bool should_reduce_iops() const {
+    double spare_iops = 0;
+    for (const Bidder& bidder : bidders_) spare_iops += bidder.bid.is_closed() ? 0 : get_spare_iops(bidder.bid);
+    const bool can_evictions_help = spare_iops >= shard_->grant.iops();
+    return request_.miss_count >= (can_evictions_help ? kMissesBeforeReducedIops : 1);
+  }
+
+  bool place_reduced_replica() {
+    proto::Grant grant = shard_->grant;
+    Bidder* winner = find_cheapest([&](const Bidder& bidder) -> double {
+      return bidder.rejection == Rejection::kIops && may_hold_replica(bidder) ? -get_spare_iops(bidder.bid) : INFINITY;
+    });
+    if (winner == nullptr) return false;
+    FEDPOOL_COVER("market.reduced_iops");
+    grant.set_iops(get_spare_iops(winner->bid));
+    grant.set_write_iops(std::min(grant.write_iops(), grant.iops()));
+    assign_grant(*winner, std::move(grant));
+    return true;
+  }
+
+  void make_room() {
+    for (size_t victim_limit = 1; victim_limit <= kMaxEvictionsPerReplica; victim_limit *= 2) {
+      for (Bidder& source : bidders_) {
+        const bool is_full = source.rejection == Rejection::kCapacity || source.rejection == Rejection::kIops;
+        if (is_full && may_hold_replica(source) && plan_evictions(source, victim_limit)) return;
+      }
+    }
+    eviction_search_count_ = kMaxEvictionSearches;
+  }
+
+  // Chooses grants that fit elsewhere and whose departure lets the replica fit on `source`. Their managers choose the
+  // actual destinations, under rack constraints that are unknown here.
+  bool plan_evictions(Bidder& source, size_t victim_limit) {
+    const auto can_admit = [](const Bidder& bidder, const proto::Grant& grant) {
+      return check_admission(bidder.bid, grant, proto::GRANT_PRIORITY_REPAIR) == Rejection::kNone;
+    };
+    std::vector<std::pair<const proto::Grant*, Bidder*>> moves;
+    for (const proto::Grant* victim : source.movable_grants) {
+      // Each victim must free its part of what is still missing.
+      const size_t remaining_count = victim_limit - moves.size();
+      if (source.bid.granted_bytes() + shard_->grant.capacity_bytes() >
+              source.bid.sellable_bytes() + remaining_count * victim->capacity_bytes() ||
+          shard_->grant.iops() > get_spare_iops(source.bid) + static_cast<double>(remaining_count) * victim->iops()) {
+        continue;
+      }
+      const auto destination = std::ranges::find_if(
+          bidders_, [&](const Bidder& other) { return &other != &source && can_admit(other, *victim); });
+      if (destination == bidders_.end()) continue;
+      remove_grant(source.bid, *victim);
+      add_grant(destination->bid, *victim);
+      moves.emplace_back(victim, &*destination);
+      if (moves.size() == victim_limit || can_admit(source, shard_->grant)) break;
+    }
+    const bool has_room = can_admit(source, shard_->grant);
+    for (const auto& [victim, destination] : moves) {
+      if (has_room) {
+        plan_.evictions.push_back({source.bid.server(), *victim});
+        std::erase(source.movable_grants, victim);
+        update_price(*destination);
+      } else {
+        remove_grant(destination->bid, *victim);
+      }
+      add_grant(source.bid, *victim);  // It holds its resources until its move is complete.
+    }
+    return has_room;
+  }
+
+  void place_standbys() {
+    size_t placed_count = 0;
+    while (placed_count < shard_->standby_count && place_standby(nullptr)) ++placed_count;
+    if (placed_count == shard_->standby_count) return;
+    plan_.is_standby_missing = true;
+    if (placed_count > 0 || !shard_->allows_standby_per_rack) return;
+    for (const proto::ServerRef& replica : replicas_) place_standby(&replica);
+  }
+
+  // Places a standby in the rack of `covered_replica`, or in a further rack if that is nullptr.
+  bool place_standby(const proto::ServerRef* covered_replica) {
+    proto::Grant grant = shard_->grant;
+    grant.set_is_standby(true);
+    for (const proto::ServerRef& replica : replicas_) {
+      if (covered_replica == nullptr || covered_replica == &replica) grant.add_covered_racks(replica.rack());
+    }
+    Bidder* winner = find_cheapest([&](const Bidder& bidder) -> double {
+      const proto::ServerRef& server = bidder.bid.server();
+      const bool is_rack_permitted =
+          covered_replica == nullptr
+              ? !bidder.rack->has_replica
+              : server.rack() == covered_replica->rack() && server.server_id() != covered_replica->server_id();
+      if (!is_rack_permitted || bidder.rack->has_standby || is_leaving(bidder)) return INFINITY;
+      if (check_admission(bidder.bid, grant, get_priority(request_.purpose)) != Rejection::kNone) return INFINITY;
+      return compute_price(bidder.bid, grant, iops_per_byte_);
+    });
+    if (winner != nullptr) assign_grant(*winner, std::move(grant));
+    return winner != nullptr;
+  }
+
+  [[nodiscard]] std::string describe_shortage(size_t missing_count) const {
+    std::map<Rejection, size_t> server_counts;
+    for (const Bidder& bidder : bidders_) {
+      if (may_hold_replica(bidder)) ++server_counts[bidder.rejection];
+    }
+    if (server_counts.empty()) {
+      return fmt::format(
+          "{0} copies need {0} racks, but only {1} have a reachable server; add servers in another rack or lower "
+          "--copies",
+          replicas_.size() + missing_count, replicas_.size());
+    }
+    std::vector<std::string> causes;
+    std::string remedy = "add servers";
+    for (const auto& [rejection, count] : server_counts) {
+      causes.push_back(fmt::format("{} {} {}", count, count == 1 ? "is" : "are", describe_rejection(rejection)));
+      if (rejection == Rejection::kCapacity) remedy += " or lower --capacity";
+      if (rejection == Rejection::kIops) remedy += " or lower --iops";
+      if (rejection == Rejection::kLatency) remedy += " or raise --p99";
+    }
+    return fmt::format("of the servers asked in permitted racks, {}; {}", fmt::join(causes, " and "), remedy);
+  }
+
+  const PlacementRequest& request_;
+  Random& random_;
+  std::map<std::string, Rack> racks_;
+  std::vector<Bidder> bidders_;
+  double iops_per_byte_ = 0;
+  Plan plan_;
+
+  const ShardDemand* shard_ = nullptr;
+  std::vector<proto::ServerRef> replicas_;  // Of shard_: retained and assigned.
+
+  size_t eviction_search_count_ = 0;
+  size_t short_replica_count_ = 0;
+  uint64_t short_bytes_ = 0;
+  double short_iops_ = 0;
+  std::string shortage_cause_;
+};
+
+}  // namespace
+
+Plan make_plan(const PlacementRequest& request, const BidList& bids, Random& random) {
+  return Planner(request, bids, random).plan_shards();
+}
+
+}  // namespace fedpool::market

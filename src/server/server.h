@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "consensus/group_host.h"
+#include "market/ledger.h"
+#include "membership/membership.h"
+#include "pool/pool.pb.h"
+#include "replication/replica_host.h"
+#include "rpc/endpoint_factory.h"
+#include "runtime/device.h"
+#include "runtime/runtime.h"
+#include "shaper/shaper.h"
+#include "store/store.h"
+
+namespace fedpool::server {
+
+// Replacements for the production components, for simulations that model data by its size. Each is optional.
+struct ComponentFactories {
+  std::function<Result<std::unique_ptr<rpc::Endpoint>>(Runtime&, rpc::EndpointOptions)> create_endpoint;
+  std::function<Task<Result<std::unique_ptr<store::Store>>>(Runtime&, Device&, store::StoreOptions)> open_store;
+  std::function<std::unique_ptr<replication::ReplicaHost>(Runtime&, rpc::Endpoint&, store::BlockStore&,
+                                                          store::MetadataStore&, shaper::Shaper&, Incarnation)>
+      make_replica_host;
+};
+
+struct ServerOptions {
+  std::string name;
+  std::string rack;
+  Address listen_address;
+  Address advertised_address;  // Empty: listen_address.
+  std::vector<Address> join_addresses;
+  rpc::ClusterSecret secret;
+  DeviceProfile profile;                     // The declared performance of the device.
+  bool encrypts_local_links = false;         // See rpc::EndpointOptions.
+  uint64_t index_memory_bytes = UINT64_MAX;  // See market::LedgerOptions.
+  // Called at most once, from the event loop, after a device write or sync has failed. The caller must then destroy the
+  // server, and may do so inside the callback.
+  std::function<void(const Status&)> handle_fatal_error;
+  ComponentFactories factories;
+};
+
+// One storage server: all modules on one device. Destroying it is equivalent to a crash, and needs no preparation.
+class Server {
+ public:
+  virtual ~Server() = default;
+
+  // Hands its leaderships to other servers, so that a planned stop causes no election. Returns within a second.
+  virtual Task<> prepare_shutdown() = 0;
+
+  [[nodiscard]] virtual const proto::ServerRef& get_ref() const = 0;
+  [[nodiscard]] virtual Incarnation get_incarnation() const = 0;
+  [[nodiscard]] virtual const market::Ledger& get_ledger() const = 0;
+  virtual rpc::Endpoint& get_endpoint() = 0;
+  virtual store::Store& get_store() = 0;
+  virtual shaper::Shaper& get_shaper() = 0;
+  virtual membership::Membership& get_membership() = 0;
+  virtual consensus::GroupHost& get_group_host() = 0;
+  virtual replication::ReplicaHost& get_replica_host() = 0;
+
+  // The pools of which this server believes to be the manager, sorted.
+  [[nodiscard]] virtual std::vector<PoolId> list_managed_pools() const = 0;
+  // Both return nullopt unless this server is a voter of the pool. Only the manager's status can be healthy.
+  [[nodiscard]] virtual std::optional<proto::PoolLayout> get_pool_layout(PoolId pool_id) const = 0;
+  [[nodiscard]] virtual std::optional<proto::PoolStatus> get_pool_status(PoolId pool_id) const = 0;
+};
+
+// Opens or formats the store on `device` and starts serving. `runtime` and `device` must outlive the result.
+Task<Result<std::unique_ptr<Server>>> start_server(Runtime& runtime, Device& device, ServerOptions options);
+
+}  // namespace fedpool::server

@@ -21,8 +21,8 @@ class FleetClient {
 
   // The cluster_id is zero if no join address that answers knows of an initialized cluster.
   Task<Result<proto::GetClusterRecordRequest::Response>> get_cluster_record();
-  // Returns one record per name, sorted by name: the newest identity. The offers of live servers are at most about 1 s
-  // old. Silent servers have their last known values, and those of a rack that does not answer are DOWN.
+  // Returns one record per name, sorted by name: the newest identity. Each live server is queried for this call.
+  // A silent server has its last known values, and a liveness other than ALIVE.
   Task<Result<std::vector<proto::ServerRecord>>> list_servers();
   // Returns a summary of each rack, sorted by rack, without transferring the servers' records.
   Task<Result<std::vector<proto::RackSummary>>> list_racks();

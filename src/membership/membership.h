@@ -41,8 +41,8 @@ class Membership {
   // Both search the local view only. Of several identities with one name, the newest is returned.
   [[nodiscard]] virtual std::optional<proto::ServerRecord> find_server(ServerId server_id) const = 0;
   [[nodiscard]] virtual std::optional<proto::ServerRecord> find_server_by_name(std::string_view name) const = 0;
-  // Like find_server, but asks server.rack() if the local view has no live record. Use it to learn the new address of a
-  // silent server. Fails with kNotFound, or with the error of the calls.
+  // Like find_server, but asks server.rack() if the local view holds only a sample of it. Use it to learn the new
+  // address of a silent server. Fails with kNotFound, or with the error of the calls.
   virtual Task<Result<proto::ServerRecord>> locate_server(proto::ServerRef server) = 0;
 
   // Drops a server from the view of every server, and keeps it out even if it still runs.

@@ -1,0 +1,196 @@
+#include "membership/failure_detector.h"
+
+#include <cmath>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+
+namespace fedpool::membership {
+namespace {
+
+using proto::GossipDatagram;
+using proto::ServerRecord;
+
+constexpr Duration kDirectTimeout = 200ms;
+constexpr Duration kIndirectTimeout = 300ms;
+constexpr int kHelperCount = 3;
+constexpr int kMaxTimeoutMultiplier = 4;
+
+constexpr Duration kMinSuspicionTimeout = 1500ms;
+constexpr double kUnconfirmedTimeoutFactor = 4;
+constexpr size_t kExpectedConfirmationCount = 2;
+
+constexpr Duration kRackProbeTimeout = 600ms;
+constexpr Duration kMinRackProbeInterval = 100ms;
+// Paces the probes of a whole rack, so that the acknowledgments fit the receive buffer of the socket.
+constexpr size_t kProbeBatchSize = 32;
+constexpr Duration kProbeBatchInterval = 3ms;
+
+}  // namespace
+
+void FailureDetector::run_period() {
+  expire_suspicions();
+  if (probe_order_.empty()) {
+    probe_order_ = list_probe_targets();
+    std::shuffle(probe_order_.begin(), probe_order_.end(), runtime_.get_random());
+  }
+  if (probe_order_.empty()) return;
+  tasks_.spawn(probe_server(probe_order_.back()));
+  probe_order_.pop_back();
+}
+
+Task<> FailureDetector::probe_rack() {
+  const TimePoint start = runtime_.get_time();
+  if (start >= next_rack_probe_) {
+    next_rack_probe_ = start + kMinRackProbeInterval;
+    size_t probe_count = 0;
+    for (const ServerId server_id : list_probe_targets()) {
+      if (++probe_count % kProbeBatchSize == 0) co_await sleep_for(runtime_, kProbeBatchInterval);
+      tasks_.spawn(probe_server(server_id));
+    }
+  }
+  while (!probes_.empty()) {
+    if (!co_await probe_finished_.wait_until(start + kRackProbeTimeout)) break;
+  }
+}
+
+std::vector<ServerId> FailureDetector::list_probe_targets() const {
+  std::vector<ServerId> server_ids;
+  for (const auto& [server_id, record] : view_.get_own_rack().records) {
+    if (server_id != view_.get_own_id() && !is_down(record)) server_ids.push_back(server_id);
+  }
+  return server_ids;
+}
+
+const ServerRecord* FailureDetector::find_target(ServerId server_id) const {
+  const auto& records = view_.get_own_rack().records;
+  const auto entry = records.find(server_id);
+  return entry == records.end() || is_down(entry->second) ? nullptr : &entry->second;
+}
+
+Task<> FailureDetector::probe_server(ServerId server_id) {
+  const ServerRecord* target = find_target(server_id);
+  if (target == nullptr || probes_.contains(server_id)) co_return;
+  const uint64_t version = target->version();
+  Probe& probe = probes_.try_emplace(server_id, runtime_).first->second;
+  sender_.send_ping(target, probe.sequence);
+  bool is_answered = co_await probe.answered.wait_for(kDirectTimeout * timeout_multiplier_);
+  target = find_target(server_id);
+  if (!is_answered && target != nullptr) {
+    sender_.send_ping(target, probe.sequence);
+    const bool has_helpers = request_indirect_pings(target->server(), probe.sequence);
+    is_answered = co_await probe.answered.wait_for(kIndirectTimeout * timeout_multiplier_);
+    if (!is_answered && has_helpers && !probe.has_helper_answered) {
+      timeout_multiplier_ = std::min(timeout_multiplier_ + 1, kMaxTimeoutMultiplier);
+    }
+    target = find_target(server_id);
+  }
+  if (is_answered) {
+    timeout_multiplier_ = std::max(timeout_multiplier_ - 1, 1);
+  } else if (target != nullptr && target->version() == version) {
+    view_.set_liveness(server_id, ServerRecord::SUSPECT);
+  }
+  probes_.erase(server_id);
+  if (probes_.empty()) probe_finished_.notify_all();
+}
+
+bool FailureDetector::request_indirect_pings(const proto::ServerRef& target, uint64_t sequence) {
+  RecordPointers peers = list_records(view_.get_own_rack());
+  std::erase_if(peers, [&](const ServerRecord* peer) {
+    return !is_alive(*peer) || get_server_id(*peer) == view_.get_own_id() ||
+           peer->server().server_id() == target.server_id();
+  });
+  RecordPointers helpers;
+  std::sample(peers.begin(), peers.end(), std::back_inserter(helpers), kHelperCount, runtime_.get_random());
+  GossipDatagram request;
+  request.set_kind(GossipDatagram::PING_REQUEST);
+  request.set_sequence(sequence);
+  *request.mutable_target() = target;
+  for (const ServerRecord* helper : helpers) sender_.send_datagram(helper->server(), request);
+  return !helpers.empty();
+}
+
+void FailureDetector::handle_datagram(const GossipDatagram& datagram) {
+  if (datagram.kind() == GossipDatagram::ACK) {
+    handle_ack(datagram);
+  } else if (datagram.kind() == GossipDatagram::PING) {
+    send_ack(datagram);
+  } else if (datagram.kind() == GossipDatagram::PING_REQUEST && is_valid_server(datagram.target())) {
+    // This acknowledgment has the role of Lifeguard's nack, and needs no timer in the helper.
+    send_ack(datagram);
+    GossipDatagram ping;
+    ping.set_sequence(datagram.sequence());
+    *ping.mutable_requester() = datagram.state().sender().server();
+    sender_.send_datagram(datagram.target(), std::move(ping));
+  }
+}
+
+// Replies go to the authenticated address of the sender, so a replayed datagram cannot direct them elsewhere.
+void FailureDetector::send_ack(const GossipDatagram& request) {
+  GossipDatagram ack;
+  ack.set_kind(GossipDatagram::ACK);
+  ack.set_sequence(request.sequence());
+  if (request.has_requester()) *ack.mutable_requester() = request.requester();
+  const ServerRecord& peer = request.state().sender();
+  const ServerRecord* known = view_.find_record(get_server_id(peer));
+  const bool needs_refutation = known != nullptr && (!is_alive(*known) || known->incarnation() != peer.incarnation());
+  sender_.send_datagram(peer.server(), std::move(ack), needs_refutation ? known : nullptr);
+}
+
+void FailureDetector::handle_ack(const GossipDatagram& ack) {
+  const ServerRecord& peer = ack.state().sender();
+  if (is_valid_server(ack.requester())) {
+    GossipDatagram forwarded;
+    forwarded.set_kind(GossipDatagram::ACK);
+    forwarded.set_sequence(ack.sequence());
+    *forwarded.mutable_target() = peer.server();
+    return sender_.send_datagram(ack.requester(), std::move(forwarded), &peer);
+  }
+  for (auto& [server_id, probe] : probes_) {
+    if (probe.sequence != ack.sequence()) continue;
+    if (server_id == get_server_id(peer) || server_id == ServerId{ack.target().server_id()}) {
+      probe.answered.notify_all();
+    } else {
+      probe.has_helper_answered = true;
+    }
+  }
+}
+
+void FailureDetector::add_suspicion(const ServerRecord& record, bool is_confirmed) {
+  const auto [entry, is_new] = suspicions_.try_emplace(get_server_id(record));
+  Suspicion& suspicion = entry->second;
+  if (is_new || suspicion.version != record.version()) {
+    suspicion = {.version = record.version(), .start = runtime_.get_time()};
+  }
+  suspicion.is_confirmed |= is_confirmed;
+  if (record.accuser_id() != 0 && suspicion.accuser_ids.size() <= kExpectedConfirmationCount) {
+    suspicion.accuser_ids.insert(record.accuser_id());
+  }
+}
+
+// Falls logarithmically with the number of confirmations, from kUnconfirmedTimeoutFactor times the minimum.
+Duration FailureDetector::get_timeout(const Suspicion& suspicion) const {
+  const uint64_t live_count = std::max<uint64_t>(1, count_live_servers(view_.get_own_summary()));
+  const double min_seconds = to_seconds(kMinSuspicionTimeout) * std::max(1.0, std::log10(live_count));
+  const size_t expected_count = std::min<size_t>(kExpectedConfirmationCount, live_count - 1);
+  if (suspicion.is_confirmed || suspicion.accuser_ids.size() > expected_count || expected_count == 0) {
+    return from_seconds(min_seconds);
+  }
+  const double progress = std::log(std::max<size_t>(1, suspicion.accuser_ids.size())) / std::log(expected_count + 1);
+  return from_seconds(min_seconds * std::lerp(kUnconfirmedTimeoutFactor, 1.0, progress));
+}
+
+void FailureDetector::expire_suspicions() {
+  std::erase_if(suspicions_, [&](const auto& item) {
+    const ServerRecord* record = find_target(item.first);
+    return record == nullptr || is_alive(*record);
+  });
+  for (const auto& [server_id, suspicion] : suspicions_) {
+    if (runtime_.get_time() < suspicion.start + get_timeout(suspicion)) continue;
+    FEDPOOL_COVER("membership.server_down");
+    log_debug("server={} is down", find_target(server_id)->server().name());
+    view_.set_liveness(server_id, ServerRecord::DOWN);
+  }
+}
+
+}  // namespace fedpool::membership

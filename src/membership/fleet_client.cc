@@ -1,0 +1,171 @@
+#include "membership/fleet_client.h"
+
+#include <fmt/format.h>
+
+#include "membership/rack_mirror.h"
+#include "membership/server_record.h"
+#include "rpc/hedged_call.h"
+#include "runtime/parallel.h"
+
+namespace fedpool::membership {
+namespace {
+
+using proto::GetClusterRecordRequest;
+using proto::GetRacksRequest;
+using proto::ListRackRequest;
+using proto::ServerRecord;
+using RackListings = std::vector<ListRackRequest::Response>;
+
+constexpr rpc::HedgeOptions kJoinOptions = {.delay = 25ms, .timeout = 5s};
+constexpr rpc::HedgeOptions kInitializedJoinOptions = {.delay = 25ms, .timeout = 250ms};
+// The callee may take 600 ms to probe its rack.
+constexpr rpc::HedgeOptions kRackOptions = {.delay = 100ms, .timeout = 1200ms};
+constexpr Duration kMirrorTimeout = 300ms;
+
+template <typename Request>
+Task<Result<typename Request::Response>> call_join_address(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                           std::vector<Address> addresses, Request request,
+                                                           rpc::HedgeOptions options = kJoinOptions) {
+  auto response = co_await rpc::call_any(runtime, endpoint, addresses, std::move(request), options);
+  if (response.ok()) co_return response;
+  co_return Status(response.status().code(), fmt::format("no server answered at {}: {}", fmt::join(addresses, ","),
+                                                         get_message(response.status())));
+}
+
+// Collects one listing per rack: from the rack itself or, if it is silent, the last known one.
+class RackCollector {
+ public:
+  RackCollector(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> join_addresses, bool omits_records)
+      : runtime_(runtime),
+        endpoint_(endpoint),
+        join_addresses_(std::move(join_addresses)),
+        omits_records_(omits_records) {}
+
+  Task<Result<RackListings>> collect_listings() {
+    auto fleet = co_await call_join_address(runtime_, endpoint_, join_addresses_, GetRacksRequest());
+    FEDPOOL_CO_RETURN_IF_ERROR(fleet.status());
+    fleet_ = *std::move(fleet);
+    const size_t rack_count = fleet_.racks_size();
+    listings_.resize(rack_count);
+    co_await run_in_parallel(runtime_, rack_count, rack_count,
+                             [&](size_t index) { return fetch_current_listing(index); });
+    co_await run_in_parallel(runtime_, silent_indices_.size(), rack_count,
+                             [&](size_t index) { return fetch_last_listing(silent_indices_[index]); });
+    co_return std::move(listings_);
+  }
+
+ private:
+  [[nodiscard]] ListRackRequest make_request(size_t rack_index, bool is_current) const {
+    ListRackRequest request;
+    request.set_cluster_id(fleet_.cluster().cluster_id());
+    request.set_rack(fleet_.racks(rack_index).summary().rack());
+    request.set_is_current(is_current);
+    request.set_omits_records(omits_records_);
+    return request;
+  }
+
+  Task<> fetch_current_listing(size_t rack_index) {
+    const auto& addresses = fleet_.racks(rack_index).addresses();
+    auto listing = co_await rpc::call_any(runtime_, endpoint_, std::vector<Address>(addresses.begin(), addresses.end()),
+                                          make_request(rack_index, true), kRackOptions);
+    if (listing.ok()) {
+      listings_[rack_index] = *std::move(listing);
+    } else {
+      silent_indices_.push_back(rack_index);
+    }
+  }
+
+  // Keeps the longest of the listings that the rack's mirrors and a join address hold.
+  Task<> fetch_last_listing(size_t rack_index) {
+    std::vector<std::vector<Address>> sources = {join_addresses_};
+    for (size_t distance = 1; distance <= kMirrorRackCount; ++distance) {
+      for (const Address& address : listings_[(rack_index + distance) % listings_.size()].mirror_addresses()) {
+        sources.push_back({address});
+      }
+    }
+    ListRackRequest::Response longest;
+    co_await run_in_parallel(runtime_, sources.size(), sources.size(), [&](size_t index) -> Task<> {
+      auto listing = co_await rpc::call_any(runtime_, endpoint_, sources[index], make_request(rack_index, false),
+                                            {.delay = kJoinOptions.delay, .timeout = kMirrorTimeout});
+      if (listing.ok() && count_servers(listing->summary()) > count_servers(longest.summary()))
+        longest = *std::move(listing);
+    });
+    for (ServerRecord& record : *longest.mutable_records()) record.set_liveness(ServerRecord::DOWN);
+    *longest.mutable_summary() = make_silent_summary(longest.summary());
+    longest.clear_mirror_addresses();
+    listings_[rack_index] = std::move(longest);
+  }
+
+  Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
+  std::vector<Address> join_addresses_;
+  bool omits_records_;
+  GetRacksRequest::Response fleet_;
+  RackListings listings_;
+  std::vector<size_t> silent_indices_;
+};
+
+RecordPointers list_all_records(const RackListings& listings) {
+  RecordPointers records;
+  for (const ListRackRequest::Response& listing : listings) {
+    for (const ServerRecord& record : listing.records()) records.push_back(&record);
+  }
+  return records;
+}
+
+}  // namespace
+
+std::string_view get_state_name(const ServerRecord& record) {
+  if (!is_alive(record)) return "down";
+  if (record.offer().state() == proto::ServerOffer::DRAINING) return "draining";
+  return record.offer().state() == proto::ServerOffer::DRAINED ? "drained" : "up";
+}
+
+Task<Result<GetClusterRecordRequest::Response>> FleetClient::get_cluster_record() {
+  using Response = GetClusterRecordRequest::Response;
+  GetClusterRecordRequest request;
+  Result<Response> response = co_await call_join_address(runtime_, endpoint_, join_addresses_, request);
+  if (!response.ok() || response->cluster().cluster_id() != 0) co_return response;
+  request.set_requires_initialized(true);
+  Result<Response> initialized =
+      co_await call_join_address(runtime_, endpoint_, join_addresses_, request, kInitializedJoinOptions);
+  co_return initialized.ok() ? initialized : response;
+}
+
+Task<Result<std::vector<ServerRecord>>> FleetClient::list_servers() {
+  const auto listings = co_await RackCollector(runtime_, endpoint_, join_addresses_, false).collect_listings();
+  FEDPOOL_CO_RETURN_IF_ERROR(listings.status());
+  std::vector<ServerRecord> servers;
+  for (const ServerRecord* record : select_newest_identities(list_all_records(*listings))) servers.push_back(*record);
+  co_return servers;
+}
+
+Task<Result<std::vector<proto::RackSummary>>> FleetClient::list_racks() {
+  const auto listings = co_await RackCollector(runtime_, endpoint_, join_addresses_, true).collect_listings();
+  FEDPOOL_CO_RETURN_IF_ERROR(listings.status());
+  std::vector<proto::RackSummary> summaries;
+  for (const ListRackRequest::Response& listing : *listings) {
+    if (count_servers(listing.summary()) > 0) summaries.push_back(listing.summary());
+  }
+  co_return summaries;
+}
+
+Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::string name) {
+  const auto listings = co_await RackCollector(runtime_, endpoint_, join_addresses_, false).collect_listings();
+  FEDPOOL_CO_RETURN_IF_ERROR(listings.status());
+  std::vector<ServerRecord> identities;
+  for (const ServerRecord* record : list_all_records(*listings)) {
+    if (record->server().name() == name) identities.push_back(*record);
+  }
+  if (identities.empty()) co_return absl::NotFoundError(fmt::format("server '{}' does not exist", name));
+  std::ranges::sort(identities, is_newer_identity);
+  co_return identities;
+}
+
+Task<Status> FleetClient::forget_servers(std::vector<ServerId> server_ids) {
+  proto::ForgetServersRequest request;
+  for (const ServerId server_id : server_ids) request.add_server_ids(to_number(server_id));
+  co_return (co_await call_join_address(runtime_, endpoint_, join_addresses_, request)).status();
+}
+
+}  // namespace fedpool::membership

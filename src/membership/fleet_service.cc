@@ -1,0 +1,87 @@
+#include "membership/fleet_service.h"
+
+#include <fmt/core.h>
+
+#include "membership/view_queries.h"
+
+namespace fedpool::membership {
+
+using proto::ForgetServersRequest;
+using proto::GetClusterRecordRequest;
+using proto::GetRacksRequest;
+using proto::ListRackRequest;
+
+template <typename Request>
+void FleetService::serve_method(rpc::Endpoint& endpoint) {
+  registrations_.push_back(
+      endpoint.serve<Request>([this](Request request) { return handle_request(std::move(request)); }));
+}
+
+FleetService::FleetService(Runtime& runtime, rpc::Endpoint& endpoint, FleetView& view, FailureDetector& detector,
+                           const RackMirror& mirror)
+    : runtime_(runtime), view_(view), detector_(detector), mirror_(mirror) {
+  serve_method<GetClusterRecordRequest>(endpoint);
+  serve_method<GetRacksRequest>(endpoint);
+  serve_method<ListRackRequest>(endpoint);
+  serve_method<ForgetServersRequest>(endpoint);
+}
+
+auto FleetService::handle_request(GetClusterRecordRequest request) -> Reply<GetClusterRecordRequest> {
+  if (request.requires_initialized() && view_.get_cluster().get_record().cluster_id() == 0) {
+    co_return absl::FailedPreconditionError("the cluster is not initialized");
+  }
+  GetClusterRecordRequest::Response response;
+  *response.mutable_cluster() = view_.get_cluster().get_record();
+  *response.mutable_server() = view_.get_own_record().server();
+  co_return response;
+}
+
+auto FleetService::handle_request(GetRacksRequest /*request*/) -> Reply<GetRacksRequest> {
+  GetRacksRequest::Response response;
+  *response.mutable_cluster() = view_.get_cluster().get_record();
+  for (const proto::RackSummary& summary : summarize_racks(view_)) {
+    GetRacksRequest::Rack& rack = *response.add_racks();
+    *rack.mutable_summary() = summary;
+    for (Address& address : draw_addresses(*view_.find_rack(summary.rack()), runtime_.get_random())) {
+      rack.add_addresses(std::move(address));
+    }
+  }
+  co_return response;
+}
+
+auto FleetService::handle_request(ListRackRequest request) -> Reply<ListRackRequest> {
+  FEDPOOL_CO_RETURN_IF_ERROR(view_.get_cluster().check_cluster_id(request.cluster_id()));
+  if (request.is_current()) {
+    if (request.rack() != view_.get_own_rack_name()) {
+      co_return absl::FailedPreconditionError(
+          fmt::format("the server is in rack={}, not in rack={}", view_.get_own_rack_name(), request.rack()));
+    }
+    co_await detector_.probe_rack();
+  }
+  RecordPointers records = mirror_.list_mirrored_records(request.rack());
+  const Rack* rack = view_.find_rack(request.rack());
+  if (records.empty() && rack != nullptr) records = list_records(*rack);
+  if (request.server_id() != 0) {
+    std::erase_if(records, [&](const auto* record) { return record->server().server_id() != request.server_id(); });
+  }
+  ListRackRequest::Response response;
+  *response.mutable_summary() = summarize_rack(request.rack(), records);
+  if (!request.omits_records()) {
+    for (const proto::ServerRecord* record : records) *response.add_records() = *record;
+  }
+  for (const proto::ServerRecord* record : mirror_.list_mirror_servers()) {
+    response.add_mirror_addresses(record->server().address());
+  }
+  co_return response;
+}
+
+auto FleetService::handle_request(ForgetServersRequest request) -> Reply<ForgetServersRequest> {
+  if (std::cmp_greater(request.server_ids_size(), ClusterState::kMaxForgottenCount)) {
+    co_return absl::InvalidArgumentError(fmt::format("server_count={} exceeds the limit of {}",
+                                                     request.server_ids_size(), ClusterState::kMaxForgottenCount));
+  }
+  for (const uint64_t server_id : request.server_ids()) view_.forget_server(ServerId{server_id}, view_.get_time());
+  co_return ForgetServersRequest::Response();
+}
+
+}  // namespace fedpool::membership

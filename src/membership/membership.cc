@@ -1,0 +1,177 @@
+#include "membership/membership.h"
+
+#include "base/log.h"
+#include "membership/fleet_service.h"
+#include "membership/peer_discovery.h"
+#include "membership/synchronizer.h"
+#include "membership/view_queries.h"
+#include "membership/view_storage.h"
+#include "rpc/datagram_authentication.h"
+#include "rpc/hedged_call.h"
+
+namespace fedpool::membership {
+namespace {
+
+using proto::ServerRecord;
+
+// All periodic work shares one timer, so that an idle server wakes up rarely.
+constexpr Duration kProtocolPeriod = 1s;
+constexpr Duration kRefusalLogInterval = 60s;
+constexpr rpc::HedgeOptions kLocateOptions = {.delay = 100ms, .timeout = 1s};
+
+class GossipMembership final : public Membership, private FleetView::Observer {
+ public:
+  GossipMembership(Runtime& runtime, rpc::Endpoint& endpoint, store::MetadataStore& metadata,
+                   const rpc::ClusterSecret& secret, ServerRecord own_record, std::vector<Address> join_addresses)
+      : runtime_(runtime),
+        endpoint_(endpoint),
+        secret_(secret),
+        view_(runtime, *this, std::move(own_record)),
+        sender_(runtime, view_, secret),
+        detector_(runtime, view_, sender_),
+        discovery_(runtime, view_, sender_, std::move(join_addresses)),
+        storage_(runtime, metadata, view_),
+        synchronizer_(runtime, endpoint, view_),
+        mirror_(runtime, endpoint, view_),
+        service_(runtime, endpoint, view_, detector_, mirror_),
+        period_timer_(runtime, [this] { run_period(); }) {}
+
+  Status start_gossip(const Address& listen_address) {
+    auto socket =
+        runtime_.get_network().bind_datagram_socket(listen_address, [this](const Address& source, ByteSpan bytes) {
+          if (const Status status = handle_datagram(bytes); !status.ok()) log_refusal(source, status);
+        });
+    FEDPOOL_RETURN_IF_ERROR(socket.status());
+    sender_.set_socket(*std::move(socket));
+    period_timer_.start_after(runtime_.get_random().add_jitter(kProtocolPeriod / 2));
+    return storage_.load_view();
+  }
+
+  void publish_offer(const proto::ServerOffer& offer) override { view_.set_own_offer(offer); }
+
+  std::vector<ServerRecord> sample_candidates(const CandidateQuery& query) override {
+    return draw_candidates(view_, query, runtime_.get_random());
+  }
+
+  std::vector<proto::RackSummary> get_rack_summaries() const override { return summarize_racks(view_); }
+
+  std::optional<ServerRecord> find_server(ServerId server_id) const override {
+    return look_up_server(view_, server_id);
+  }
+
+  std::optional<ServerRecord> find_server_by_name(std::string_view name) const override {
+    return look_up_server(view_, name);
+  }
+
+  Task<Result<ServerRecord>> locate_server(proto::ServerRef server) override {
+    std::optional<ServerRecord> record = find_server(ServerId{server.server_id()});
+    // A sample may still hold the address at which the caller found the server silent.
+    if (record && is_alive(*record) && record->server().address() != server.address()) co_return *record;
+    const Rack* rack = view_.find_rack(server.rack());
+    if (rack != nullptr && rack->is_sampled() && !rack->is_silent()) {
+      proto::ListRackRequest request;
+      request.set_cluster_id(get_cluster_record().cluster_id());
+      request.set_rack(server.rack());
+      request.set_server_id(server.server_id());
+      const auto response = co_await rpc::call_any(runtime_, endpoint_, draw_addresses(*rack, runtime_.get_random()),
+                                                   request, kLocateOptions);
+      FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+      if (!response->records().empty()) record = response->records(0);
+    }
+    if (record) co_return *record;
+    co_return absl::NotFoundError(fmt::format("server={} is not known in rack={}", server.name(), server.rack()));
+  }
+
+  void forget_server(ServerId server_id) override { view_.forget_server(server_id, view_.get_time()); }
+  bool is_forgotten(ServerId server_id) const override { return view_.get_cluster().is_forgotten(server_id); }
+  const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
+
+  Status publish_cluster_record(const proto::ClusterRecord& record) override {
+    FEDPOOL_RETURN_IF_ERROR(view_.get_cluster().check_cluster_id(record.cluster_id()));
+    view_.merge_cluster_record(record);
+    return absl::OkStatus();
+  }
+
+ private:
+  void handle_record_change(const ServerRecord& record, bool is_urgent) override {
+    sender_.spread_record(record, is_urgent);
+  }
+  void handle_suspicion(const ServerRecord& record, bool is_confirmed) override {
+    detector_.add_suspicion(record, is_confirmed);
+  }
+  void handle_topology_change() override { storage_.schedule_racks_save(); }
+
+  void handle_cluster_change() override {
+    storage_.schedule_cluster_save();
+    sender_.spread_header();
+  }
+
+  void run_period() {
+    period_timer_.start_after(kProtocolPeriod);
+    detector_.run_period();
+    discovery_.run_period();
+    synchronizer_.run_period();
+    mirror_.run_period();
+  }
+
+  Status handle_datagram(ByteSpan bytes) {
+    const std::optional<ByteSpan> payload =
+        bytes.size() <= kMaxDatagramBytes ? rpc::verify_datagram(secret_, bytes) : std::nullopt;
+    if (!payload) return absl::UnauthenticatedError("wrong cluster secret or wire version");
+    proto::GossipDatagram datagram;
+    if (!datagram.ParseFromArray(payload->data(), static_cast<int>(payload->size()))) {
+      return absl::InvalidArgumentError("malformed datagram");
+    }
+    // A join address may be another name for this server.
+    const ServerRecord& sender = datagram.state().sender();
+    if (get_server_id(sender) == view_.get_own_id()) return absl::OkStatus();
+    FEDPOOL_RETURN_IF_ERROR(view_.merge_state(datagram.state(), FleetView::Rotation::kRotateSample));
+    discovery_.record_contact();
+    detector_.handle_datagram(datagram);
+    synchronizer_.compare_header(datagram.state());
+    return absl::OkStatus();
+  }
+
+  void log_refusal(const Address& source, const Status& status) {
+    if (runtime_.get_time() < next_refusal_log_) return;
+    next_refusal_log_ = runtime_.get_time() + kRefusalLogInterval;
+    log_warning("ignoring gossip from address={}: {}", source, get_message(status));
+  }
+
+  Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
+  rpc::ClusterSecret secret_;
+  TimePoint next_refusal_log_ = TimePoint::min();
+  FleetView view_;
+  GossipSender sender_;
+  FailureDetector detector_;
+  PeerDiscovery discovery_;
+  ViewStorage storage_;
+  Synchronizer synchronizer_;
+  RackMirror mirror_;
+  FleetService service_;
+  Timer period_timer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Membership>> start_membership(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                     store::MetadataStore& metadata, const rpc::ClusterSecret& secret,
+                                                     MembershipOptions options) {
+  if (!is_valid_server(options.server)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "name='{}' and rack='{}' must have 1 to {} bytes, address='{}' 1 to {} bytes, and server_id={} must not be 0",
+        options.server.name(), options.server.rack(), kMaxNameBytes, options.server.address(), kMaxAddressBytes,
+        options.server.server_id()));
+  }
+  ServerRecord record;
+  *record.mutable_server() = std::move(options.server);
+  *record.mutable_offer() = std::move(options.offer);
+  record.set_incarnation(to_number(options.incarnation));
+  auto membership = std::make_unique<GossipMembership>(runtime, endpoint, metadata, secret, std::move(record),
+                                                       std::move(options.join_addresses));
+  FEDPOOL_RETURN_IF_ERROR(membership->start_gossip(options.listen_address));
+  return membership;
+}
+
+}  // namespace fedpool::membership

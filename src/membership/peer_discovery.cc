@@ -1,0 +1,91 @@
+#include "membership/peer_discovery.h"
+
+#include <cmath>
+
+#include "membership/view_queries.h"
+
+namespace fedpool::membership {
+namespace {
+
+constexpr Duration kFirstJoinInterval = 50ms;
+constexpr Duration kMaxIsolatedJoinInterval = 1s;
+// Once connected, the whole fleet sends each join address one datagram in this time.
+constexpr Duration kJoinIntervalPerServer = 3s;
+constexpr uint64_t kMaxCountedServers = 100'000;
+constexpr size_t kMaxFanOut = 8;
+constexpr uint64_t kPeriodsPerDigest = 2;
+
+}  // namespace
+
+PeerDiscovery::PeerDiscovery(Runtime& runtime, FleetView& view, GossipSender& sender,
+                             std::vector<Address> join_addresses)
+    : runtime_(runtime),
+      view_(view),
+      sender_(sender),
+      join_addresses_(std::move(join_addresses)),
+      join_interval_(kFirstJoinInterval),
+      join_timer_(runtime, [this] { ping_join_addresses(); }) {
+  std::erase(join_addresses_, view_.get_own_record().server().address());
+  std::shuffle(join_addresses_.begin(), join_addresses_.end(), runtime_.get_random());
+  if (!join_addresses_.empty()) join_timer_.post();
+}
+
+void PeerDiscovery::run_period() {
+  ping_overdue_racks();
+  if (++period_count_ % kPeriodsPerDigest == 0) {
+    sender_.ping_other_rack();
+  } else {
+    ping_failed_peers();
+  }
+}
+
+void PeerDiscovery::ping_join_addresses() {
+  const auto batch_end = join_addresses_.begin() + std::min<ptrdiff_t>(std::ssize(join_addresses_), kMaxFanOut);
+  std::for_each(join_addresses_.begin(), batch_end, [&](const Address& address) {
+    proto::ServerRef recipient;
+    recipient.set_address(address);
+    sender_.send_datagram(recipient, {});
+  });
+  std::rotate(join_addresses_.begin(), batch_end, join_addresses_.end());
+
+  uint64_t server_count = 1;
+  for (const proto::RackSummary& summary : summarize_racks(view_)) server_count += count_live_servers(summary);
+  const Duration max_interval = kJoinIntervalPerServer * std::min(server_count, kMaxCountedServers);
+  join_interval_ = has_contact_ ? std::min(4 * join_interval_, max_interval)
+                                : std::min(2 * join_interval_, kMaxIsolatedJoinInterval);
+  join_timer_.start_after(runtime_.get_random().add_jitter(join_interval_));
+}
+
+// A heartbeat reaches all racks in a time that is logarithmic in their number. A rack whose heartbeat is older than
+// that is asked directly before it counts as silent.
+void PeerDiscovery::ping_overdue_racks() {
+  Random& random = runtime_.get_random();
+  const auto rack_count = static_cast<double>(view_.get_racks().size());
+  const double digests_per_heartbeat = std::max(1.0, rack_count / kHeartbeatsPerDigest);
+  for (const Rack* rack :
+       view_.check_heartbeats(from_seconds((2 + 2 * std::log2(rack_count)) * digests_per_heartbeat))) {
+    sender_.send_ping(rack->draw_live_record(random));
+    for (int retry = 1; retry < rack->missed_check_count; ++retry) sender_.send_ping(rack->draw_record(random));
+  }
+}
+
+// The probabilities limit the traffic to failed peers to about what they would receive if they were running.
+void PeerDiscovery::ping_failed_peers() {
+  Random& random = runtime_.get_random();
+  const auto ping_one_of = [&](const RecordPointers& failed, size_t total_count) {
+    if (!failed.empty() && random.draw_below(std::max<size_t>(1, total_count - failed.size())) < failed.size()) {
+      sender_.send_ping(failed[random.draw_below(failed.size())]);
+    }
+  };
+  RecordPointers down_servers = list_records(view_.get_own_rack());
+  std::erase_if(down_servers, [](const proto::ServerRecord* record) { return !is_down(*record); });
+  ping_one_of(down_servers, view_.get_own_rack().records.size());
+
+  RecordPointers silent_rack_servers;
+  for (const auto& [name, rack] : view_.get_racks()) {
+    if (rack.is_silent()) silent_rack_servers.push_back(rack.draw_record(random));
+  }
+  ping_one_of(silent_rack_servers, view_.get_racks().size());
+}
+
+}  // namespace fedpool::membership

@@ -1,0 +1,95 @@
+#include "membership/server_record.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "membership/gossip_clock.h"
+
+namespace fedpool::membership {
+namespace {
+
+// Leaves room for fields that a later version adds, which are stored and forwarded.
+constexpr size_t kMaxEncodedBytes = 768;
+
+bool is_valid_name(std::string_view name) { return !name.empty() && name.size() <= kMaxNameBytes; }
+
+void add_to_summary(const proto::ServerOffer& offer, proto::RackSummary& summary) {
+  if (offer.state() == proto::ServerOffer::DRAINING) {
+    summary.set_draining_count(summary.draining_count() + 1);
+  } else if (offer.state() == proto::ServerOffer::DRAINED) {
+    summary.set_drained_count(summary.drained_count() + 1);
+  } else {
+    summary.set_up_count(summary.up_count() + 1);
+  }
+  summary.set_advertised_capacity_bytes(summary.advertised_capacity_bytes() + offer.advertised_capacity_bytes());
+  summary.set_advertised_iops(summary.advertised_iops() + offer.advertised_iops());
+  summary.set_granted_capacity_bytes(summary.granted_capacity_bytes() + offer.granted_capacity_bytes());
+  summary.set_granted_iops(summary.granted_iops() + offer.granted_iops());
+  summary.set_used_bytes(summary.used_bytes() + offer.used_bytes());
+}
+
+}  // namespace
+
+bool is_valid_server(const proto::ServerRef& server) {
+  return server.server_id() != 0 && is_valid_name(server.name()) && is_valid_name(server.rack()) &&
+         !server.address().empty() && server.address().size() <= kMaxAddressBytes;
+}
+
+bool is_valid_record(const proto::ServerRecord& record) {
+  return is_valid_server(record.server()) && record.version() <= GossipClock::kMaxTime &&
+         proto::ServerRecord::Liveness_IsValid(record.liveness()) && record.ByteSizeLong() <= kMaxEncodedBytes;
+}
+
+bool is_valid_summary(const proto::RackSummary& summary) {
+  return is_valid_name(summary.rack()) && summary.ByteSizeLong() <= kMaxEncodedBytes;
+}
+
+bool is_newer_record(const proto::ServerRecord& left, const proto::ServerRecord& right) {
+  return std::tuple(left.version(), left.liveness()) > std::tuple(right.version(), right.liveness());
+}
+
+bool is_newer_identity(const proto::ServerRecord& left, const proto::ServerRecord& right) {
+  return std::tuple(is_alive(left), left.version(), get_server_id(left)) >
+         std::tuple(is_alive(right), right.version(), get_server_id(right));
+}
+
+RecordPointers select_newest_identities(RecordPointers records) {
+  std::sort(records.begin(), records.end(), [](const auto* left, const auto* right) {
+    const int order = left->server().name().compare(right->server().name());
+    return order != 0 ? order < 0 : is_newer_identity(*left, *right);
+  });
+  const auto has_same_name = [](const auto* left, const auto* right) {
+    return left->server().name() == right->server().name();
+  };
+  records.erase(std::unique(records.begin(), records.end(), has_same_name), records.end());
+  return records;
+}
+
+proto::RackSummary summarize_rack(const std::string& rack, RecordPointers records) {
+  proto::RackSummary summary;
+  summary.set_rack(rack);
+  for (const proto::ServerRecord* record : select_newest_identities(std::move(records))) {
+    if (is_alive(*record)) {
+      add_to_summary(record->offer(), summary);
+    } else {
+      summary.set_down_count(summary.down_count() + 1);
+    }
+  }
+  return summary;
+}
+
+uint64_t count_live_servers(const proto::RackSummary& summary) {
+  return uint64_t{summary.up_count()} + summary.draining_count() + summary.drained_count();
+}
+
+uint64_t count_servers(const proto::RackSummary& summary) { return count_live_servers(summary) + summary.down_count(); }
+
+proto::RackSummary make_silent_summary(const proto::RackSummary& summary) {
+  proto::RackSummary silent;
+  silent.set_rack(summary.rack());
+  silent.set_down_count(count_servers(summary));
+  silent.set_time(summary.time());
+  return silent;
+}
+
+}  // namespace fedpool::membership

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "membership/membership.pb.h"
+
+namespace fedpool::membership {
+
+inline constexpr size_t kMaxNameBytes = 128;
+inline constexpr size_t kMaxAddressBytes = 262;
+
+using RecordPointers = std::vector<const proto::ServerRecord*>;
+
+inline ServerId get_server_id(const proto::ServerRecord& record) { return ServerId{record.server().server_id()}; }
+inline bool is_alive(const proto::ServerRecord& record) { return record.liveness() == proto::ServerRecord::ALIVE; }
+inline bool is_down(const proto::ServerRecord& record) { return record.liveness() == proto::ServerRecord::DOWN; }
+
+bool is_valid_server(const proto::ServerRef& server);
+bool is_valid_record(const proto::ServerRecord& record);
+bool is_valid_summary(const proto::RackSummary& summary);
+
+// Compares two records of one server.
+bool is_newer_record(const proto::ServerRecord& left, const proto::ServerRecord& right);
+// Compares the records of two servers with the same name. A running server is newer than a silent one.
+bool is_newer_identity(const proto::ServerRecord& left, const proto::ServerRecord& right);
+// Returns the newest identity of each name, sorted by name.
+RecordPointers select_newest_identities(RecordPointers records);
+
+// Counts each name once. A suspected server counts as down.
+proto::RackSummary summarize_rack(const std::string& rack, RecordPointers records);
+uint64_t count_live_servers(const proto::RackSummary& summary);
+uint64_t count_servers(const proto::RackSummary& summary);
+// Returns `summary` with all servers down.
+proto::RackSummary make_silent_summary(const proto::RackSummary& summary);
+
+}  // namespace fedpool::membership

@@ -1,0 +1,106 @@
+#include "membership/synchronizer.h"
+
+#include "base/log.h"
+#include "runtime/condition.h"
+
+namespace fedpool::membership {
+namespace {
+
+using proto::SyncMembershipRequest;
+
+constexpr Duration kCallTimeout = 1s;
+// A shorter mismatch is usually an update that is still spreading.
+constexpr Duration kMinMismatchDuration = 400ms;
+constexpr Duration kMinSyncInterval = 200ms;
+constexpr Duration kMaxSyncInterval = 20s;
+
+}  // namespace
+
+Synchronizer::Synchronizer(Runtime& runtime, rpc::Endpoint& endpoint, FleetView& view)
+    : runtime_(runtime),
+      endpoint_(endpoint),
+      view_(view),
+      rack_sync_interval_(kMinSyncInterval),
+      registration_(endpoint.serve<SyncMembershipRequest>(
+          [this](SyncMembershipRequest request) { return handle_sync(std::move(request)); })) {}
+
+void Synchronizer::compare_header(const proto::GossipState& peer) {
+  const proto::ServerRef& server = peer.sender().server();
+  if (cluster_sync_.is_empty() && view_.get_cluster().is_behind(peer)) {
+    cluster_sync_.spawn(sync_cluster_state(server.address()));
+  }
+  if (server.rack() != view_.get_own_rack_name()) return;
+  if (peer.rack_checksum() == view_.get_rack_checksum() && peer.live_rack_count() <= view_.get_racks().size() - 1) {
+    mismatch_start_.reset();
+  } else if (!mismatch_start_) {
+    mismatch_start_ = runtime_.get_time();
+  } else if (rack_sync_.is_empty() && runtime_.get_time() >= *mismatch_start_ + kMinMismatchDuration) {
+    mismatch_start_.reset();
+    rack_sync_.spawn(sync_racks(server.address()));
+  }
+}
+
+void Synchronizer::run_period() {
+  if (!rack_sync_.is_empty()) return;
+  std::vector<const Rack*> incomplete_racks;
+  for (const auto& [name, rack] : view_.get_racks()) {
+    const size_t expected_count = std::min<uint64_t>(count_live_servers(rack.summary), view_.get_sample_limit());
+    if (!rack.is_silent() && rack.records.size() < expected_count) incomplete_racks.push_back(&rack);
+  }
+  if (incomplete_racks.empty()) return;
+  Random& random = runtime_.get_random();
+  const Rack* rack = incomplete_racks[random.draw_below(incomplete_racks.size())];
+  if (rack->records.empty())
+    rack = &std::next(view_.get_racks().begin(), random.draw_below(view_.get_racks().size()))->second;
+  if (const proto::ServerRecord* peer = rack->draw_live_record(random, view_.get_own_id())) {
+    rack_sync_.spawn(sync_racks(peer->server().address()));
+  }
+}
+
+proto::GossipState Synchronizer::make_state(bool omits_racks) const {
+  proto::GossipState state = view_.make_header();
+  view_.get_cluster().write_content(state);
+  if (!omits_racks) view_.write_racks(state, view_.get_sample_limit());
+  return state;
+}
+
+size_t Synchronizer::count_records() const {
+  size_t record_count = 0;
+  for (const auto& [name, rack] : view_.get_racks()) record_count += rack.records.size();
+  return record_count;
+}
+
+Task<> Synchronizer::exchange_state(Address address, bool omits_racks) {
+  SyncMembershipRequest request;
+  *request.mutable_state() = make_state(omits_racks);
+  request.set_omits_racks(omits_racks);
+  auto pending_call = endpoint_.call(address, request, kCallTimeout);
+  request.clear_state();  // Frees the copy of the view before the response arrives.
+  const auto response = co_await pending_call;
+  const Status status =
+      response.ok() ? view_.merge_state(response->state(), FleetView::Rotation::kKeepSample) : response.status();
+  if (!status.ok()) log_debug("membership sync with address={} failed: {}", address, get_message(status));
+}
+
+Task<> Synchronizer::sync_cluster_state(Address address) {
+  co_await exchange_state(std::move(address), true);
+  co_await sleep_for(runtime_, kMinSyncInterval);
+}
+
+Task<> Synchronizer::sync_racks(Address address) {
+  const size_t previous_count = count_records();
+  co_await exchange_state(std::move(address), false);
+  rack_sync_interval_ =
+      count_records() > previous_count ? kMinSyncInterval : std::min(2 * rack_sync_interval_, kMaxSyncInterval);
+  co_await sleep_for(runtime_, runtime_.get_random().add_jitter(rack_sync_interval_));
+}
+
+Task<Result<SyncMembershipRequest::Response>> Synchronizer::handle_sync(SyncMembershipRequest request) {
+  FEDPOOL_CO_RETURN_IF_ERROR(view_.merge_state(request.state(), FleetView::Rotation::kKeepSample));
+  request.clear_state();
+  SyncMembershipRequest::Response response;
+  *response.mutable_state() = make_state(request.omits_racks());
+  co_return response;
+}
+
+}  // namespace fedpool::membership

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/task_scope.h"
+#include "membership/fleet_view.h"
+#include "rpc/endpoint.h"
+
+namespace fedpool::membership {
+
+// Anti-entropy: exchanges whole views by RPC when datagrams show a lasting difference. A converged fleet makes no
+// calls.
+class Synchronizer {
+ public:
+  Synchronizer(Runtime& runtime, rpc::Endpoint& endpoint, FleetView& view);
+
+  // `peer` is the state of a datagram, and must be merged into the view first.
+  void compare_header(const proto::GossipState& peer);
+  // Fills the sample of a rack that has more servers than the view holds.
+  void run_period();
+
+ private:
+  [[nodiscard]] proto::GossipState make_state(bool omits_racks) const;
+  [[nodiscard]] size_t count_records() const;
+  Task<> exchange_state(Address address, bool omits_racks);
+  Task<> sync_cluster_state(Address address);
+  Task<> sync_racks(Address address);
+  Task<Result<proto::SyncMembershipRequest::Response>> handle_sync(proto::SyncMembershipRequest request);
+
+  Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
+  FleetView& view_;
+  // Since when every datagram from the own rack has shown other servers in it, or more racks.
+  std::optional<TimePoint> mismatch_start_;
+  Duration rack_sync_interval_;
+  rpc::Registration registration_;
+  // Each runs at most one task, which includes the pause after its call.
+  TaskScope cluster_sync_;
+  TaskScope rack_sync_;
+};
+
+}  // namespace fedpool::membership

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "base/task_scope.h"
+#include "membership/fleet_view.h"
+#include "store/metadata_store.h"
+
+namespace fedpool::membership {
+
+// Saves the view after it changes, so that a restarted server knows its cluster and needs no join address.
+class ViewStorage {
+ public:
+  ViewStorage(Runtime& runtime, store::MetadataStore& metadata, FleetView& view)
+      : runtime_(runtime), metadata_(metadata), view_(view) {}
+
+  // Merges the saved state into the view. Fails if it is malformed.
+  Status load_view();
+  void schedule_cluster_save() { schedule_save(cluster_); }
+  void schedule_racks_save() { schedule_save(racks_); }
+
+ private:
+  struct Entry {
+    const char* key;
+    Duration delay;  // From a change to its commit.
+    bool is_dirty = false;
+    TaskScope writer;
+  };
+
+  void schedule_save(Entry& entry);
+  Task<> save_entry(Entry& entry);
+  [[nodiscard]] std::string encode_entry(const Entry& entry) const;
+
+  Runtime& runtime_;
+  store::MetadataStore& metadata_;
+  FleetView& view_;
+  Entry cluster_{.key = "membership/cluster", .delay = 0s};
+  Entry racks_{.key = "membership/racks", .delay = 1s};
+};
+
+}  // namespace fedpool::membership

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "base/task_scope.h"
+#include "rpc/endpoint.h"
+#include "runtime/condition.h"
+
+namespace fedpool::rpc {
+
+struct HedgeOptions {
+  Duration delay{};    // The number of calls in progress doubles after each delay.
+  Duration timeout{};  // For all calls together.
+};
+
+// Sends an idempotent request to `addresses` in order, and returns the first successful response. A failed call is
+// replaced at once. If all fail, returns a callee's refusal in preference to a connection failure or a timeout.
+template <typename Request>
+Task<Result<typename Request::Response>> call_any(Scheduler& scheduler, Endpoint& endpoint,
+                                                  std::vector<Address> addresses, Request request,
+                                                  HedgeOptions options) {
+  const auto is_refusal = [](const Status& status) {
+    return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status);
+  };
+  const TimePoint deadline = scheduler.get_time() + options.timeout;
+  Result<typename Request::Response> result = absl::UnavailableError("there is no address to call");
+  size_t next_index = 0;
+  Condition worker_finished(scheduler);
+  const auto run_worker = [&]() -> Task<> {
+    while (!result.ok() && next_index < addresses.size() && scheduler.get_time() < deadline) {
+      auto response = co_await endpoint.call(addresses[next_index++], request, deadline - scheduler.get_time());
+      if (!result.ok() && (response.ok() || !is_refusal(result.status()))) result = std::move(response);
+    }
+    worker_finished.notify_all();
+  };
+  TaskScope workers;
+  workers.spawn(run_worker());
+  for (size_t worker_count = 1; !result.ok() && !workers.is_empty();) {
+    if (next_index == addresses.size()) {
+      co_await worker_finished.wait();
+    } else if (!co_await worker_finished.wait_for(options.delay)) {
+      for (size_t index = 0; index < worker_count; ++index) workers.spawn(run_worker());
+      worker_count *= 2;
+    }
+  }
+  co_return result;
+}
+
+}  // namespace fedpool::rpc

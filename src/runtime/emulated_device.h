@@ -16,6 +16,9 @@ class EmulatedDevice final : public Device {
   EmulatedDevice(Scheduler& scheduler, Device& backing_device, DeviceProfile profile)
       : scheduler_(scheduler), backing_device_(backing_device), profile_(profile) {}
 
+  // Applies to later requests.
+  void set_profile(DeviceProfile profile) { profile_ = profile; }
+
   [[nodiscard]] uint64_t get_size_bytes() const override { return backing_device_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, size_t length) override;
   Task<Status> write(uint64_t offset, Buffer data, Durability durability) override;

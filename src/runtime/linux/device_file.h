@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/file_descriptor.h"
+#include "runtime/linux_runtime.h"
+
+namespace fedpool {
+
+// An open, exclusively locked file or block device.
+struct DeviceFile {
+  FileDescriptor descriptor;
+  std::string path;
+  uint64_t size_bytes = 0;
+  bool is_in_memory = false;  // On tmpfs.
+};
+
+// Removes a new file again if its space cannot be allocated.
+Result<DeviceFile> open_device_file(const FileDeviceOptions& options);
+
+}  // namespace fedpool

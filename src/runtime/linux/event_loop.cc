@@ -1,0 +1,83 @@
+#include "runtime/linux/event_loop.h"
+
+#include <cstring>
+
+#include "base/check.h"
+#include "base/task_scope.h"
+#include "runtime/condition.h"
+
+namespace fedpool {
+
+void DescriptorWatch::set_events(uint32_t events) {
+  if (events == events_) return;
+  int operation = events_ == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+  if (events == 0) {
+    operation = EPOLL_CTL_DEL;
+    for (epoll_event& event : loop_.ready_events_) {
+      if (event.data.ptr == this) event.data.ptr = nullptr;
+    }
+  }
+  events_ = events;
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  FEDPOOL_CHECK(epoll_ctl(loop_.epoll_.get(), operation, descriptor_, &event) == 0, "{}", std::strerror(errno));
+}
+
+BatchedFlush::BatchedFlush(EventLoop& loop, Phase phase, std::function<void()> callback)
+    : queue_(phase == Phase::kDevice ? loop.device_flushes_ : loop.network_flushes_), callback_(std::move(callback)) {}
+
+void EventLoop::run(Task<> task) {
+  TaskScope scope;
+  scope.spawn(std::move(task));
+  finish_iteration(TimePoint::min());
+  while (!scope.is_empty()) {
+    // A timeout fires only after the input that preceded it, even if the process was stopped meanwhile.
+    const TimePoint timer_cutoff = wait_for_events();
+    dispatch_events();
+    finish_iteration(timer_cutoff);
+  }
+}
+
+Task<> EventLoop::wait_until_ready(int descriptor, uint32_t events) {
+  Condition ready(*this);
+  DescriptorWatch watch(*this, descriptor, [&](uint32_t) { ready.notify_all(); });
+  watch.set_events(events);
+  co_await ready.wait();
+}
+
+TimePoint EventLoop::wait_for_events() {
+  const TimePoint now = get_time();
+  const bool has_flushes = !device_flushes_.empty() || !network_flushes_.empty();
+  const TimePoint deadline = has_flushes ? now : std::max(now, get_next_deadline().value_or(now + 1h));
+  const timespec timeout{.tv_sec = (deadline - now) / 1s, .tv_nsec = ((deadline - now) % 1s).count()};
+  const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(), event_storage_.size(), &timeout, nullptr);
+  FEDPOOL_CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2 (Linux 5.11) failed: {}", std::strerror(errno));
+  ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
+  return event_count == 0 ? deadline : now;
+}
+
+void EventLoop::dispatch_events() {
+  while (!ready_events_.empty()) {
+    const epoll_event event = ready_events_.front();
+    ready_events_ = ready_events_.subspan(1);
+    if (auto* watch = static_cast<DescriptorWatch*>(event.data.ptr)) watch->callback_(event.events);
+  }
+}
+
+void EventLoop::finish_iteration(TimePoint timer_cutoff) {
+  run_timers_due_by(timer_cutoff);
+  run_flushes(device_flushes_);
+  run_timers_due_by(timer_cutoff);
+  run_flushes(network_flushes_);
+}
+
+void EventLoop::run_flushes(IntrusiveList<BatchedFlush>& queue) {
+  IntrusiveList<BatchedFlush> batch;
+  batch.swap(queue);
+  while (!batch.empty()) {
+    BatchedFlush& flush = batch.front();
+    flush.unlink();
+    flush.callback_();
+  }
+}
+
+}  // namespace fedpool

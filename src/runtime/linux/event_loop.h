@@ -1,0 +1,80 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+
+#include "base/file_descriptor.h"
+#include "runtime/linux_runtime.h"
+
+namespace fedpool {
+
+class EventLoop;
+
+// Calls `callback` with the ready epoll events while a descriptor, which must outlive the watch, is ready.
+// The callback may destroy any watch, this one included.
+class DescriptorWatch {
+ public:
+  DescriptorWatch(EventLoop& loop, int descriptor, std::function<void(uint32_t events)> callback)
+      : loop_(loop), descriptor_(descriptor), callback_(std::move(callback)) {}
+  DescriptorWatch(const DescriptorWatch&) = delete;
+  DescriptorWatch& operator=(const DescriptorWatch&) = delete;
+  ~DescriptorWatch() { set_events(0); }
+
+  // Zero, the initial value, stops all callbacks.
+  void set_events(uint32_t events);
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  int descriptor_;
+  uint32_t events_ = 0;
+  std::function<void(uint32_t)> callback_;
+};
+
+// Runs `callback` once at the end of the loop iteration, so that one system call serves all of its requests.
+class BatchedFlush : public ListHook {
+ public:
+  enum class Phase { kDevice, kNetwork };
+
+  BatchedFlush(EventLoop& loop, Phase phase, std::function<void()> callback);
+
+  void schedule() {
+    if (!is_linked()) queue_.push_back(*this);
+  }
+
+ private:
+  friend class EventLoop;
+
+  IntrusiveList<BatchedFlush>& queue_;
+  std::function<void()> callback_;
+};
+
+// One iteration waits for input and handles it, runs timers, submits device operations, and sends.
+class EventLoop : public LinuxRuntime {
+ public:
+  explicit EventLoop(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
+
+  [[nodiscard]] TimePoint get_time() const final { return std::chrono::steady_clock::now(); }
+  void run(Task<> task) final;
+  Task<> wait_until_ready(int descriptor, uint32_t events);
+
+ private:
+  friend class BatchedFlush;
+  friend class DescriptorWatch;
+
+  // Returns a time up to which all input has been collected.
+  TimePoint wait_for_events();
+  void dispatch_events();
+  void finish_iteration(TimePoint timer_cutoff);
+  static void run_flushes(IntrusiveList<BatchedFlush>& queue);
+
+  FileDescriptor epoll_;
+  std::array<epoll_event, 256> event_storage_{};
+  std::span<epoll_event> ready_events_;
+  IntrusiveList<BatchedFlush> device_flushes_;
+  IntrusiveList<BatchedFlush> network_flushes_;
+};
+
+}  // namespace fedpool

@@ -1,0 +1,193 @@
+#include "runtime/linux/file_device.h"
+
+#include <liburing.h>
+
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <cstring>
+#include <deque>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "runtime/condition.h"
+
+namespace fedpool {
+namespace {
+
+constexpr unsigned kSubmissionQueueEntries = 64;
+constexpr unsigned kMaxOperationsInFlight = 256;
+
+enum class OperationType { kRead, kWrite, kSync };
+
+// Shared by the awaiting task and the device, because the kernel may use `data` after the task is cancelled.
+struct Operation : boost::intrusive_ref_counter<Operation, boost::thread_unsafe_counter> {
+  explicit Operation(Scheduler& scheduler) : completed(scheduler) {}
+
+  OperationType type{};
+  uint64_t offset = 0;
+  Buffer data;  // The part that is not yet transferred.
+  int write_flags = 0;
+  Status status;
+  Condition completed;
+};
+
+using OperationPtr = boost::intrusive_ptr<Operation>;
+
+class FileDevice final : public Device {
+ public:
+  FileDevice(EventLoop& loop, DeviceFile file)
+      : loop_(loop),
+        file_(std::move(file)),
+        flush_(loop, BatchedFlush::Phase::kDevice, [this] { ring_watch_ ? submit_to_ring() : execute_blocking(); }) {
+    if (!file_.is_in_memory) create_ring();
+  }
+
+  ~FileDevice() override {
+    if (!ring_watch_) return;
+    while (in_flight_count_ > 0) {
+      io_uring_submit_and_wait(&ring_, 1);
+      reap_completions();
+    }
+    ring_watch_.reset();
+    io_uring_queue_exit(&ring_);
+  }
+
+  [[nodiscard]] uint64_t get_size_bytes() const override { return file_.size_bytes; }
+
+  Task<Result<Buffer>> read(uint64_t offset, size_t length) override {
+    Buffer data = Buffer::allocate(length);
+    const OperationPtr operation = start_operation(OperationType::kRead, offset, data);
+    co_await operation->completed.wait();
+    if (!operation->status.ok()) co_return operation->status;
+    co_return data;
+  }
+
+  Task<Status> write(uint64_t offset, Buffer data, Durability durability) override {
+    const OperationPtr operation = start_operation(OperationType::kWrite, offset, std::move(data));
+    operation->write_flags = durability == Durability::kOnCompletion ? RWF_DSYNC : 0;
+    co_await operation->completed.wait();
+    co_return operation->status;
+  }
+
+  Task<Status> sync() override {
+    const OperationPtr operation = start_operation(OperationType::kSync, 0, {});
+    co_await operation->completed.wait();
+    co_return operation->status;
+  }
+
+ private:
+  void create_ring() {
+    io_uring_params parameters{.cq_entries = kMaxOperationsInFlight,
+                               .flags = IORING_SETUP_CQSIZE | IORING_SETUP_COOP_TASKRUN};
+    if (const int result = io_uring_queue_init_params(kSubmissionQueueEntries, &ring_, &parameters); result < 0) {
+      return log_warning("io_uring (Linux 5.19) is unavailable, so I/O on {} is slow: {}", file_.path,
+                         std::strerror(-result));
+    }
+    ring_watch_.emplace(loop_, ring_.ring_fd, [this](uint32_t) { reap_completions(); });
+    ring_watch_->set_events(EPOLLIN);
+  }
+
+  OperationPtr start_operation(OperationType type, uint64_t offset, Buffer data) {
+    FEDPOOL_CHECK((offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) % kBlockBytes == 0,
+                  "unaligned device operation: offset={} length={}", offset, data.size());
+    FEDPOOL_CHECK(offset <= file_.size_bytes && data.size() <= file_.size_bytes - offset,
+                  "offset={} length={} device_bytes={}", offset, data.size(), file_.size_bytes);
+    OperationPtr operation = new Operation(loop_);
+    operation->type = type;
+    operation->offset = offset;
+    operation->data = std::move(data);
+    enqueue_operation(operation);
+    return operation;
+  }
+
+  void enqueue_operation(OperationPtr operation) {
+    queue_.push_back(std::move(operation));
+    flush_.schedule();
+  }
+
+  OperationPtr dequeue_operation() {
+    OperationPtr operation = std::move(queue_.front());
+    queue_.pop_front();
+    return operation;
+  }
+
+  void execute_blocking() {
+    while (!queue_.empty()) {
+      OperationPtr operation = dequeue_operation();
+      const ssize_t result = make_system_call(*operation);
+      complete_operation(std::move(operation), result < 0 ? -errno : result);
+    }
+  }
+
+  ssize_t make_system_call(Operation& operation) const {
+    const int descriptor = file_.descriptor.get();
+    const iovec vector{operation.data.data(), operation.data.size()};
+    if (operation.type == OperationType::kSync) return fdatasync(descriptor);
+    if (operation.type == OperationType::kRead) return preadv(descriptor, &vector, 1, operation.offset);
+    return pwritev2(descriptor, &vector, 1, operation.offset, operation.write_flags);
+  }
+
+  void submit_to_ring() {
+    while (!queue_.empty() && in_flight_count_ < kMaxOperationsInFlight && io_uring_sq_space_left(&ring_) > 0) {
+      prepare_entry(*io_uring_get_sqe(&ring_), dequeue_operation());
+      ++in_flight_count_;
+    }
+    const int result = io_uring_submit(&ring_);
+    FEDPOOL_CHECK(result >= 0 || result == -EINTR || result == -EAGAIN, "io_uring_submit: {}", std::strerror(-result));
+    reap_completions();
+  }
+
+  void prepare_entry(io_uring_sqe& entry, OperationPtr operation) const {
+    const int descriptor = file_.descriptor.get();
+    Buffer& data = operation->data;
+    if (operation->type == OperationType::kSync) {
+      io_uring_prep_fsync(&entry, descriptor, IORING_FSYNC_DATASYNC);
+    } else {
+      const int opcode = operation->type == OperationType::kRead ? IORING_OP_READ : IORING_OP_WRITE;
+      io_uring_prep_rw(opcode, &entry, descriptor, data.data(), data.size(), operation->offset);
+      entry.rw_flags = operation->write_flags;
+    }
+    io_uring_sqe_set_data(&entry, operation.detach());
+  }
+
+  void reap_completions() {
+    for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(&ring_, &entry) == 0; io_uring_cqe_seen(&ring_, entry)) {
+      --in_flight_count_;
+      complete_operation({static_cast<Operation*>(io_uring_cqe_get_data(entry)), /*add_ref=*/false}, entry->res);
+    }
+    if (io_uring_sq_ready(&ring_) > 0 || (!queue_.empty() && in_flight_count_ < kMaxOperationsInFlight)) {
+      flush_.schedule();
+    }
+  }
+
+  // `result` is a byte count or a negated errno.
+  void complete_operation(OperationPtr operation, ssize_t result) {
+    if (result == 0 && !operation->data.empty()) result = -EIO;  // The file was truncated.
+    if (result < 0) {
+      static constexpr std::array kVerbs{"read", "write", "sync"};
+      operation->status =
+          absl::DataLossError(fmt::format("cannot {} {} at offset {}: {}", kVerbs[static_cast<int>(operation->type)],
+                                          file_.path, operation->offset, std::strerror(static_cast<int>(-result))));
+    } else {
+      operation->offset += result;
+      operation->data.remove_prefix(result);
+      if (!operation->data.empty()) return enqueue_operation(std::move(operation));
+    }
+    operation->completed.notify_one();
+  }
+
+  EventLoop& loop_;
+  DeviceFile file_;
+  std::deque<OperationPtr> queue_;
+  BatchedFlush flush_;
+  io_uring ring_{};
+  unsigned in_flight_count_ = 0;
+  std::optional<DescriptorWatch> ring_watch_;  // Set if ring_ is used.
+};
+
+}  // namespace
+
+std::unique_ptr<Device> create_file_device(EventLoop& loop, DeviceFile file) {
+  return std::make_unique<FileDevice>(loop, std::move(file));
+}
+
+}  // namespace fedpool

@@ -1,0 +1,174 @@
+#include "runtime/linux/socket_network.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "base/log.h"
+#include "runtime/linux/acquire_with_retry.h"
+#include "runtime/timeout.h"
+
+namespace fedpool {
+namespace {
+
+constexpr Duration kAcceptRetryDelay = 500ms;
+
+FileDescriptor open_socket(const SocketAddress& address, int type) {
+  FileDescriptor result(socket(address.get_family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // Outgoing connections need it too, or their ephemeral ports would be unavailable to a server that starts later.
+  if (result.is_open() && type == SOCK_STREAM) set_socket_option(result.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  return result;
+}
+
+void remove_stale_unix_socket(const SocketAddress& address) {
+  const std::string path = address.get_host();
+  struct stat attributes{};
+  if (lstat(path.c_str(), &attributes) != 0 || !S_ISSOCK(attributes.st_mode)) return;
+  const FileDescriptor probe = open_socket(address, SOCK_STREAM);
+  if (connect(probe.get(), address.get_pointer(), address.length) != 0 && errno == ECONNREFUSED) unlink(path.c_str());
+}
+
+Result<FileDescriptor> open_bound_socket(const Address& address, int type) {
+  const Result<SocketAddresses> candidates = resolve_address(address);
+  if (!candidates.ok()) return candidates.status();
+  const SocketAddress& local_address = candidates->front();
+  const bool is_unix = local_address.get_family() == AF_UNIX;
+  FileDescriptor socket = open_socket(local_address, type);
+  const int error = acquire_with_retry(EADDRINUSE, [&] {
+    // Linux gives the socket file the mode of the descriptor.
+    if (!socket.is_open() || (is_unix && fchmod(socket.get(), 0600) != 0)) return -1;
+    if (is_unix) remove_stale_unix_socket(local_address);
+    if (bind(socket.get(), local_address.get_pointer(), local_address.length) != 0) return -1;
+    return type == SOCK_STREAM ? listen(socket.get(), SOMAXCONN) : 0;
+  });
+  if (error != 0) return absl::ErrnoToStatus(error, "cannot listen on " + address);
+  return socket;
+}
+
+class SocketListener final : public Listener {
+ public:
+  SocketListener(EventLoop& loop, ReceiveArena& arena, FileDescriptor socket, Network::AcceptHandler handler)
+      : loop_(loop),
+        arena_(arena),
+        socket_(std::move(socket)),
+        address_(SocketAddress::get_local_address(socket_.get())),
+        handler_(std::move(handler)),
+        watch_(loop, socket_.get(), [this](uint32_t) { accept_connection(); }),
+        retry_timer_(loop, [this] { watch_.set_events(EPOLLIN); }) {
+    watch_.set_events(EPOLLIN);
+  }
+
+  ~SocketListener() override {
+    if (address_.get_family() == AF_UNIX) unlink(address_.get_host().c_str());
+  }
+
+  [[nodiscard]] Address get_address() const override { return address_.to_string(); }
+
+ private:
+  void accept_connection() {
+    SocketAddress peer;
+    FileDescriptor socket(accept4(socket_.get(), peer.get_pointer(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (socket.is_open()) return handler_(std::make_unique<SocketStream>(loop_, arena_, std::move(socket), peer));
+    if (const int error = errno; error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM) {
+      log_warning("cannot accept a connection on {}: {}", get_address(), std::strerror(error));
+      watch_.set_events(0);
+      retry_timer_.start_after(kAcceptRetryDelay);
+    }
+  }
+
+  EventLoop& loop_;
+  ReceiveArena& arena_;
+  FileDescriptor socket_;
+  SocketAddress address_;
+  Network::AcceptHandler handler_;
+  DescriptorWatch watch_;
+  Timer retry_timer_;
+};
+
+class UdpSocket final : public DatagramSocket {
+ public:
+  UdpSocket(EventLoop& loop, Resolver& resolver, FileDescriptor socket, Network::DatagramHandler handler)
+      : resolver_(resolver),
+        socket_(std::move(socket)),
+        handler_(std::move(handler)),
+        watch_(loop, socket_.get(), [this](uint32_t) { receive_datagram(); }) {
+    watch_.set_events(EPOLLIN);
+  }
+
+  void send_to(const Address& destination, ByteSpan datagram) override {
+    sends_.spawn(send_datagram(destination, Buffer::copy_from(datagram)));
+  }
+
+ private:
+  Task<> send_datagram(Address destination, Buffer datagram) {
+    const Result<SocketAddresses> candidates = co_await resolver_.resolve(std::move(destination));
+    if (!candidates.ok()) co_return;
+    for (const SocketAddress& address : *candidates) {
+      if (sendto(socket_.get(), datagram.data(), datagram.size(), 0, address.get_pointer(), address.length) >= 0) break;
+    }
+  }
+
+  void receive_datagram() {
+    std::array<uint8_t, UINT16_MAX> data;
+    SocketAddress source;
+    const ssize_t size = recvfrom(socket_.get(), data.data(), data.size(), 0, source.get_pointer(), &source.length);
+    if (size >= 0) handler_(source.to_string(), ByteSpan(data).first(size));
+  }
+
+  Resolver& resolver_;
+  FileDescriptor socket_;
+  Network::DatagramHandler handler_;
+  DescriptorWatch watch_;
+  TaskScope sends_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address, AcceptHandler handler) {
+  Result<FileDescriptor> socket = open_bound_socket(address, SOCK_STREAM);
+  if (!socket.ok()) return socket.status();
+  return std::make_unique<SocketListener>(loop_, arena_, *std::move(socket), std::move(handler));
+}
+
+Result<std::unique_ptr<DatagramSocket>> SocketNetwork::bind_datagram_socket(const Address& address,
+                                                                            DatagramHandler handler) {
+  Result<FileDescriptor> socket = open_bound_socket(address, SOCK_DGRAM);
+  if (!socket.ok()) return socket.status();
+  return std::make_unique<UdpSocket>(loop_, resolver_, *std::move(socket), std::move(handler));
+}
+
+Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect(Address address, Duration timeout) {
+  auto stream = co_await run_with_timeout(loop_, timeout, connect_to_host(std::move(address)));
+  if (stream) co_return *std::move(stream);
+  co_return absl::DeadlineExceededError(fmt::format("cannot connect within {} ms", timeout / 1ms));
+}
+
+Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_host(Address address) {
+  const Result<SocketAddresses> candidates = co_await resolver_.resolve(std::move(address));
+  if (!candidates.ok()) co_return candidates.status();
+  Result<std::unique_ptr<Stream>> stream;
+  for (const SocketAddress& candidate : *candidates) {
+    stream = co_await connect_to_socket(candidate);
+    if (stream.ok()) break;
+  }
+  co_return stream;
+}
+
+Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_socket(const SocketAddress& address) {
+  FileDescriptor socket = open_socket(address, SOCK_STREAM);
+  int error = socket.is_open() && ::connect(socket.get(), address.get_pointer(), address.length) == 0 ? 0 : errno;
+  if (error == EINPROGRESS) {
+    co_await loop_.wait_until_ready(socket.get(), EPOLLOUT);
+    socklen_t length = sizeof(error);
+    getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &length);
+  }
+  // TCP connects a socket to itself if its ephemeral port happens to be the closed port that it calls.
+  if (error == 0 && SocketAddress::get_local_address(socket.get()).to_string() == address.to_string()) {
+    error = ECONNREFUSED;
+  }
+  if (error != 0) co_return absl::UnavailableError(fmt::format("cannot connect: {}", std::strerror(error)));
+  co_return std::make_unique<SocketStream>(loop_, arena_, std::move(socket), address);
+}
+
+}  // namespace fedpool

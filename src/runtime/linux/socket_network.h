@@ -1,0 +1,27 @@
+#pragma once
+
+#include "runtime/linux/resolver.h"
+#include "runtime/linux/socket_stream.h"
+
+namespace fedpool {
+
+// TCP, Unix and UDP sockets. Binding may block the thread, which is acceptable only at startup.
+class SocketNetwork final : public Network {
+ public:
+  explicit SocketNetwork(EventLoop& loop) : loop_(loop), resolver_(loop) {}
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler handler) override;
+  Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) override;
+  Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(const Address& address,
+                                                               DatagramHandler handler) override;
+
+ private:
+  Task<Result<std::unique_ptr<Stream>>> connect_to_host(Address address);
+  Task<Result<std::unique_ptr<Stream>>> connect_to_socket(const SocketAddress& address);
+
+  EventLoop& loop_;
+  Resolver resolver_;
+  ReceiveArena arena_;
+};
+
+}  // namespace fedpool

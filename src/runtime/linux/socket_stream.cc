@@ -1,0 +1,136 @@
+#include "runtime/linux/socket_stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <cstring>
+
+namespace fedpool {
+namespace {
+
+constexpr size_t kArenaBlockBytes = 256 * kKiB;
+constexpr size_t kMinReceiveBytes = 32 * kKiB;
+constexpr size_t kMaxBuffersPerSend = 512;
+
+void configure_tcp_socket(int socket) {
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Frees the connection about one minute after its peer's host has failed.
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+}  // namespace
+
+std::span<uint8_t> ReceiveArena::reserve_space() {
+  if (!block_.is_shared()) used_bytes_ = 0;
+  if (block_.size() - used_bytes_ < kMinReceiveBytes) {
+    block_ = Buffer::allocate(kArenaBlockBytes);
+    used_bytes_ = 0;
+  }
+  return {block_.data() + used_bytes_, block_.size() - used_bytes_};
+}
+
+Buffer ReceiveArena::commit_bytes(size_t byte_count) {
+  return block_.get_slice(std::exchange(used_bytes_, used_bytes_ + byte_count), byte_count);
+}
+
+SocketStream::SocketStream(EventLoop& loop, ReceiveArena& arena, FileDescriptor socket,
+                           const SocketAddress& peer_address)
+    : arena_(arena),
+      socket_(std::move(socket)),
+      peer_address_(peer_address),
+      watch_(loop, socket_.get(), [this](uint32_t events) { handle_events(events); }),
+      flush_(loop, BatchedFlush::Phase::kNetwork, [this] { send_output(); }) {
+  if (peer_address.get_family() != AF_UNIX) configure_tcp_socket(socket_.get());
+}
+
+void SocketStream::set_handler(StreamHandler& handler) {
+  handler_ = &handler;
+  update_watch();
+}
+
+void SocketStream::set_reading(bool is_enabled) {
+  is_reading_ = is_enabled;
+  update_watch();
+}
+
+void SocketStream::write(Buffer data) {
+  output_.push(std::move(data));
+  if (!is_send_blocked_) flush_.schedule();
+}
+
+void SocketStream::write_copy(ByteSpan data) {
+  output_.push_copy(data);
+  if (!is_send_blocked_) flush_.schedule();
+}
+
+bool SocketStream::is_peer_closed() const {
+  pollfd request{.fd = socket_.get(), .events = POLLRDHUP};
+  return TEMP_FAILURE_RETRY(poll(&request, 1, 0)) > 0;
+}
+
+bool SocketStream::is_local() const {
+  return peer_address_.is_loopback() ||
+         peer_address_.get_host() == SocketAddress::get_local_address(socket_.get()).get_host();
+}
+
+std::string SocketStream::get_channel_binding() const {
+  const auto [first, second] =
+      std::minmax({get_peer_address(), SocketAddress::get_local_address(socket_.get()).to_string()});
+  return first + " " + second;
+}
+
+void SocketStream::update_watch() {
+  watch_.set_events((handler_ != nullptr && is_reading_ ? EPOLLIN : 0U) | (is_send_blocked_ ? EPOLLOUT : 0U));
+}
+
+void SocketStream::handle_events(uint32_t events) {
+  if (is_send_blocked_ && (events & ~EPOLLIN) != 0) flush_.schedule();
+  if (handler_ != nullptr && is_reading_ && (events & ~EPOLLOUT) != 0) receive_input();
+}
+
+void SocketStream::receive_input() {
+  const std::span<uint8_t> space = arena_.reserve_space();
+  const ssize_t byte_count = recv(socket_.get(), space.data(), space.size(), 0);
+  if (byte_count > 0) return handler_->handle_data(arena_.commit_bytes(byte_count));
+  if (byte_count == 0) return report_close(send_error_);
+  if (errno != EAGAIN) report_close(errno);
+}
+
+void SocketStream::send_output() {
+  is_send_blocked_ = false;
+  while (!output_.empty() && !is_send_blocked_ && send_error_ == 0) {
+    std::array<iovec, kMaxBuffersPerSend> vectors;
+    msghdr message{.msg_iov = vectors.data()};
+    for (const Buffer& buffer : output_.get_buffers()) {
+      vectors[message.msg_iovlen++] = {const_cast<uint8_t*>(buffer.data()), buffer.size()};
+      if (message.msg_iovlen == vectors.size()) break;
+    }
+    if (const ssize_t byte_count = sendmsg(socket_.get(), &message, MSG_NOSIGNAL); byte_count >= 0) {
+      output_.drop_bytes(byte_count);
+    } else if (errno == EAGAIN) {
+      is_send_blocked_ = true;
+    } else {
+      send_error_ = errno;
+    }
+  }
+  update_watch();
+  if (send_error_ != 0) {
+    output_.clear();
+    // A reading handler first receives what the peer sent before it closed.
+    if (handler_ != nullptr && !is_reading_) report_close(send_error_);
+  } else if (output_.empty() && handler_ != nullptr) {
+    handler_->handle_drain();
+  }
+}
+
+void SocketStream::report_close(int error_number) {
+  StreamHandler* handler = std::exchange(handler_, nullptr);
+  update_watch();
+  handler->handle_close(error_number == 0 ? absl::OkStatus() : absl::UnavailableError(std::strerror(error_number)));
+}
+
+}  // namespace fedpool

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "base/byte_queue.h"
+#include "runtime/linux/event_loop.h"
+#include "runtime/linux/socket_address.h"
+
+namespace fedpool {
+
+// The memory into which all streams of one event loop receive, so that an idle connection holds none.
+class ReceiveArena {
+ public:
+  // Returns the free space for the next receive.
+  std::span<uint8_t> reserve_space();
+  // Returns the first `byte_count` bytes of that space.
+  Buffer commit_bytes(size_t byte_count);
+
+ private:
+  Buffer block_;
+  size_t used_bytes_ = 0;
+};
+
+// A connected, non-blocking TCP or Unix socket.
+class SocketStream final : public Stream {
+ public:
+  SocketStream(EventLoop& loop, ReceiveArena& arena, FileDescriptor socket, const SocketAddress& peer_address);
+
+  void set_handler(StreamHandler& handler) override;
+  void set_reading(bool is_enabled) override;
+  void write(Buffer data) override;
+  void write_copy(ByteSpan data) override;
+  [[nodiscard]] size_t get_pending_write_bytes() const override { return output_.size(); }
+  [[nodiscard]] bool is_peer_closed() const override;
+  [[nodiscard]] bool is_local() const override;
+  [[nodiscard]] Address get_peer_address() const override { return peer_address_.to_string(); }
+  [[nodiscard]] std::string get_channel_binding() const override;
+
+ private:
+  void update_watch();
+  void handle_events(uint32_t events);
+  void receive_input();
+  void send_output();
+  void report_close(int error_number);
+
+  ReceiveArena& arena_;
+  FileDescriptor socket_;
+  SocketAddress peer_address_;
+  StreamHandler* handler_ = nullptr;  // Null before set_handler() and after handle_close().
+  ByteQueue output_;
+  bool is_reading_ = true;
+  bool is_send_blocked_ = false;
+  int send_error_ = 0;
+  DescriptorWatch watch_;
+  BatchedFlush flush_;
+};
+
+}  // namespace fedpool

@@ -1,0 +1,82 @@
+#include "runtime/linux_runtime.h"
+
+#include <sys/prctl.h>
+#include <sys/random.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "base/check.h"
+#include "runtime/linux/file_device.h"
+#include "runtime/linux/socket_network.h"
+
+namespace fedpool {
+namespace {
+
+constexpr Duration kTimerSlack = 10us;
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class SystemRuntime final : public EventLoop {
+ public:
+  explicit SystemRuntime(FileDescriptor epoll) : EventLoop(std::move(epoll)), network_(*this), random_(draw_seed()) {}
+
+  Network& get_network() override { return network_; }
+  Random& get_random() override { return random_; }
+  [[nodiscard]] WallTime get_wall_time() const override { return std::chrono::system_clock::now(); }
+
+  void fill_secure_random(std::span<uint8_t> output) override {
+    while (!output.empty()) {
+      const ssize_t byte_count = TEMP_FAILURE_RETRY(getrandom(output.data(), output.size(), 0));
+      FEDPOOL_CHECK(byte_count > 0, "getrandom: {}", std::strerror(errno));
+      output = output.subspan(byte_count);
+    }
+  }
+
+  Result<std::unique_ptr<Device>> open_device(const FileDeviceOptions& options) override {
+    Result<DeviceFile> file = open_device_file(options);
+    if (!file.ok()) return file.status();
+    return create_file_device(*this, *std::move(file));
+  }
+
+  Task<> wait_for_termination_signal() override {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    sigaddset(&signals, SIGINT);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    return wait_for_signal(FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC)));
+  }
+
+ private:
+  uint64_t draw_seed() {
+    std::array<uint8_t, sizeof(uint64_t)> seed{};
+    fill_secure_random(seed);
+    return std::bit_cast<uint64_t>(seed);
+  }
+
+  // Leaves the signal pending, so that every waiter sees it.
+  Task<> wait_for_signal(FileDescriptor signal_queue) { co_await wait_until_ready(signal_queue.get(), EPOLLIN); }
+
+  SocketNetwork network_;
+  Random random_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LinuxRuntime>> LinuxRuntime::create() {
+  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  if (!epoll.is_open()) return absl::ErrnoToStatus(errno, "cannot create an event loop");
+  raise_descriptor_limit();
+  prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
+  return std::make_unique<SystemRuntime>(std::move(epoll));
+}
+
+}  // namespace fedpool

@@ -1,0 +1,219 @@
+#include "rpc/endpoint_factory.h"
+#include "rpc/peer_link.h"
+#include "simulation/runtime/simulation.h"
+#include "simulation/runtime/status_matchers.h"
+#include "unit/runtime/stream_recorder.h"
+
+namespace fedpool::rpc {
+namespace {
+
+using absl::StatusCode;
+using simulation::has_error;
+
+constexpr const char* kServerAddress = "server:1";
+
+// The part of the Protobuf message interface that Endpoint uses.
+// NOLINTBEGIN(readability-identifier-naming)
+struct Echo {
+  using Response = Echo;
+
+  static std::string GetTypeName() { return "Echo"; }
+  [[nodiscard]] std::string SerializeAsString() const { return text; }
+  bool ParseFromArray(const uint8_t* data, size_t size) {
+    text = to_text({data, size});
+    return true;
+  }
+
+  std::string text;
+};
+// NOLINTEND(readability-identifier-naming)
+
+struct FrameRecorder : FrameHandler {
+  void handle_frame(const LinkPtr& /*link*/, ByteSpan header, Buffer payload) override {
+    frames.push_back(std::string(to_text(header)).append(to_text(payload)));
+  }
+  void handle_link_close(const LinkPtr& /*link*/) override { ++close_count; }
+
+  std::vector<std::string> frames;
+  int close_count = 0;
+};
+
+// The parameter is whether links are local, and therefore unencrypted.
+struct EndpointTest : testing::TestWithParam<bool> {
+  EndpointTest() {
+    network.get_conditions().is_local = GetParam();
+    network.get_conditions().fragmentation_probability = 0.5;
+    start_server("secret");
+  }
+
+  void start_server(std::string_view secret) {
+    stop_server();
+    server = create_endpoint(server_process, {ClusterSecret(secret), kServerAddress}).value();
+    server->set_frame_handler(&server_recorder);
+    registration = server->serve<Echo>([this](Echo request) -> Task<Result<Echo>> {
+      ++request_count;
+      co_await sleep_for(server_process, handler_delay);
+      if (request.text.empty()) co_return absl::NotFoundError("no text");
+      co_return request;
+    });
+  }
+
+  void stop_server() {
+    registration.reset();
+    server.reset();
+  }
+
+  Result<Echo> call_server(std::string text = "text", Duration timeout = 1min) {
+    return simulation.run_task(client->call(kServerAddress, Echo{std::move(text)}, timeout));
+  }
+
+  // Returns the server's reply, after the server has closed the connection.
+  std::string send_raw_bytes(std::string_view bytes) {
+    StreamRecorder peer;
+    peer.attach_stream(simulation.run_task(client_process.get_network().connect(kServerAddress, 1s)).value());
+    peer.stream->write_copy(to_bytes(bytes));
+    EXPECT_TRUE(simulation.wait_until([&] { return peer.close_status.has_value(); }, kHandshakeTimeout + 1s));
+    return peer.input;
+  }
+
+  uint64_t get_connection_count() { return network.get_sent_traffic(client_process).connection_count; }
+
+  simulation::Simulation simulation;
+  simulation::SimulatedNetwork& network = simulation.get_network();
+  simulation::SimulatedProcess& client_process = simulation.add_process("client");
+  simulation::SimulatedProcess& server_process = simulation.add_process("server");
+  Duration handler_delay = 0s;
+  int request_count = 0;
+  FrameRecorder server_recorder;
+  std::unique_ptr<Endpoint> client = create_endpoint(client_process, {ClusterSecret("secret")}).value();
+  std::unique_ptr<Endpoint> server;
+  Registration registration;
+};
+
+TEST_P(EndpointTest, ReturnsResponsesAndErrorsOverOneConnection) {
+  const std::string text(to_text(make_random_buffer(kMiB)));
+  EXPECT_TRUE(call_server(text).value().text == text);
+  EXPECT_THAT(call_server(""), has_error(StatusCode::kNotFound, "no text"));
+  EXPECT_THAT(call_server(std::string(kMaxFramePayloadBytes + 1, 'x')), has_error(StatusCode::kResourceExhausted));
+  registration.reset();
+  EXPECT_THAT(call_server(), has_error(StatusCode::kUnimplemented));
+  EXPECT_EQ(get_connection_count(), 1);
+}
+
+TEST_P(EndpointTest, CallsItselfWithoutTheNetwork) {
+  EXPECT_OK(simulation.run_task(server->call(kServerAddress, Echo{"text"}, 1s)));
+  EXPECT_EQ(network.get_sent_traffic(server_process).connection_count, 0);
+}
+
+TEST_P(EndpointTest, DeliversFramesInOrder) {
+  const LinkPtr link = client->get_link(kServerAddress);
+  std::vector<std::string> expected;
+  for (size_t index = 0; index < 100; ++index) {
+    const Buffer payload = make_random_buffer(index * 500);
+    link->send_frame(to_bytes(std::to_string(index)), payload);
+    expected.push_back(std::to_string(index).append(to_text(payload)));
+    simulation.advance_time(10us);
+  }
+  simulation.advance_time(1min);
+  EXPECT_TRUE(server_recorder.frames == expected);
+  EXPECT_FALSE(link->is_closed());
+}
+
+TEST_P(EndpointTest, RefusesAnotherSecret) {
+  start_server("another secret");
+  client->get_link(kServerAddress)->send_frame(to_bytes("header"), {});
+  EXPECT_THAT(call_server(),
+              has_error(StatusCode::kUnauthenticated, "server:1: the peer has a different cluster secret"));
+  simulation.advance_time(1s);
+  EXPECT_EQ(request_count, 0);
+  EXPECT_TRUE(server_recorder.frames.empty());
+}
+
+TEST_P(EndpointTest, IgnoresFramesAfterAWrongProof) {
+  constexpr size_t kNonceBytes = 16;
+  std::string bytes = "fedpool\x01" + std::string(1 + kNonceBytes, '\0');
+  bytes += to_text(ClusterSecret("").compute_mac("channel"));
+  bytes += to_text(ClusterSecret::Mac{});
+  bytes += to_text(get_object_bytes(FramePrefix{FrameType::kData, 0, 0}));
+  send_raw_bytes(bytes);
+  EXPECT_TRUE(server_recorder.frames.empty());
+}
+
+TEST_P(EndpointTest, AnswersAnotherWireVersionWithItsOwn) { EXPECT_EQ(send_raw_bytes("fedpool\x09"), "fedpool\x01"); }
+
+TEST_P(EndpointTest, ReportsThePeersWireVersion) {
+  stop_server();
+  StreamRecorder peer;
+  const auto listener = server_process.get_network().listen(kServerAddress, [&](std::unique_ptr<Stream> stream) {
+    peer.attach_stream(std::move(stream));
+    peer.stream->write_copy(to_bytes("fedpool\x09"));
+  });
+  EXPECT_THAT(call_server(), has_error(StatusCode::kFailedPrecondition, "wire version 9"));
+}
+
+TEST_P(EndpointTest, ClosesAStalledHandshake) { EXPECT_EQ(send_raw_bytes("fed"), ""); }
+
+TEST_P(EndpointTest, SlowHandlerDoesNotCloseTheLink) {
+  handler_delay = 20s;
+  EXPECT_THAT(call_server("first", 1s), has_error(StatusCode::kDeadlineExceeded));
+  EXPECT_EQ(call_server("second").value().text, "second");
+  EXPECT_EQ(get_connection_count(), 1);
+}
+
+TEST_P(EndpointTest, CancelledHandlerFailsItsCall) {
+  handler_delay = 1h;
+  simulation.schedule_callback(1s, [&] { registration.reset(); });
+  EXPECT_THAT(call_server(), has_error(StatusCode::kUnavailable, "stopped serving"));
+}
+
+TEST_P(EndpointTest, ReconnectsSoonAfterAPartitionOfAnyLength) {
+  for (Duration outage = 300ms; outage < 1min; outage = outage * 5 / 4) {
+    ASSERT_OK(call_server());
+    network.isolate({&server_process});
+    simulation.schedule_callback(outage, [&] { network.heal_all(); });
+    const TimePoint deadline = simulation.get_time() + outage + 2s;
+    while (!call_server("text", 100ms).ok()) ASSERT_LT(simulation.get_time(), deadline) << to_seconds(outage);
+  }
+}
+
+TEST_P(EndpointTest, LimitsTheRateOfConnectionAttempts) {
+  stop_server();
+  const TimePoint end_time = simulation.get_time() + 10s;
+  while (simulation.get_time() < end_time) ASSERT_THAT(call_server(), has_error(StatusCode::kUnavailable, "server:1"));
+  EXPECT_LT(get_connection_count(), 50);
+  start_server("secret");
+  EXPECT_OK(call_server());
+}
+
+TEST_P(EndpointTest, BoundsTheSendQueueToAPausedPeer) {
+  ASSERT_OK(call_server());
+  server_process.pause();
+  const LinkPtr link = client->get_link(kServerAddress);
+  const Buffer payload = Buffer::allocate_zeroed(kMiB);
+  for (size_t index = 0; index <= kMaxPendingWriteBytes / kMiB; ++index) link->send_frame({}, payload);
+  EXPECT_TRUE(link->is_closed());
+  EXPECT_NE(client->get_link(kServerAddress), link);
+}
+
+TEST_P(EndpointTest, ClosesAnIdleLinkOnlyWhenItIsUnreferenced) {
+  LinkPtr link = client->get_link(kServerAddress);
+  ASSERT_OK(call_server());
+  simulation.advance_time(3 * PeerLink::kIdleTimeout);
+  EXPECT_EQ(server_recorder.close_count, 0);
+  link.reset();
+  simulation.advance_time(2 * PeerLink::kIdleTimeout);
+  EXPECT_EQ(server_recorder.close_count, 1);
+}
+
+TEST_P(EndpointTest, LinkOutlivesItsEndpoint) {
+  const LinkPtr link = client->get_link(kServerAddress);
+  client.reset();
+  link->send_frame({}, {});
+  simulation.advance_time(1s);
+  EXPECT_TRUE(link->is_closed());
+}
+
+INSTANTIATE_TEST_SUITE_P(Locality, EndpointTest, testing::Bool());
+
+}  // namespace
+}  // namespace fedpool::rpc

@@ -1,0 +1,65 @@
+#include "runtime/linux_runtime.h"
+#include "runtime/parallel.h"
+#include "runtime/timeout.h"
+#include "simulation/runtime/status_matchers.h"
+#include "unit/runtime/stream_recorder.h"
+#include "unit/runtime/temporary_directory.h"
+
+namespace fedpool {
+namespace {
+
+using absl::StatusCode;
+using simulation::has_error;
+
+constexpr size_t kBlockCount = 1024;
+
+// The parameter is the parent directory of the file.
+struct FileDeviceTest : testing::TestWithParam<const char*> {
+  TemporaryDirectory directory{GetParam()};
+  FileDeviceOptions options{directory.get_path("device"), kBlockCount* kBlockBytes};
+  std::unique_ptr<LinuxRuntime> runtime = *LinuxRuntime::create();
+  std::unique_ptr<Device> device = runtime->open_device(options).value();
+};
+
+TEST_P(FileDeviceTest, ConcurrentWritesSurviveReopening) {
+  runtime->run(run_in_parallel(*runtime, kBlockCount, kBlockCount, [&](size_t index) -> Task<> {
+    const auto durability = index % 16 == 0 ? Device::Durability::kOnCompletion : Device::Durability::kAfterSync;
+    EXPECT_OK(co_await device->write(index * kBlockBytes, make_random_buffer(kBlockBytes, index), durability));
+  }));
+  ASSERT_OK(runtime->run(device->sync()));
+  device.reset();
+
+  device = runtime->open_device({options.path, 2 * options.size_bytes}).value();
+  EXPECT_EQ(device->get_size_bytes(), options.size_bytes);
+  EXPECT_EQ(std::filesystem::file_size(options.path), options.size_bytes);
+  runtime->run(run_in_parallel(*runtime, kBlockCount, kBlockCount, [&](size_t index) -> Task<> {
+    const Result<Buffer> block = co_await device->read(index * kBlockBytes, kBlockBytes);
+    EXPECT_TRUE(std::ranges::equal(block.value(), make_random_buffer(kBlockBytes, index)));
+  }));
+}
+
+TEST_P(FileDeviceTest, CancelledReadDoesNotWriteToReusedMemory) {
+  runtime->run(run_with_timeout(*runtime, 0s, device->read(0, kMiB)));
+  const Buffer reused = make_random_buffer(kMiB);
+  device.reset();
+  EXPECT_TRUE(std::ranges::equal(reused, make_random_buffer(kMiB)));
+}
+
+TEST_P(FileDeviceTest, RefusesASecondUser) {
+  EXPECT_THAT(runtime->open_device(options), has_error(StatusCode::kFailedPrecondition, "in use"));
+}
+
+TEST_P(FileDeviceTest, ReportsATruncatedFile) {
+  std::filesystem::resize_file(options.path, kBlockBytes);
+  EXPECT_THAT(runtime->run(device->read(0, 2 * kBlockBytes)), has_error(StatusCode::kDataLoss, "offset 4096"));
+}
+
+TEST_P(FileDeviceTest, RefusesUnusablePaths) {
+  EXPECT_THAT(runtime->open_device({directory.get_path("absent")}), has_error(StatusCode::kNotFound, "absent"));
+  EXPECT_THAT(runtime->open_device({directory.get_path(""), kMiB}), has_error(StatusCode::kInvalidArgument));
+}
+
+INSTANTIATE_TEST_SUITE_P(FileSystems, FileDeviceTest, testing::Values("/var/tmp", "/dev/shm"));
+
+}  // namespace
+}  // namespace fedpool

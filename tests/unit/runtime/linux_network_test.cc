@@ -1,0 +1,144 @@
+#include <csignal>
+#include <fstream>
+
+#include "runtime/condition.h"
+#include "runtime/linux_runtime.h"
+#include "simulation/runtime/status_matchers.h"
+#include "unit/runtime/stream_recorder.h"
+#include "unit/runtime/temporary_directory.h"
+
+namespace fedpool {
+namespace {
+
+using absl::StatusCode;
+using simulation::has_error;
+
+struct LinuxNetworkTest : testing::Test {
+  Status start_listening(const Address& address) {
+    listener = network.listen(address, [this](auto stream) { server.attach_stream(std::move(stream)); });
+    return listener.status();
+  }
+
+  Status connect_client(const Address& address) {
+    auto stream = runtime->run(network.connect(address, 30s));
+    if (!stream.ok()) return stream.status();
+    client.attach_stream(*std::move(stream));
+    wait_until([&] { return server.stream != nullptr; });
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] Address get_listen_address() const { return (*listener)->get_address(); }
+  [[nodiscard]] Address get_named_address() const {
+    return "localhost" + get_listen_address().substr(get_listen_address().rfind(':'));
+  }
+
+  void wait_until(const std::function<bool()>& predicate) {
+    const TimePoint deadline = runtime->get_time() + 30s;
+    const auto poll = [&]() -> Task<> {
+      while (!predicate() && runtime->get_time() < deadline) co_await sleep_for(*runtime, 1ms);
+    };
+    runtime->run(poll());
+    ASSERT_TRUE(predicate());
+  }
+
+  TemporaryDirectory directory;
+  std::string socket_path = directory.get_path("test.sock");
+  std::unique_ptr<LinuxRuntime> runtime = *LinuxRuntime::create();
+  Network& network = runtime->get_network();
+  Result<std::unique_ptr<Listener>> listener;
+  StreamRecorder client, server;
+};
+
+TEST_F(LinuxNetworkTest, PausedReaderCausesBackpressureWithoutLoss) {
+  ASSERT_OK(start_listening("127.0.0.1:0"));
+  ASSERT_OK(connect_client(get_listen_address()));
+  server.stream->set_reading(false);
+  const Buffer data = make_random_buffer(32 * kMiB);
+  client.stream->write(data);
+  client.stream->write_copy(to_bytes("end"));
+  wait_until([&] { return client.stream->get_pending_write_bytes() < data.size(); });
+  EXPECT_EQ(client.drain_count, 0);
+  EXPECT_EQ(server.input, "");
+
+  server.stream->set_reading(true);
+  wait_until([&] { return client.drain_count == 1; });
+  client.stream.reset();
+  wait_until([&] { return server.close_status.has_value(); });
+  EXPECT_OK(*server.close_status);
+  EXPECT_TRUE(server.input == std::string(to_text(data)) + "end");
+}
+
+TEST_F(LinuxNetworkTest, DetectsAClosedPeerBehindUnreadData) {
+  ASSERT_OK(start_listening("unix:" + socket_path));
+  ASSERT_OK(connect_client(get_listen_address()));
+  server.stream->set_reading(false);
+  client.stream->write_copy(to_bytes("unread"));
+  wait_until([&] { return client.drain_count == 1; });
+  EXPECT_FALSE(server.stream->is_peer_closed());
+  client.stream.reset();
+  EXPECT_TRUE(server.stream->is_peer_closed());
+  server.stream->write_copy(to_bytes("reply"));
+  wait_until([&] { return server.close_status.has_value(); });
+  EXPECT_THAT(*server.close_status, has_error(StatusCode::kUnavailable));
+}
+
+TEST_F(LinuxNetworkTest, ConnectsByHostName) {
+  ASSERT_OK(start_listening("localhost:0"));
+  ASSERT_OK(connect_client(get_named_address()));
+  EXPECT_TRUE(client.stream->is_local());
+  EXPECT_EQ(client.stream->get_peer_address(), get_listen_address());
+  EXPECT_EQ(client.stream->get_channel_binding(), server.stream->get_channel_binding());
+}
+
+TEST_F(LinuxNetworkTest, ReportsARefusedConnection) {
+  ASSERT_OK(start_listening("127.0.0.1:0"));
+  const Address address = get_listen_address();
+  listener->reset();
+  EXPECT_THAT(connect_client(address), has_error(StatusCode::kUnavailable, "refused"));
+}
+
+TEST_F(LinuxNetworkTest, RefusesMalformedAddresses) {
+  for (const char* address : {"", "127.0.0.1", "127.0.0.1:65536", "127.0.0.1:http", ":1", "unix:"}) {
+    EXPECT_THAT(start_listening(address), has_error(StatusCode::kInvalidArgument)) << address;
+  }
+}
+
+TEST_F(LinuxNetworkTest, ReplacesAStaleUnixSocketButNotALiveOne) {
+  EXPECT_EXIT(_exit((*LinuxRuntime::create())->get_network().listen("unix:" + socket_path, {}).ok() ? 0 : 1),
+              testing::ExitedWithCode(0), "");
+  ASSERT_TRUE(std::filesystem::is_socket(socket_path));
+  ASSERT_OK(start_listening("unix:" + socket_path));
+  EXPECT_EQ(std::filesystem::status(socket_path).permissions(), std::filesystem::perms{0600});
+  EXPECT_THAT(network.listen("unix:" + socket_path, {}), has_error(StatusCode::kFailedPrecondition, "in use"));
+}
+
+TEST_F(LinuxNetworkTest, KeepsARegularFileAtTheSocketPath) {
+  std::ofstream(socket_path) << "data";
+  EXPECT_FALSE(start_listening("unix:" + socket_path).ok());
+  EXPECT_EQ(std::filesystem::file_size(socket_path), 4);
+}
+
+TEST_F(LinuxNetworkTest, DeliversDatagramsByHostName) {
+  ASSERT_OK(start_listening("127.0.0.1:0"));
+  std::string received;
+  const auto socket = network.bind_datagram_socket(get_listen_address(), [&](const Address& source, ByteSpan datagram) {
+    received = source + " " + std::string(to_text(datagram));
+  });
+  ASSERT_OK(socket);
+  (*socket)->send_to(get_named_address(), to_bytes("ping"));
+  wait_until([&] { return received == get_listen_address() + " ping"; });
+}
+
+TEST(LinuxRuntime, ReportsASignalThatPrecedesTheEventLoop) {
+  const auto run_process = [] {
+    const std::unique_ptr<LinuxRuntime> runtime = *LinuxRuntime::create();
+    Task<> termination = runtime->wait_for_termination_signal();
+    raise(SIGTERM);
+    runtime->run(std::move(termination));
+    _exit(0);
+  };
+  EXPECT_EXIT(run_process(), testing::ExitedWithCode(0), "");
+}
+
+}  // namespace
+}  // namespace fedpool

@@ -1,7 +1,6 @@
 #include "base/quantity.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -9,6 +8,8 @@
 #include <charconv>
 #include <cmath>
 #include <span>
+
+#include "base/names.h"
 
 namespace fedpool {
 namespace {
@@ -62,8 +63,7 @@ Quantity split_quantity(std::string_view text) {
 }
 
 Status make_error(std::string_view text, std::string_view cause) {
-  return absl::InvalidArgumentError(
-      fmt::format("'{}' {}", absl::Utf8SafeCEscape(std::string(text.substr(0, 64))), cause));
+  return absl::InvalidArgumentError(fmt::format("{} {}", quote_text(text), cause));
 }
 
 Result<long double> scale_quantity(std::string_view text, const Quantity& quantity, std::span<const Unit> units,

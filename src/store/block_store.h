@@ -65,6 +65,7 @@ class BlockStore {
 
   // Returns the blocks with a version of at most `through` to the never-written state; kMaxVersion deletes the object.
   // Is ordered after the writes that started earlier. Durable on return; succeeds on a full device.
+  // A large object is processed in ascending parts, of which a crash may keep only the first.
   virtual Task<Status> discard_blocks(ObjectId object_id, Version through) = 0;
 
   // Both are sorted.

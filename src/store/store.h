@@ -17,6 +17,9 @@ struct StoreOptions {
   // Called at most once, from the event loop, when a device write or sync fails after open_store() has returned. The
   // server must stop: every pending and later change fails with kUnavailable. The callback may destroy the store.
   std::function<void(const Status&)> handle_fatal_error;
+  // If false, the journal tail is always a request of its own, which doubles the I/O units of a single small write but
+  // leaves recovery no areas to scan. For comparisons only; see journal/store-layout.md.
+  bool uses_inline_tails = true;
 };
 
 // The blocks and the metadata map of one device; docs/formats.md describes the format.

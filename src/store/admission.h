@@ -1,0 +1,22 @@
+#pragma once
+
+#include "store/store_state.h"
+
+namespace fedpool::store {
+
+// Upper bounds of what records add to a StoreState.
+struct Growth {
+  uint64_t data_blocks = 0;
+  uint64_t extents = 0;
+  uint64_t index_bytes = 0;
+  uint64_t metadata_bytes = 0;
+
+  Growth& operator+=(const Growth& other);
+};
+
+// Returns the growth from `record` if the state stays within the capacities of `geometry`, whatever the effect of the
+// `pending` records that precede it. Otherwise fails with kResourceExhausted, which is final only if none is pending.
+Result<Growth> admit_record(const JournalRecord& record, const StoreState& state, const Growth& pending,
+                            const Geometry& geometry);
+
+}  // namespace fedpool::store

@@ -1,0 +1,115 @@
+#include "store/block_reader.h"
+
+#include <fmt/core.h>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::store {
+namespace {
+
+// Returns false, and changes nothing, if `extents` would exceed `max_count`.
+bool append_extent(const StoredExtent& stored, size_t max_count, ExtentList& extents) {
+  const Extent extent{stored.blocks, stored.version, !stored.has_data()};
+  if (!extents.empty()) {
+    Extent& last = extents.back();
+    if (last.blocks.end == extent.blocks.begin && last.version == extent.version && last.is_zero == extent.is_zero) {
+      last.blocks.end = extent.blocks.end;
+      return true;
+    }
+  }
+  if (extents.size() >= max_count) return false;
+  extents.push_back(extent);
+  return true;
+}
+
+uint32_t get_zero_block_checksum() {
+  static const uint32_t checksum = compute_crc32c(std::array<uint8_t, kBlockBytes>{});
+  return checksum;
+}
+
+// Where the data of a read is, on the device and in the result.
+struct ReadPlan {
+  RunList runs;
+  absl::InlinedVector<uint32_t, 2> first_blocks;
+};
+
+Buffer assemble_data(const ReadPlan& plan, const std::vector<Buffer>& contents, uint64_t block_count) {
+  Buffer data = Buffer::allocate(to_byte_count(block_count));
+  uint8_t* filled_end = data.data();
+  for (size_t index = 0; index < contents.size(); ++index) {
+    uint8_t* const output = data.data() + to_byte_count(plan.first_blocks[index]);
+    std::fill(filled_end, output, 0);
+    filled_end = std::copy(contents[index].begin(), contents[index].end(), output);
+  }
+  std::fill(filled_end, data.data() + data.size(), 0);
+  return data;
+}
+
+// Returns the index in `result` of the first block with a wrong checksum.
+std::optional<uint32_t> find_corrupt_block(const ReadPlan& plan, const BlockData& result) {
+  for (size_t run_index = 0; run_index < plan.runs.size(); ++run_index) {
+    const uint32_t first_block = plan.first_blocks[run_index];
+    for (uint32_t index = first_block; index < first_block + plan.runs[run_index].block_count; ++index) {
+      const ByteSpan block = ByteSpan(result.data).subspan(to_byte_count(index), kBlockBytes);
+      if (compute_crc32c(block) != result.checksums[index]) return index;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Status validate_range(BlockRange blocks, uint64_t max_blocks) {
+  if (!blocks.empty() && blocks.end <= kAllBlocks.end && blocks.size() <= max_blocks) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("the block range with begin={} end={} must have 1 to {} blocks and an end of at most {}",
+                  blocks.begin, blocks.end, max_blocks, kAllBlocks.end));
+}
+
+Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange blocks) {
+  FEDPOOL_CO_RETURN_IF_ERROR(validate_range(blocks, kMaxTransferBlocks));
+  BlockData result;
+  ReadPlan plan;
+  index_.get_object(object_id).extents.visit_extents(blocks, Version{}, [&](const StoredExtent& extent) {
+    if (extent.has_data()) {
+      const uint32_t first_block = extent.blocks.begin - blocks.begin;
+      plan.runs.push_back(extent.get_run());
+      plan.first_blocks.push_back(first_block);
+      result.checksums.resize(blocks.size(), get_zero_block_checksum());
+      for (uint32_t index = 0; index < extent.blocks.size(); ++index) {
+        result.checksums[first_block + index] = index_.get_checksum(extent.address + index);
+      }
+    }
+    return append_extent(extent, SIZE_MAX, result.extents);
+  });
+  if (plan.runs.empty()) co_return result;
+
+  const CommitPipeline::ReadGuard guard(pipeline_);
+  if (plan.runs[0].block_count == blocks.size()) {
+    Result<Buffer> data = co_await read_run(device_, plan.runs[0]);
+    FEDPOOL_CO_RETURN_IF_ERROR(data.status());
+    result.data = *std::move(data);
+  } else {
+    const Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, plan.runs);
+    FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
+    result.data = assemble_data(plan, *contents, blocks.size());
+  }
+  if (const std::optional<uint32_t> index = find_corrupt_block(plan, result)) {
+    FEDPOOL_COVER("store.corrupt_block_read");
+    co_return absl::DataLossError(fmt::format("checksum mismatch in grant_id={:016x} volume_id={} block_index={}",
+                                              to_number(object_id.grant_id), to_number(object_id.volume_id),
+                                              blocks.begin + *index));
+  }
+  co_return result;
+}
+
+ExtentList BlockReader::list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
+                                     size_t max_count) const {
+  ExtentList extents;
+  index_.get_object(object_id).extents.visit_extents(blocks, versions.after, [&](const StoredExtent& extent) {
+    return extent.version > versions.through || append_extent(extent, max_count, extents);
+  });
+  return extents;
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,111 @@
+#include "store/checkpoint.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include "store/device_io.h"
+
+namespace fedpool::store {
+namespace {
+
+// By the upper bounds in geometry.h. Large enough that the record headers fit in their share of the region.
+constexpr uint64_t kExtentsRecordBytes = 8 * kKiB;
+constexpr uint64_t kLoadRequestBytes = kMiB;
+
+bool load_record(ByteSpan bytes, BlockRun data_region, StoreState& state) {
+  std::optional<CheckpointRecord> record = decode_checkpoint_record(bytes, data_region);
+  if (!record) return false;
+  if (const auto* extents = std::get_if<ExtentsRecord>(&*record)) return state.index.load_extents(*extents);
+  state.metadata.apply_changes(std::get<MetadataRecord>(*std::move(record)));
+  return true;
+}
+
+}  // namespace
+
+uint64_t extend_checkpoint_checksum(uint64_t checksum, ByteSpan blocks) {
+  for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
+    checksum = XXH3_64bits_withSeed(&blocks[offset], kBlockBytes, checksum);
+  }
+  return checksum;
+}
+
+Buffer CheckpointEncoder::encode_piece(size_t max_bytes) {
+  while (pending_.size() < max_bytes && phase_ == Phase::kExtents) encode_next_extents();
+  while (pending_.size() < max_bytes && phase_ == Phase::kMetadata) encode_next_metadata();
+  const size_t byte_count = std::min(max_bytes, pending_.size());
+  if (byte_count == 0) return {};
+  Buffer piece = Buffer::allocate_zeroed(round_up(byte_count, kBlockBytes));
+  std::ranges::copy(pending_.get_bytes().first(byte_count), piece.data());
+  pending_.remove_prefix(byte_count);
+  byte_count_ += byte_count;
+  checksum_ = extend_checkpoint_checksum(checksum_, piece);
+  return piece;
+}
+
+void CheckpointEncoder::encode_next_extents() {
+  const BlockIndex::ObjectMap& objects = state_.index.get_objects();
+  const auto position =
+      next_block_index_ == kAllBlocks.end ? objects.upper_bound(object_id_) : objects.lower_bound(object_id_);
+  if (position == objects.end()) {
+    phase_ = Phase::kMetadata;
+    return;
+  }
+  const auto& [object_id, object] = *position;
+  const BlockRange remainder{object_id == object_id_ ? next_block_index_ : 0, kAllBlocks.end};
+
+  ExtentsRecord record{.object_id = object_id, .watermark = object->watermark};
+  const auto has_room = [&] {
+    return record.extents.size() * kEncodedExtentBytes + record.checksums.size() * kEncodedChecksumBytes <
+           kExtentsRecordBytes;
+  };
+  object->extents.visit_extents(remainder, Version{}, [&](const StoredExtent& extent) {
+    record.extents.push_back(extent);
+    for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address) {
+      record.checksums.push_back(state_.index.get_checksum(address));
+    }
+    return has_room();
+  });
+  encode_record(record, pending_);
+  object_id_ = object_id;
+  next_block_index_ = has_room() ? kAllBlocks.end : record.extents.back().blocks.end;
+}
+
+void CheckpointEncoder::encode_next_metadata() {
+  const MetadataMap::EntryMap& entries = state_.metadata.get_entries();
+  const auto entry = last_key_ ? entries.upper_bound(*last_key_) : entries.begin();
+  if (entry == entries.end()) {
+    phase_ = Phase::kFinished;
+    return;
+  }
+  MetadataRecord record;
+  record.changes.emplace_back(entry->first, entry->second);
+  encode_record(record, pending_);
+  last_key_ = entry->first;
+}
+
+Task<Status> load_checkpoint(Device& device, const Geometry& geometry, CheckpointLocation location, StoreState& state) {
+  const auto make_error = [&] {
+    return absl::DataLossError(fmt::format("the checkpoint with region_index={} byte_count={} is corrupt",
+                                           location.region_index, location.byte_count));
+  };
+  if (location.region_index >= std::size(geometry.checkpoints)) co_return make_error();
+  const BlockRun region = geometry.checkpoints[location.region_index];
+  if (location.byte_count > to_byte_count(region.block_count)) co_return make_error();
+
+  RecordSplitter splitter;
+  uint64_t checksum = 0;
+  for (uint64_t offset = 0; offset < location.byte_count; offset += kLoadRequestBytes) {
+    const uint64_t byte_count = std::min(kLoadRequestBytes, location.byte_count - offset);
+    const Result<Buffer> piece =
+        co_await device.read(to_byte_count(region.address) + offset, round_up(byte_count, kBlockBytes));
+    FEDPOOL_CO_RETURN_IF_ERROR(piece.status());
+    checksum = extend_checkpoint_checksum(checksum, *piece);
+    splitter.append_bytes(ByteSpan(*piece).first(byte_count));
+    while (const std::optional<ByteSpan> record = splitter.take_record()) {
+      if (!load_record(*record, geometry.data, state)) co_return make_error();
+    }
+  }
+  co_return checksum == location.checksum&& splitter.get_buffered_bytes() == 0 ? absl::OkStatus() : make_error();
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,273 @@
+#include "store/commit_pipeline.h"
+
+#include <fmt/core.h>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::store {
+namespace {
+
+// A larger write gets a commit of its own.
+constexpr uint64_t kMaxCommitBlocks = 64;
+constexpr size_t kMaxCommitChanges = 256;
+// Bounds the time for which applying one commit occupies the event loop.
+constexpr size_t kMaxCommitExtents = 4096;
+// After this idle time an empty commit confirms the last one, so that later damage to it is not taken for a torn write.
+constexpr Duration kConfirmationDelay = 250ms;
+
+}  // namespace
+
+CommitPipeline::ReadGuard::ReadGuard(CommitPipeline& pipeline)
+    : pipeline_(pipeline), commit_number_(pipeline.journal_.get_durable_commit().number) {
+  pipeline.read_guards_.push_back(*this);
+}
+
+CommitPipeline::ReadGuard::~ReadGuard() {
+  if (is_linked() && !pipeline_.waiting_changes_.empty()) pipeline_.commit_timer_.post();
+}
+
+void CommitPipeline::Change::finish(const Status& status) const {
+  if (!completion) return;
+  completion->status = status;
+  completion->finished.notify_all();
+}
+
+CommitPipeline::Change CommitPipeline::Change::split_prefix(uint64_t end) {
+  Change prefix{.record = record};
+  if (auto* discard = std::get_if<DiscardRecord>(&record)) {
+    std::get<DiscardRecord>(prefix.record).blocks.end = discard->blocks.begin = end;
+    return prefix;
+  }
+  auto& first = std::get<WriteRecord>(prefix.record);
+  auto& second = std::get<WriteRecord>(record);
+  first.blocks.end = second.blocks.begin = end;
+  if (second.has_data()) {
+    first.checksums.resize(first.blocks.size());
+    second.checksums.erase(second.checksums.begin(), second.checksums.begin() + first.blocks.size());
+    prefix.data = slice_blocks(data, 0, first.blocks.size());
+    data = slice_blocks(data, first.blocks.size(), second.blocks.size());
+  }
+  return prefix;
+}
+
+CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geometry& geometry,
+                               const Superblock& superblock, StoreState& state, FreeSpaceMap free_space,
+                               StoreOptions options)
+    : scheduler_(scheduler),
+      device_(device),
+      geometry_(geometry),
+      state_(state),
+      options_(std::move(options)),
+      journal_(geometry, superblock),
+      allocator_(geometry, std::move(free_space)),
+      commit_timer_(scheduler, [this] { advance_commits(); }),
+      confirmation_timer_(scheduler,
+                          [this] {
+                            const TimePoint deadline = last_completion_time_ + kConfirmationDelay;
+                            if (scheduler_.get_time() < deadline) return confirmation_timer_.start_at(deadline);
+                            maybe_write_confirmation();
+                          }),
+      failure_timer_(scheduler,
+                     [this] {
+                       // The callback may destroy this object.
+                       if (const auto callback = std::move(options_.handle_fatal_error)) callback(Status(failure_));
+                     }),
+      checkpointer_(scheduler, device, geometry, superblock, state, journal_,
+                    [this](const Status& status) { status.ok() ? commit_timer_.post() : fail_permanently(status); }) {}
+
+Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
+  const auto completion = std::make_shared<Completion>(Condition(scheduler_));
+  waiting_changes_.emplace_back(std::move(record), std::move(data), completion);
+  commit_timer_.post();
+  co_await completion->finished.wait();
+  co_return std::move(completion->status);
+}
+
+// All changes of the queues happen here, so a device may complete a write before it first suspends.
+void CommitPipeline::advance_commits() {
+  for (; !commits_.empty() && commits_.front().pending_write_count == 0; commits_.pop_front()) {
+    complete_commit(commits_.front());
+  }
+  if (!failure_.ok()) {
+    for (Commit& commit : commits_) {
+      for (const Change& change : std::exchange(commit.changes, {})) change.finish(failure_);
+    }
+    while (!waiting_changes_.empty()) reject_change(failure_);
+    return;
+  }
+  release_deferred_frees();
+  while (!waiting_changes_.empty() && commits_.size() < kMaxCommitsInFlight) {
+    Commit& commit = commits_.emplace_back();
+    commit.changes.reserve(std::min(waiting_changes_.size(), kMaxCommitBlocks));
+    while (!waiting_changes_.empty() && admit_change(commit)) {
+    }
+    if (commit.changes.empty()) {
+      commits_.pop_back();
+      if (!waiting_changes_.empty()) maybe_write_confirmation();
+      break;
+    }
+    write_commit(commit);
+  }
+  checkpointer_.maybe_start_checkpoint();
+}
+
+bool CommitPipeline::admit_change(Commit& commit) {
+  Change& change = waiting_changes_.front();
+  const uint64_t record_bytes = get_max_encoded_bytes(change.record);
+  if (record_bytes > journal_.get_capacity_bytes()) {
+    reject_change(absl::ResourceExhaustedError(fmt::format("commit_bytes={} exceeds the journal's capacity_bytes={}",
+                                                           record_bytes, journal_.get_capacity_bytes())));
+    return true;
+  }
+  Growth pending;
+  for (const Commit& other : commits_) pending += other.growth;
+  const auto admit = [&] { return admit_record(change.record, state_, pending, geometry_); };
+  // Data that does not fit is refused as a whole.
+  if (const std::optional<uint64_t> end = find_split_point(change.record);
+      end && (change.data.empty() || admit().ok())) {
+    FEDPOOL_COVER("store.change_split");
+    waiting_changes_.push_front(change.split_prefix(*end));
+    return commit.changes.empty();
+  }
+  const Result<Growth> growth = admit();
+  if (!growth.ok()) {
+    const bool is_final = commits_.size() == 1 && commit.changes.empty();
+    if (is_final) reject_change(growth.status());
+    return is_final;
+  }
+  if (record_bytes > journal_.get_free_bytes()) {
+    checkpointer_.force_checkpoint();
+    return false;
+  }
+  const uint64_t block_count = commit.growth.data_blocks + growth->data_blocks;
+  if (commit.growth.data_blocks > 0 && block_count > kMaxCommitBlocks) return false;
+  if (!allocator_.prepare_blocks(block_count)) return false;
+
+  commit.growth += *growth;
+  journal_.reserve_bytes(record_bytes);
+  commit.changes.push_back(std::move(change));
+  waiting_changes_.pop_front();
+  return commit.changes.size() < kMaxCommitChanges;
+}
+
+std::optional<uint64_t> CommitPipeline::find_split_point(const JournalRecord& record) {
+  const auto limit_extents = [&](const auto& change) -> std::optional<uint64_t> {
+    if (change.blocks.size() <= kMaxCommitExtents) return std::nullopt;
+    const ExtentMap& extents = state_.index.get_object(change.object_id).extents;
+    const uint64_t end = extents.find_prefix(change.blocks, kMaxCommitExtents).end;
+    return end < change.blocks.end ? std::optional(end) : std::nullopt;
+  };
+  if (const auto* discard = std::get_if<DiscardRecord>(&record)) return limit_extents(*discard);
+  const auto* write = std::get_if<WriteRecord>(&record);
+  if (write == nullptr) return std::nullopt;
+  if (!write->has_data()) return limit_extents(*write);
+  const uint64_t spare_blocks = geometry_.get_spare_blocks();
+  if (write->blocks.size() <= spare_blocks || allocator_.prepare_blocks(write->blocks.size())) return std::nullopt;
+  return write->blocks.begin + spare_blocks;
+}
+
+void CommitPipeline::reject_change(const Status& status) {
+  waiting_changes_.front().finish(status);
+  waiting_changes_.pop_front();
+}
+
+// Prefers one run for the data and the tail, then one run for the data, then one run per write.
+void CommitPipeline::allocate_blocks(Commit& commit) {
+  const uint32_t block_count = commit.growth.data_blocks;
+  if (block_count == 0) return;
+  std::optional<BlockRun> shared_run;
+  if (options_.uses_inline_tails) shared_run = allocator_.allocate_with_tail(block_count);
+  if (shared_run) {
+    commit.inline_tail = shared_run->get_end();
+  } else {
+    shared_run = allocator_.allocate_run(block_count);
+  }
+  for (Change& change : commit.changes) {
+    if (change.data.empty()) continue;
+    auto& write = std::get<WriteRecord>(change.record);
+    const uint32_t write_blocks = write.blocks.size();
+    if (shared_run) {
+      write.runs.push_back({shared_run->address, write_blocks});
+      shared_run->address += write_blocks;
+    } else {
+      write.runs = allocator_.allocate_runs(write_blocks);
+    }
+    const Buffer data = std::exchange(change.data, {});
+    uint32_t first_block = 0;
+    for (const BlockRun run : write.runs) {
+      writes_.push_back({run.address, slice_blocks(data, first_block, run.block_count)});
+      first_block += run.block_count;
+    }
+  }
+}
+
+void CommitPipeline::write_commit(Commit& commit) {
+  allocate_blocks(commit);
+  for (const Change& change : commit.changes) journal_.append_record(change.record);
+  commit.confirmed_number = journal_.get_durable_commit().number;
+  if (commit.inline_tail != kNoAddress) {
+    commit.mark = journal_.commit_inline(commit.inline_tail, writes_);
+  } else {
+    if (commit.growth.data_blocks > 0 && options_.uses_inline_tails) allocator_.renew_tail_areas();
+    commit.mark = journal_.commit_to_slot(allocator_.list_tail_areas(), writes_);
+  }
+  commit.needs_confirmation = writes_.size() > 1;
+  coalesce_writes(writes_);
+  commit.pending_write_count = writes_.size();
+  for (DeviceWrite& write : writes_) tasks_.spawn(run_write(commit, std::move(write)));
+  writes_.clear();
+}
+
+void CommitPipeline::maybe_write_confirmation() {
+  if (failure_.ok() && commits_.empty() && confirmed_number_ < unconfirmed_number_) {
+    write_commit(commits_.emplace_back());
+  }
+}
+
+Task<> CommitPipeline::run_write(Commit& commit, DeviceWrite write) {
+  const Status status = co_await write_durably(device_, write.address, std::move(write.data));
+  if (!status.ok()) {
+    fail_permanently(status);
+  } else if (--commit.pending_write_count == 0) {
+    commit_timer_.post();
+  }
+}
+
+void CommitPipeline::complete_commit(Commit& commit) {
+  for (Change& change : commit.changes) {
+    change.finish(absl::OkStatus());
+    state_.apply_record(std::move(change.record), freed_runs_);
+  }
+  journal_.set_durable_commit(commit.mark);
+  confirmed_number_ =
+      FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? commit.mark.number : commit.confirmed_number;
+  if (commit.needs_confirmation || !freed_runs_.empty()) unconfirmed_number_ = commit.mark.number;
+  for (const BlockRun run : freed_runs_) deferred_frees_.push_back({commit.mark.number, run});
+  freed_runs_.clear();
+  if (durable_inline_tail_ != kNoAddress) allocator_.unpin_tail(durable_inline_tail_);
+  durable_inline_tail_ = commit.inline_tail;
+
+  last_completion_time_ = scheduler_.get_time();
+  if (confirmed_number_ < unconfirmed_number_ && !confirmation_timer_.is_pending()) {
+    confirmation_timer_.start_after(kConfirmationDelay);
+  }
+}
+
+void CommitPipeline::release_deferred_frees() {
+  uint64_t last_number = confirmed_number_;
+  if (!read_guards_.empty()) last_number = std::min(last_number, read_guards_.front().commit_number_);
+  for (; !deferred_frees_.empty() && deferred_frees_.front().commit_number <= last_number;
+       deferred_frees_.pop_front()) {
+    allocator_.free_run(deferred_frees_.front().run);
+  }
+}
+
+void CommitPipeline::fail_permanently(const Status& cause) {
+  if (!failure_.ok()) return;
+  FEDPOOL_COVER("store.device_failed");
+  failure_ = absl::UnavailableError("the store has stopped after a failed write: " + get_message(cause));
+  commit_timer_.post();
+  failure_timer_.post();
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,120 @@
+#include "store/free_space_map.h"
+
+#include <bit>
+
+#include "base/check.h"
+
+namespace fedpool::store {
+
+uint32_t FreeSpaceMap::Group::find_next_bit(uint32_t offset, bool is_free) const {
+  for (; offset < kGroupBlocks; offset += 64 - offset % 64) {
+    const uint64_t word = (is_free ? free_bits[offset / 64] : ~free_bits[offset / 64]) >> (offset % 64);
+    if (word != 0) return offset + std::countr_zero(word);
+  }
+  return kGroupBlocks;
+}
+
+BlockRun FreeSpaceMap::Group::find_next_run(uint32_t offset) const {
+  const uint32_t begin = find_next_bit(offset, true);
+  return {begin, find_next_bit(begin, false) - begin};
+}
+
+size_t FreeSpaceMap::get_class(uint32_t block_count) {
+  static constexpr auto kClassByLength = [] {
+    std::array<uint8_t, kGroupBlocks + 1> classes{};
+    for (size_t length = 1; length <= kGroupBlocks; ++length) {
+      classes[length] = std::ranges::upper_bound(kClassLengths, length) - kClassLengths.begin() - 1;
+    }
+    return classes;
+  }();
+  return kClassByLength[block_count];
+}
+
+bool FreeSpaceMap::set_blocks(BlockRun run, bool is_free) {
+  const uint64_t end = run.get_end() - region_.address;
+  for (uint64_t offset = run.address - region_.address; offset < end;) {
+    const uint64_t bit_count = std::min(end - offset, 64 - offset % 64);
+    const uint64_t mask = UINT64_MAX >> (64 - bit_count) << (offset % 64);
+    Group& group = groups_[offset / kGroupBlocks];
+    uint64_t& word = group.free_bits[offset % kGroupBlocks / 64];
+    if ((word & mask) != (is_free ? 0 : mask)) return false;
+    word ^= mask;
+    if (!std::exchange(group.is_dirty, true)) dirty_groups_.push_back(offset / kGroupBlocks);
+    offset += bit_count;
+  }
+  return true;
+}
+
+bool FreeSpaceMap::add_group() {
+  const uint64_t offset = groups_.size() * kGroupBlocks;
+  if (offset >= region_.block_count) return false;
+  groups_.emplace_back();
+  const uint32_t block_count = std::min<uint64_t>(kGroupBlocks, region_.block_count - offset);
+  return set_blocks({static_cast<BlockAddress>(region_.address + offset), block_count}, true);
+}
+
+bool FreeSpaceMap::mark_used(BlockRun run) {
+  while (region_.address + groups_.size() * kGroupBlocks < run.get_end()) {
+    if (!add_group()) return false;
+  }
+  free_block_count_ -= run.block_count;
+  return set_blocks(run, false);
+}
+
+void FreeSpaceMap::mark_free(BlockRun run) {
+  FEDPOOL_CHECK(set_blocks(run, true), "double free of address={} block_count={}", run.address, run.block_count);
+  free_block_count_ += run.block_count;
+}
+
+void FreeSpaceMap::classify_dirty_groups() {
+  for (const uint32_t group_index : dirty_groups_) {
+    Group& group = groups_[group_index];
+    uint32_t class_mask = 0;
+    for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
+      class_mask |= 1U << get_class(run.block_count);
+    }
+    for (uint32_t changes = class_mask ^ group.class_mask; changes != 0; changes &= changes - 1) {
+      const int class_index = std::countr_zero(changes);
+      if ((class_mask >> class_index & 1) != 0) {
+        groups_by_class_[class_index].insert(group_index);
+      } else {
+        groups_by_class_[class_index].erase(group_index);
+      }
+    }
+    group.class_mask = class_mask;
+    group.is_dirty = false;
+  }
+  dirty_groups_.clear();
+}
+
+// Searches only the first group of the class.
+std::optional<BlockRun> FreeSpaceMap::find_run_in_class(size_t class_index, uint32_t min_blocks) const {
+  if (groups_by_class_[class_index].empty()) return std::nullopt;
+  const uint32_t group_index = *groups_by_class_[class_index].begin();
+  const Group& group = groups_[group_index];
+  for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
+    if (run.block_count >= min_blocks && get_class(run.block_count) == class_index) {
+      return BlockRun{region_.address + group_index * kGroupBlocks + run.address, run.block_count};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<BlockRun> FreeSpaceMap::find_shortest_run(uint32_t min_blocks) {
+  do {
+    classify_dirty_groups();
+    for (size_t class_index = get_class(min_blocks); class_index < kClassLengths.size(); ++class_index) {
+      if (const std::optional<BlockRun> run = find_run_in_class(class_index, min_blocks)) return run;
+    }
+  } while (add_group());
+  return std::nullopt;
+}
+
+BlockRun FreeSpaceMap::find_longest_run() {
+  std::optional<BlockRun> run = find_shortest_run(kGroupBlocks);
+  for (size_t class_index = kClassLengths.size(); !run && class_index-- > 0;) run = find_run_in_class(class_index, 1);
+  FEDPOOL_CHECK(run, "no run was found with free_block_count={}", free_block_count_);
+  return *run;
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace fedpool::store {
+
+// The index of a block on the device. Address 0 holds a superblock, so it also stands for "no data".
+using BlockAddress = uint32_t;
+inline constexpr BlockAddress kNoAddress = 0;
+
+constexpr uint64_t to_byte_count(uint64_t block_count) { return block_count * kBlockBytes; }
+
+// Consecutive device blocks.
+struct BlockRun {
+  BlockAddress address = kNoAddress;
+  uint32_t block_count = 0;
+
+  [[nodiscard]] uint64_t get_end() const { return uint64_t{address} + block_count; }
+  [[nodiscard]] bool contains(BlockRun other) const { return address <= other.address && other.get_end() <= get_end(); }
+  auto operator<=>(const BlockRun&) const = default;
+};
+
+using RunList = absl::InlinedVector<BlockRun, 2>;
+
+inline constexpr uint32_t kSuperblockCount = 2;
+inline constexpr uint32_t kMaxCommitsInFlight = 4;
+// More than kMaxCommitsInFlight, so that no write in flight replaces the latest completed one.
+inline constexpr uint32_t kTailSlotCount = 9;
+inline constexpr uint32_t kTailSlotBlocks = 2;
+inline constexpr BlockRun kTailSlots{kSuperblockCount, kTailSlotCount* kTailSlotBlocks};
+
+// Upper bounds of encoded sizes in a checkpoint.
+inline constexpr uint64_t kEncodedExtentBytes = 24;
+inline constexpr uint64_t kEncodedChecksumBytes = 4;
+inline constexpr uint64_t kEncodedObjectBytes = 64;
+
+// The regions and limits of a store. They are a function of the device size and the format version.
+struct Geometry {
+  BlockRun journal;
+  BlockRun checkpoints[2];
+  BlockRun data;
+  // Less than data.block_count: the remainder lets overwrites proceed on a full device.
+  uint32_t capacity_blocks = 0;
+  uint64_t index_capacity_bytes = 0;
+  uint64_t metadata_capacity_bytes = 0;
+
+  [[nodiscard]] uint32_t get_spare_blocks() const { return data.block_count - capacity_blocks; }
+  [[nodiscard]] BlockAddress get_page_address(uint64_t page_number) const {
+    return journal.address + page_number % journal.block_count;
+  }
+};
+
+// `device_bytes` must be in [kMinDeviceBytes, kMaxDeviceBytes].
+Geometry compute_geometry(uint64_t device_bytes);
+
+}  // namespace fedpool::store

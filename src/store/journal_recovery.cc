@@ -1,0 +1,212 @@
+#include "store/journal_recovery.h"
+
+#include <fmt/core.h>
+
+#include <map>
+
+#include "base/test_hooks.h"
+#include "store/journal_page.h"
+
+namespace fedpool::store {
+namespace {
+
+constexpr uint64_t kReadAheadPages = 256;
+
+class JournalReplay {
+ public:
+  JournalReplay(Scheduler& scheduler, Device& device, const Geometry& geometry, const Superblock& superblock,
+                StoreState& state)
+      : scheduler_(scheduler),
+        device_(device),
+        geometry_(geometry),
+        superblock_(superblock),
+        state_(state),
+        durable_position_(
+            std::max(superblock.checkpoint.end_position, superblock.first_page_number * kPagePayloadBytes)),
+        applied_position_(superblock.checkpoint.start_position) {}
+
+  Task<Result<JournalEnd>> run() {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await find_tails());
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await apply_pages());
+    if (applied_position_ < durable_position_) {
+      co_return absl::DataLossError(
+          fmt::format("the journal is corrupt: it is readable up to position={}, but was durable up to position={}",
+                      applied_position_, durable_position_));
+    }
+    co_return make_journal_end();
+  }
+
+ private:
+  // Collects the tails in the slots and in the areas that these announce.
+  Task<Status> find_tails() {
+    const Result<Buffer> slots = co_await read_run(device_, kTailSlots);
+    FEDPOOL_CO_RETURN_IF_ERROR(slots.status());
+    std::vector<PageHeader> headers;
+    for (uint32_t index = 0; index < kTailSlotCount; ++index) {
+      const Buffer slot = slice_blocks(*slots, index * kTailSlotBlocks, kTailSlotBlocks);
+      if (is_slot_destroyed(slot)) {
+        co_return absl::DataLossError(fmt::format("both copies in journal tail slot_index={} are corrupt", index));
+      }
+      add_tails(slot, &headers);
+    }
+    const std::vector<BlockRun> areas = list_announced_areas(std::move(headers));
+    const Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, areas);
+    FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
+    for (const Buffer& area : *contents) add_tails(area, nullptr);
+    co_return absl::OkStatus();
+  }
+
+  // A torn write leaves each header either intact or never written.
+  static bool is_slot_destroyed(const Buffer& slot) {
+    for (uint32_t copy = 0; copy < kTailSlotBlocks; ++copy) {
+      const Buffer block = slice_blocks(slot, copy, 1);
+      if (is_all_zeros(ByteSpan(block).first(sizeof(PageHeader))) || decode_page(block)) return false;
+    }
+    return true;
+  }
+
+  void add_tails(const Buffer& blocks, std::vector<PageHeader>* headers) {
+    for (size_t index = 0; index < blocks.size() / kBlockBytes; ++index) {
+      const std::optional<JournalPage> page = decode_page(slice_blocks(blocks, index, 1));
+      if (!page || page->header.key != superblock_.journal_key) continue;
+      if (headers != nullptr) headers->push_back(page->header);
+      durable_position_ = std::max(durable_position_, page->header.durable_position);
+      if (!page->payload) continue;
+      Buffer& longest = tail_by_page_number_[page->header.page_number];
+      if (page->payload->size() > longest.size()) longest = *page->payload;
+    }
+  }
+
+  // The last completed commit used the areas of the last completed slot write. That is the latest one which another
+  // slot proves durable, or any later one.
+  [[nodiscard]] std::vector<BlockRun> list_announced_areas(std::vector<PageHeader> headers) const {
+    std::ranges::sort(headers, std::greater(), &PageHeader::commit_number);
+    std::vector<BlockRun> areas;
+    for (const PageHeader& header : headers) {
+      for (size_t index = 0; index < header.area_count; ++index) {
+        const BlockRun area{header.area_addresses[index], header.area_block_counts[index]};
+        if (area.block_count > 0 && geometry_.data.contains(area)) areas.push_back(area);
+      }
+      if (header.commit_number <= headers.front().durable_commit_number) break;
+    }
+    return areas;
+  }
+
+  Task<Status> apply_pages() {
+    end_page_number_ = superblock_.first_page_number;
+    if (!tail_by_page_number_.empty()) end_page_number_ = tail_by_page_number_.rbegin()->first;
+    size_t skipped_bytes = applied_position_ % kPagePayloadBytes;
+    for (uint64_t page_number = applied_position_ / kPagePayloadBytes;; ++page_number) {
+      const Result<Buffer> payload = co_await read_payload(page_number);
+      FEDPOOL_CO_RETURN_IF_ERROR(payload.status());
+      if (payload->size() < skipped_bytes) {
+        co_return absl::DataLossError(fmt::format("journal page_number={} is corrupt", page_number));
+      }
+      if (skipped_bytes > 0) last_payload_ = *payload;
+      splitter_.append_bytes(ByteSpan(*payload).subspan(std::exchange(skipped_bytes, 0)));
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await apply_records(page_number, *payload));
+      if (has_torn_data_) break;
+      if (payload->size() == kPagePayloadBytes) continue;
+      const bool ends_earlier_run =
+          page_number < superblock_.first_page_number && !payload->empty() && splitter_.get_buffered_bytes() == 0;
+      if (!ends_earlier_run) break;
+      applied_position_ = (page_number + 1) * kPagePayloadBytes;
+    }
+    co_return absl::OkStatus();
+  }
+
+  // Returns the longest intact payload of the page, which may be empty. Call it with consecutive numbers.
+  Task<Result<Buffer>> read_payload(uint64_t page_number) {
+    if (page_number < end_page_number_) {
+      if (read_ahead_.empty()) {
+        const BlockAddress address = geometry_.get_page_address(page_number);
+        const uint32_t page_count =
+            std::min({kReadAheadPages, end_page_number_ - page_number, geometry_.journal.get_end() - address});
+        Result<Buffer> pages = co_await read_run(device_, {address, page_count});
+        FEDPOOL_CO_RETURN_IF_ERROR(pages.status());
+        read_ahead_ = *std::move(pages);
+      }
+      const std::optional<JournalPage> page = decode_page(slice_blocks(read_ahead_, 0, 1));
+      read_ahead_ = read_ahead_.get_slice(kBlockBytes, read_ahead_.size() - kBlockBytes);
+      if (page && page->payload && page->header.page_number == page_number &&
+          (page_number < superblock_.first_page_number || page->header.key == superblock_.journal_key)) {
+        co_return *page->payload;
+      }
+    }
+    co_return tail_by_page_number_[page_number];
+  }
+
+  // Applies the records that end in this page.
+  Task<Status> apply_records(uint64_t page_number, const Buffer& payload) {
+    while (const std::optional<ByteSpan> bytes = splitter_.take_record()) {
+      std::optional<JournalRecord> record = decode_journal_record(*bytes, geometry_.data);
+      if (!record) {
+        co_return absl::DataLossError(fmt::format("the journal record at position={} is corrupt", applied_position_));
+      }
+      const uint64_t end_position = page_number * kPagePayloadBytes + payload.size() - splitter_.get_buffered_bytes();
+      const auto* write = std::get_if<WriteRecord>(&*record);
+      if (write != nullptr && end_position > durable_position_ && !FEDPOOL_PLANTED_BUG("store.accept_torn_data")) {
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await detect_torn_data(*write));
+        if (has_torn_data_) break;
+      }
+      state_.apply_record(*std::move(record), freed_runs_);
+      freed_runs_.clear();
+      applied_position_ = end_position;
+      last_payload_ = payload;
+    }
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> detect_torn_data(const WriteRecord& write) {
+    const Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, write.runs);
+    FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
+    BlockChecksums checksums;
+    for (const Buffer& run : *contents) std::ranges::copy(compute_block_checksums(run), std::back_inserter(checksums));
+    has_torn_data_ = checksums != write.checksums;
+    if (has_torn_data_) FEDPOOL_COVER("store.torn_data_dropped");
+    co_return absl::OkStatus();
+  }
+
+  [[nodiscard]] JournalEnd make_journal_end() const {
+    JournalEnd end{.next_page_number = divide_rounding_up(applied_position_, kPagePayloadBytes)};
+    if (const size_t payload_bytes = applied_position_ % kPagePayloadBytes; payload_bytes > 0) {
+      // This may replace a longer copy of the page. The remainder of its payload stays, so that only the header sector
+      // changes and a torn write leaves one of the two intact.
+      PageHeader header{.key = superblock_.journal_key, .page_number = end.next_page_number - 1};
+      Buffer block = Buffer::allocate(kBlockBytes);
+      encode_page(header, ByteSpan(last_payload_).first(payload_bytes), block.data());
+      std::ranges::copy(last_payload_, block.data() + sizeof(PageHeader));
+      end.last_page = {geometry_.get_page_address(header.page_number), std::move(block)};
+    }
+    return end;
+  }
+
+  Scheduler& scheduler_;
+  Device& device_;
+  const Geometry& geometry_;
+  const Superblock& superblock_;
+  StoreState& state_;
+
+  // Up to here the records and their data are known to have been durable.
+  uint64_t durable_position_;
+  uint64_t applied_position_;
+  std::map<uint64_t, Buffer> tail_by_page_number_;
+  // No completed commit wrote this page or a later one to the journal region.
+  uint64_t end_page_number_ = 0;
+  Buffer read_ahead_;
+  RecordSplitter splitter_;
+  // Of the page that contains applied_position_.
+  Buffer last_payload_;
+  bool has_torn_data_ = false;
+  std::vector<BlockRun> freed_runs_;
+};
+
+}  // namespace
+
+Task<Result<JournalEnd>> replay_journal(Scheduler& scheduler, Device& device, const Geometry& geometry,
+                                        const Superblock& superblock, StoreState& state) {
+  JournalReplay replay(scheduler, device, geometry, superblock, state);
+  co_return co_await replay.run();
+}
+
+}  // namespace fedpool::store

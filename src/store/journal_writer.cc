@@ -1,0 +1,65 @@
+#include "store/journal_writer.h"
+
+namespace fedpool::store {
+
+JournalWriter::JournalWriter(const Geometry& geometry, const Superblock& superblock)
+    : geometry_(geometry),
+      key_(superblock.journal_key),
+      start_position_(superblock.checkpoint.start_position),
+      page_number_(superblock.first_page_number),
+      durable_commit_{.end_position = get_end_position()} {}
+
+void JournalWriter::append_record(const JournalRecord& record) {
+  std::visit([&](const auto& alternative) { encode_record(alternative, unwritten_); }, record);
+}
+
+PageHeader JournalWriter::start_commit() {
+  return {.key = key_,
+          .commit_number = ++commit_count_,
+          .durable_commit_number = durable_commit_.number,
+          .durable_position = durable_commit_.end_position};
+}
+
+CommitMark JournalWriter::commit_inline(BlockAddress tail_address, std::vector<DeviceWrite>& writes) {
+  PageHeader header = start_commit();
+  return finish_commit(header, {tail_address, 1}, writes);
+}
+
+CommitMark JournalWriter::commit_to_slot(std::span<const BlockRun> tail_areas, std::vector<DeviceWrite>& writes) {
+  PageHeader header = start_commit();
+  for (const BlockRun area : tail_areas) {
+    header.area_addresses.at(header.area_count) = area.address;
+    header.area_block_counts.at(header.area_count++) = area.block_count;
+  }
+  const uint32_t slot_index = slot_write_count_++ % kTailSlotCount;
+  return finish_commit(header, {kTailSlots.address + slot_index * kTailSlotBlocks, kTailSlotBlocks}, writes);
+}
+
+CommitMark JournalWriter::finish_commit(PageHeader& header, BlockRun tail_run, std::vector<DeviceWrite>& writes) {
+  const ByteSpan stream = unwritten_.get_bytes();
+  const size_t full_page_count = stream.size() / kPagePayloadBytes;
+  const size_t tail_bytes = stream.size() % kPagePayloadBytes;
+
+  Buffer tail = Buffer::allocate(to_byte_count(tail_run.block_count));
+  header.page_number = page_number_ + full_page_count;
+  encode_page(header, stream.last(tail_bytes), tail.data());
+  for (uint32_t copy = 1; copy < tail_run.block_count; ++copy) {
+    std::copy_n(tail.data(), kBlockBytes, tail.data() + to_byte_count(copy));
+  }
+  writes.push_back({tail_run.address, tail});
+
+  for (size_t index = 0; index < full_page_count; ++index) {
+    Buffer page = Buffer::allocate(kBlockBytes);
+    header.page_number = page_number_++;
+    encode_page(header, stream.subspan(index * kPagePayloadBytes, kPagePayloadBytes), page.data());
+    writes.push_back({geometry_.get_page_address(header.page_number), std::move(page)});
+  }
+  if (full_page_count > 0) {
+    unwritten_.clear();
+    unwritten_.put_bytes({tail.data() + sizeof(PageHeader), tail_bytes});
+  }
+  reserved_bytes_ = 0;
+  return {commit_count_, get_end_position()};
+}
+
+}  // namespace fedpool::store

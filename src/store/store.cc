@@ -1,0 +1,189 @@
+#include "store/store.h"
+
+#include <fmt/core.h>
+
+#include "store/block_reader.h"
+#include "store/checkpoint.h"
+#include "store/journal_recovery.h"
+
+namespace fedpool::store {
+namespace {
+
+Status validate_write(const BlockWrite& write) {
+  const bool has_data = !write.data.empty();
+  FEDPOOL_RETURN_IF_ERROR(validate_range(write.blocks, has_data ? kMaxTransferBlocks : kAllBlocks.size()));
+  if (has_data &&
+      (write.data.size() != to_byte_count(write.blocks.size()) || write.checksums.size() != write.blocks.size())) {
+    return absl::InvalidArgumentError(fmt::format("data_bytes={} and checksum_count={} do not match block_count={}",
+                                                  write.data.size(), write.checksums.size(), write.blocks.size()));
+  }
+  if (write.version == Version{} || write.version.sequence > kMaxStoredSequence) {
+    return absl::InvalidArgumentError(
+        fmt::format("the version with epoch={} sequence={} must be nonzero, with a sequence of at most {}",
+                    write.version.epoch, write.version.sequence, kMaxStoredSequence));
+  }
+  return absl::OkStatus();
+}
+
+Task<Status> return_status(Status status) { co_return status; }
+
+class DeviceStore final : public Store {
+ public:
+  DeviceStore(Scheduler& scheduler, Device& device, const Superblock& superblock, bool is_newly_formatted,
+              StoreState state, FreeSpaceMap free_space, StoreOptions options)
+      : geometry_(compute_geometry(superblock.device_bytes)),
+        server_id_(superblock.server_id),
+        is_newly_formatted_(is_newly_formatted),
+        state_(std::move(state)),
+        pipeline_(scheduler, device, geometry_, superblock, state_, std::move(free_space), std::move(options)),
+        reader_(scheduler, device, state_.index, pipeline_) {}
+
+  [[nodiscard]] ServerId get_server_id() const override { return server_id_; }
+  [[nodiscard]] bool is_newly_formatted() const override { return is_newly_formatted_; }
+
+  Task<Status> write_blocks(BlockWrite write) override {
+    if (Status status = validate_write(write); !status.ok()) return return_status(std::move(status));
+    WriteRecord record{write.object_id, write.blocks, write.version, write.watermark, write.is_repair};
+    if (!write.data.empty()) record.checksums = std::move(write.checksums);
+    return pipeline_.submit_change(std::move(record), std::move(write.data));
+  }
+
+  Task<Status> discard_blocks(ObjectId object_id, Version through) override {
+    return pipeline_.submit_change(DiscardRecord{object_id, kAllBlocks, through});
+  }
+
+  Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) override {
+    return reader_.read_blocks(object_id, blocks);
+  }
+
+  [[nodiscard]] ExtentList list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
+                                        size_t max_count) const override {
+    return reader_.list_extents(object_id, blocks, versions, max_count);
+  }
+
+  [[nodiscard]] uint64_t get_digest(ObjectId object_id, BlockRange blocks) const override {
+    return state_.index.get_object(object_id).extents.get_digest(blocks);
+  }
+
+  [[nodiscard]] Version get_watermark(ObjectId object_id) const override {
+    return state_.index.get_object(object_id).watermark;
+  }
+
+  [[nodiscard]] std::vector<GrantId> list_grants() const override {
+    std::vector<GrantId> grant_ids;
+    for (const auto& [object_id, object] : state_.index.get_objects()) {
+      if (grant_ids.empty() || grant_ids.back() != object_id.grant_id) grant_ids.push_back(object_id.grant_id);
+    }
+    return grant_ids;
+  }
+
+  [[nodiscard]] std::vector<VolumeId> list_volumes(GrantId grant_id) const override {
+    std::vector<VolumeId> volume_ids;
+    visit_objects(grant_id, [&](VolumeId volume_id, const auto& /*object*/) { volume_ids.push_back(volume_id); });
+    return volume_ids;
+  }
+
+  [[nodiscard]] uint64_t get_capacity_bytes() const override { return to_byte_count(geometry_.capacity_blocks); }
+  [[nodiscard]] uint64_t get_used_bytes() const override { return to_byte_count(state_.index.get_data_block_count()); }
+
+  [[nodiscard]] uint64_t get_used_bytes(GrantId grant_id) const override {
+    uint64_t block_count = 0;
+    visit_objects(grant_id,
+                  [&](VolumeId /*volume_id*/, const auto& object) { block_count += object.data_block_count; });
+    return to_byte_count(block_count);
+  }
+
+  Task<Status> commit_metadata(std::vector<MetadataChange> changes) override {
+    return pipeline_.submit_change(MetadataRecord{std::move(changes)});
+  }
+
+  [[nodiscard]] std::optional<std::string> get_metadata(std::string_view key) const override {
+    const MetadataMap::EntryMap& entries = state_.metadata.get_entries();
+    const auto entry = entries.find(key);
+    return entry == entries.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  [[nodiscard]] std::vector<std::pair<std::string, std::string>> list_metadata(std::string_view prefix) const override {
+    const MetadataMap::EntryMap& entries = state_.metadata.get_entries();
+    const auto first = entries.lower_bound(prefix);
+    return {first,
+            std::find_if(first, entries.end(), [&](const auto& entry) { return !entry.first.starts_with(prefix); })};
+  }
+
+  [[nodiscard]] uint64_t get_metadata_capacity_bytes() const override { return geometry_.metadata_capacity_bytes; }
+  [[nodiscard]] uint64_t get_metadata_used_bytes() const override { return state_.metadata.get_encoded_bytes(); }
+
+ private:
+  void visit_objects(GrantId grant_id, absl::FunctionRef<void(VolumeId, const BlockIndex::Object&)> visitor) const {
+    const BlockIndex::ObjectMap& objects = state_.index.get_objects();
+    for (auto object = objects.lower_bound(ObjectId{grant_id});
+         object != objects.end() && object->first.grant_id == grant_id; ++object) {
+      visitor(object->first.volume_id, *object->second);
+    }
+  }
+
+  const Geometry geometry_;
+  const ServerId server_id_;
+  const bool is_newly_formatted_;
+  StoreState state_;
+  CommitPipeline pipeline_;
+  BlockReader reader_;
+};
+
+Status mark_used_blocks(const BlockIndex& index, FreeSpaceMap& free_space) {
+  Status status;
+  for (const auto& [object_id, object] : index.get_objects()) {
+    object->extents.visit_extents(kAllBlocks, Version{}, [&](const StoredExtent& extent) {
+      if (extent.has_data() && !free_space.mark_used(extent.get_run())) {
+        status = absl::DataLossError(
+            fmt::format("the block index is corrupt: the extent at block_address={} overlaps another", extent.address));
+      }
+      return status.ok();
+    });
+  }
+  return status;
+}
+
+// Loads the state, and closes the journal of the previous run. The caller must then write `superblock`.
+Task<Status> recover_state(Scheduler& scheduler, Device& device, Superblock& superblock, StoreState& state,
+                           FreeSpaceMap& free_space) {
+  // A killed process may have left writes in the device's volatile cache.
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await device.sync());
+  const Geometry geometry = compute_geometry(superblock.device_bytes);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await load_checkpoint(device, geometry, superblock.checkpoint, state));
+  const Result<JournalEnd> end = co_await replay_journal(scheduler, device, geometry, superblock, state);
+  FEDPOOL_CO_RETURN_IF_ERROR(end.status());
+  FEDPOOL_CO_RETURN_IF_ERROR(mark_used_blocks(state.index, free_space));
+  superblock.first_page_number = end->next_page_number;
+  if (!end->last_page) co_return absl::OkStatus();
+  co_return co_await write_durably(device, end->last_page->address, end->last_page->data);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device, StoreOptions options) {
+  const uint64_t device_bytes = device.get_size_bytes();
+  if (device_bytes < kMinDeviceBytes || device_bytes > kMaxDeviceBytes) {
+    co_return absl::InvalidArgumentError(fmt::format("the device has size_bytes={}, but a store needs from {} to {}",
+                                                     device_bytes, kMinDeviceBytes, kMaxDeviceBytes));
+  }
+  const Result<std::optional<Superblock>> existing = co_await read_superblock(device);
+  FEDPOOL_CO_RETURN_IF_ERROR(existing.status());
+
+  StoreState state;
+  FreeSpaceMap free_space(compute_geometry(device_bytes).data);
+  Superblock superblock{.device_bytes = device_bytes};
+  if (existing->has_value()) {
+    superblock = **existing;
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await recover_state(runtime, device, superblock, state, free_space));
+  } else {
+    superblock.server_id = runtime.get_random().draw_id<ServerId>();
+  }
+  // The new key invalidates whatever the previous run wrote past the end of its journal.
+  runtime.fill_secure_random(superblock.journal_key);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(device, superblock));
+  co_return std::make_unique<DeviceStore>(runtime, device, superblock, !existing->has_value(), std::move(state),
+                                          std::move(free_space), std::move(options));
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+
+#include "store/block_index.h"
+
+namespace fedpool::store {
+
+// The contents of the metadata store. Performs no I/O.
+class MetadataMap {
+ public:
+  using EntryMap = absl::btree_map<std::string, std::string, std::less<>>;
+
+  void apply_changes(MetadataRecord record);
+  // Returns by how much `record` would change get_encoded_bytes().
+  [[nodiscard]] int64_t compute_growth(const MetadataRecord& record) const;
+
+  [[nodiscard]] const EntryMap& get_entries() const { return entries_; }
+  // Returns an upper bound of the size of the map in a checkpoint.
+  [[nodiscard]] uint64_t get_encoded_bytes() const { return encoded_bytes_; }
+
+ private:
+  [[nodiscard]] int64_t compute_growth(const MetadataChange& change) const;
+
+  EntryMap entries_;
+  uint64_t encoded_bytes_ = 0;
+};
+
+// The result of applying the durable journal records in order.
+struct StoreState {
+  BlockIndex index;
+  MetadataMap metadata;
+
+  // Appends the blocks that become unused to `freed_runs`.
+  void apply_record(JournalRecord&& record, std::vector<BlockRun>& freed_runs);
+};
+
+}  // namespace fedpool::store

@@ -1,0 +1,255 @@
+#include <gtest/gtest-spi.h>
+
+#include <deque>
+#include <map>
+#include <variant>
+
+#include "base/test_hooks.h"
+#include "unit/store/store_harness.h"
+
+namespace fedpool::store {
+namespace {
+
+using simulation::CrashKind;
+
+struct Discard {
+  ObjectId object_id;
+  Version through;
+};
+using Change = std::variant<BlockWrite, Discard, std::vector<MetadataChange>>;
+
+struct BlockState {
+  Version version;
+  bool is_zero = false;
+
+  bool operator==(const BlockState&) const = default;
+};
+
+constexpr std::array<ObjectId, 3> kObjects{
+    {{GrantId{1}, VolumeId{1}}, {GrantId{1}, VolumeId{2}}, {GrantId{UINT64_MAX}, VolumeId{1}}}};
+
+// The specification of a store, block by block.
+struct Model {
+  std::map<ObjectId, std::vector<BlockState>> objects;
+  std::map<ObjectId, Version> watermarks;
+  std::map<std::string, std::string> metadata;
+
+  void apply_change(const Change& change) {
+    if (const auto* write = std::get_if<BlockWrite>(&change)) {
+      for (BlockState& block :
+           std::span(objects[write->object_id]).subspan(write->blocks.begin, write->blocks.size())) {
+        if (block.version > write->version || (block.version == write->version && !write->is_repair)) continue;
+        block = {write->version, write->data.empty()};
+        watermarks[write->object_id] = std::max(watermarks[write->object_id], write->watermark);
+      }
+    } else if (const auto* discard = std::get_if<Discard>(&change)) {
+      for (BlockState& block : objects[discard->object_id]) {
+        if (block.version <= discard->through) block = {};
+      }
+      if (discard->through == kMaxVersion) watermarks[discard->object_id] = {};
+    } else {
+      for (const auto& [key, value] : std::get<std::vector<MetadataChange>>(change)) {
+        metadata.erase(key);
+        if (value) metadata[key] = *value;
+      }
+    }
+  }
+};
+
+// Runs random concurrent changes and reads, crashes at random instants, and compares the store with the model.
+class CrashTester : StoreHarness {
+ public:
+  explicit CrashTester(uint64_t seed) : StoreHarness(kMinDeviceBytes * (1 + seed % 3), seed), random_(seed) {}
+  ~CrashTester() { tasks.cancel_all(); }
+
+  void run() {
+    ASSERT_OK(open());
+    // In some runs the objects together exceed the capacity.
+    object_blocks_ = 4 + random_.draw_below(store->get_capacity_bytes() / kBlockBytes / (draw_bool(0.3) ? 100 : 1));
+    for (const ObjectId object_id : kObjects) model_.objects[object_id].resize(object_blocks_);
+    for (int round = 0; round < 12 && store && !testing::Test::HasFailure(); ++round) {
+      run_workload();
+      crash_and_recover();
+    }
+  }
+
+ private:
+  bool draw_bool(double probability) { return random_.draw_bool(probability); }
+  ObjectId draw_object() { return kObjects[random_.draw_below(kObjects.size())]; }
+  CrashKind draw_crash_kind() { return draw_bool(0.7) ? CrashKind::kPowerLoss : CrashKind::kKill; }
+
+  BlockRange draw_range(uint64_t max_blocks) {
+    const uint64_t begin = random_.draw_below(object_blocks_);
+    return {begin, std::min(object_blocks_, begin + 1 + random_.draw_below(draw_bool(large_share_) ? max_blocks : 4))};
+  }
+
+  Version draw_version() {
+    ++clock_;
+    const uint64_t time = draw_bool(0.8) ? clock_ : 1 + random_.draw_below(clock_);
+    return {UINT64_MAX / 2 + time / 5, time};
+  }
+
+  Change draw_change() {
+    if (draw_bool(metadata_share_)) {
+      std::vector<MetadataChange> changes(1 + random_.draw_below(3));
+      for (auto& [key, value] : changes) {
+        key = "test/" + std::to_string(random_.draw_below(20));
+        const size_t size = random_.draw_below(draw_bool(0.3) ? 60 * kKiB : 100);
+        if (draw_bool(0.8)) value = std::to_string(++clock_) + std::string(size, 'v');
+      }
+      return changes;
+    }
+    if (draw_bool(0.005)) return Discard{draw_object(), draw_bool(0.3) ? kMaxVersion : draw_version()};
+    BlockWrite write = draw_bool(0.1) ? make_zero_write(draw_range(object_blocks_), draw_version(), draw_object())
+                                      : make_write(draw_range(kMaxTransferBlocks), draw_version(), draw_object());
+    write.watermark = draw_version();
+    write.is_repair = draw_bool(0.1);
+    return write;
+  }
+
+  Task<Status> submit_change(const Change& change) {
+    if (const auto* write = std::get_if<BlockWrite>(&change)) return store->write_blocks(*write);
+    if (const auto* discard = std::get_if<Discard>(&change)) {
+      return store->discard_blocks(discard->object_id, discard->through);
+    }
+    return store->commit_metadata(std::get<std::vector<MetadataChange>>(change));
+  }
+
+  Task<> run_change() {
+    const Change& change = pending_changes_.emplace_back(draw_change());
+    const Status status = co_await submit_change(change);
+    EXPECT_EQ(&change, &pending_changes_.front()) << "changes must complete in order";
+    EXPECT_TRUE(status.ok() || absl::IsResourceExhausted(status)) << status;
+    if (status.ok()) model_.apply_change(change);
+    pending_changes_.pop_front();
+  }
+
+  Task<> check_read(ObjectId object_id, BlockRange blocks) {
+    const ExtentList extents = store->list_extents(object_id, blocks, {}, SIZE_MAX);
+    const Result<BlockData> result = co_await store->read_blocks(object_id, blocks);
+    EXPECT_OK(result.status());
+    if (!result.ok()) co_return;
+    EXPECT_EQ(result->extents, extents);
+    Buffer expected;
+    for (const Extent& extent : extents) {
+      if (extent.is_zero) continue;
+      if (expected.empty()) expected = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
+      const Buffer data = make_data(object_id, extent.blocks, extent.version);
+      std::memcpy(expected.data() + (extent.blocks.begin - blocks.begin) * kBlockBytes, data.data(), data.size());
+    }
+    EXPECT_TRUE(to_text(result->data) == to_text(expected));
+    EXPECT_EQ(result->checksums, compute_block_checksums(expected));
+  }
+
+  void run_workload() {
+    metadata_share_ = draw_bool(0.5) ? 0.01 : 0.3;
+    large_share_ = draw_bool(0.7) ? 0.01 : 0.2;
+    device.get_options().max_latency = draw_bool(0.5) ? 200us : 2ms;
+    const Duration max_interval = draw_bool(0.5) ? 300us : 3ms;
+    for (uint64_t count = random_.draw_below(draw_bool(0.3) ? 10 : 400); count > 0; --count) {
+      tasks.spawn(draw_bool(0.8) ? run_change() : check_read(draw_object(), draw_range(kMaxTransferBlocks)));
+      if (draw_bool(0.8)) simulation.advance_time(simulation.draw_duration(0s, max_interval));
+    }
+    if (draw_bool(0.2)) {
+      ASSERT_TRUE(simulation.wait_until([&] { return tasks.is_empty(); }, 10s));
+      check_and_adopt_state();
+      simulation.advance_time(simulation.draw_duration(0s, 500ms));
+    }
+  }
+
+  void crash_and_recover() {
+    crash(draw_crash_kind());
+    while (draw_bool(0.4)) {
+      tasks.spawn([&]() -> Task<> { EXPECT_OK((co_await open_store(process, device, {})).status()); });
+      const uint64_t write_count = device.get_counters().write_count + random_.draw_below(3);
+      ASSERT_TRUE(simulation.wait_until(
+          [&] { return tasks.is_empty() || device.get_counters().write_count > write_count; }, 10s));
+      crash(draw_crash_kind());
+    }
+    ASSERT_OK(open());
+    check_and_adopt_state();
+  }
+
+  Model read_state() {
+    Model actual;
+    uint64_t used_bytes = 0;
+    for (const ObjectId object_id : kObjects) {
+      std::vector<BlockState>& blocks = actual.objects[object_id];
+      blocks.resize(object_blocks_);
+      for (const Extent& extent : store->list_extents(object_id, kAllBlocks, {}, SIZE_MAX)) {
+        std::fill_n(&blocks.at(extent.blocks.begin), extent.blocks.size(), BlockState{extent.version, extent.is_zero});
+        if (!extent.is_zero) used_bytes += extent.blocks.size() * kBlockBytes;
+      }
+      actual.watermarks[object_id] = store->get_watermark(object_id);
+      for (uint64_t begin = 0; begin < object_blocks_; begin += 16) {
+        simulation.run_task(check_read(object_id, {begin, begin + 16}));
+      }
+    }
+    EXPECT_EQ(store->get_used_bytes(), used_bytes);
+    EXPECT_LE(used_bytes, store->get_capacity_bytes());
+    for (auto& entry : store->list_metadata("")) actual.metadata.insert(std::move(entry));
+    return actual;
+  }
+
+  // The store must equal the model after a prefix of the pending changes; the last of them may be partly applied.
+  void check_and_adopt_state() {
+    Model actual = read_state();
+    Model before = model_;
+    while (!is_between(before, actual, model_)) {
+      ASSERT_FALSE(pending_changes_.empty()) << "the store matches no prefix of the unacknowledged changes";
+      before = model_;
+      model_.apply_change(pending_changes_.front());
+      pending_changes_.pop_front();
+    }
+    pending_changes_.clear();
+    model_ = std::move(actual);
+  }
+
+  bool is_between(Model& before, Model& actual, Model& after) const {
+    for (const ObjectId object_id : kObjects) {
+      if (actual.watermarks[object_id] < std::min(before.watermarks[object_id], after.watermarks[object_id])) {
+        return false;
+      }
+      for (size_t index = 0; index < object_blocks_; ++index) {
+        const BlockState block = actual.objects[object_id][index];
+        if (block != before.objects[object_id][index] && block != after.objects[object_id][index]) return false;
+      }
+    }
+    return actual.metadata == after.metadata;
+  }
+
+  Random random_;
+  uint64_t object_blocks_ = 0;
+  uint64_t clock_ = 0;
+  double metadata_share_ = 0;
+  double large_share_ = 0;
+  Model model_;
+  std::deque<Change> pending_changes_;
+};
+
+// `--gtest_repeat=N` continues with new seeds.
+TEST(StoreCrashTest, MatchesModelAcrossCrashes) {
+  static uint64_t next_seed = GTEST_FLAG_GET(random_seed) * uint64_t{1000000};
+  for (int count = 0; count < 60 && !HasFailure(); ++count) {
+    const uint64_t seed = ++next_seed;
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    CrashTester(seed).run();
+  }
+}
+
+TEST(StoreCrashTest, DetectsPlantedBugs) {
+  for (auto& [name, is_enabled] : test_hooks::get_planted_bugs()) {
+    if (!name.starts_with("store.")) continue;
+    testing::TestPartResultArray failures;
+    is_enabled = true;
+    for (uint64_t seed = 1; seed <= 500 && failures.size() == 0; ++seed) {
+      const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+      CrashTester(seed).run();
+    }
+    is_enabled = false;
+    EXPECT_GT(failures.size(), 0) << name;
+  }
+}
+
+}  // namespace
+}  // namespace fedpool::store

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <cstring>
+
+#include "simulation/runtime/device.h"
+#include "simulation/runtime/status_matchers.h"
+#include "store/store.h"
+
+namespace fedpool::store {
+
+inline constexpr ObjectId kObject{GrantId{7}, VolumeId{1}};
+
+// Returns data that differs for each object, block and version, in every sector.
+inline Buffer make_data(ObjectId object_id, BlockRange blocks, Version version) {
+  Buffer data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
+  for (uint64_t offset = 0; offset < data.size(); offset += 512) {
+    const std::array<uint64_t, 5> words{to_number(object_id.grant_id), to_number(object_id.volume_id),
+                                        blocks.begin * kBlockBytes + offset, version.epoch, version.sequence};
+    std::memcpy(data.data() + offset, words.data(), sizeof(words));
+  }
+  return data;
+}
+
+inline BlockWrite make_write(BlockRange blocks, Version version, ObjectId object_id = kObject) {
+  const Buffer data = make_data(object_id, blocks, version);
+  return {object_id, blocks, version, data, compute_block_checksums(data)};
+}
+
+inline BlockWrite make_zero_write(BlockRange blocks, Version version, ObjectId object_id = kObject) {
+  return {object_id, blocks, version};
+}
+
+// A store on a simulated device, with blocking calls.
+struct StoreHarness {
+  explicit StoreHarness(uint64_t size_bytes = 64 * kMiB, uint64_t seed = 1)
+      : simulation(seed), process(simulation.add_process("server")), device(process, {.size_bytes = size_bytes}) {}
+
+  Status open(StoreOptions options = {}) {
+    Result<std::unique_ptr<Store>> result = simulation.run_task(open_store(process, device, std::move(options)));
+    FEDPOOL_RETURN_IF_ERROR(result.status());
+    store = *std::move(result);
+    return absl::OkStatus();
+  }
+
+  void crash(simulation::CrashKind kind = simulation::CrashKind::kPowerLoss) {
+    process.crash(kind);
+    tasks.cancel_all();
+    store.reset();
+    process.restart();
+  }
+
+  Status restart() {
+    crash();
+    return open();
+  }
+
+  Status write(BlockWrite write) { return simulation.run_task(store->write_blocks(std::move(write))); }
+  Result<BlockData> read(BlockRange blocks) { return simulation.run_task(store->read_blocks(kObject, blocks)); }
+  Status discard(Version through) { return simulation.run_task(store->discard_blocks(kObject, through)); }
+  Status commit(std::vector<MetadataChange> changes) {
+    return simulation.run_task(store->commit_metadata(std::move(changes)));
+  }
+
+  Status fill_blocks(uint64_t block_count, Version version) {
+    for (uint64_t begin = 0; begin < block_count; begin += kMaxTransferBlocks) {
+      FEDPOOL_RETURN_IF_ERROR(write(make_write({begin, std::min(block_count, begin + kMaxTransferBlocks)}, version)));
+    }
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] ExtentList list_extents() const { return store->list_extents(kObject, kAllBlocks, {}, SIZE_MAX); }
+
+  testing::AssertionResult has_data(BlockRange blocks, Version version) {
+    const Result<BlockData> result = read(blocks);
+    if (!result.ok()) return testing::AssertionFailure() << result.status();
+    if (result->extents != ExtentList{{blocks, version}}) return testing::AssertionFailure() << "wrong extents";
+    return testing::AssertionResult(to_text(result->data) == to_text(make_data(kObject, blocks, version)));
+  }
+
+  simulation::Simulation simulation;
+  simulation::SimulatedProcess& process;
+  simulation::SimulatedDevice device;
+  std::unique_ptr<Store> store;
+  TaskScope tasks;
+};
+
+}  // namespace fedpool::store

@@ -167,6 +167,7 @@ std::optional<uint64_t> CommitPipeline::find_split_point(const JournalRecord& re
 }
 
 void CommitPipeline::reject_change(const Status& status) {
+  while (!waiting_changes_.front().completion) waiting_changes_.pop_front();
   waiting_changes_.front().finish(status);
   waiting_changes_.pop_front();
 }

@@ -78,6 +78,7 @@ class CommitPipeline {
   bool admit_change(Commit& commit);
   // Returns where to split `record` to bound the work or the free space that one commit needs.
   std::optional<uint64_t> find_split_point(const JournalRecord& record);
+  // Fails the first waiting change, with all its remaining parts.
   void reject_change(const Status& status);
   void allocate_blocks(Commit& commit);
   void write_commit(Commit& commit);

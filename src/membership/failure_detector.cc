@@ -21,7 +21,6 @@ constexpr double kUnconfirmedTimeoutFactor = 4;
 constexpr size_t kExpectedConfirmationCount = 2;
 
 constexpr Duration kRackProbeTimeout = 600ms;
-constexpr Duration kMinRackProbeInterval = 100ms;
 // Paces the probes of a whole rack, so that the acknowledgments fit the receive buffer of the socket.
 constexpr size_t kProbeBatchSize = 32;
 constexpr Duration kProbeBatchInterval = 3ms;
@@ -41,8 +40,7 @@ void FailureDetector::run_period() {
 
 Task<> FailureDetector::probe_rack() {
   const TimePoint start = runtime_.get_time();
-  if (start >= next_rack_probe_) {
-    next_rack_probe_ = start + kMinRackProbeInterval;
+  if (rack_probes_.try_acquire(start)) {
     size_t probe_count = 0;
     for (const ServerId server_id : list_probe_targets()) {
       if (++probe_count % kProbeBatchSize == 0) co_await sleep_for(runtime_, kProbeBatchInterval);

@@ -5,6 +5,7 @@
 
 #include "base/task_scope.h"
 #include "membership/gossip_sender.h"
+#include "base/throttle.h"
 #include "runtime/condition.h"
 
 namespace fedpool::membership {
@@ -59,7 +60,7 @@ class FailureDetector {
   std::map<ServerId, Probe> probes_;
   std::map<ServerId, Suspicion> suspicions_;
   int timeout_multiplier_ = 1;  // Lifeguard's local health multiplier.
-  TimePoint next_rack_probe_ = TimePoint::min();
+  Throttle rack_probes_{100ms};
   Condition probe_finished_;
   TaskScope tasks_;
 };

@@ -14,7 +14,6 @@ constexpr size_t kTotalSampleSize = 720;
 constexpr uint64_t kLargeClockJumpMs = 1000;
 // A heartbeat this recent ends a rack's silence without waiting for the next check.
 constexpr uint64_t kRecentHeartbeatMs = 3000;
-constexpr Duration kCloneRefutationInterval = 10s;
 
 }  // namespace
 
@@ -112,8 +111,7 @@ void FleetView::refute_record(const ServerRecord& record) {
   if (record.version() < own_record_.version() || (!is_other_run && is_alive(record))) return;
   if (is_other_run && is_alive(record) && record.server().address() != own_record_.server().address()) {
     // Two running copies of one disk would otherwise refute each other at the speed of the network.
-    if (runtime_.get_time() < next_clone_refutation_) return;
-    next_clone_refutation_ = runtime_.get_time() + kCloneRefutationInterval;
+    if (!clone_refutations_.try_acquire(runtime_.get_time())) return;
     log_warning("this server's identity is also known at address={}; if this repeats, a copy of its disk is running",
                 record.server().address());
   }

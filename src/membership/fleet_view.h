@@ -7,6 +7,7 @@
 #include "membership/cluster_state.h"
 #include "membership/gossip_clock.h"
 #include "membership/server_record.h"
+#include "base/throttle.h"
 #include "runtime/runtime.h"
 
 namespace fedpool::membership {
@@ -107,7 +108,7 @@ class FleetView {
   proto::ServerRecord own_record_;
   Racks racks_;
   Rack& own_rack_;
-  TimePoint next_clone_refutation_ = TimePoint::min();
+  Throttle clone_refutations_{10s};
   // Caches, reset by each change of the own rack.
   mutable std::optional<proto::RackSummary> own_summary_;
   mutable std::optional<uint64_t> rack_checksum_;

@@ -7,6 +7,7 @@
 #include "membership/view_queries.h"
 #include "membership/view_storage.h"
 #include "rpc/datagram_authentication.h"
+#include "base/throttle.h"
 #include "rpc/hedged_call.h"
 
 namespace fedpool::membership {
@@ -16,7 +17,6 @@ using proto::ServerRecord;
 
 // All periodic work shares one timer, so that an idle server wakes up rarely.
 constexpr Duration kProtocolPeriod = 1s;
-constexpr Duration kRefusalLogInterval = 60s;
 constexpr rpc::HedgeOptions kLocateOptions = {.delay = 100ms, .timeout = 1s};
 
 class GossipMembership final : public Membership, private FleetView::Observer {
@@ -133,15 +133,14 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   }
 
   void log_refusal(const Address& source, const Status& status) {
-    if (runtime_.get_time() < next_refusal_log_) return;
-    next_refusal_log_ = runtime_.get_time() + kRefusalLogInterval;
+    if (!refusal_log_.try_acquire(runtime_.get_time())) return;
     log_warning("ignoring gossip from address={}: {}", source, get_message(status));
   }
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
   rpc::ClusterSecret secret_;
-  TimePoint next_refusal_log_ = TimePoint::min();
+  Throttle refusal_log_{60s};
   FleetView view_;
   GossipSender sender_;
   FailureDetector detector_;

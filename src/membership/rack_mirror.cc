@@ -4,7 +4,6 @@ namespace fedpool::membership {
 namespace {
 
 constexpr size_t kMirrorServerCount = 2;
-constexpr Duration kRefreshInterval = 10s;
 constexpr Duration kCallTimeout = 2s;
 
 bool has_same_totals(proto::RackSummary left, const proto::RackSummary& right) {
@@ -15,8 +14,7 @@ bool has_same_totals(proto::RackSummary left, const proto::RackSummary& right) {
 }  // namespace
 
 void RackMirror::run_period() {
-  if (runtime_.get_time() < next_refresh_ || !tasks_.is_empty()) return;
-  next_refresh_ = runtime_.get_time() + kRefreshInterval;
+  if (!refreshes_.try_acquire(runtime_.get_time()) || !tasks_.is_empty()) return;
   tasks_.spawn(refresh_mirrors());
 }
 

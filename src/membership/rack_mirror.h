@@ -2,6 +2,7 @@
 
 #include "base/task_scope.h"
 #include "membership/fleet_view.h"
+#include "base/throttle.h"
 #include "rpc/endpoint.h"
 
 namespace fedpool::membership {
@@ -33,7 +34,7 @@ class RackMirror {
   rpc::Endpoint& endpoint_;
   FleetView& view_;
   std::map<std::string, proto::ListRackRequest::Response> mirrors_;
-  TimePoint next_refresh_ = TimePoint::min();
+  Throttle refreshes_{10s};
   TaskScope tasks_;
 };
 

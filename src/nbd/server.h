@@ -14,7 +14,9 @@ struct ServerOptions {
   // A connection stops reading while its unanswered requests and unsent replies exceed either bound.
   uint64_t max_in_flight_bytes = 512 * kMiB;
   size_t max_in_flight_requests = 16384;
-  // Per listener. Beyond it, a new connection replaces the oldest one that has not yet authenticated.
+  // Over all connections to one pool. Beyond it, each may still have 2 MiB in flight.
+  uint64_t max_in_flight_bytes_per_pool = 1 * kGiB;
+  // Beyond it, a new TCP connection replaces the oldest one that has not yet authenticated.
   size_t max_unauthenticated_connections = 256;
   // Per pool, over TLS. Further connections are refused.
   size_t max_connections_per_pool = 256;

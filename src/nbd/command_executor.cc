@@ -1,0 +1,122 @@
+#include "nbd/command_executor.h"
+
+#include "base/log.h"
+
+namespace fedpool::nbd {
+namespace {
+
+constexpr size_t kMaxExtentCount = 16384;
+
+}  // namespace
+
+uint64_t get_buffer_bytes(const Request& request) {
+  if (request.command == kCommandRead || request.command == kCommandWrite) return request.length;
+  return request.command == kCommandBlockStatus ? kMaxExtentCount * sizeof(ExtentDescriptor) : 0;
+}
+
+std::optional<uint16_t> CommandExecutor::get_permitted_flags(uint16_t command) const {
+  switch (command) {
+    case kCommandRead:
+      return kFlagFua | (attachment_.has_structured_replies ? kFlagDontFragment : 0);
+    case kCommandWrite:
+    case kCommandFlush:
+    case kCommandTrim:
+      return kFlagFua;
+    case kCommandWriteZeroes:
+      // Zeroing is a metadata update, and the pool's grants keep the space provisioned.
+      return kFlagFua | kFlagNoHole | kFlagFastZero;
+    case kCommandBlockStatus:
+      if (attachment_.has_allocation_context) return kFlagFua | kFlagOneExtent;
+      return std::nullopt;
+    default:
+      return std::nullopt;
+  }
+}
+
+ErrorCode CommandExecutor::validate_request(const Request& request) const {
+  const uint16_t command = request.command;
+  const std::optional<uint16_t> permitted_flags = get_permitted_flags(command);
+  if (!permitted_flags || (request.flags & ~*permitted_flags) != 0) return kErrorInvalid;
+  if (command == kCommandFlush) return kSuccess;
+  if (request.offset > attachment_.size_bytes || request.length > attachment_.size_bytes - request.offset) {
+    return command == kCommandWrite || command == kCommandWriteZeroes ? kErrorNoSpace : kErrorInvalid;
+  }
+  if (get_buffer_bytes(request) > kMaxPayloadBytes) {
+    return command == kCommandRead && attachment_.has_structured_replies ? kErrorOverflow : kErrorInvalid;
+  }
+  return command == kCommandBlockStatus && request.length == 0 ? kErrorInvalid : kSuccess;
+}
+
+Task<bool> CommandExecutor::execute_request(const Request& request, Buffer payload) {
+  client::Volume& volume = *attachment_.volume;
+  Status status;
+  if (request.command == kCommandFlush || request.length == 0) {
+    // Every acknowledged write is already durable.
+  } else if (request.command == kCommandRead) {
+    Result<Buffer> data = co_await volume.read(request.offset, request.length);
+    if (data.ok()) {
+      send_data(request, *std::move(data));
+      co_return true;
+    }
+    status = data.status();
+  } else if (request.command == kCommandWrite) {
+    status = co_await volume.write(request.offset, std::move(payload), origin_);
+  } else if (request.command == kCommandBlockStatus) {
+    const auto extents = co_await volume.get_allocation(request.offset, request.length);
+    if (extents.ok()) {
+      send_extents(request, *extents);
+      co_return true;
+    }
+    status = extents.status();
+  } else {
+    status = co_await volume.write_zeroes(request.offset, request.length, origin_);
+  }
+  if (!status.ok()) log_failure(request, status);
+  if (absl::IsAborted(status)) co_return false;
+  send_completion(request, status.ok() ? kSuccess : absl::IsResourceExhausted(status) ? kErrorNoSpace : kErrorIo);
+  co_return true;
+}
+
+void CommandExecutor::send_completion(const Request& request, ErrorCode error) {
+  const bool returns_data = request.command == kCommandRead || request.command == kCommandBlockStatus;
+  if (!returns_data || !attachment_.has_structured_replies) {
+    channel_.write_value(SimpleReply{.error = error, .cookie = request.cookie});
+  } else if (error == kSuccess) {
+    send_chunk_header(request, kChunkNone, 0);
+  } else {
+    send_chunk_header(request, kChunkError, sizeof(ErrorChunk));
+    channel_.write_value(ErrorChunk{.error = error});
+  }
+}
+
+void CommandExecutor::send_chunk_header(const Request& request, ChunkType type, size_t length) {
+  channel_.write_value(ChunkHeader{.type = type, .cookie = request.cookie, .length = static_cast<uint32_t>(length)});
+}
+
+void CommandExecutor::send_data(const Request& request, Buffer data) {
+  if (attachment_.has_structured_replies) {
+    send_chunk_header(request, kChunkData, sizeof(request.offset) + data.size());
+    channel_.write_value(request.offset);
+  } else {
+    channel_.write_value(SimpleReply{.cookie = request.cookie});
+  }
+  channel_.get_stream().write(std::move(data));
+}
+
+void CommandExecutor::send_extents(const Request& request, std::span<const client::AllocationExtent> extents) {
+  extents = extents.first(std::min(extents.size(), (request.flags & kFlagOneExtent) != 0 ? 1 : kMaxExtentCount));
+  send_chunk_header(request, kChunkBlockStatus, sizeof(Big32) + extents.size() * sizeof(ExtentDescriptor));
+  channel_.write_value(Big32(kAllocationContextId));
+  for (const client::AllocationExtent& extent : extents) {
+    channel_.write_value(ExtentDescriptor{.length = static_cast<uint32_t>(extent.length),
+                                          .flags = extent.is_zero ? kExtentHoleAndZero : 0});
+  }
+}
+
+void CommandExecutor::log_failure(const Request& request, const Status& status) {
+  if (!failure_log_.try_acquire(scheduler_.get_time())) return;
+  log_warning("NBD request failed: export={} command={} offset={} length={}: {}", attachment_.export_name,
+              request.command.value(), request.offset.value(), request.length.value(), get_message(status));
+}
+
+}  // namespace fedpool::nbd

@@ -1,0 +1,106 @@
+#include "nbd/connection.h"
+
+#include "base/log.h"
+#include "runtime/tls_stream.h"
+
+namespace fedpool::nbd {
+namespace {
+
+std::string get_pool_name(const std::string& identity) { return identity.substr(0, identity.find('+')); }
+
+}  // namespace
+
+Connection::PoolReference::PoolReference(ServerContext& context, const std::string& pool_name)
+    : context_(context), entry_(context.usage_by_pool.try_emplace(pool_name).first) {
+  ++get_usage().connection_count;
+}
+
+Connection::PoolReference::~PoolReference() {
+  if (--get_usage().connection_count == 0) context_.usage_by_pool.erase(entry_);
+}
+
+Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
+                       std::function<void()> destroy)
+    : context_(context), channel_(context.scheduler), destroy_timer_(context.scheduler, std::move(destroy)) {
+  if (requires_tls) context_.unauthenticated.push_back(*this);
+  channel_.attach_stream(std::move(stream));
+  channel_.set_deadline(context_.scheduler.get_time() + context_.options.handshake_timeout);
+  tasks_.spawn(run_connection(requires_tls));
+}
+
+void Connection::close_now() {
+  unlink();
+  destroy_timer_.post();
+}
+
+void Connection::close_when_idle() {
+  if (transmission_) {
+    transmission_->stop_reading();
+  } else {
+    close_now();
+  }
+}
+
+Task<> Connection::run_connection(bool requires_tls) {
+  if (std::optional<Attachment> attachment = co_await run_handshake(requires_tls)) {
+    if (!pool_) pool_.emplace(context_, attachment->pool_name);
+    transmission_.emplace(context_.scheduler, channel_, *std::move(attachment), context_.options,
+                          pool_->get_usage().in_flight_bytes);
+    co_await transmission_->serve_requests();
+  }
+  close_now();
+}
+
+Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
+  Negotiation negotiation(context_.scheduler, channel_, context_.catalog);
+  if (!co_await negotiation.exchange_greeting()) co_return std::nullopt;
+  if (!requires_tls) co_return co_await negotiation.negotiate_export(std::nullopt);
+
+  if (!co_await negotiation.wait_for_start_tls()) co_return std::nullopt;
+  const Address peer_address = channel_.get_stream().get_peer_address();
+  const Result<std::string> pool_name = co_await authenticate_client();
+  if (!pool_name.ok()) {
+    if (context_.refusal_log.try_acquire(context_.scheduler.get_time())) {
+      log_warning("refused NBD client at address={}: {}", peer_address, get_message(pool_name.status()));
+    }
+    co_return std::nullopt;
+  }
+  const size_t max_count = context_.options.max_connections_per_pool;
+  if (pool_.emplace(context_, *pool_name).get_usage().connection_count > max_count) {
+    pool_.reset();
+    co_await negotiation.refuse_client(fmt::format("pool '{}' has reached the limit of {} connections", *pool_name, max_count));
+    co_return std::nullopt;
+  }
+  unlink();
+  co_return co_await negotiation.negotiate_export(*pool_name);
+}
+
+Task<Result<std::string>> Connection::authenticate_client() {
+  Result<std::string> key;
+  const auto find_key = [&](std::string identity) -> Task<Result<std::string>> {
+    if (!is_printable(identity)) co_return absl::NotFoundError("the identity is not printable ASCII");
+    key = co_await context_.catalog.get_credential_key(get_pool_name(identity), identity);
+    co_return key;
+  };
+  const TlsServerOptions options = {
+      .find_key = find_key, .timeout = channel_.get_deadline() - context_.scheduler.get_time(), .allows_tls_1_2 = true};
+  Result<AcceptedTlsStream> accepted = co_await accept_tls(context_.scheduler, channel_.detach_stream(), options);
+  FEDPOOL_CO_RETURN_IF_ERROR(accepted.status());
+  FEDPOOL_CO_RETURN_IF_ERROR(key.status());
+  channel_.attach_stream(std::move(accepted->stream));
+  tasks_.spawn(watch_credential(accepted->identity, *key));
+  co_return get_pool_name(accepted->identity);
+}
+
+// A pool that cannot be reached keeps its clients: only a definite answer revokes a credential.
+Task<> Connection::watch_credential(std::string identity, std::string key) {
+  Result<std::string> current_key = key;
+  while (current_key.ok() ? *current_key == key : !absl::IsNotFound(current_key.status())) {
+    co_await sleep_for(context_.scheduler, context_.options.credential_check_interval);
+    current_key = co_await context_.catalog.get_credential_key(get_pool_name(identity), identity);
+  }
+  log_info("closing an NBD connection: credential={} was revoked", identity);
+  close_now();
+}
+
+}  // namespace fedpool::nbd

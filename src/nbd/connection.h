@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+
+#include "nbd/transmission.h"
+
+namespace fedpool::nbd {
+
+struct PoolUsage {
+  size_t connection_count = 0;
+  uint64_t in_flight_bytes = 0;
+};
+
+class Connection;
+
+// What the connections of one server share.
+struct ServerContext {
+  Scheduler& scheduler;
+  client::VolumeCatalog& catalog;
+  ServerOptions options;
+  std::map<std::string, PoolUsage> usage_by_pool;  // Only pools with a connection.
+  IntrusiveList<Connection> unauthenticated;       // The oldest first.
+  Throttle refusal_log{10s};
+};
+
+// One client, from the greeting to the end of transmission.
+class Connection : public ListHook {
+ public:
+  // `destroy` is called from the event loop when the connection has ended, and must destroy it.
+  Connection(ServerContext& context, std::unique_ptr<Stream> stream, bool requires_tls, std::function<void()> destroy);
+
+  // Ends the connection and cancels its requests.
+  void close_now();
+  // Ends the connection once the requests that have started are answered.
+  void close_when_idle();
+
+ private:
+  Task<> run_connection(bool requires_tls);
+  Task<std::optional<Attachment>> run_handshake(bool requires_tls);
+  // Returns the pool of the client's credential.
+  Task<Result<std::string>> authenticate_client();
+  Task<> watch_credential(std::string identity, std::string key);
+
+  // Keeps the entry of a pool in ServerContext::usage_by_pool.
+  class PoolReference {
+   public:
+    PoolReference(ServerContext& context, const std::string& pool_name);
+    PoolReference(const PoolReference&) = delete;
+    PoolReference& operator=(const PoolReference&) = delete;
+    ~PoolReference();
+
+    PoolUsage& get_usage() { return entry_->second; }
+
+   private:
+    ServerContext& context_;
+    std::map<std::string, PoolUsage>::iterator entry_;
+  };
+
+  ServerContext& context_;
+  Channel channel_;
+  std::optional<PoolReference> pool_;
+  std::optional<Transmission> transmission_;
+  Timer destroy_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::nbd

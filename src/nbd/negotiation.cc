@@ -1,0 +1,255 @@
+#include "nbd/negotiation.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include "runtime/parallel.h"
+
+namespace fedpool::nbd {
+namespace {
+
+constexpr size_t kMaxQuotedBytes = 256;
+constexpr size_t kListConcurrency = 32;
+
+// Reads the fields of an option. A read past the end returns an empty value and makes the payload invalid.
+class PayloadReader {
+ public:
+  explicit PayloadReader(const Buffer& payload) : rest_(to_text(payload)) {}
+
+  std::string_view read_bytes(size_t byte_count) {
+    is_valid_ = is_valid_ && byte_count <= rest_.size();
+    return is_valid_ ? std::exchange(rest_, rest_.substr(byte_count)).substr(0, byte_count) : "";
+  }
+
+  template <typename Number>
+  Number read_number() {
+    Number number = 0;
+    std::ranges::copy(read_bytes(sizeof(Number)), number.data());
+    return number;
+  }
+
+  std::string_view read_string() {
+    const uint32_t length = read_number<Big32>();
+    is_valid_ = is_valid_ && length <= kMaxStringBytes;
+    return read_bytes(length);
+  }
+
+  [[nodiscard]] bool is_valid() const { return is_valid_; }
+  [[nodiscard]] bool is_complete() const { return is_valid_ && rest_.empty(); }
+
+ private:
+  std::string_view rest_;
+  bool is_valid_ = true;
+};
+
+ExportDescription describe_export(const Attachment& attachment) {
+  uint16_t flags = kHasFlags | kSendFlush | kSendFua | kSendTrim | kSendWriteZeroes | kSendFastZero | kCanMultiConn;
+  if (attachment.has_structured_replies) flags |= kSendDontFragment;
+  return {.size_bytes = attachment.size_bytes, .flags = flags};
+}
+
+Status make_missing_export_error(std::string_view export_name) {
+  return absl::NotFoundError(fmt::format("export '{}' does not exist; an export name is POOL/VOLUME",
+                                         absl::CHexEscape(std::string(export_name.substr(0, kMaxQuotedBytes)))));
+}
+
+}  // namespace
+
+bool is_printable(std::string_view name) { return std::ranges::all_of(name, absl::ascii_isprint); }
+
+Task<bool> Negotiation::exchange_greeting() {
+  channel_.write_value(Greeting());
+  const std::optional<Big32> flags = co_await channel_.read_value<Big32>();
+  if (!flags || (*flags & ~uint32_t{kFixedNewstyle | kNoZeroes}) != 0) co_return false;
+  omits_padding_ = (*flags & kNoZeroes) != 0;
+  co_return true;
+}
+
+Task<bool> Negotiation::wait_for_start_tls() {
+  while (co_await read_option() && option_ != kOptionExportName) {
+    if (option_ != kOptionStartTls) {
+      send_error(kReplyTlsRequired, "TLS with a pre-shared key of the pool is required");
+    } else if (!payload_.empty()) {
+      send_error(kReplyInvalid, "STARTTLS takes no payload");
+    } else {
+      send_reply(kReplyAck);
+      co_return !channel_.is_closed();
+    }
+  }
+  co_return false;
+}
+
+Task<> Negotiation::refuse_client(std::string reason) {
+  if (!co_await read_option() || option_ == kOptionExportName) co_return;
+  send_error(kReplyPolicy, reason);
+  co_await channel_.flush_output();
+}
+
+Task<std::optional<Attachment>> Negotiation::negotiate_export(std::optional<std::string> permitted_pool) {
+  permitted_pool_ = std::move(permitted_pool);
+  while (co_await read_option()) {
+    switch (option_) {
+      case kOptionExportName:
+        co_return co_await handle_export_name();
+      case kOptionInfo:
+      case kOptionGo:
+        if (auto attachment = co_await handle_info(); attachment && option_ == kOptionGo) co_return attachment;
+        break;
+      case kOptionList:
+        co_await handle_list();
+        break;
+      case kOptionStartTls:
+        send_error(permitted_pool_ ? kReplyInvalid : kReplyPolicy,
+                   permitted_pool_ ? "TLS is already active" : "a Unix socket does not use TLS");
+        break;
+      case kOptionStructuredReply:
+        handle_structured_reply();
+        break;
+      case kOptionListMetaContext:
+      case kOptionSetMetaContext:
+        handle_meta_context();
+        break;
+      default:
+        send_error(kReplyUnsupported, fmt::format("option={} is not supported", option_));
+    }
+  }
+  co_return std::nullopt;
+}
+
+Task<bool> Negotiation::read_option() {
+  if (!co_await channel_.flush_output()) co_return false;
+  const std::optional<OptionHeader> header = co_await channel_.read_value<OptionHeader>();
+  if (!header || header->magic != kOptionMagic) co_return false;
+  option_ = header->option;
+  if (header->length <= kMaxOptionBytes) {
+    std::optional<Buffer> payload = co_await channel_.read_bytes(header->length);
+    if (!payload) co_return false;
+    payload_ = *std::move(payload);
+    if (option_ != kOptionAbort) co_return true;
+    send_reply(kReplyAck);
+  } else if (option_ != kOptionExportName) {
+    send_error(kReplyTooBig, fmt::format("option length={} exceeds {} bytes", header->length.value(), kMaxOptionBytes));
+  }
+  co_await channel_.flush_output();
+  co_return false;
+}
+
+void Negotiation::send_reply(OptionReplyType type, ByteSpan prefix, std::string_view text) {
+  channel_.write_value(
+      OptionReplyHeader{.option = option_, .type = type, .length = static_cast<uint32_t>(prefix.size() + text.size())});
+  channel_.get_stream().write_copy(prefix);
+  channel_.get_stream().write_copy(to_bytes(text));
+}
+
+void Negotiation::send_error(OptionReplyType type, std::string_view message) {
+  send_reply(type, {}, message.substr(0, kMaxStringBytes));
+}
+
+template <typename Value>
+Task<Value> Negotiation::wait_for_catalog(Task<Value> query) {
+  const Duration remaining_time = channel_.get_deadline() - scheduler_.get_time();
+  Value result = co_await query;
+  channel_.set_deadline(scheduler_.get_time() + remaining_time);
+  co_return result;
+}
+
+Task<Result<Attachment>> Negotiation::open_export(std::string export_name) {
+  const std::pair<std::string, std::string> names = absl::StrSplit(export_name, absl::MaxSplits('/', 1));
+  const auto& [pool_name, volume_name] = names;
+  const bool is_permitted = permitted_pool_.value_or(pool_name) == pool_name;
+  if (!is_permitted || pool_name.empty() || volume_name.empty() || !is_printable(export_name)) {
+    co_return make_missing_export_error(export_name);
+  }
+  const auto volume = co_await wait_for_catalog(catalog_.open_volume(pool_name, volume_name));
+  if (!volume.ok()) co_return absl::IsNotFound(volume.status()) ? make_missing_export_error(export_name) : volume.status();
+  co_return Attachment{.export_name = export_name,
+                       .pool_name = pool_name,
+                       .volume = *volume,
+                       .size_bytes = (*volume)->get_size_bytes(),
+                       .has_structured_replies = has_structured_replies_,
+                       .has_allocation_context = allocation_export_ == export_name};
+}
+
+// Omits a pool that is unavailable, unless all are.
+Task<Result<std::vector<std::string>>> Negotiation::list_exports() {
+  Result<std::vector<std::string>> pools = std::vector{permitted_pool_.value_or("")};
+  if (!permitted_pool_) pools = co_await catalog_.list_pools();
+  FEDPOOL_CO_RETURN_IF_ERROR(pools.status());
+  std::vector<std::string> export_names;
+  Status status;
+  co_await run_in_parallel(scheduler_, pools->size(), kListConcurrency, [&](size_t index) -> Task<> {
+    const std::string& pool_name = (*pools)[index];
+    const Result<std::vector<std::string>> volumes = co_await catalog_.list_volumes(pool_name);
+    if (!absl::IsNotFound(volumes.status())) status.Update(volumes.status());
+    if (!volumes.ok()) co_return;
+    for (const std::string& volume_name : *volumes) export_names.push_back(fmt::format("{}/{}", pool_name, volume_name));
+  });
+  if (export_names.empty() && !status.ok()) co_return status;
+  std::ranges::sort(export_names);
+  co_return export_names;
+}
+
+Task<std::optional<Attachment>> Negotiation::handle_export_name() {
+  Result<Attachment> attachment = co_await open_export(std::string(to_text(payload_)));
+  if (!attachment.ok()) co_return std::nullopt;
+  channel_.write_value(describe_export(*attachment));
+  if (!omits_padding_) channel_.get_stream().write(Buffer::allocate_zeroed(kExportPaddingBytes));
+  co_return *std::move(attachment);
+}
+
+Task<std::optional<Attachment>> Negotiation::handle_info() {
+  PayloadReader reader(payload_);
+  const std::string_view export_name = reader.read_string();
+  reader.read_bytes(reader.read_number<Big16>() * sizeof(Big16));
+  if (!reader.is_complete()) {
+    send_error(kReplyInvalid, "the export name or the list of information requests has an invalid length");
+    co_return std::nullopt;
+  }
+  Result<Attachment> attachment = co_await open_export(std::string(export_name));
+  if (!attachment.ok()) {
+    send_error(kReplyUnknown, get_message(attachment.status()));
+    co_return std::nullopt;
+  }
+  send_reply(kReplyInfo, get_object_bytes(ExportInfo{.description = describe_export(*attachment)}));
+  send_reply(kReplyInfo, get_object_bytes(BlockSizeInfo()));
+  send_reply(kReplyAck);
+  co_return *std::move(attachment);
+}
+
+Task<> Negotiation::handle_list() {
+  if (!payload_.empty()) co_return send_error(kReplyInvalid, "LIST takes no payload");
+  const Result<std::vector<std::string>> export_names = co_await wait_for_catalog(list_exports());
+  if (!export_names.ok()) co_return send_error(kReplyUnknown, get_message(export_names.status()));
+  for (const std::string& name : *export_names) send_reply(kReplyServer, get_object_bytes(Big32(name.size())), name);
+  send_reply(kReplyAck);
+}
+
+void Negotiation::handle_meta_context() {
+  const bool is_list = option_ == kOptionListMetaContext;
+  if (!is_list) allocation_export_.reset();
+  if (!is_list && !has_structured_replies_) return send_error(kReplyInvalid, "SET_META_CONTEXT requires STRUCTURED_REPLY");
+  PayloadReader reader(payload_);
+  const std::string_view export_name = reader.read_string();
+  const uint32_t query_count = reader.read_number<Big32>();
+  bool is_selected = is_list && query_count == 0;
+  for (uint32_t index = 0; index < query_count && reader.is_valid(); ++index) {
+    const std::string_view query = reader.read_string();
+    is_selected |= query == kAllocationContext || (is_list && query == "base:");
+  }
+  if (!reader.is_complete()) return send_error(kReplyInvalid, "the export name or a query has an invalid length");
+  if (is_selected) {
+    if (!is_list) allocation_export_ = export_name;
+    send_reply(kReplyMetaContext, get_object_bytes(Big32(is_list ? 0 : kAllocationContextId)), kAllocationContext);
+  }
+  send_reply(kReplyAck);
+}
+
+void Negotiation::handle_structured_reply() {
+  if (!payload_.empty()) return send_error(kReplyInvalid, "STRUCTURED_REPLY takes no payload");
+  has_structured_replies_ = true;
+  send_reply(kReplyAck);
+}
+
+}  // namespace fedpool::nbd

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "client/volume.h"
+#include "nbd/channel.h"
+#include "nbd/protocol.h"
+
+namespace fedpool::nbd {
+
+// The outcome of a negotiation.
+struct Attachment {
+  std::string export_name;
+  std::string pool_name;
+  std::shared_ptr<client::Volume> volume;
+  uint64_t size_bytes = 0;  // As announced to the client.
+  bool has_structured_replies = false;
+  bool has_allocation_context = false;
+};
+
+// Whether `name` is printable ASCII, as all names of pools, volumes and credentials are.
+bool is_printable(std::string_view name);
+
+// The handshake of one connection. After any failure the caller closes the connection. The channel's deadline applies,
+// and is extended by the time spent waiting for the catalog.
+class Negotiation {
+ public:
+  Negotiation(Scheduler& scheduler, Channel& channel, client::VolumeCatalog& catalog)
+      : scheduler_(scheduler), channel_(channel), catalog_(catalog) {}
+
+  Task<bool> exchange_greeting();
+  // Refuses every option until it has acknowledged STARTTLS.
+  Task<bool> wait_for_start_tls();
+  // Answers the next option with a policy error.
+  Task<> refuse_client(std::string reason);
+  // Answers options until the client selects an export. With `permitted_pool`, no other pool appears to exist.
+  Task<std::optional<Attachment>> negotiate_export(std::optional<std::string> permitted_pool);
+
+ private:
+  // Sends the previous replies, then sets option_ and payload_. Returns false on ABORT.
+  Task<bool> read_option();
+  void send_reply(OptionReplyType type, ByteSpan prefix = {}, std::string_view text = {});
+  void send_error(OptionReplyType type, std::string_view message);
+
+  template <typename Value>
+  Task<Value> wait_for_catalog(Task<Value> query);
+  Task<Result<Attachment>> open_export(std::string export_name);
+  Task<Result<std::vector<std::string>>> list_exports();
+
+  Task<std::optional<Attachment>> handle_export_name();
+  Task<std::optional<Attachment>> handle_info();
+  Task<> handle_list();
+  void handle_meta_context();
+  void handle_structured_reply();
+
+  Scheduler& scheduler_;
+  Channel& channel_;
+  client::VolumeCatalog& catalog_;
+  std::optional<std::string> permitted_pool_;
+  uint32_t option_ = 0;
+  Buffer payload_;
+  bool omits_padding_ = false;
+  bool has_structured_replies_ = false;
+  std::optional<std::string> allocation_export_;  // The export for which base:allocation was selected.
+};
+
+}  // namespace fedpool::nbd

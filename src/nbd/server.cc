@@ -1,0 +1,60 @@
+#include "nbd/server.h"
+
+#include "nbd/connection.h"
+
+namespace fedpool::nbd {
+namespace {
+
+class ListeningServer final : public Server {
+ public:
+  ListeningServer(Runtime& runtime, client::VolumeCatalog& catalog, const ServerOptions& options)
+      : runtime_(runtime), context_{.scheduler = runtime, .catalog = catalog, .options = options}, connection_closed_(runtime) {}
+
+  Result<Address> listen(const Address& address) override {
+    const bool requires_tls = !address.starts_with("unix:");
+    auto listener = runtime_.get_network().listen(
+        address, [this, requires_tls](std::unique_ptr<Stream> stream) { add_connection(std::move(stream), requires_tls); });
+    FEDPOOL_RETURN_IF_ERROR(listener.status());
+    return listeners_.emplace_back(*std::move(listener))->get_address();
+  }
+
+  Task<> shut_down(Duration timeout) override {
+    listeners_.clear();
+    for (auto& [number, connection] : connections_) connection.close_when_idle();
+    const TimePoint deadline = runtime_.get_time() + timeout;
+    while (!connections_.empty()) {
+      if (!co_await connection_closed_.wait_until(deadline)) connections_.clear();
+    }
+  }
+
+  [[nodiscard]] size_t get_connection_count() const override { return connections_.size(); }
+
+ private:
+  void add_connection(std::unique_ptr<Stream> stream, bool requires_tls) {
+    const uint64_t number = ++accepted_count_;
+    connections_.try_emplace(number, context_, std::move(stream), requires_tls, [this, number] { erase_connection(number); });
+    if (context_.unauthenticated.size() > context_.options.max_unauthenticated_connections) {
+      context_.unauthenticated.front().close_now();
+    }
+  }
+
+  void erase_connection(uint64_t number) {
+    connections_.erase(number);
+    connection_closed_.notify_all();
+  }
+
+  Runtime& runtime_;
+  ServerContext context_;
+  Condition connection_closed_;
+  uint64_t accepted_count_ = 0;
+  std::map<uint64_t, Connection> connections_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+};
+
+}  // namespace
+
+std::unique_ptr<Server> create_server(Runtime& runtime, client::VolumeCatalog& catalog, ServerOptions options) {
+  return std::make_unique<ListeningServer>(runtime, catalog, options);
+}
+
+}  // namespace fedpool::nbd

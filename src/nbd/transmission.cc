@@ -1,0 +1,168 @@
+#include "nbd/transmission.h"
+
+namespace fedpool::nbd {
+namespace {
+
+constexpr uint64_t kGuaranteedBytes = 2 * kMiB;
+// Other connections free the pool's budget without a notification.
+constexpr Duration kAdmissionPollInterval = 20ms;
+
+// A write starts only if the connection was open this recently. Each check costs a system call.
+constexpr Duration kMaxOpenCheckAge = 1ms;
+constexpr Duration kIdlePollInterval = 2s;
+// Well below the 30 s after which Linux abandons a connection.
+constexpr Duration kDisconnectGracePeriod = 10s;
+// More than a kernel buffers for one socket.
+constexpr size_t kMaxFinalInputBytes = 64 * kMiB;
+
+uint64_t get_payload_bytes(const Request& request) { return request.command == kCommandWrite ? request.length.value() : 0; }
+
+// `input` starts with `payload_bytes` of a write, followed by requests.
+bool contains_disconnect_request(ByteQueue input, uint64_t payload_bytes) {
+  while (input.size() >= payload_bytes + sizeof(Request)) {
+    input.drop_bytes(payload_bytes);
+    const auto request = input.take_value<Request>();
+    if (request.command == kCommandDisconnect) return true;
+    payload_bytes = get_payload_bytes(request);
+  }
+  return false;
+}
+
+}  // namespace
+
+Transmission::Transmission(Scheduler& scheduler, Channel& channel, Attachment attachment, const ServerOptions& options,
+                           uint64_t& pool_bytes)
+    : scheduler_(scheduler),
+      channel_(channel),
+      options_(options),
+      executor_(scheduler, channel, std::move(attachment), *this),
+      last_open_time_(scheduler.get_time()),
+      poll_timer_(scheduler, [this] { poll_peer(); }),
+      pool_bytes_(pool_bytes) {
+  channel_.set_deadline(TimePoint::max());
+  poll_timer_.start_after(kIdlePollInterval);
+}
+
+Task<> Transmission::serve_requests() {
+  co_await read_requests();
+  if (state_ == State::kFinishing) co_await finish_requests();
+  requests_.cancel_all();
+}
+
+void Transmission::stop_reading() {
+  if (state_ == State::kReading) set_state(State::kFinishing);
+}
+
+void Transmission::set_state(State state) {
+  state_ = state;
+  channel_.set_deadline(scheduler_.get_time());  // Interrupts a read.
+}
+
+bool Transmission::is_disconnected() const {
+  if (has_disconnect_request_ && scheduler_.get_time() < last_open_time_ + kDisconnectGracePeriod) return false;
+  return channel_.is_peer_closed();
+}
+
+// Keeps last_open_time_ current on an idle connection, which distinguishes it from one in a paused process.
+void Transmission::poll_peer() {
+  poll_timer_.start_after(kIdlePollInterval);
+  update_charge();
+  const TimePoint now = scheduler_.get_time();
+  if (!channel_.is_peer_closed()) {
+    last_open_time_ = now;
+  } else if ((has_disconnect_request_ || state_ == State::kFinishing) && is_disconnected()) {
+    set_state(State::kAborted);
+  }
+}
+
+bool Transmission::check_peer_closed() {
+  const TimePoint now = scheduler_.get_time();
+  if (now < last_open_time_ + kMaxOpenCheckAge) return false;
+  if (channel_.is_peer_closed()) return true;
+  last_open_time_ = now;
+  return false;
+}
+
+// A client may send requests, then DISC, close its sending side, and still wait for the replies.
+Task<> Transmission::inspect_final_input(uint64_t unread_payload_bytes) {
+  if (!has_disconnect_request_) {
+    co_await channel_.fill_input(kMaxFinalInputBytes);
+    has_disconnect_request_ = contains_disconnect_request(channel_.get_input(), unread_payload_bytes);
+  }
+  if (is_disconnected()) set_state(State::kAborted);
+}
+
+void Transmission::update_charge() {
+  pool_bytes_ -= charged_bytes_;
+  charged_bytes_ = request_bytes_ + channel_.get_stream().get_pending_write_bytes();
+  pool_bytes_ += charged_bytes_;
+}
+
+bool Transmission::can_admit(uint64_t byte_count) {
+  update_charge();
+  const uint64_t total_bytes = charged_bytes_ + byte_count;
+  return request_count_ < options_.max_in_flight_requests &&
+         (charged_bytes_ == 0 || total_bytes <= options_.max_in_flight_bytes) &&
+         (total_bytes <= kGuaranteedBytes || pool_bytes_ < options_.max_in_flight_bytes_per_pool);
+}
+
+Task<> Transmission::wait_for_admission(uint64_t byte_count, uint64_t unread_payload_bytes) {
+  is_waiting_for_completion_ = true;
+  while (state_ == State::kReading && !can_admit(byte_count)) {
+    co_await channel_.get_progress_condition().wait_for(kAdmissionPollInterval);
+    if (check_peer_closed()) co_await inspect_final_input(unread_payload_bytes);
+  }
+  is_waiting_for_completion_ = false;
+}
+
+// Requests that are already buffered are started without a suspension or a nested coroutine.
+Task<> Transmission::read_requests() {
+  ByteQueue& input = channel_.get_input();
+  while (state_ == State::kReading) {
+    if (input.size() < sizeof(Request) && !co_await channel_.fill_input(sizeof(Request))) break;
+    const auto request = input.take_value<Request>();
+    if (request.magic != kRequestMagic) break;
+    if (request.command == kCommandDisconnect) {
+      has_disconnect_request_ = true;
+      stop_reading();
+      break;
+    }
+    const ErrorCode error = executor_.validate_request(request);
+    const uint64_t buffer_bytes = error == kSuccess ? get_buffer_bytes(request) : 0;
+    const uint64_t payload_bytes = get_payload_bytes(request);
+    if (!can_admit(buffer_bytes)) co_await wait_for_admission(buffer_bytes, payload_bytes);
+    if (error != kSuccess) {
+      if (!co_await channel_.skip_bytes(payload_bytes)) break;
+      executor_.send_completion(request, error);
+      continue;
+    }
+    request_bytes_ += buffer_bytes;
+    update_charge();
+    std::optional<Buffer> payload =
+        input.size() >= payload_bytes ? input.take_bytes(payload_bytes) : co_await channel_.read_bytes(payload_bytes);
+    if (payload && request.command != kCommandRead && check_peer_closed()) co_await inspect_final_input(0);
+    if (!payload || state_ != State::kReading) break;
+    requests_.spawn(run_request(request, *std::move(payload)));
+  }
+}
+
+Task<> Transmission::run_request(Request request, Buffer payload) {
+  ++request_count_;
+  if (!co_await executor_.execute_request(request, std::move(payload))) set_state(State::kAborted);
+  --request_count_;
+  request_bytes_ -= get_buffer_bytes(request);
+  update_charge();
+  if (is_waiting_for_completion_) channel_.get_progress_condition().notify_all();
+}
+
+Task<> Transmission::finish_requests() {
+  is_waiting_for_completion_ = true;
+  while (state_ == State::kFinishing && request_count_ > 0) {
+    co_await channel_.get_progress_condition().wait();
+    if (is_disconnected()) co_return;
+  }
+  channel_.set_deadline(TimePoint::max());
+  if (state_ == State::kFinishing) co_await channel_.flush_output();
+}
+
+}  // namespace fedpool::nbd

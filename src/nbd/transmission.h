@@ -1,0 +1,59 @@
+#pragma once
+
+#include "base/task_scope.h"
+#include "nbd/command_executor.h"
+#include "nbd/server.h"
+
+namespace fedpool::nbd {
+
+// The request loop of an attached connection: reads requests within the in-flight bounds and runs them concurrently.
+//
+// A client that has closed the connection may have resent its writes elsewhere, so they must not take effect late.
+// Its requests are cancelled, unless it ended with a DISC request and did so recently.
+class Transmission final : private client::RequestOrigin {
+ public:
+  // `pool_bytes` is the in-flight total that all connections to the pool share.
+  Transmission(Scheduler& scheduler, Channel& channel, Attachment attachment, const ServerOptions& options,
+               uint64_t& pool_bytes);
+  ~Transmission() override { pool_bytes_ -= charged_bytes_; }
+
+  // Returns when the connection is to be closed. Destruction then cancels the remaining requests.
+  Task<> serve_requests();
+  // Makes serve_requests() return once the requests that have started are answered.
+  void stop_reading();
+
+ private:
+  enum class State { kReading, kFinishing, kAborted };
+
+  [[nodiscard]] bool is_disconnected() const override;
+  void poll_peer();
+  [[nodiscard]] bool check_peer_closed();
+  Task<> inspect_final_input(uint64_t unread_payload_bytes);
+
+  void update_charge();
+  [[nodiscard]] bool can_admit(uint64_t byte_count);
+  Task<> wait_for_admission(uint64_t byte_count, uint64_t unread_payload_bytes);
+  Task<> read_requests();
+  Task<> run_request(Request request, Buffer payload);
+  Task<> finish_requests();
+  void set_state(State state);
+
+  Scheduler& scheduler_;
+  Channel& channel_;
+  const ServerOptions& options_;
+  CommandExecutor executor_;
+  State state_ = State::kReading;
+
+  bool has_disconnect_request_ = false;
+  TimePoint last_open_time_;  // When the peer was last seen not to have closed.
+  Timer poll_timer_;
+
+  size_t request_count_ = 0;
+  uint64_t request_bytes_ = 0;
+  uint64_t charged_bytes_ = 0;  // This connection's part of pool_bytes_: request_bytes_ and unsent replies.
+  uint64_t& pool_bytes_;
+  bool is_waiting_for_completion_ = false;
+  TaskScope requests_;
+};
+
+}  // namespace fedpool::nbd

@@ -28,7 +28,7 @@ class StateMachine {
   // This server leads `term`, and has applied every command of earlier terms. It may already be deposed.
   virtual void start_leading(uint64_t term) = 0;
   virtual void stop_leading() = 0;
-  // The result of Group::get_voters() has changed.
+  // The set of voters or one of their addresses has changed.
   virtual void handle_voter_change() {}
 };
 
@@ -51,8 +51,8 @@ class Group {
   [[nodiscard]] virtual uint64_t get_applied_index() const = 0;
   // nullopt during an election.
   [[nodiscard]] virtual std::optional<proto::ServerRef> get_leader() const = 0;
-  // With their latest known addresses; during a change, the old and the new ones. Not deterministic, so not for use in
-  // apply_command().
+  // The leader first, with their latest known addresses; during a change, the old and the new ones. Not deterministic,
+  // so not for use in apply_command().
   [[nodiscard]] virtual std::vector<proto::ServerRef> get_voters() const = 0;
   // How often the group was rebuilt from a minority. Each rebuild may have lost the latest committed commands, and
   // raises the term by at least 2^20.

@@ -42,7 +42,7 @@ class LeaderClient {
 
   Task<Status> run_attempts(const Attempt& attempt, Duration timeout);
   Task<Status> run_until_leader_changes(const Attempt& attempt, Address address, TimePoint deadline);
-  Task<Result<Address>> find_leader(TimePoint deadline);
+  Task<Result<Address>> find_leader(TimePoint deadline, std::optional<Address> ignored_address);
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;

@@ -24,7 +24,7 @@ class DirectoryClient {
   // pool quorum or directory. Fails with kNotFound only if the directory's leader confirms that there is no such pool.
   Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name);
 
-  // The next three prefer the leader's answer, and use another voter's if there is none within half a second.
+  // The next three prefer the leader's answer, and use another voter's if there is none within 0.3 s.
   // Sorted by name.
   Task<Result<std::vector<proto::PoolRef>>> list_pools();
   Task<Result<std::vector<std::string>>> list_pool_names();

@@ -7,10 +7,8 @@
 
 namespace fedpool::directory {
 
-inline constexpr consensus::GroupId kDirectoryGroupId{1};
-
 // The part of the directory that runs on every server: it serves cluster initialization, and the directory's methods
-// while this server is one of its voters.
+// while this server is one of its voters. The number of its group is the cluster identifier.
 class DirectoryService {
  public:
   virtual ~DirectoryService() = default;

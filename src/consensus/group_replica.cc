@@ -1,0 +1,264 @@
+#include "consensus/group_replica.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/log.h"
+
+namespace fedpool::consensus {
+namespace {
+
+using StopReason = ReplicaOwner::StopReason;
+
+// The log is compacted when it exceeds both this and half the size of the snapshot.
+constexpr uint64_t kMinCompactionBytes = 4 * kKiB;
+constexpr uint64_t kEntryOverheadBytes = 64;
+constexpr Duration kOrphanTimeout = 10s;
+
+Status make_not_leader_error() { return absl::UnavailableError("this server is not the leader of the group"); }
+
+}  // namespace
+
+GroupReplica::GroupReplica(const HostContext& context, ReplicaOwner& owner, GroupKind kind, GroupId group_id,
+                           const StateMachineFactory& factory)
+    : context_(context),
+      owner_(owner),
+      kind_(kind),
+      group_id_(group_id),
+      factory_(factory),
+      iteration_timer_(context.runtime, [this] { run_iteration(); }),
+      peers_(context.monitor, context.membership,
+             [this] {
+               if (maintainer_) maintainer_->request_review();
+               iteration_timer_.post();
+             }),
+      storage_(context.metadata, kind, group_id),
+      node_(context.monitor.get_local_state().server, storage_.load_state(), peers_, context.runtime.get_random(),
+            context.runtime.get_time()),
+      durable_commit_index_(node_.get_commit_index()),
+      leaderless_since_(context.runtime.get_time()) {
+  iteration_timer_.post();
+}
+
+GroupReplica::~GroupReplica() { end_leadership(); }
+
+void GroupReplica::bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters) {
+  node_.bootstrap_group(std::move(snapshot));
+  begin_leadership();
+  set_preferred_voters(std::move(preferred_voters));
+}
+
+void GroupReplica::handle_request(const proto::DeliverRaftMessageRequest& request) {
+  const proto::ServerRef& sender = request.message().sender();
+  const PeerState* state = peers_.find_state(get_server_id(sender));
+  // The sender is a clone, or the monitor has yet to confirm its new address.
+  if (state != nullptr && state->server.address() != sender.address()) return;
+  peers_.set_absent(get_server_id(sender), false);
+  node_.handle_message(request.message(), context_.runtime.get_time());
+  iteration_timer_.post();
+}
+
+void GroupReplica::handle_response(ServerId server_id, const proto::DeliverRaftMessageRequest::Response& response) {
+  peers_.set_absent(server_id, response.is_absent());
+  if (!response.is_destroyed() || stop_reason_) return;
+  stop_reason_ = StopReason::kDestroyed;
+  iteration_timer_.post();
+}
+
+bool GroupReplica::transfer_leadership() {
+  iteration_timer_.post();
+  return !node_.is_leader() || get_voters().size() == 1 || node_.transfer_leadership();
+}
+
+std::vector<proto::ServerRef> GroupReplica::get_voters() const {
+  std::vector<proto::ServerRef> voters = list_voters(node_.get_log().get_config());
+  for (proto::ServerRef& voter : voters) {
+    voter = peers_.get_current_reference(voter);
+    if (node_.get_leader() && voter.server_id() == node_.get_leader()->server_id()) voter.Swap(&voters.front());
+  }
+  return voters;
+}
+
+Task<Result<std::string>> GroupReplica::propose_command(std::string command) {
+  proto::RaftEntry entry;
+  entry.set_command(std::move(command));
+  return propose_entry(leadership_, std::move(entry));
+}
+
+void GroupReplica::set_preferred_voters(std::vector<proto::ServerRef> servers) {
+  if (maintainer_) maintainer_->set_preferred_servers(std::move(servers));
+  iteration_timer_.post();
+}
+
+bool GroupReplica::is_active(const LeadershipPtr& leadership) {
+  return leadership && leadership->replica != nullptr && leadership->replica->node_.is_leader() &&
+         leadership->replica->node_.get_term() == leadership->term;
+}
+
+Task<Result<std::string>> GroupReplica::propose_entry(LeadershipPtr leadership, proto::RaftEntry entry) {
+  if (!is_active(leadership)) co_return make_not_leader_error();
+  const uint64_t index = leadership->replica->node_.propose_entry(std::move(entry));
+  leadership->replica->iteration_timer_.post();
+  std::optional<Result<std::string>>& result = leadership->results_by_index[index];
+  const absl::Cleanup erase_result = [&] { leadership->results_by_index.erase(index); };
+  while (!result && leadership->replica != nullptr) co_await leadership->progress.wait();
+  if (!result) co_return make_not_leader_error();
+  co_return *std::move(result);
+}
+
+Task<Status> GroupReplica::propose_destruction(LeadershipPtr leadership) {
+  proto::RaftEntry entry;
+  entry.set_destroys_group(true);
+  co_return (co_await propose_entry(std::move(leadership), std::move(entry))).status();
+}
+
+Task<Status> GroupReplica::await_confirmation(LeadershipPtr leadership) {
+  if (!is_active(leadership) || !leadership->is_started) co_return make_not_leader_error();
+  GroupReplica& replica = *leadership->replica;
+  const uint64_t read_index = replica.node_.get_commit_index();
+  const uint64_t sequence = replica.node_.request_confirmation();
+  replica.iteration_timer_.post();
+  while (is_active(leadership)) {
+    if (replica.node_.get_confirmed_sequence() >= sequence && replica.applied_index_ >= read_index) {
+      co_return absl::OkStatus();
+    }
+    co_await leadership->progress.wait();
+  }
+  co_return make_not_leader_error();
+}
+
+Task<Status> GroupReplica::await_settled_voters(LeadershipPtr leadership) {
+  while (is_active(leadership)) {
+    if (leadership->is_started && leadership->replica->maintainer_->is_settled()) co_return absl::OkStatus();
+    co_await leadership->progress.wait();
+  }
+  co_return make_not_leader_error();
+}
+
+void GroupReplica::run_iteration() {
+  const TimePoint now = context_.runtime.get_time();
+  TimePoint deadline = node_.advance_time(now);
+  if (leadership_ && leadership_->term != node_.get_term()) end_leadership();
+  apply_committed_entries();
+  if (!is_active(leadership_)) end_leadership();
+  if (!leadership_ && node_.is_leader()) begin_leadership();
+  if (!stop_reason_ && state_machine_) notify_state_machine();
+  update_watches();
+  if (leadership_) {
+    deadline = std::min(deadline, maintainer_->advance_time(now));
+    leadership_->progress.notify_all();
+  }
+  if (node_.get_leader()) leaderless_since_ = now;
+
+  if (flush_scope_.is_empty() && stop_reason_ != StopReason::kStorageFailed) {
+    flush_scope_.spawn(flush_output(node_.take_output()));
+  }
+  if (iteration_timer_.is_pending()) return;
+  if (flush_scope_.is_empty() && (stop_reason_ || node_.is_dismissed() || is_orphaned())) {
+    owner_.stop_replica(*this, stop_reason_.value_or(StopReason::kDismissed));
+  } else if (deadline != TimePoint::max()) {
+    iteration_timer_.start_at(deadline);
+  }
+}
+
+void GroupReplica::begin_leadership() {
+  leadership_ = std::make_shared<Leadership>(this, node_.get_term(), Condition(context_.runtime));
+  maintainer_.emplace(node_, peers_, context_.membership, context_.runtime.get_random());
+}
+
+void GroupReplica::end_leadership() {
+  const LeadershipPtr leadership = std::exchange(leadership_, nullptr);
+  if (!leadership) return;
+  maintainer_.reset();
+  leadership->replica = nullptr;
+  leadership->progress.notify_all();
+  log_debug("group {:016x}: stopped leading term {}", to_number(group_id_), leadership->term);
+  if (leadership->is_started) state_machine_->stop_leading();
+}
+
+void GroupReplica::notify_state_machine() {
+  const RaftLog& log = node_.get_log();
+  std::string config = log.get_config().SerializeAsString();
+  if (config != notified_config_) {
+    notified_config_ = std::move(config);
+    state_machine_->handle_voter_change();
+  }
+  if (leadership_ && !leadership_->is_started && applied_index_ >= log.get_snapshot().index() &&
+      log.get_term(applied_index_) == leadership_->term) {
+    log_debug("group {:016x}: leading term {}", to_number(group_id_), leadership_->term);
+    leadership_->is_started = true;
+    state_machine_->start_leading(leadership_->term);
+  }
+}
+
+// A follower watches only its leader, so an idle group costs four server pairs.
+void GroupReplica::update_watches() {
+  std::vector<proto::ServerRef> servers;
+  const auto add_servers = [&](const std::vector<proto::ServerRef>& more_servers) {
+    servers.insert(servers.end(), more_servers.begin(), more_servers.end());
+  };
+  servers.push_back(context_.monitor.get_local_state().server);
+  if (node_.get_leader()) servers.push_back(*node_.get_leader());
+  if (node_.is_leader() || node_.is_recovering() || !node_.get_leader()) {
+    add_servers(list_voters(node_.get_log().get_config()));
+  }
+  add_servers(node_.get_requested_voters());
+  if (maintainer_) add_servers(maintainer_->get_preferred_servers());
+  peers_.set_watched_servers(servers);
+}
+
+void GroupReplica::apply_committed_entries() {
+  const RaftLog& log = node_.get_log();
+  if (applied_index_ < log.get_snapshot().index()) {
+    if (durable_commit_index_ < log.get_snapshot().index()) return;
+    applied_index_ = log.get_snapshot().index();
+    applied_bytes_ = 0;
+    if (!state_machine_) state_machine_ = factory_(*this);
+    state_machine_->restore_snapshot(log.get_snapshot().state());
+  }
+  while (applied_index_ < durable_commit_index_ && !stop_reason_) apply_entry(log.get_entry(++applied_index_));
+  if (!stop_reason_ && applied_bytes_ > std::max(kMinCompactionBytes, log.get_snapshot().state().size() / 2)) {
+    node_.compact_log(applied_index_, state_machine_->save_snapshot());
+    applied_bytes_ = 0;
+  }
+}
+
+void GroupReplica::apply_entry(const proto::RaftEntry& entry) {
+  applied_bytes_ += entry.ByteSizeLong() + kEntryOverheadBytes;
+  if (entry.destroys_group()) stop_reason_ = StopReason::kDestroyed;
+  // A proposal from inside apply_command() invalidates `entry`.
+  const std::string command = entry.command();
+  Result<std::string> result = entry.has_command() ? state_machine_->apply_command(command) : std::string();
+  if (!leadership_) return;
+  const auto slot = leadership_->results_by_index.find(applied_index_);
+  if (slot != leadership_->results_by_index.end()) slot->second = std::move(result);
+}
+
+Task<> GroupReplica::flush_output(RaftOutput output) {
+  if (output.hard_state) {
+    const Status status = co_await context_.metadata.commit_metadata(storage_.encode_output(output));
+    iteration_timer_.post();
+    if (!status.ok()) {
+      log_warning("group {:016x}: cannot store the log: {}", to_number(group_id_), get_message(status));
+      stop_reason_ = StopReason::kStorageFailed;
+      co_return;
+    }
+  }
+  for (OutgoingMessage& message : output.messages) {
+    message.recipient = peers_.get_current_reference(message.recipient);
+    owner_.send_message(*this, std::move(message));
+  }
+  if (std::exchange(durable_commit_index_, output.commit_index) < output.commit_index) iteration_timer_.post();
+}
+
+// Whether no leader will ever dismiss this replica, because it is empty or all other voters in its config have left.
+bool GroupReplica::is_orphaned() const {
+  if (context_.runtime.get_time() < leaderless_since_ + kOrphanTimeout) return false;
+  const auto& voters = node_.get_log().get_config().voters();
+  const int64_t absent_count = std::count_if(voters.begin(), voters.end(), [&](const proto::ServerRef& voter) {
+    return peers_.is_absent(get_server_id(voter));
+  });
+  // A single absent voter may only have an old disk.
+  return voters.empty() || absent_count >= std::max(2, voters.size() - 1);
+}
+
+}  // namespace fedpool::consensus

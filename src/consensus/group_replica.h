@@ -1,0 +1,120 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/task_scope.h"
+#include "consensus/consensus.pb.h"
+#include "consensus/group_host.h"
+#include "consensus/raft_storage.h"
+#include "consensus/voter_maintainer.h"
+#include "runtime/condition.h"
+
+namespace fedpool::consensus {
+
+struct HostContext {
+  Runtime& runtime;
+  rpc::Endpoint& endpoint;
+  store::MetadataStore& metadata;
+  membership::Membership& membership;
+  PeerMonitor& monitor;
+};
+
+class GroupReplica;
+
+class ReplicaOwner {
+ public:
+  enum class StopReason { kDismissed, kDestroyed, kStorageFailed };
+
+  virtual ~ReplicaOwner() = default;
+
+  // The delivery outlives the replica.
+  virtual void send_message(const GroupReplica& replica, OutgoingMessage message) = 0;
+  // Destroys `replica`, which has no write in progress.
+  virtual void stop_replica(GroupReplica& replica, StopReason reason) = 0;
+};
+
+// Connects a RaftNode to the disk, the network, the failure detector and a state machine.
+class GroupReplica final : public Group {
+ public:
+  // Resumes from the stored state, if there is one.
+  GroupReplica(const HostContext& context, ReplicaOwner& owner, GroupKind kind, GroupId group_id,
+               const StateMachineFactory& factory);
+  ~GroupReplica() override;
+
+  // Creates the state machine, unless the replica is empty, and applies the entries known to be committed.
+  void apply_committed_entries();
+  void bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters);
+  void handle_request(const proto::DeliverRaftMessageRequest& request);
+  void handle_response(ServerId server_id, const proto::DeliverRaftMessageRequest::Response& response);
+  // Returns false if this server still leads although another voter could.
+  bool transfer_leadership();
+
+  [[nodiscard]] bool has_state_machine() const { return state_machine_ != nullptr; }
+  [[nodiscard]] GroupKind get_kind() const { return kind_; }
+  [[nodiscard]] const RaftStorage& get_storage() const { return storage_; }
+
+  [[nodiscard]] GroupId get_id() const override { return group_id_; }
+  StateMachine& get_state_machine() override { return *state_machine_; }
+  [[nodiscard]] bool is_leader() const override { return leadership_ && leadership_->is_started; }
+  [[nodiscard]] uint64_t get_term() const override { return leadership_ ? leadership_->term : node_.get_term(); }
+  [[nodiscard]] uint64_t get_applied_index() const override { return applied_index_; }
+  [[nodiscard]] std::optional<proto::ServerRef> get_leader() const override { return node_.get_leader(); }
+  [[nodiscard]] std::vector<proto::ServerRef> get_voters() const override;
+  [[nodiscard]] uint64_t get_rebuild_count() const override { return node_.get_log().get_config().rebuild_count(); }
+
+  Task<Result<std::string>> propose_command(std::string command) override;
+  Task<Status> confirm_leadership() override { return await_confirmation(leadership_); }
+  Task<Status> wait_for_voters() override { return await_settled_voters(leadership_); }
+  Task<Status> destroy_group() override { return propose_destruction(leadership_); }
+  void set_preferred_voters(std::vector<proto::ServerRef> servers) override;
+
+ private:
+  // Shared with pending tasks, which may outlive the replica.
+  struct Leadership {
+    GroupReplica* replica;  // nullptr once the leadership has ended.
+    uint64_t term;
+    Condition progress;
+    bool is_started = false;
+    std::map<uint64_t, std::optional<Result<std::string>>> results_by_index;
+  };
+  using LeadershipPtr = std::shared_ptr<Leadership>;
+
+  static bool is_active(const LeadershipPtr& leadership);
+  static Task<Result<std::string>> propose_entry(LeadershipPtr leadership, proto::RaftEntry entry);
+  static Task<Status> propose_destruction(LeadershipPtr leadership);
+  static Task<Status> await_confirmation(LeadershipPtr leadership);
+  static Task<Status> await_settled_voters(LeadershipPtr leadership);
+
+  void run_iteration();
+  void begin_leadership();
+  void end_leadership();
+  void notify_state_machine();
+  void update_watches();
+  void apply_entry(const proto::RaftEntry& entry);
+  Task<> flush_output(RaftOutput output);
+  [[nodiscard]] bool is_orphaned() const;
+
+  HostContext context_;
+  ReplicaOwner& owner_;
+  GroupKind kind_;
+  GroupId group_id_;
+  const StateMachineFactory& factory_;
+  Timer iteration_timer_;
+  GroupPeers peers_;
+  RaftStorage storage_;
+  RaftNode node_;
+
+  uint64_t durable_commit_index_;
+  uint64_t applied_index_ = 0;
+  uint64_t applied_bytes_ = 0;  // Since the latest snapshot.
+  std::string notified_config_;
+  TimePoint leaderless_since_;
+  std::optional<ReplicaOwner::StopReason> stop_reason_;
+  LeadershipPtr leadership_;
+  std::optional<VoterMaintainer> maintainer_;  // Present together with leadership_.
+  std::unique_ptr<StateMachine> state_machine_;
+  TaskScope flush_scope_;
+};
+
+}  // namespace fedpool::consensus

@@ -1,0 +1,222 @@
+#include "consensus/peer_monitor.h"
+
+#include <map>
+#include <utility>
+
+#include "base/task_scope.h"
+#include "base/test_hooks.h"
+#include "consensus/consensus.pb.h"
+#include "consensus/raft_config.h"
+#include "runtime/condition.h"
+
+namespace fedpool::consensus {
+namespace {
+
+// Silence is counted in ticks instead of time, so that a pause of this process does not count against its peers.
+constexpr Duration kTickInterval = 400ms;
+constexpr uint32_t kMaxMissedTickCount = 3;
+// After this many ticks, a silent peer gets a heartbeat only every kSlowHeartbeatTickCount ticks.
+constexpr uint32_t kLongSilenceTickCount = 25;
+// Also the interval at which a peer whose heartbeats arrive is checked for reachability in the other direction.
+constexpr uint32_t kSlowHeartbeatTickCount = 8;
+constexpr Duration kHeartbeatTimeout = 2s;
+constexpr Duration kMaxLocateInterval = 8s;
+
+class Watch final : public PeerWatch, public ListHook {
+ public:
+  Watch(Scheduler& scheduler, const PeerState& state, std::function<void()> listener)
+      : state_(state), timer_(scheduler, listener ? std::move(listener) : [] {}) {}
+
+  [[nodiscard]] const PeerState& get_state() const override { return state_; }
+  void notify_listener() { timer_.post(); }
+
+ private:
+  const PeerState& state_;
+  Timer timer_;
+};
+
+struct Peer {
+  PeerState state;
+  IntrusiveList<Watch> watches;
+  uint32_t missed_tick_count = 0;
+  uint64_t contact_tick = 0;  // When a message from the peer last caused a heartbeat.
+  bool is_disk_stalled = false;
+  bool is_call_pending = false;
+  bool is_reachable = false;         // The latest heartbeat to the peer has succeeded.
+  bool has_recent_heartbeat = true;  // In either direction, since the previous tick.
+  bool has_recent_request = false;
+  TaskScope locator;
+  TaskScope calls;
+};
+
+class HeartbeatMonitor final : public PeerMonitor {
+ public:
+  HeartbeatMonitor(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership,
+                   PeerMonitorOptions options)
+      : runtime_(runtime),
+        endpoint_(endpoint),
+        membership_(membership),
+        is_disk_stalled_(std::move(options.is_disk_stalled)),
+        tick_timer_(runtime, [this] { handle_tick(); }),
+        registration_(endpoint.serve<proto::HeartbeatRequest>(
+            [this](proto::HeartbeatRequest request) { return handle_heartbeat(std::move(request)); })) {
+    local_.state.server = std::move(options.server);
+    local_.state.incarnation = options.incarnation;
+  }
+
+  std::unique_ptr<PeerWatch> watch_peer(const proto::ServerRef& server, std::function<void()> listener) override {
+    Peer& peer = server.server_id() == local_.state.server.server_id() ? local_ : add_peer(server);
+    auto watch = std::make_unique<Watch>(runtime_, peer.state, std::move(listener));
+    peer.watches.push_back(*watch);
+    if (!tick_timer_.is_pending()) tick_timer_.start_after(kTickInterval);
+    return watch;
+  }
+
+  void report_contact(const proto::ServerRef& server, Incarnation incarnation) override {
+    if (const auto peer = peers_.find(get_server_id(server)); peer != peers_.end()) {
+      handle_contact(peer->second, server.address(), incarnation);
+    }
+  }
+
+  void set_draining(bool is_draining) override { update_field(local_, local_.state.is_draining, is_draining); }
+  [[nodiscard]] const PeerState& get_local_state() const override { return local_.state; }
+
+ private:
+  Peer& add_peer(const proto::ServerRef& server) {
+    const auto [entry, is_new] = peers_.try_emplace(get_server_id(server));
+    Peer& peer = entry->second;
+    if (!is_new) return peer;
+    peer.state.server = server;
+    update_liveness(peer);
+    start_heartbeat(peer, server.address());
+    return peer;
+  }
+
+  void handle_tick() {
+    std::erase_if(peers_, [](const auto& entry) { return entry.second.watches.empty(); });
+    const bool is_slow_tick = ++tick_count_ % kSlowHeartbeatTickCount == 0;
+    for (auto& [server_id, peer] : peers_) {
+      peer.missed_tick_count = std::exchange(peer.has_recent_heartbeat, false) ? 0 : peer.missed_tick_count + 1;
+      update_liveness(peer);
+      const bool is_slow =
+          std::exchange(peer.has_recent_request, false) || peer.missed_tick_count > kLongSilenceTickCount;
+      if (!peer.is_call_pending && (is_slow_tick || !is_slow)) start_heartbeat(peer, peer.state.server.address());
+      if (is_silent(peer) && !peer.state.is_removed && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
+    }
+    local_.is_disk_stalled = get_local_heartbeat().is_disk_stalled();
+    update_liveness(local_);
+    if (!peers_.empty() || !local_.watches.empty()) tick_timer_.start_after(kTickInterval);
+  }
+
+  Task<Result<proto::HeartbeatRequest::Response>> handle_heartbeat(proto::HeartbeatRequest request) {
+    proto::HeartbeatRequest::Response response;
+    *response.mutable_state() = get_local_heartbeat();
+    if (request.recipient_id() != local_.state.server.server_id()) {
+      response.set_name(local_.state.server.name());
+    } else if (const auto entry = peers_.find(ServerId{request.sender().server_id()}); entry != peers_.end()) {
+      Peer& peer = entry->second;
+      const Incarnation incarnation{request.sender().incarnation()};
+      if (peer.is_reachable && !peer.is_call_pending && incarnation == peer.state.incarnation) {
+        peer.has_recent_request = true;
+        accept_heartbeat(peer, request.sender());
+      } else {
+        handle_contact(peer, request.sender_address(), incarnation);
+      }
+    }
+    co_return response;
+  }
+
+  void handle_contact(Peer& peer, const Address& address, Incarnation incarnation) {
+    if (incarnation == peer.state.incarnation && !is_silent(peer)) return;
+    // Without this limit, two servers that cannot accept each other's heartbeats would exchange them without a pause.
+    if (std::exchange(peer.contact_tick, tick_count_) != tick_count_) start_heartbeat(peer, address);
+  }
+
+  void start_heartbeat(Peer& peer, const Address& address) {
+    if (!peer.state.is_removed) peer.calls.spawn(send_heartbeat(peer, address));
+  }
+
+  Task<> send_heartbeat(Peer& peer, Address address) {
+    proto::HeartbeatRequest request;
+    request.set_recipient_id(peer.state.server.server_id());
+    *request.mutable_sender() = get_local_heartbeat();
+    request.set_sender_address(local_.state.server.address());
+    peer.is_call_pending |= address == peer.state.server.address();
+    const auto response = co_await endpoint_.call(address, request, kHeartbeatTimeout);
+    const bool is_answered = response.ok() && response->state().server_id() == request.recipient_id();
+    if (address != peer.state.server.address()) {
+      if (!is_answered || (peer.is_reachable && !is_silent(peer))) co_return;
+      FEDPOOL_COVER("consensus.peer_address_changed");
+      update_field(peer, *peer.state.server.mutable_address(), address);
+    }
+    peer.is_call_pending = false;
+    peer.is_reachable = is_answered;
+    if (!response.ok()) co_return;
+    update_field(peer, peer.state.is_replaced, !is_answered && response->name() == peer.state.server.name());
+    if (is_answered) accept_heartbeat(peer, response->state());
+  }
+
+  void accept_heartbeat(Peer& peer, const proto::HeartbeatState& heartbeat) {
+    peer.has_recent_heartbeat = true;
+    peer.missed_tick_count = 0;
+    peer.is_disk_stalled = heartbeat.is_disk_stalled();
+    update_field(peer, peer.state.incarnation, Incarnation{heartbeat.incarnation()});
+    update_field(peer, peer.state.is_draining, heartbeat.is_draining());
+    update_liveness(peer);
+  }
+
+  Task<> locate_peer(Peer& peer) {
+    for (Duration interval = 1s; is_silent(peer) && !peer.state.is_removed;
+         interval = std::min(2 * interval, kMaxLocateInterval)) {
+      const auto record = co_await membership_.locate_server(peer.state.server);
+      if (record.ok() && record->server().address() != peer.state.server.address()) {
+        start_heartbeat(peer, record->server().address());
+      }
+      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(interval));
+    }
+  }
+
+  void update_liveness(Peer& peer) {
+    PeerState& state = peer.state;
+    if (membership_.is_forgotten(get_server_id(state.server))) update_field(peer, state.is_removed, true);
+    if (state.is_responsive) state.silent_since = runtime_.get_time() - peer.missed_tick_count * kTickInterval;
+    update_field(peer, state.is_responsive, !state.is_removed && !peer.is_disk_stalled && !is_silent(peer));
+  }
+
+  template <typename Value>
+  static void update_field(Peer& peer, Value& field, const Value& value) {
+    if (field == value) return;
+    field = value;
+    for (Watch& watch : peer.watches) watch.notify_listener();
+  }
+
+  static bool is_silent(const Peer& peer) { return peer.missed_tick_count >= kMaxMissedTickCount; }
+
+  [[nodiscard]] proto::HeartbeatState get_local_heartbeat() const {
+    proto::HeartbeatState heartbeat;
+    heartbeat.set_server_id(local_.state.server.server_id());
+    heartbeat.set_incarnation(to_number(local_.state.incarnation));
+    heartbeat.set_is_disk_stalled(is_disk_stalled_ && is_disk_stalled_());
+    heartbeat.set_is_draining(local_.state.is_draining);
+    return heartbeat;
+  }
+
+  Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
+  membership::Membership& membership_;
+  std::function<bool()> is_disk_stalled_;
+  Peer local_;
+  std::map<ServerId, Peer> peers_;
+  uint64_t tick_count_ = 1;
+  Timer tick_timer_;
+  rpc::Registration registration_;
+};
+
+}  // namespace
+
+std::unique_ptr<PeerMonitor> start_peer_monitor(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                membership::Membership& membership, PeerMonitorOptions options) {
+  return std::make_unique<HeartbeatMonitor>(runtime, endpoint, membership, std::move(options));
+}
+
+}  // namespace fedpool::consensus

@@ -1,0 +1,353 @@
+#include "consensus/raft_node.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/test_hooks.h"
+#include "consensus/session_vector.h"
+
+namespace fedpool::consensus {
+namespace {
+
+using Message = proto::RaftMessage;
+
+// The retry interval grows by this much per attempt, so that an election also completes on slow disks.
+constexpr Duration kElectionInterval = 200ms;
+constexpr uint32_t kMaxElectionBackoff = 8;
+// A message proves that its sender is alive for this long, whatever the failure detector says.
+constexpr Duration kMinContactTimeout = 1s;
+// Covers a replica that has stopped on a responsive server.
+constexpr Duration kMaxContactTimeout = 12s;
+// Lifts a rebuilt group above the terms that its lost majority may have reached.
+constexpr uint64_t kRebuildTermIncrement = uint64_t{1} << 20;
+// Reached only while the disk is stalled. The oldest message is then dropped.
+constexpr size_t kMaxQueuedMessageCount = 256;
+
+}  // namespace
+
+RaftNode::RaftNode(proto::ServerRef local_server, DurableRaftState state, const FailureDetector& detector,
+                   Random& random, TimePoint now)
+    : local_server_(std::move(local_server)),
+      local_id_(get_server_id(local_server_)),
+      detector_(detector),
+      random_(random),
+      now_(now),
+      hard_state_(std::move(state.hard_state)),
+      log_(std::move(state.snapshot), std::move(state.entries)) {
+  start_session(get_session(hard_state_.sessions(), local_id_));
+  election_time_ = now;
+}
+
+void RaftNode::bootstrap_group(std::string state) {
+  proto::RaftSnapshot snapshot;
+  snapshot.set_index(1);
+  snapshot.set_term(1);
+  *snapshot.mutable_config()->add_voters() = local_server_;
+  snapshot.set_state(std::move(state));
+  log_.install_snapshot(std::move(snapshot));
+  hard_state_.set_commit_index(1);
+  recovery_.reset();
+  start_campaign(Role::kCandidate);
+}
+
+void RaftNode::handle_message(const Message& message, TimePoint now) {
+  now_ = now;
+  const ServerId sender_id = get_server_id(message.sender());
+  if (sender_id == local_id_ || is_dismissed_) return;
+  const bool is_current = merge_sessions(message);
+  if (is_current && message.term() > get_term()) {
+    set_term(message.term());
+    become_follower();
+  }
+  if (is_current && recovery_) {
+    if (!recovery_->has_report(sender_id)) abstention_term_ = std::max(abstention_term_, message.term());
+    recovery_->add_report(message);
+    maybe_finish_recovery();
+  }
+  if (is_current && message.term() == get_term()) {
+    dispatch_message(message);
+  } else if (message.body_case() != Message::BODY_NOT_SET) {
+    Message& reply = send_message(message.sender());
+    // A superseded sender gets no probe: two clones would otherwise supersede each other without a pause.
+    const bool is_superseded =
+        get_session(message.sessions(), sender_id) < get_session(hard_state_.sessions(), sender_id);
+    if (recovery_ && !recovery_->has_report(sender_id) && !is_superseded) reply.mutable_probe();
+  }
+}
+
+TimePoint RaftNode::advance_time(TimePoint now) {
+  now_ = now;
+  if (is_dismissed_) return TimePoint::max();
+  maybe_finish_recovery();
+  if (role_ == Role::kFollower && leader_) {
+    const TimePoint deadline = get_contact_deadline(get_server_id(*leader_), leader_message_time_);
+    if (now < deadline) return deadline;
+    leader_.reset();
+    schedule_election(0s);
+  }
+  if (!is_leader() && now >= election_time_) handle_election_timeout();
+  return is_leader() ? advance_leader() : election_time_;
+}
+
+RaftOutput RaftNode::take_output() {
+  RaftOutput output{
+      .log_changes = log_.take_changes(), .messages = std::exchange(messages_, {}), .commit_index = get_commit_index()};
+  if (std::exchange(is_hard_state_changed_, false) || output.log_changes) output.hard_state = hard_state_;
+  return output;
+}
+
+void RaftNode::start_session(uint64_t previous_number) {
+  raise_session(*hard_state_.mutable_sessions(), local_id_, draw_next_session(previous_number, random_));
+  is_hard_state_changed_ = true;
+  recovery_.emplace(local_id_, detector_);
+  become_follower();
+}
+
+// Returns whether `message` belongs to the latest sessions of both its sender and this replica.
+bool RaftNode::merge_sessions(const Message& message) {
+  SessionVector& sessions = *hard_state_.mutable_sessions();
+  const ServerId sender_id = get_server_id(message.sender());
+  const auto is_required = [&](ServerId server_id) {
+    return server_id == local_id_ || server_id == sender_id || is_voter(log_.get_config(), server_id) ||
+           followers_.contains(server_id);
+  };
+  for (const proto::RaftSession& session : message.sessions()) {
+    const ServerId server_id{session.server_id()};
+    if (server_id == local_id_) {
+      if (session.number() <= get_session(sessions, local_id_)) continue;
+      FEDPOOL_COVER("consensus.session_superseded");
+      start_session(session.number());
+    } else if (is_required(server_id) &&
+               (server_id == sender_id || !FEDPOOL_PLANTED_BUG("consensus.ignore_relayed_sessions")) &&
+               raise_session(sessions, server_id, session.number())) {
+      is_hard_state_changed_ = true;
+      forget_session(server_id);
+    }
+  }
+  prune_sessions(sessions, is_required);
+  return get_session(message.sessions(), local_id_) == get_session(sessions, local_id_) &&
+         get_session(message.sessions(), sender_id) == get_session(sessions, sender_id);
+}
+
+// Discards what the previous session of `server_id` has promised.
+void RaftNode::forget_session(ServerId server_id) {
+  std::erase(granted_votes_, server_id);
+  if (const auto follower = followers_.find(server_id); follower != followers_.end()) {
+    reset_follower(follower->second.server);
+  }
+  if (leader_ && get_server_id(*leader_) == server_id) leader_.reset();
+  if (!leader_) {
+    const TimePoint scheduled_time = election_time_;
+    election_attempt_count_ = 0;
+    schedule_election(0s);
+    if (scheduled_time >= now_) election_time_ = std::min(election_time_, scheduled_time);
+  }
+}
+
+void RaftNode::maybe_finish_recovery() {
+  if (!recovery_ || !recovery_->is_log_complete(log_.get_last_position(), log_.get_config())) return;
+  recovery_.reset();
+  if (leader_) send_message(*leader_);
+}
+
+void RaftNode::dispatch_message(const Message& message) {
+  const ServerId sender_id = get_server_id(message.sender());
+  if (const auto follower = followers_.find(sender_id); follower != followers_.end()) {
+    follower->second.is_recovering &= message.is_recovering();
+    if (message.has_append_reply()) handle_append_reply(follower->second, message.append_reply());
+  } else if ((message.has_probe() || message.has_vote()) && !is_voter(log_.get_config(), sender_id)) {
+    answer_non_voter(message.sender());
+  }
+  switch (message.body_case()) {
+    case Message::kProbe:
+      send_message(message.sender());
+      break;
+    case Message::kVote:
+      handle_vote(message);
+      break;
+    case Message::kVoteGrant:
+      if (role_ == (message.vote_grant().is_pre_vote() ? Role::kPreCandidate : Role::kCandidate)) count_vote(sender_id);
+      break;
+    case Message::kAppend:
+      handle_append(message);
+      break;
+    case Message::kTransfer:
+      if (!recovery_ && !is_leader()) start_campaign(Role::kCandidate);
+      break;
+    case Message::kDismiss:
+      // A longer log means that the leader has added this server again since it sent the message.
+      is_dismissed_ = log_.get_last_position() <= get_sender_position(message);
+      break;
+    case Message::kRedirect:
+      if (!leader_ && !is_voter(log_.get_config(), get_server_id(message.redirect()))) {
+        send_message(message.redirect()).mutable_probe();
+      }
+      break;
+    case Message::kAppendReply:
+    case Message::BODY_NOT_SET:
+      break;
+  }
+}
+
+void RaftNode::answer_non_voter(const proto::ServerRef& server) {
+  if (is_leader()) {
+    if (is_config_stable()) send_message(server).mutable_dismiss();
+  } else if (leader_) {
+    *send_message(server).mutable_redirect() = *leader_;
+  }
+}
+
+void RaftNode::set_term(uint64_t term) {
+  hard_state_.set_term(term);
+  hard_state_.clear_voted_for();
+  is_hard_state_changed_ = true;
+}
+
+void RaftNode::become_follower() {
+  role_ = Role::kFollower;
+  leader_.reset();
+  followers_.clear();
+  requested_voters_.clear();
+  schedule_election(kElectionInterval);
+}
+
+void RaftNode::schedule_election(Duration min_delay) {
+  const uint32_t backoff = std::clamp(election_attempt_count_, 1U, kMaxElectionBackoff);
+  election_time_ = now_ + backoff * (min_delay + Duration(random_.draw_below(kElectionInterval.count())));
+}
+
+void RaftNode::handle_election_timeout() {
+  ++election_attempt_count_;
+  // A voter whose removal is not committed may hold the only log that can win.
+  const bool is_eligible =
+      is_voter(log_.get_config(), local_id_) || is_voter(log_.get_config_at(get_commit_index()), local_id_);
+  if (is_eligible && !recovery_ && detector_.is_responsive(local_id_)) {
+    start_campaign(Role::kPreCandidate);
+    return;
+  }
+  become_follower();
+  probe_voters(log_.get_config());
+}
+
+void RaftNode::start_campaign(Role role) {
+  become_follower();
+  role_ = role;
+  granted_votes_.clear();
+  if (role == Role::kCandidate) {
+    set_term(get_term() + (has_lost_majority() ? kRebuildTermIncrement : 1));
+    hard_state_.set_voted_for(to_number(local_id_));
+  }
+  for (const proto::ServerRef& voter : list_voters(log_.get_config())) {
+    if (get_server_id(voter) == local_id_) continue;
+    Message::Vote& vote = *send_message(voter).mutable_vote();
+    vote.set_is_pre_vote(role == Role::kPreCandidate);
+    *vote.mutable_config() = log_.get_config();
+  }
+  count_vote(local_id_);
+}
+
+void RaftNode::handle_vote(const Message& message) {
+  const ServerId candidate_id = get_server_id(message.sender());
+  const Message::Vote& vote = message.vote();
+  if (vote.is_pre_vote() && leader_ && get_server_id(*leader_) == candidate_id) become_follower();
+  const LogPosition position = get_sender_position(message);
+  if (leader_ || position < log_.get_last_position()) return;
+  if (recovery_ && !recovery_->is_log_complete(position, vote.config())) {
+    // The candidate's config may name voters that the local one lacks.
+    probe_voters(vote.config());
+    return;
+  }
+  if (!vote.is_pre_vote()) {
+    const uint64_t voted_for = hard_state_.voted_for();
+    if (get_term() <= abstention_term_ || (voted_for != 0 && voted_for != to_number(candidate_id))) return;
+    hard_state_.set_voted_for(to_number(candidate_id));
+    is_hard_state_changed_ = true;
+    become_follower();
+  }
+  send_message(message.sender()).mutable_vote_grant()->set_is_pre_vote(vote.is_pre_vote());
+}
+
+void RaftNode::count_vote(ServerId voter_id) {
+  const auto has_voted = [&](ServerId server_id) {
+    return std::find(granted_votes_.begin(), granted_votes_.end(), server_id) != granted_votes_.end();
+  };
+  if (!has_voted(voter_id)) granted_votes_.push_back(voter_id);
+  const auto is_settled = [&](ServerId server_id) { return has_voted(server_id) || detector_.is_removed(server_id); };
+  const proto::RaftConfig& config = log_.get_config();
+  if (has_lost_majority() ? !includes_all_voters(config, is_settled) : !includes_majority(config, has_voted)) return;
+  if (role_ == Role::kPreCandidate) {
+    start_campaign(Role::kCandidate);
+  } else {
+    become_leader();
+  }
+}
+
+void RaftNode::handle_append(const Message& message) {
+  const Message::Append& append = message.append();
+  if (role_ != Role::kFollower) become_follower();
+  leader_ = message.sender();
+  leader_message_time_ = now_;
+  election_attempt_count_ = 0;
+
+  const uint64_t previous_index = append.previous_index();
+  bool is_accepted = previous_index <= get_commit_index() || (previous_index <= log_.get_last_index() &&
+                                                              log_.get_term(previous_index) == append.previous_term());
+  if (!is_accepted && append.snapshot().index() == previous_index) {
+    FEDPOOL_COVER("consensus.snapshot_installed");
+    log_.install_snapshot(append.snapshot());
+    hard_state_.set_commit_index(previous_index);
+    is_accepted = true;
+  }
+  if (is_accepted) accept_entries(append);
+  maybe_finish_recovery();
+  if (recovery_ && is_accepted) probe_voters(log_.get_config());
+
+  Message::AppendReply& reply = *send_message(message.sender()).mutable_append_reply();
+  reply.set_sequence(append.sequence());
+  reply.set_is_accepted(is_accepted);
+  reply.set_index(is_accepted ? previous_index + append.entries_size() : get_commit_index());
+  reply.set_commit_index(get_commit_index());
+}
+
+void RaftNode::accept_entries(const Message::Append& append) {
+  uint64_t index = append.previous_index();
+  for (const proto::RaftEntry& entry : append.entries()) {
+    if (++index <= get_commit_index()) continue;
+    if (index <= log_.get_last_index()) {
+      if (log_.get_term(index) == entry.term()) continue;
+      FEDPOOL_COVER("consensus.log_truncated");
+      log_.truncate_suffix(index);
+    }
+    log_.append_entry(entry);
+  }
+  hard_state_.set_commit_index(std::max(get_commit_index(), std::min(append.commit_index(), index)));
+}
+
+void RaftNode::probe_voters(const proto::RaftConfig& config) {
+  for (const proto::ServerRef& voter : list_voters(config)) {
+    if (get_server_id(voter) != local_id_) send_message(voter).mutable_probe();
+  }
+}
+
+// The result is valid until the next call.
+Message& RaftNode::send_message(const proto::ServerRef& recipient) {
+  if (messages_.size() == kMaxQueuedMessageCount) messages_.erase(messages_.begin());
+  Message& message = messages_.emplace_back(OutgoingMessage{.recipient = recipient}).message;
+  *message.mutable_sender() = local_server_;
+  message.set_term(get_term());
+  message.set_last_index(log_.get_last_index());
+  message.set_last_term(log_.get_last_position().term);
+  message.set_is_recovering(is_recovering());
+  *message.mutable_sessions() = hard_state_.sessions();
+  return message;
+}
+
+bool RaftNode::has_lost_majority() const {
+  return !includes_majority(log_.get_config(), [&](ServerId server_id) { return !detector_.is_removed(server_id); });
+}
+
+TimePoint RaftNode::get_contact_deadline(ServerId server_id, TimePoint message_time) const {
+  return message_time + (detector_.is_responsive(server_id) ? kMaxContactTimeout : kMinContactTimeout);
+}
+
+}  // namespace fedpool::consensus

@@ -1,0 +1,163 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/random.h"
+#include "base/units.h"
+#include "consensus/raft_recovery.h"
+
+namespace fedpool::consensus {
+
+struct DurableRaftState {
+  proto::RaftHardState hard_state;
+  proto::RaftSnapshot snapshot;
+  std::vector<proto::RaftEntry> entries;
+};
+
+struct OutgoingMessage {
+  proto::ServerRef recipient;
+  proto::RaftMessage message;
+};
+
+// The caller handles outputs in order. For each, it must:
+//   1. store `hard_state` and `log_changes` atomically and durably;
+//   2. only then send `messages`, which may be lost, duplicated or reordered;
+//   3. only then apply the log up to `commit_index`.
+struct RaftOutput {
+  std::optional<proto::RaftHardState> hard_state;  // Present whenever log_changes is.
+  std::optional<LogChanges> log_changes;
+  std::vector<OutgoingMessage> messages;
+  uint64_t commit_index = 0;
+};
+
+// One replica's part of Raft, with pre-vote, check-quorum, snapshots, joint consensus, leadership transfer and read
+// index. It performs no I/O and reads no clock.
+//
+// It differs from the paper in two ways. An idle group is nearly silent, because a FailureDetector stands in for fast
+// heartbeats. And stored state is not trusted to be the latest: see session_vector.h and raft_recovery.h.
+class RaftNode {
+ public:
+  // Starts a new session. `state` is empty for a replica that a leader is adding. The references must outlive the node.
+  RaftNode(proto::ServerRef local_server, DurableRaftState state, const FailureDetector& detector, Random& random,
+           TimePoint now);
+
+  // Makes an empty replica the only voter and the leader of a new group.
+  void bootstrap_group(std::string state);
+
+  void handle_message(const proto::RaftMessage& message, TimePoint now);
+  // Call it after any other mutator, when the failure detector changes, and at the time that it returned.
+  TimePoint advance_time(TimePoint now);
+  RaftOutput take_output();
+  // `state` is the result of applying the log up to `index`.
+  void compact_log(uint64_t index, std::string state) { log_.compact_prefix(index, std::move(state)); }
+
+  [[nodiscard]] bool is_leader() const { return role_ == Role::kLeader; }
+  [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
+  // This server is no longer a voter, and the caller should delete the replica.
+  [[nodiscard]] bool is_dismissed() const { return is_dismissed_; }
+  [[nodiscard]] uint64_t get_term() const { return hard_state_.term(); }
+  [[nodiscard]] uint64_t get_commit_index() const { return hard_state_.commit_index(); }
+  [[nodiscard]] const std::optional<proto::ServerRef>& get_leader() const { return leader_; }
+  [[nodiscard]] const RaftLog& get_log() const { return log_; }
+
+  // The remaining methods require is_leader().
+
+  // Returns the index of `entry`, which must not be a config.
+  uint64_t propose_entry(proto::RaftEntry entry);
+  // The leadership is confirmed as of this call once get_confirmed_sequence() reaches the result.
+  uint64_t request_confirmation();
+  [[nodiscard]] uint64_t get_confirmed_sequence() const;
+  // Replicates to the new servers among `voters`, and makes `voters` the config once they have caught up. It replaces a
+  // request that is still waiting for that; an empty list cancels it. Requires is_config_stable().
+  void request_voters(std::vector<proto::ServerRef> voters);
+  [[nodiscard]] const std::vector<proto::ServerRef>& get_requested_voters() const { return requested_voters_; }
+  // Whether the config is committed and not joint, and an entry of this term is committed.
+  [[nodiscard]] bool is_config_stable() const;
+  // Whether the server is responsive and answers this group's messages.
+  [[nodiscard]] bool is_follower_healthy(ServerId server_id) const;
+  // Whether a new server among the requested voters is ready to vote.
+  [[nodiscard]] bool is_caught_up(ServerId server_id) const;
+  // Steps down in favor of a healthy voter that has the whole log. Returns false if there is none.
+  bool transfer_leadership();
+
+ private:
+  enum class Role { kFollower, kPreCandidate, kCandidate, kLeader };
+
+  struct Follower {
+    proto::ServerRef server;
+    uint64_t next_index = 0;
+    uint64_t match_index = 0;
+    uint64_t commit_index = 0;
+    uint64_t acknowledged_sequence = 0;
+    uint64_t pending_sequence = 0;  // Of the oldest unanswered append; 0 if there is none.
+    bool is_recovering = true;
+    TimePoint send_time;  // When the next retry or heartbeat is due.
+    TimePoint reply_time;
+  };
+
+  // raft_node.cc: sessions, elections and following.
+  void start_session(uint64_t previous_number);
+  bool merge_sessions(const proto::RaftMessage& message);
+  void forget_session(ServerId server_id);
+  void maybe_finish_recovery();
+  void dispatch_message(const proto::RaftMessage& message);
+  void answer_non_voter(const proto::ServerRef& server);
+  void set_term(uint64_t term);
+  void become_follower();
+  void schedule_election(Duration min_delay);
+  void handle_election_timeout();
+  void start_campaign(Role role);
+  void handle_vote(const proto::RaftMessage& message);
+  void count_vote(ServerId voter_id);
+  void handle_append(const proto::RaftMessage& message);
+  void accept_entries(const proto::RaftMessage::Append& append);
+  void probe_voters(const proto::RaftConfig& config);
+  proto::RaftMessage& send_message(const proto::ServerRef& recipient);
+  [[nodiscard]] bool has_lost_majority() const;
+  [[nodiscard]] TimePoint get_contact_deadline(ServerId server_id, TimePoint message_time) const;
+
+  // raft_node_leader.cc: replication and voter changes.
+  void become_leader();
+  TimePoint advance_leader();
+  void append_config(proto::RaftConfig config);
+  void advance_commit_index();
+  void advance_voter_change();
+  void update_followers();
+  void reset_follower(const proto::ServerRef& server);
+  void send_append(Follower& follower, bool includes_payload);
+  void handle_append_reply(Follower& follower, const proto::RaftMessage::AppendReply& reply);
+  [[nodiscard]] bool is_config_committed() const;
+  [[nodiscard]] uint64_t get_quorum_value(uint64_t local_value, uint64_t Follower::* field) const;
+
+  proto::ServerRef local_server_;
+  ServerId local_id_;
+  const FailureDetector& detector_;
+  Random& random_;
+  TimePoint now_;
+
+  proto::RaftHardState hard_state_;
+  bool is_hard_state_changed_ = false;
+  RaftLog log_;
+  std::vector<OutgoingMessage> messages_;
+
+  std::optional<RaftRecovery> recovery_;
+  uint64_t abstention_term_ = 0;  // An earlier session may have voted in the terms up to this one.
+  bool is_dismissed_ = false;
+
+  Role role_ = Role::kFollower;
+  std::optional<proto::ServerRef> leader_;
+  TimePoint leader_message_time_;
+  TimePoint election_time_;
+  uint32_t election_attempt_count_ = 0;
+  std::vector<ServerId> granted_votes_;
+
+  std::map<ServerId, Follower> followers_;
+  std::vector<proto::ServerRef> requested_voters_;
+  uint64_t requested_match_index_ = 0;
+  uint64_t sequence_ = 0;
+  uint64_t requested_sequence_ = 0;
+};
+
+}  // namespace fedpool::consensus

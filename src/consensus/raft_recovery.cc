@@ -1,0 +1,39 @@
+#include "consensus/raft_recovery.h"
+
+#include "base/test_hooks.h"
+
+namespace fedpool::consensus {
+
+void RaftRecovery::add_report(const proto::RaftMessage& message) {
+  const Report report{get_sender_position(message), message.is_recovering()};
+  Report& stored = reports_.try_emplace(get_server_id(message.sender()), report).first->second;
+  // Every report is a valid bound. Keeping the lowest lets recovery finish while the log grows.
+  if (report.is_recovering == stored.is_recovering ? report.position < stored.position : stored.is_recovering) {
+    stored = report;
+  }
+}
+
+bool RaftRecovery::is_log_complete(LogPosition position, const proto::RaftConfig& config) const {
+  if (config.voters().empty()) return false;
+  if (FEDPOOL_PLANTED_BUG("consensus.skip_recovery")) return true;
+  const auto is_covered = [&](ServerId server_id) {
+    const auto report = reports_.find(server_id);
+    return report != reports_.end() && report->second.position <= position;
+  };
+  const auto covers_all_except = [&](ServerPredicate is_exempt) {
+    return includes_all_voters(config, [&](ServerId server_id) {
+      return server_id == local_id_ || is_covered(server_id) || is_exempt(server_id);
+    });
+  };
+  if (intersects_every_majority(config, local_id_, [&](ServerId server_id) {
+        return is_covered(server_id) && !reports_.at(server_id).is_recovering;
+      })) {
+    return true;
+  }
+  if (covers_all_except([&](ServerId server_id) { return detector_.is_removed(server_id); })) return true;
+  // After a power loss every voter is recovering. Several disks may be old, so no reachable voter is left out.
+  return intersects_every_majority(config, local_id_, is_covered) &&
+         covers_all_except([&](ServerId server_id) { return !detector_.is_responsive(server_id); });
+}
+
+}  // namespace fedpool::consensus

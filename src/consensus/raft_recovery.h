@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "consensus/raft_config.h"
+#include "consensus/raft_log.h"
+
+namespace fedpool::consensus {
+
+// What a replica may assume about servers, itself included.
+class FailureDetector {
+ public:
+  virtual ~FailureDetector() = default;
+
+  // Affects liveness only.
+  [[nodiscard]] virtual bool is_responsive(ServerId server_id) const = 0;
+  // The server is permanently gone, and its messages are no longer delivered.
+  [[nodiscard]] virtual bool is_removed(ServerId server_id) const = 0;
+};
+
+// A replica's disk may be old, so each session starts by collecting the log positions of the other voters. They bound
+// what earlier sessions can have helped to commit.
+class RaftRecovery {
+ public:
+  RaftRecovery(ServerId local_id, const FailureDetector& detector) : local_id_(local_id), detector_(detector) {}
+
+  // `message` must have been sent after its sender had stored the local session number.
+  void add_report(const proto::RaftMessage& message);
+  [[nodiscard]] bool has_report(ServerId server_id) const { return reports_.contains(server_id); }
+
+  // Whether a log that ends at `position`, with `config` in force, has every entry that was committed with the help of
+  // an earlier session.
+  [[nodiscard]] bool is_log_complete(LogPosition position, const proto::RaftConfig& config) const;
+
+ private:
+  struct Report {
+    LogPosition position;
+    bool is_recovering = false;
+  };
+
+  ServerId local_id_;
+  const FailureDetector& detector_;
+  std::map<ServerId, Report> reports_;
+};
+
+inline LogPosition get_sender_position(const proto::RaftMessage& message) {
+  return {message.last_term(), message.last_index()};
+}
+
+}  // namespace fedpool::consensus

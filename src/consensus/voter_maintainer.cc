@@ -1,0 +1,171 @@
+#include "consensus/voter_maintainer.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::consensus {
+namespace {
+
+using ServerList = std::vector<proto::ServerRef>;
+
+// Follows the failure detection. A server that restarts within it keeps its vote.
+constexpr Duration kReplacementDelay = 2s;
+constexpr Duration kCatchUpTimeout = 10s;
+// Keeps a server that has failed from becoming a voter again at once.
+constexpr Duration kExclusionDuration = 30s;
+constexpr Duration kReviewInterval = 5s;
+constexpr Duration kShortageReviewInterval = 500ms;
+
+bool are_lists_equivalent(const ServerList& left, const ServerList& right) {
+  return std::is_permutation(left.begin(), left.end(), right.begin(), right.end(),
+                             [](const proto::ServerRef& first, const proto::ServerRef& second) {
+                               return first.SerializeAsString() == second.SerializeAsString();
+                             });
+}
+
+int64_t count_rack_servers(const ServerList& servers, const std::string& rack) {
+  return std::count_if(servers.begin(), servers.end(), [&](const auto& server) { return server.rack() == rack; });
+}
+
+}  // namespace
+
+ServerList select_voters(const ServerList& candidates, ServerList voters) {
+  for (int64_t rack_limit = 1; rack_limit <= static_cast<int64_t>(kVoterCount); ++rack_limit) {
+    for (const proto::ServerRef& candidate : candidates) {
+      if (voters.size() == kVoterCount) return voters;
+      if (count_rack_servers(voters, candidate.rack()) < rack_limit &&
+          !contains_server(voters, get_server_id(candidate))) {
+        voters.push_back(candidate);
+      }
+    }
+  }
+  return voters;
+}
+
+void VoterMaintainer::set_preferred_servers(ServerList servers) {
+  preferred_servers_ = std::move(servers);
+  is_settled_ = false;
+  request_review();
+}
+
+TimePoint VoterMaintainer::advance_time(TimePoint now) {
+  if (!node_.is_config_stable()) {
+    is_settled_ = false;
+    return TimePoint::max();
+  }
+  const bool is_change_finished = !is_settled_ && node_.get_requested_voters().empty();
+  if (now < review_time_ && !is_change_finished) return review_time_;
+
+  review_time_ = now + kReviewInterval;
+  ServerList voters = choose_voters(now);
+  if (voters.size() < kVoterCount) review_time_ = std::min(review_time_, now + kShortageReviewInterval);
+  is_settled_ = voters.empty() || are_lists_equivalent(voters, list_voters(node_.get_log().get_config()));
+  if (is_settled_) voters.clear();
+  if (!are_lists_equivalent(voters, node_.get_requested_voters())) {
+    node_.request_voters(std::move(voters));
+    request_time_ = now;
+    return now;
+  }
+  return review_time_;
+}
+
+// Returns an empty list if no set of voters would have a healthy majority.
+ServerList VoterMaintainer::choose_voters(TimePoint now) {
+  std::erase_if(excluded_until_, [&](const auto& entry) { return entry.second <= now; });
+  ServerList failed_voters;
+  ServerList candidates = list_retained_voters(now, failed_voters);
+  for (const proto::ServerRef& server : node_.get_requested_voters()) {
+    const ServerId server_id = get_server_id(server);
+    if (is_voter(node_.get_log().get_config(), server_id)) continue;
+    if (is_eligible(server_id) && (now < request_time_ + kCatchUpTimeout || node_.is_caught_up(server_id))) {
+      candidates.push_back(server);
+    } else {
+      FEDPOOL_COVER("consensus.new_voter_abandoned");
+      excluded_until_[server_id] = now + kExclusionDuration;
+    }
+  }
+  for (const proto::ServerRef& server : preferred_servers_) {
+    if (is_eligible(get_server_id(server))) candidates.push_back(server);
+  }
+  const auto get_rank = [&](const proto::ServerRef& server) {
+    const ServerId server_id = get_server_id(server);
+    return std::tuple(contains_server(preferred_servers_, server_id), server_id == get_server_id(*node_.get_leader()),
+                      is_voter(node_.get_log().get_config(), server_id),
+                      contains_server(node_.get_requested_voters(), server_id), server.server_id() * tie_breaker_);
+  };
+  std::ranges::sort(candidates, std::greater(), get_rank);
+  add_sampled_servers(candidates);
+
+  // A failed voter stays if there is no replacement, because it may return.
+  ServerList voters = select_voters(failed_voters, select_voters(candidates));
+  size_t healthy_count = 0;
+  for (proto::ServerRef& voter : voters) {
+    voter = peers_.get_current_reference(voter);
+    healthy_count += node_.is_follower_healthy(get_server_id(voter)) ? 1 : 0;
+  }
+  return 2 * healthy_count > voters.size() ? voters : ServerList();
+}
+
+ServerList VoterMaintainer::list_retained_voters(TimePoint now, ServerList& failed_voters) {
+  ServerList voters;
+  std::map<ServerId, TimePoint> previous_times = std::exchange(unhealthy_since_, {});
+  for (const proto::ServerRef& voter : node_.get_log().get_config().voters()) {
+    const ServerId server_id = get_server_id(voter);
+    if (is_leaving(server_id)) {
+      excluded_until_[server_id] = now + kExclusionDuration;
+      continue;
+    }
+    TimePoint deadline = TimePoint::max();
+    if (!node_.is_follower_healthy(server_id)) {
+      unhealthy_since_.insert(previous_times.extract(server_id));
+      deadline = unhealthy_since_.try_emplace(server_id, now).first->second + kReplacementDelay;
+    }
+    if (now < deadline) {
+      voters.push_back(voter);
+      review_time_ = std::min(review_time_, deadline);
+    } else {
+      failed_voters.push_back(voter);
+      excluded_until_[server_id] = now + kExclusionDuration;
+    }
+  }
+  return voters;
+}
+
+// Samples from gossip for as long as that adds a voter or spreads the voters over more racks.
+void VoterMaintainer::add_sampled_servers(ServerList& candidates) {
+  for (int64_t rack_limit = 1; rack_limit <= static_cast<int64_t>(kVoterCount);) {
+    const ServerList voters = select_voters(candidates);
+    const auto is_within_limit = [&](const auto& voter) {
+      return count_rack_servers(voters, voter.rack()) <= rack_limit;
+    };
+    if (voters.size() == kVoterCount && std::all_of(voters.begin(), voters.end(), is_within_limit)) return;
+    const std::vector<proto::ServerRecord> sample = membership_.sample_candidates({
+        .count = 1,
+        .is_rack_permitted = [&](const std::string& rack) { return count_rack_servers(voters, rack) < rack_limit; },
+        .is_server_permitted =
+            [&](const proto::ServerRecord& record) {
+              const ServerId server_id = get_server_id(record.server());
+              return is_eligible(server_id) && !contains_server(candidates, server_id);
+            },
+    });
+    if (sample.empty()) {
+      ++rack_limit;
+    } else {
+      candidates.push_back(sample.front().server());
+    }
+  }
+}
+
+// Whether the server is not a voter and may become one.
+bool VoterMaintainer::is_eligible(ServerId server_id) const {
+  return !is_voter(node_.get_log().get_config(), server_id) && !excluded_until_.contains(server_id) &&
+         !is_leaving(server_id) && node_.is_follower_healthy(server_id);
+}
+
+bool VoterMaintainer::is_leaving(ServerId server_id) const {
+  const PeerState* state = peers_.find_state(server_id);
+  return state != nullptr && (state->is_draining || state->is_removed || state->is_replaced);
+}
+
+}  // namespace fedpool::consensus

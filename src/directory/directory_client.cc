@@ -1,0 +1,203 @@
+#include "directory/directory_client.h"
+
+#include <fmt/core.h>
+
+#include "base/test_hooks.h"
+#include "consensus/leader_client.h"
+#include "directory/directory.pb.h"
+#include "directory/layout_finder.h"
+#include "rpc/hedged_call.h"
+
+namespace fedpool::directory {
+namespace {
+
+// Covers several elections.
+constexpr Duration kLeaderTimeout = 8s;
+constexpr Duration kPromptTimeout = 300ms;
+// The voters are looked up again at this interval.
+constexpr Duration kAttemptTimeout = 3s;
+constexpr Duration kRetryDelay = 200ms;
+// How long the news of an initialization may take to reach a server.
+constexpr Duration kGossipTimeout = 2s;
+constexpr rpc::HedgeOptions kStaleReadOptions = {.delay = 25ms, .timeout = 500ms};
+
+}  // namespace
+
+class DirectoryClient::Implementation {
+ public:
+  Implementation(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> join_addresses)
+      : runtime_(runtime),
+        endpoint_(endpoint),
+        join_addresses_(std::move(join_addresses)),
+        finder_(runtime, endpoint) {}
+
+  Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name) {
+    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name);
+    if (answer && answer->is_from_manager()) co_return std::move(*answer->mutable_layout());
+
+    // Only a pool that nothing else finds is worth waiting for an election of the directory.
+    Status error;
+    for (const Duration timeout : {Duration(0), kLeaderTimeout}) {
+      const Result<proto::PoolRef> pool = co_await find_pool(pool_name, timeout);
+      error = pool.status();
+      if (absl::IsNotFound(error)) finder_.forget_pool(pool_name);
+      if (!error.ok() && !absl::IsUnavailable(error)) co_return error;
+      if (pool.ok()) {
+        if (answer && answer->layout().pool_id() != pool->pool_id()) answer.reset();
+        LayoutAnswer other = co_await finder_.query_voters(*pool);
+        if (!answer || (other && other->layout().revision() >= answer->layout().revision())) answer = std::move(other);
+      }
+      proto::PoolRef name_only;
+      name_only.set_name(pool_name);
+      if (!answer) answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only));
+      if (answer) co_return std::move(*answer->mutable_layout());
+      if (pool.ok()) co_return absl::UnavailableError(fmt::format("no server of pool '{}' answers", pool_name));
+    }
+    co_return error;
+  }
+
+  // Waits up to `timeout` for a leader if no voter knows the pool.
+  Task<Result<proto::PoolRef>> find_pool(std::string pool_name, Duration timeout) {
+    proto::FindPoolRequest request;
+    request.set_name(pool_name);
+    const auto response = co_await run_query(request, timeout, [](const auto& answer) { return answer.has_pool(); });
+    FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+    if (!response->has_pool()) co_return absl::NotFoundError(fmt::format("pool '{}' does not exist", pool_name));
+    co_return response->pool();
+  }
+
+  // Returns a prompt answer of the leader, else a stale answer that satisfies `is_usable`, else the leader's answer
+  // within `timeout`.
+  template <typename Request, typename Predicate>
+  Task<Result<typename Request::Response>> run_query(Request request, Duration timeout, Predicate is_usable) {
+    auto response = co_await call_leader(request, kPromptTimeout);
+    if (!absl::IsUnavailable(response.status()) || !leader_client_) co_return response;
+    FEDPOOL_COVER("directory.stale_read");
+    Request stale_request = request;
+    stale_request.set_is_stale_allowed(true);
+    auto stale = co_await rpc::call_any(runtime_, endpoint_, list_voter_addresses(), stale_request, kStaleReadOptions);
+    if (stale.ok() && is_usable(*stale)) co_return stale;
+    if (timeout > 0s) response = co_await call_leader(request, timeout);
+    co_return response;
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_leader(Request request, Duration timeout) {
+    if (is_location_stale_) FEDPOOL_CO_RETURN_IF_ERROR(co_await locate_directory());
+    const TimePoint deadline = runtime_.get_time() + timeout;
+    while (true) {
+      auto response = co_await leader_client_->call_leader(request, std::min(kAttemptTimeout, timeout));
+      is_location_stale_ = absl::IsUnavailable(response.status());
+      if (!is_location_stale_) co_return response;
+      if (runtime_.get_time() + kPromptTimeout >= deadline) {
+        co_return absl::UnavailableError("the directory is unavailable: " + get_message(response.status()));
+      }
+      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(kRetryDelay));
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await locate_directory());
+    }
+  }
+
+  Task<> wait_for_initialization() {
+    const TimePoint deadline = runtime_.get_time() + kGossipTimeout;
+    while (!leader_client_ && runtime_.get_time() < deadline &&
+           absl::IsFailedPrecondition(co_await locate_directory())) {
+      co_await sleep_for(runtime_, kRetryDelay);
+    }
+  }
+
+ private:
+  // Succeeds if any location is known afterwards.
+  Task<Status> locate_directory() {
+    const auto response = co_await make_fleet_client().get_cluster_record();
+    if (response.ok() && response->cluster().cluster_id() != 0) {
+      const auto& voters = response->cluster().directory_voters();
+      if (!leader_client_) {
+        leader_client_.emplace(runtime_, endpoint_, consensus::GroupId{response->cluster().cluster_id()},
+                               std::vector<proto::ServerRef>());
+      }
+      leader_client_->add_voters({voters.begin(), voters.end()});
+      is_location_stale_ = false;
+    }
+    if (leader_client_) co_return absl::OkStatus();
+    if (absl::IsDeadlineExceeded(response.status())) co_return absl::UnavailableError(response.status().message());
+    FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+    co_return absl::FailedPreconditionError("the cluster is not initialized; run 'fedpool cluster init'");
+  }
+
+  // The directory's voters keep a long-running client connected after its join addresses have left the cluster.
+  [[nodiscard]] membership::FleetClient make_fleet_client() const {
+    return {runtime_, endpoint_, list_voter_addresses(join_addresses_)};
+  }
+
+  [[nodiscard]] std::vector<Address> list_voter_addresses(std::vector<Address> addresses = {}) const {
+    if (!leader_client_) return addresses;
+    for (const proto::ServerRef& voter : leader_client_->get_voters()) addresses.push_back(voter.address());
+    return addresses;
+  }
+
+  Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
+  std::vector<Address> join_addresses_;
+  std::optional<consensus::LeaderClient> leader_client_;
+  bool is_location_stale_ = true;
+  LayoutFinder finder_;
+};
+
+DirectoryClient::DirectoryClient(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> join_addresses)
+    : implementation_(std::make_unique<Implementation>(runtime, endpoint, std::move(join_addresses))) {}
+
+DirectoryClient::~DirectoryClient() = default;
+
+Task<Result<proto::PoolLayout>> DirectoryClient::fetch_layout(std::string pool_name) {
+  return implementation_->fetch_layout(std::move(pool_name));
+}
+
+Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools() {
+  std::vector<proto::PoolRef> pools;
+  proto::ListDirectoryRequest request;
+  while (true) {
+    auto page = co_await implementation_->run_query(request, kLeaderTimeout, [](const auto& /*page*/) { return true; });
+    FEDPOOL_CO_RETURN_IF_ERROR(page.status());
+    for (proto::PoolRef& pool : *page->mutable_pools()) pools.push_back(std::move(pool));
+    if (!page->has_more() || page->pools().empty()) co_return pools;
+    request.set_after_name(pools.back().name());
+  }
+}
+
+Task<Result<std::vector<std::string>>> DirectoryClient::list_pool_names() {
+  const auto pools = co_await list_pools();
+  FEDPOOL_CO_RETURN_IF_ERROR(pools.status());
+  std::vector<std::string> names;
+  for (const proto::PoolRef& pool : *pools) names.push_back(pool.name());
+  co_return names;
+}
+
+Task<Result<proto::PoolRef>> DirectoryClient::find_pool(std::string pool_name) {
+  return implementation_->find_pool(std::move(pool_name), kLeaderTimeout);
+}
+
+Task<Result<proto::PoolRef>> DirectoryClient::find_pool_by_id(PoolId pool_id) {
+  proto::FindPoolRequest request;
+  request.set_pool_id(to_number(pool_id));
+  const auto response = co_await implementation_->call_leader(request, kLeaderTimeout);
+  FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+  if (response->has_pool()) co_return response->pool();
+  if (response->is_deleted()) co_return absl::NotFoundError(fmt::format("pool {:016x} was deleted", request.pool_id()));
+  co_return absl::FailedPreconditionError(fmt::format("pool {:016x} is not registered", request.pool_id()));
+}
+
+Task<Status> DirectoryClient::register_pool(proto::PoolRef pool, uint64_t revision) {
+  proto::RegisterPoolRequest request;
+  *request.mutable_pool() = std::move(pool);
+  request.set_revision(revision);
+  co_await implementation_->wait_for_initialization();
+  co_return (co_await implementation_->call_leader(request, kLeaderTimeout)).status();
+}
+
+Task<Status> DirectoryClient::unregister_pool(PoolId pool_id) {
+  proto::UnregisterPoolRequest request;
+  request.set_pool_id(to_number(pool_id));
+  co_return (co_await implementation_->call_leader(request, kLeaderTimeout)).status();
+}
+
+}  // namespace fedpool::directory

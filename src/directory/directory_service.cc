@@ -1,0 +1,209 @@
+#include "directory/directory_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "directory/directory_state.h"
+
+namespace fedpool::directory {
+namespace {
+
+constexpr Duration kReservationDuration = 6s;
+// Much shorter, so that the directory exists before the reservations of the other servers end.
+constexpr Duration kMaxCreationDelay = 2s;
+constexpr size_t kReservedPeerCount = 8;
+// The version of a cluster record is the leader's term followed by a counter of this width.
+constexpr int kVersionCounterBits = 20;
+
+class DirectoryReplica final : public consensus::StateMachine {
+ public:
+  DirectoryReplica(consensus::Group& group, membership::Membership& membership)
+      : group_(group), membership_(membership) {
+    publish_voters();
+  }
+
+  Result<std::string> apply_command(std::string_view bytes) override {
+    FEDPOOL_RETURN_IF_ERROR(state_.apply_command(parse_stored_message<proto::DirectoryCommand>(bytes)));
+    return std::string();
+  }
+  [[nodiscard]] std::string save_snapshot() const override { return state_.make_snapshot().SerializeAsString(); }
+  void restore_snapshot(std::string_view bytes) override {
+    state_ = DirectoryState(parse_stored_message<proto::DirectorySnapshot>(bytes));
+  }
+  void start_leading(uint64_t term) override {
+    version_ = term << kVersionCounterBits;
+    publish_voters();
+  }
+  void stop_leading() override {}
+  void handle_voter_change() override {
+    if (group_.is_leader()) publish_voters();
+  }
+
+  [[nodiscard]] const DirectoryState& get_state() const { return state_; }
+
+ private:
+  template <typename Message>
+  static Message parse_stored_message(std::string_view bytes) {
+    Message message;
+    FEDPOOL_CHECK(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "malformed {}",
+                  message.GetTypeName());
+    return message;
+  }
+
+  void publish_voters() {
+    proto::ClusterRecord record;
+    record.set_cluster_id(to_number(group_.get_id()));
+    record.set_version(++version_);
+    for (const proto::ServerRef& voter : group_.get_voters()) *record.add_directory_voters() = voter;
+    if (const Status status = membership_.publish_cluster_record(record); !status.ok()) {
+      log_error("this server holds the directory of another cluster: {}", get_message(status));
+    }
+  }
+
+  consensus::Group& group_;
+  membership::Membership& membership_;
+  DirectoryState state_;
+  uint64_t version_ = 0;
+};
+
+class Service final : public DirectoryService {
+ public:
+  Service(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership, consensus::GroupHost& host,
+          std::vector<Address> join_addresses)
+      : runtime_(runtime), membership_(membership), host_(host), join_addresses_(std::move(join_addresses)) {
+    registrations_.push_back(host.register_kind(consensus::GroupKind::kDirectory, [this](consensus::Group& group) {
+      return std::make_unique<DirectoryReplica>(group, membership_);
+    }));
+    serve_method(endpoint, &Service::register_pool);
+    serve_method(endpoint, &Service::unregister_pool);
+    serve_method(endpoint, &Service::run_query<proto::FindPoolRequest>);
+    serve_method(endpoint, &Service::run_query<proto::ListDirectoryRequest>);
+    serve_method(endpoint, &Service::reserve_initialization);
+    serve_method(endpoint, &Service::create_directory);
+    serve_method(endpoint, &Service::accept_announcement);
+  }
+
+ private:
+  template <typename Request>
+  using Reply = Task<Result<typename Request::Response>>;
+
+  template <typename Request>
+  void serve_method(rpc::Endpoint& endpoint, Reply<Request> (Service::*handler)(Request)) {
+    registrations_.push_back(
+        endpoint.serve<Request>([this, handler](Request request) { return (this->*handler)(std::move(request)); }));
+  }
+
+  Reply<proto::RegisterPoolRequest> register_pool(proto::RegisterPoolRequest request) {
+    proto::DirectoryCommand command;
+    *command.mutable_register_pool() = std::move(request);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await run_command(std::move(command)));
+    co_return proto::RegisterPoolRequest::Response();
+  }
+
+  Reply<proto::UnregisterPoolRequest> unregister_pool(proto::UnregisterPoolRequest request) {
+    proto::DirectoryCommand command;
+    *command.mutable_unregister_pool() = std::move(request);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await run_command(std::move(command)));
+    co_return proto::UnregisterPoolRequest::Response();
+  }
+
+  Task<Status> run_command(proto::DirectoryCommand command) {
+    const Result<consensus::Group*> group = find_group();
+    FEDPOOL_CO_RETURN_IF_ERROR(group.status());
+    // Every manager registers its pool after each election, so most commands change nothing.
+    if (get_state(**group).is_redundant(command)) {
+      const Result<const DirectoryState*> state = co_await read_state(false);
+      FEDPOOL_CO_RETURN_IF_ERROR(state.status());
+      co_return (*state)->is_redundant(command) ? absl::OkStatus()
+                                                : absl::UnavailableError("the directory has changed");
+    }
+    co_return (co_await (*group)->propose_command(command.SerializeAsString())).status();
+  }
+
+  template <typename Request>
+  Reply<Request> run_query(Request request) {
+    const Result<const DirectoryState*> state = co_await read_state(request.is_stale_allowed());
+    FEDPOOL_CO_RETURN_IF_ERROR(state.status());
+    co_return (*state)->answer_query(request);
+  }
+
+  // The result is valid until the caller's next suspension point.
+  Task<Result<const DirectoryState*>> read_state(bool is_stale_allowed) {
+    Result<consensus::Group*> group = find_group();
+    if (group.ok() && !is_stale_allowed) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await (*group)->confirm_leadership());
+      group = find_group();
+    }
+    FEDPOOL_CO_RETURN_IF_ERROR(group.status());
+    co_return &get_state(**group);
+  }
+
+  Result<consensus::Group*> find_group() {
+    consensus::Group* group = host_.find_group(consensus::GroupId{membership_.get_cluster_record().cluster_id()});
+    if (group == nullptr) return absl::UnavailableError("this server is not a voter of the directory");
+    return group;
+  }
+
+  static const DirectoryState& get_state(consensus::Group& group) {
+    return static_cast<DirectoryReplica&>(group.get_state_machine()).get_state();
+  }
+
+  Reply<proto::ReserveInitRequest> reserve_initialization(proto::ReserveInitRequest request) {
+    const TimePoint now = runtime_.get_time();
+    if (!is_creating_ && (reserved_cluster_id_ == 0 || reserved_cluster_id_ == request.cluster_id() ||
+                          now >= reservation_time_ + kReservationDuration)) {
+      reserved_cluster_id_ = request.is_release() ? 0 : request.cluster_id();
+      reservation_time_ = now;
+    }
+    proto::ReserveInitRequest::Response response;
+    *response.mutable_cluster() = membership_.get_cluster_record();
+    response.set_reserved_cluster_id(reserved_cluster_id_);
+    response.mutable_peer_addresses()->Assign(join_addresses_.begin(), join_addresses_.end());
+    for (const proto::ServerRecord& record : membership_.sample_candidates({.count = kReservedPeerCount})) {
+      response.add_peer_addresses(record.server().address());
+    }
+    co_return response;
+  }
+
+  Reply<proto::CreateDirectoryRequest> create_directory(proto::CreateDirectoryRequest request) {
+    if (membership_.get_cluster_record().cluster_id() == 0) {
+      if (is_creating_ || request.cluster_id() == 0 || reserved_cluster_id_ != request.cluster_id() ||
+          runtime_.get_time() > reservation_time_ + kMaxCreationDelay) {
+        co_return absl::AbortedError("the reservation for this initialization has ended");
+      }
+      is_creating_ = true;
+      const absl::Cleanup finish_creation = [this] { is_creating_ = false; };
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await host_.create_group(consensus::GroupId{request.cluster_id()},
+                                                             consensus::GroupKind::kDirectory, "", {}));
+    }
+    proto::CreateDirectoryRequest::Response response;
+    *response.mutable_cluster() = membership_.get_cluster_record();
+    co_return response;
+  }
+
+  Reply<proto::AnnounceClusterRequest> accept_announcement(proto::AnnounceClusterRequest request) {
+    FEDPOOL_CO_RETURN_IF_ERROR(membership_.publish_cluster_record(request.cluster()));
+    co_return proto::AnnounceClusterRequest::Response();
+  }
+
+  Runtime& runtime_;
+  membership::Membership& membership_;
+  consensus::GroupHost& host_;
+  std::vector<Address> join_addresses_;
+  uint64_t reserved_cluster_id_ = 0;
+  TimePoint reservation_time_;
+  bool is_creating_ = false;
+  std::vector<rpc::Registration> registrations_;
+};
+
+}  // namespace
+
+std::unique_ptr<DirectoryService> start_directory_service(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                          membership::Membership& membership,
+                                                          consensus::GroupHost& host,
+                                                          std::vector<Address> join_addresses) {
+  return std::make_unique<Service>(runtime, endpoint, membership, host, std::move(join_addresses));
+}
+
+}  // namespace fedpool::directory

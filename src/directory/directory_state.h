@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "directory/directory.pb.h"
+
+namespace fedpool::directory {
+
+// The replicated map from pool names to voters. Deterministic; performs no I/O.
+class DirectoryState {
+ public:
+  DirectoryState() = default;
+  explicit DirectoryState(const proto::DirectorySnapshot& snapshot);
+
+  // A command that fails changes nothing.
+  Status apply_command(const proto::DirectoryCommand& command);
+  // Whether apply_command() would succeed without a change that matters.
+  [[nodiscard]] bool is_redundant(const proto::DirectoryCommand& command) const;
+
+  [[nodiscard]] proto::FindPoolRequest::Response answer_query(const proto::FindPoolRequest& request) const;
+  [[nodiscard]] proto::ListDirectoryRequest::Response answer_query(const proto::ListDirectoryRequest& request) const;
+  [[nodiscard]] proto::DirectorySnapshot make_snapshot() const;
+
+ private:
+  Status register_pool(const proto::RegisterPoolRequest& request);
+  void unregister_pool(PoolId pool_id);
+  [[nodiscard]] bool is_deleted(PoolId pool_id) const;
+
+  std::map<std::string, proto::RegisterPoolRequest> registrations_by_name_;
+  std::map<PoolId, std::string> names_by_id_;
+  std::deque<PoolId> deleted_pool_ids_;
+};
+
+}  // namespace fedpool::directory

@@ -1,0 +1,79 @@
+#include "directory/layout_finder.h"
+
+#include "base/test_hooks.h"
+#include "rpc/gathered_call.h"
+#include "rpc/hedged_call.h"
+
+namespace fedpool::directory {
+namespace {
+
+// A server that is not the manager first merges the parts of the layout that other members hold.
+constexpr rpc::GatherOptions kQueryOptions = {.hedge_delay = 25ms, .grace_period = 50ms, .timeout = 1s};
+constexpr rpc::HedgeOptions kSearchOptions = {.delay = 5ms, .timeout = 1s};
+constexpr size_t kSearchBatchSize = 512;
+constexpr size_t kMaxAddressesPerPool = 12;
+
+}  // namespace
+
+Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name) {
+  const auto entry = locations_by_name_.find(pool_name);
+  if (entry == locations_by_name_.end()) co_return std::nullopt;
+  co_return co_await query_servers(pool_name, entry->second);
+}
+
+Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool) {
+  Location location{.pool_id = pool.pool_id()};
+  for (const proto::ServerRef& voter : pool.voters()) location.addresses.push_back(voter.address());
+  return query_servers(pool.name(), std::move(location));
+}
+
+Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, proto::PoolRef pool) {
+  FEDPOOL_COVER("directory.fleet_searched");
+  auto servers = (co_await fleet.list_servers()).value_or(std::vector<proto::ServerRecord>());
+  std::ranges::sort(servers, {}, [](const proto::ServerRecord& record) { return record.liveness(); });
+  proto::GetPoolLayoutRequest request;
+  request.set_pool_id(pool.pool_id());
+  request.set_name(pool.name());
+  for (size_t index = 0; index < servers.size();) {
+    std::vector<Address> batch;
+    while (index < servers.size() && batch.size() < kSearchBatchSize)
+      batch.push_back(servers[index++].server().address());
+    auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions);
+    if (!response.ok() || !response->has_layout()) continue;
+    remember_location(pool.name(), response->layout(), {});
+    LayoutAnswer answer = co_await query_known_servers(pool.name());
+    if (answer && answer->layout().revision() >= response->layout().revision()) co_return answer;
+    co_return *std::move(response);
+  }
+  co_return std::nullopt;
+}
+
+Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location location) {
+  proto::GetPoolLayoutRequest request;
+  request.set_pool_id(location.pool_id);
+  auto result =
+      co_await rpc::gather_responses(runtime_, endpoint_, std::move(location.addresses), request, kQueryOptions,
+                                     [](const auto& response) { return response.is_from_manager(); });
+  const auto best = std::ranges::max_element(result.responses, {}, [](const auto& entry) {
+    return std::pair(entry.second.is_from_manager(), entry.second.layout().revision());
+  });
+  if (best == result.responses.end() || !best->second.has_layout()) co_return std::nullopt;
+  remember_location(pool_name, best->second.layout(), {best->first});
+  co_return std::move(best->second);
+}
+
+void LayoutFinder::remember_location(const std::string& pool_name, const proto::PoolLayout& layout,
+                                     std::vector<Address> addresses) {
+  const auto add_server = [&](const proto::ServerRef& server) {
+    if (addresses.size() < kMaxAddressesPerPool && std::ranges::count(addresses, server.address()) == 0) {
+      addresses.push_back(server.address());
+    }
+  };
+  for (const proto::ServerRef& voter : layout.voters()) add_server(voter);
+  for (const proto::ShardConfig& shard : layout.shards()) {
+    for (const proto::ShardMember& replica : shard.replicas()) add_server(replica.server());
+  }
+  locations_by_name_[pool_name] = {layout.pool_id(), std::move(addresses)};
+}
+
+}  // namespace fedpool::directory

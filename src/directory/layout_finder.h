@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "membership/fleet_client.h"
+#include "pool/pool.pb.h"
+
+namespace fedpool::directory {
+
+using LayoutAnswer = std::optional<proto::GetPoolLayoutRequest::Response>;
+
+// Asks servers for a pool's layout without the directory, and remembers the voters and members of each pool found.
+// Each query returns the manager's answer if it is prompt, otherwise the highest revision, or nullopt.
+class LayoutFinder {
+ public:
+  LayoutFinder(Runtime& runtime, rpc::Endpoint& endpoint) : runtime_(runtime), endpoint_(endpoint) {}
+
+  // Asks the servers of the last layout found under this name.
+  Task<LayoutAnswer> query_known_servers(std::string pool_name);
+  Task<LayoutAnswer> query_voters(proto::PoolRef pool);
+  // Asks every server until one knows the pool. pool.pool_id() may be 0.
+  Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool);
+  void forget_pool(const std::string& pool_name) { locations_by_name_.erase(pool_name); }
+
+ private:
+  struct Location {
+    uint64_t pool_id = 0;
+    std::vector<Address> addresses;  // The presumed manager first.
+  };
+
+  Task<LayoutAnswer> query_servers(std::string pool_name, Location location);
+  void remember_location(const std::string& pool_name, const proto::PoolLayout& layout, std::vector<Address> addresses);
+
+  Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
+  std::map<std::string, Location> locations_by_name_;
+};
+
+}  // namespace fedpool::directory

@@ -170,7 +170,9 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
       std::min(kMaxFirstSampleSize, (kCandidatesPerGrant * grant_count) << std::min(request.miss_count, 2U));
   const std::set<std::string> preferred_racks =
       choose_preferred_racks(request, membership_.get_rack_summaries(), random);
-  if (request.purpose == Purpose::kRebalance) {
+  if (request.destination) {
+    collector.add_candidate(*request.destination);
+  } else if (request.purpose == Purpose::kRebalance) {
     collector.add_sample(membership_, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
   } else {
     collector.add_sample(membership_, {.count = sample_size, .is_rack_permitted = [&](const std::string& rack) {
@@ -187,7 +189,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     plan = make_plan(request, collector.get_bids(), random);
     const bool may_improve = round == 0 && (plan.max_utilization > kAcceptableUtilization || plan.is_standby_missing);
     const bool may_widen = round + 1 < kMaxRoundCount || sample_size < std::min(grant_count, kMaxSampleSize);
-    if ((plan.placement.shortfall.empty() && !may_improve) || !may_widen) break;
+    if ((plan.placement.shortfall.empty() && !may_improve) || !may_widen || request.destination) break;
     sample_size *= 2;
     collector.add_sample(membership_, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
   }

@@ -21,10 +21,7 @@ constexpr Duration kPathLatency = 500us;
 constexpr double kUnsteeredReadFraction = 0.25;
 constexpr double kTailProbability = 0.01;
 
-constexpr double kImbalanceWeight = 1;
-constexpr double kAbs = 0.3;
-constexpr double kPow = 3;
-constexpr double kLatencyWeight = 0.02;
+constexpr double kUnusedSpeedPrice = 0.02;
 constexpr double kLatencyRiskPrice = 0.25;
 
 // Rounds down to one significant digit, or two below 2, which bounds the number of classes.
@@ -84,11 +81,16 @@ bool keeps_latency(const proto::Bid& bid, const proto::Grant& grant) {
                      [&](const auto& other) { return other.p99_us() <= grant.p99_us() || is_met(other.p99_us()); });
 }
 
-double get_capacity_utilization(const proto::Bid& bid) {
-  return static_cast<double>(bid.granted_bytes()) / static_cast<double>(bid.sellable_bytes());
+double get_capacity_utilization(const proto::Bid& bid, const proto::Grant& replica) {
+  return static_cast<double>(bid.granted_bytes() + replica.capacity_bytes()) /
+         static_cast<double>(bid.sellable_bytes());
 }
 
-// Returns the device utilization after the worst failure of one covered rack.
+double get_iops_utilization(const proto::Bid& bid, const proto::Grant& replica) {
+  return (bid.granted_iops() + replica.iops()) / bid.sellable_iops();
+}
+
+// Returns the fraction of the ungranted IOPS that the worst failure of one covered rack would use.
 double compute_standby_price(const proto::Bid& bid, const proto::Grant& grant) {
   double failover_iops = 0;
   for (const auto& load : bid.standby_loads()) {
@@ -104,21 +106,20 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
   const double capacity_step = capacity_bytes / static_cast<double>(bid.sellable_bytes());
   const double iops_step = grant.iops() / bid.sellable_iops();
   if (capacity_step + iops_step == 0) return get_utilization(bid);
-  const double capacity = get_capacity_utilization(bid) + capacity_step;
-  const double iops = bid.granted_iops() / bid.sellable_iops() + iops_step;
+  const double capacity = get_capacity_utilization(bid, grant);
+  const double iops = get_iops_utilization(bid, grant);
 
   const double iops_weight = grant.iops() / (grant.iops() + capacity_bytes * iops_per_byte);
-  const double scarcity = std::lerp(std::pow(capacity, kPow), std::pow(iops, kPow), iops_weight);
+  const double scarcity = std::lerp(capacity * capacity * capacity, iops * iops * iops, iops_weight);
   // A server that runs out of one resource strands the rest of the other.
-  const double imbalance = capacity - iops;
-  const double old_imbalance = imbalance - capacity_step + iops_step;
-  const double stranding = (kImbalanceWeight * (imbalance * imbalance - old_imbalance * old_imbalance) +
-                            kAbs * (std::abs(imbalance) - std::abs(old_imbalance))) /
-                           (capacity_step + iops_step);
+  const auto get_stranding_cost = [](double imbalance) { return std::abs(imbalance) + imbalance * imbalance; };
+  const double stranding =
+      (get_stranding_cost(capacity - iops) - get_stranding_cost(capacity - capacity_step - iops + iops_step)) /
+      (capacity_step + iops_step);
   // Lax pools leave the fast disks to those that need them.
   const double unused_speed =
       std::log1p(static_cast<double>(grant.p99_us()) / static_cast<double>(bid.device_latency_us() + 1000) / 100);
-  return scarcity + stranding + kLatencyWeight * unused_speed;
+  return scarcity + stranding + kUnusedSpeedPrice * unused_speed;
 }
 
 }  // namespace
@@ -194,8 +195,8 @@ Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t 
          from_seconds(std::max(1.0, wait) / bid.device_iops());
 }
 
-double get_utilization(const proto::Bid& bid) {
-  return std::max(get_capacity_utilization(bid), bid.granted_iops() / bid.sellable_iops());
+double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
+  return std::max(get_capacity_utilization(bid, replica), get_iops_utilization(bid, replica));
 }
 
 double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {

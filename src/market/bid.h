@@ -27,8 +27,8 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
 // Duration::max() if the queue is unstable.
 Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t p99_us);
 
-// Returns the higher of the granted fractions of the sellable capacity and IOPS.
-double get_utilization(const proto::Bid& bid);
+// Returns the higher of the granted fractions of the sellable capacity and IOPS, including `replica`.
+double get_utilization(const proto::Bid& bid, const proto::Grant& replica = proto::Grant::default_instance());
 
 // Returns the marginal cost of admitting `grant`, per unit of its size; comparable among the bids for one grant.
 // `iops_per_byte` is the ratio in which the fleet has the two resources.

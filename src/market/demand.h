@@ -43,11 +43,19 @@ struct PlacementRequest {
   std::set<ServerId> excluded_servers;
   // Consecutive earlier attempts that ended in a shortfall or a rejected award. Widens the sample, and escalates.
   uint32_t miss_count = 0;
+  // If set, the only candidate.
+  std::optional<proto::ServerRef> destination;
+};
+
+struct RankedBid {
+  std::string server_name;
+  double price = 0;
 };
 
 struct Assignment {
   proto::ServerRef server;
   proto::Grant grant;
+  std::vector<RankedBid> bids;  // For display: the winner, then the next best.
 };
 
 struct Placement {

@@ -16,6 +16,9 @@ namespace {
 // Surcharges that bound a pool's copysets and the number of pools that a rack failure touches.
 constexpr double kNewServerPrice = 0.02;
 constexpr double kNewRackPrice = 0.1;
+// Repairs come in storms, in which many managers see the same bids. So claiming a large part of what a server has
+// left costs extra.
+constexpr double kContentionPrice = 3;
 // A voluntary move must leave the destination this much less utilized than the source, so no move is ever reversed.
 constexpr double kRebalanceMargin = 0.25;
 constexpr double kMinRebalanceUtilization = 0.6;
@@ -23,6 +26,7 @@ constexpr double kMinRebalanceUtilization = 0.6;
 constexpr uint32_t kMissesBeforeReducedIops = 20;
 constexpr size_t kMaxEvictionsPerReplica = 4;
 constexpr size_t kMaxEvictionSearches = 8;
+constexpr size_t kRankedBidCount = 3;
 
 bool has_equal_amounts(const proto::Grant& left, const proto::Grant& right) {
   return left.capacity_bytes() == right.capacity_bytes() && left.iops() == right.iops() &&
@@ -43,6 +47,7 @@ struct Bidder {
   Rack* rack = nullptr;
   std::vector<const proto::Grant*> movable_grants;
   bool is_member = false;
+  double offered_utilization = 0;
   // For one more replica of the shard that is being planned.
   Rejection rejection = Rejection::kNone;
   double price = 0;
@@ -64,7 +69,8 @@ class Planner {
           {.bid = bid,
            .rack = &racks_[bid.server().rack()],
            .movable_grants = {response.movable_grants().pointer_begin(), response.movable_grants().pointer_end()},
-           .is_member = member_ids.contains(bid.server().server_id())});
+           .is_member = member_ids.contains(bid.server().server_id()),
+           .offered_utilization = get_utilization(bid)});
       sellable_iops += bid.sellable_iops();
       sellable_bytes += static_cast<double>(bid.sellable_bytes());
     }
@@ -103,7 +109,11 @@ class Planner {
 
   void update_price(Bidder& bidder) const {
     bidder.rejection = check_admission(bidder.bid, shard_->grant, get_priority(request_.purpose));
-    if (bidder.rejection == Rejection::kNone) bidder.price = compute_price(bidder.bid, shard_->grant, iops_per_byte_);
+    if (bidder.rejection != Rejection::kNone) return;
+    bidder.price = compute_price(bidder.bid, shard_->grant, iops_per_byte_);
+    if (request_.purpose == Purpose::kGrowth) return;
+    const double claimed = get_utilization(bidder.bid, shard_->grant) - bidder.offered_utilization;
+    bidder.price += kContentionPrice * claimed / std::max(1e-6, 1 - bidder.offered_utilization);
   }
 
   [[nodiscard]] bool is_leaving(const Bidder& bidder) const {
@@ -117,17 +127,17 @@ class Planner {
   // `get_price` returns infinity for a bidder that is not permitted. Returns nullptr if none is.
   template <typename PriceFunction>
   Bidder* find_cheapest(PriceFunction get_price) {
-    Bidder* cheapest = nullptr;
-    double lowest_price = INFINITY;
+    ranking_.clear();
     for (Bidder& bidder : bidders_) {
       const double price =
           get_price(bidder) + (bidder.is_member ? 0 : kNewServerPrice) + (bidder.rack->has_member ? 0 : kNewRackPrice);
-      if (price < lowest_price) {
-        cheapest = &bidder;
-        lowest_price = price;
-      }
+      if (std::isfinite(price)) ranking_.emplace_back(price, &bidder);
     }
-    return cheapest;
+    const size_t ranked_count = std::min(ranking_.size(), kRankedBidCount);
+    std::ranges::partial_sort(ranking_, ranking_.begin() + ranked_count, {},
+                              [](const auto& entry) { return entry.first; });
+    ranking_.resize(ranked_count);
+    return ranking_.empty() ? nullptr : ranking_.front().second;
   }
 
   void assign_grant(Bidder& bidder, proto::Grant grant) {
@@ -142,7 +152,8 @@ class Planner {
       replicas_.push_back(bidder.bid.server());
       plan_.max_utilization = std::max(plan_.max_utilization, get_utilization(bidder.bid));
     }
-    plan_.placement.assignments.push_back({bidder.bid.server(), std::move(grant)});
+    Assignment& assignment = plan_.placement.assignments.emplace_back(bidder.bid.server(), std::move(grant));
+    for (const auto& [price, ranked] : ranking_) assignment.bids.push_back({ranked->bid.server().name(), price});
   }
 
   // Returns the utilization that a destination must stay below.
@@ -155,13 +166,10 @@ class Planner {
 
   bool place_replica() {
     const double utilization_limit = get_utilization_limit();
-    const auto is_below_limit = [&](proto::Bid bid) {
-      add_grant(bid, shard_->grant);
-      return get_utilization(bid) < utilization_limit;
-    };
+
     Bidder* winner = find_cheapest([&](const Bidder& bidder) -> double {
       if (bidder.rejection != Rejection::kNone || !may_hold_replica(bidder)) return INFINITY;
-      if (std::isfinite(utilization_limit) && !is_below_limit(bidder.bid)) return INFINITY;
+      if (get_utilization(bidder.bid, shard_->grant) >= utilization_limit) return INFINITY;
       // A standby in the winner's rack would have to move to another.
       return bidder.price + (bidder.rack->has_standby ? 2 * kNewRackPrice : 0);
     });
@@ -316,6 +324,7 @@ class Planner {
   std::vector<Bidder> bidders_;
   double iops_per_byte_ = 0;
   Plan plan_;
+  std::vector<std::pair<double, Bidder*>> ranking_;  // The best prices of the last find_cheapest().
 
   const ShardDemand* shard_ = nullptr;
   std::vector<proto::ServerRef> replicas_;  // Of shard_: retained and assigned.

@@ -1,0 +1,114 @@
+#include "market_model/model_pools.h"
+#include "market_model/workloads.h"
+#include "simulation/runtime/status_matchers.h"
+
+namespace fedpool::market {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Generation kGeneration{kGiB, 1000, 1ms};
+
+class AuctionTest : public testing::Test {
+ protected:
+  void add_racks(int rack_count, int servers_per_rack) {
+    for (int index = 0; index < rack_count * servers_per_rack; ++index)
+      fleet.add_server(kGeneration, fmt::format("rack-{}", index % rack_count));
+    fleet.publish_offers();
+  }
+
+  static ShardDemand make_demand(uint64_t capacity_bytes, uint64_t iops, uint32_t copies, Duration p99 = 1s) {
+    return {.grant = make_replica_grant(PoolId{1}, 0, make_target(capacity_bytes, iops, p99, copies, 100),
+                                        capacity_bytes, 1),
+            .replica_count = copies};
+  }
+
+  Placement plan_placement(const PlacementRequest& request) {
+    return fleet.get_simulation().run_task(fleet.get_auction().plan_placement(request));
+  }
+
+  Fleet fleet{1};
+};
+
+TEST_F(AuctionTest, UsesDistinctRacksSkipsSilentServersAndReservesNothing) {
+  add_racks(5, 3);
+  fleet.fail_rack("rack-0");
+  ShardDemand demand = make_demand(kMiB, 10, 3);
+  demand.standby_count = 1;
+  std::vector<std::string> racks;
+  for (const Assignment& assignment : plan_placement({.shards = {demand}}).assignments)
+    racks.push_back(assignment.server.rack());
+  EXPECT_THAT(racks, testing::UnorderedElementsAre("rack-1", "rack-2", "rack-3", "rack-4"));
+  EXPECT_EQ(fleet.get_totals().granted_bytes(), 0);
+}
+
+TEST_F(AuctionTest, PlacesAStandbyBesideEachReplicaIfNoRackIsLeft) {
+  add_racks(3, 2);
+  ShardDemand demand = make_demand(kMiB, 10, 3);
+  demand.standby_count = 1;
+  demand.allows_standby_per_rack = true;
+  std::set<uint64_t> server_ids;
+  for (const Assignment& assignment : plan_placement({.shards = {demand}}).assignments)
+    server_ids.insert(assignment.server.server_id());
+  EXPECT_THAT(server_ids, SizeIs(6));
+}
+
+TEST_F(AuctionTest, NamesTheShortfall) {
+  add_racks(3, 2);
+  EXPECT_THAT(plan_placement({.shards = {make_demand(kMiB, 1, 4)}}).shortfall,
+              HasSubstr("4 copies need 4 racks, but only 3"));
+  EXPECT_THAT(plan_placement({.shards = {make_demand(kGiB, 1, 3)}}).shortfall, HasSubstr("6 are short of capacity"));
+  EXPECT_THAT(plan_placement({.shards = {make_demand(kMiB, 999, 3)}}).shortfall, HasSubstr("lower --iops"));
+  EXPECT_THAT(plan_placement({.shards = {make_demand(kMiB, 1, 3, 1ms)}}).shortfall, HasSubstr("raise --p99"));
+}
+
+TEST_F(AuctionTest, RepairRestoresRedundancyBeforeIops) {
+  add_racks(1, 1);
+  const Placement placement =
+      plan_placement({.purpose = Purpose::kRepair, .shards = {make_demand(kMiB, 2000, 1)}, .miss_count = 1});
+  ASSERT_THAT(placement.assignments, SizeIs(1));
+  EXPECT_EQ(placement.assignments[0].grant.iops(), 950);
+  EXPECT_THAT(placement.shortfall, HasSubstr("short of IOPS"));
+}
+
+TEST_F(AuctionTest, RebalancesOnlyWhileTheGainIsClear) {
+  add_racks(1, 1);
+  PlacementRequest request{.shards = std::vector(9, make_demand(100 * kMiB, 1, 1))};
+  const Placement initial = plan_placement(request);
+  fleet.get_simulation().run_task(fleet.get_auction().award_grants({}, Purpose::kGrowth, initial.assignments));
+  request.purpose = Purpose::kRebalance;
+  request.destination = fleet.add_server(kGeneration, "rack-0");
+  for (ShardDemand& shard : request.shards) shard.leaving_server = initial.assignments[0].server;
+  EXPECT_THAT(plan_placement(request).assignments, SizeIs(3));
+}
+
+TEST_F(AuctionTest, RepairMakesRoomWhenOnlyAForbiddenRackHasSpace) {
+  add_racks(2, 1);
+  ModelPools pools(fleet);
+  ASSERT_THAT(pools.create_pools({make_target(40 * kMiB, 10, 1s, 2, 50), make_target(1840 * kMiB, 10, 1s, 1, 50)}, 1),
+              IsEmpty());
+  fleet.add_server(kGeneration, "rack-2");
+  fleet.publish_offers();
+  ASSERT_THAT(pools.create_pools({make_target(970 * kMiB, 10, 1s, 1, 50)}, 1), IsEmpty());
+  fleet.add_server({2 * kGiB, 1000, 1ms}, "rack-1");
+  const RepairReport report = pools.repair_rack("rack-0");
+  EXPECT_EQ(report.unplaced_count, 0);
+  EXPECT_GT(report.evicted_count, 0);
+}
+
+TEST(Packing, MixedFleetsSellTheirTargetsAndAbsorbARackFailure) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    Fleet fleet(seed);
+    const auto targets = seed % 2 == 0 ? build_busy_repair_fleet(fleet) : build_rack_failure_fleet(fleet);
+    ModelPools pools(fleet);
+    ASSERT_THAT(pools.create_pools(targets, 8), IsEmpty());
+    const RepairReport report = pools.repair_rack("rack-4");
+    EXPECT_GT(report.lost_count, 0);
+    EXPECT_EQ(report.unplaced_count + report.reduced_count, 0) << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace fedpool::market

@@ -1,0 +1,188 @@
+#include "market/ledger.h"
+
+#include <cmath>
+
+#include "simulation/runtime/device.h"
+#include "simulation/runtime/memory_metadata_store.h"
+#include "simulation/runtime/status_matchers.h"
+
+namespace fedpool::market {
+namespace {
+
+using absl::StatusCode;
+using simulation::has_error;
+using testing::ElementsAre;
+
+constexpr uint64_t kServerId = 7;
+constexpr uint64_t kPoolId = 9;
+
+proto::Grant make_grant(uint64_t grant_id, uint64_t capacity_mib, double iops, Duration p99 = 1s) {
+  proto::Grant grant;
+  grant.set_grant_id(grant_id);
+  grant.set_pool_id(kPoolId);
+  grant.set_capacity_bytes(capacity_mib * kMiB);
+  grant.set_iops(iops);
+  grant.set_write_iops(iops);
+  grant.set_p99_us(p99 / 1us);
+  return grant;
+}
+
+template <typename Request>
+Request make_request(uint64_t term, uint64_t log_index) {
+  Request request;
+  request.set_server_id(kServerId);
+  request.set_pool_id(kPoolId);
+  request.mutable_stamp()->set_term(term);
+  request.mutable_stamp()->set_log_index(log_index);
+  return request;
+}
+
+proto::AwardRequest make_award(const std::vector<proto::Grant>& grants, uint64_t term = 1, uint64_t log_index = 1) {
+  auto request = make_request<proto::AwardRequest>(term, log_index);
+  request.mutable_grants()->Add(grants.begin(), grants.end());
+  return request;
+}
+
+proto::ReleaseRequest make_release(uint64_t grant_id, uint64_t log_index) {
+  auto request = make_request<proto::ReleaseRequest>(1, log_index);
+  request.add_grant_ids(grant_id);
+  return request;
+}
+
+// The ledger sells 98 MiB and 950 IOPS.
+class LedgerTest : public testing::Test {
+ protected:
+  LedgerTest() { EXPECT_OK(restart_ledger()); }
+
+  Status restart_ledger() {
+    LedgerOptions options{.capacity_bytes = 100 * kMiB, .profile = profile};
+    options.server.set_server_id(kServerId);
+    return ledger.emplace(process, metadata, *shaper, options).load();
+  }
+
+  std::vector<std::string> get_rejections(const proto::AwardRequest& request) {
+    const auto response = simulation.run_task(ledger->award_grants(request)).value();
+    return {response.rejection_reasons().begin(), response.rejection_reasons().end()};
+  }
+
+  simulation::Simulation simulation;
+  simulation::SimulatedProcess& process = simulation.add_process("server");
+  simulation::SimulatedDevice device{process};
+  simulation::MemoryMetadataStore metadata{process};
+  DeviceProfile profile{1000, 100.0 * kMiB, 1ms};
+  std::unique_ptr<shaper::Shaper> shaper = shaper::make_shaper(process, device, profile);
+  std::optional<Ledger> ledger;
+  TaskScope tasks;
+};
+
+TEST_F(LedgerTest, AdmitsOnlyWhatFitsAndNamesTheResource) {
+  EXPECT_THAT(get_rejections(make_award(
+                  {make_grant(1, 60, 500), make_grant(2, 39, 1), make_grant(3, 1, 451), make_grant(4, 38, 450)})),
+              ElementsAre("", "short of capacity", "short of IOPS", ""));
+}
+
+TEST_F(LedgerTest, ConcurrentAwardsDoNotOvercommit) {
+  for (uint64_t grant_id = 1; grant_id <= 50; ++grant_id) {
+    tasks.spawn([this, grant_id]() -> Task<> {
+      EXPECT_OK(co_await ledger->award_grants(make_award({make_grant(grant_id, 10, 1)})));
+    });
+  }
+  simulation.advance_time(1s);
+  ASSERT_OK(restart_ledger());
+  EXPECT_EQ(ledger->get_bid().granted_bytes(), 90 * kMiB);
+}
+
+TEST_F(LedgerTest, RepeatedAndShrinkingAwardsSucceedOnADrainingServer) {
+  ASSERT_THAT(get_rejections(make_award({make_grant(1, 90, 900)})), ElementsAre(""));
+  ASSERT_OK(simulation.run_task(ledger->set_draining(true)));
+  ASSERT_OK(restart_ledger());
+  EXPECT_THAT(get_rejections(make_award({make_grant(1, 90, 900), make_grant(2, 1, 1)})),
+              ElementsAre("", "draining or slow"));
+  EXPECT_THAT(get_rejections(make_award({make_grant(1, 50, 100)})), ElementsAre(""));
+  EXPECT_EQ(ledger->get_bid().granted_iops(), 100);
+}
+
+TEST_F(LedgerTest, RejectedResizeKeepsTheOldAmounts) {
+  get_rejections(make_award({make_grant(1, 50, 100)}));
+  EXPECT_THAT(get_rejections(make_award({make_grant(1, 99, 100), make_grant(2, 49, 1)})),
+              ElementsAre("short of capacity", "short of capacity"));
+  EXPECT_EQ(ledger->get_bid().granted_bytes(), 50 * kMiB);
+}
+
+TEST_F(LedgerTest, LateAwardDoesNotResurrectAReleasedGrant) {
+  ASSERT_OK(simulation.run_task(ledger->release_grants(make_release(1, 6))));
+  ASSERT_OK(restart_ledger());
+  EXPECT_THAT(simulation.run_task(ledger->award_grants(make_award({make_grant(1, 1, 1)}, 1, 5))),
+              has_error(StatusCode::kAborted));
+  EXPECT_TRUE(ledger->get_grants().empty());
+}
+
+TEST_F(LedgerTest, DeposedManagerCannotResize) {
+  get_rejections(make_award({make_grant(1, 50, 1)}, 2, 3));
+  EXPECT_THAT(simulation.run_task(ledger->award_grants(make_award({make_grant(1, 1, 1)}, 1, 9))),
+              has_error(StatusCode::kAborted));
+}
+
+TEST_F(LedgerTest, FreesAGrantOnlyAfterItsDataIsDeleted) {
+  get_rejections(make_award({make_grant(1, 90, 1)}));
+  ledger->set_hooks({.on_release = [&](proto::Grant /*grant*/) -> Task<> { co_await sleep_for(process, 1s); }});
+  tasks.spawn([&]() -> Task<> { EXPECT_OK(co_await ledger->release_grants(make_release(1, 1))); });
+  EXPECT_THAT(get_rejections(make_award({make_grant(2, 90, 1)})), ElementsAre("short of capacity"));
+  simulation.advance_time(2s);
+  EXPECT_THAT(get_rejections(make_award({make_grant(2, 90, 1)})), ElementsAre(""));
+}
+
+TEST_F(LedgerTest, OnlyARepairMayPutLatencyAtRisk) {
+  ASSERT_THAT(get_rejections(make_award({make_grant(1, 1, 800, 20ms)})), ElementsAre(""));
+  // This grant would meet its own target, but delay the first beyond 20 ms.
+  proto::AwardRequest request = make_award({make_grant(2, 1, 140, 10ms)});
+  EXPECT_THAT(get_rejections(request), ElementsAre("unable to keep the p99 latency"));
+  request.set_priority(proto::GRANT_PRIORITY_REPAIR);
+  EXPECT_THAT(get_rejections(request), ElementsAre(""));
+}
+
+TEST_F(LedgerTest, GrowthYieldsToAPendingRepair) {
+  get_rejections(make_award({make_grant(1, 1, 1)}));
+  ledger->request_eviction(GrantId{1});
+  EXPECT_THAT(get_rejections(make_award({make_grant(2, 1, 1)})), ElementsAre("reserved for a pending repair"));
+  simulation.advance_time(10s);
+  EXPECT_THAT(get_rejections(make_award({make_grant(2, 1, 1)})), ElementsAre(""));
+}
+
+TEST_F(LedgerTest, OldDiskRejectsAForgottenGrantWhoseSpaceWasSoldAgain) {
+  const auto old_entries = metadata.get_entries();
+  get_rejections(make_award({make_grant(1, 90, 1)}));
+  metadata.restore_entries(old_entries);
+  ASSERT_OK(restart_ledger());
+  EXPECT_THAT(get_rejections(make_award({make_grant(2, 90, 1), make_grant(1, 90, 1)})),
+              ElementsAre("", "short of capacity"));
+}
+
+TEST_F(LedgerTest, InvalidOrFailedAwardChangesNothing) {
+  const auto award = [&](const proto::AwardRequest& request) {
+    return simulation.run_task(ledger->award_grants(request));
+  };
+  EXPECT_THAT(award(make_award({make_grant(1, 1, 1), make_grant(2, 1, NAN)})),
+              has_error(StatusCode::kInvalidArgument, "iops=nan"));
+  EXPECT_THAT(award(make_award({make_grant(1, 1, 1), make_grant(1, 1, 1)})),
+              has_error(StatusCode::kInvalidArgument, "repeated"));
+  proto::AwardRequest request = make_award({make_grant(1, 1, 1)});
+  metadata.set_commit_error(absl::ResourceExhaustedError("metadata is full"));
+  EXPECT_THAT(award(request), has_error(StatusCode::kResourceExhausted));
+  request.set_server_id(kServerId + 1);
+  EXPECT_THAT(award(request), has_error(StatusCode::kNotFound));
+  EXPECT_EQ(ledger->get_bid().granted_bytes(), 0);
+  EXPECT_TRUE(ledger->get_grants().empty());
+}
+
+TEST_F(LedgerTest, BoundsTheStampsOfFormerPools) {
+  proto::ReleaseRequest request = make_release(1, 1);
+  for (uint64_t pool_id = 1; pool_id <= 1000; ++pool_id) {
+    request.set_pool_id(pool_id);
+    ASSERT_OK(simulation.run_task(ledger->release_grants(request)));
+  }
+  EXPECT_EQ(metadata.get_entries().size(), 256);
+}
+
+}  // namespace
+}  // namespace fedpool::market

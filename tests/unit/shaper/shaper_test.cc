@@ -1,0 +1,144 @@
+#include "shaper/shaper.h"
+
+#include "runtime/emulated_device.h"
+#include "simulation/runtime/device.h"
+#include "simulation/runtime/status_matchers.h"
+
+namespace fedpool::shaper {
+namespace {
+
+constexpr DeviceProfile kDeclaredProfile{1000, 100.0 * kMiB, 700us};
+constexpr PoolId kStrictPool{1};
+constexpr PoolId kOtherPool{2};
+constexpr Duration kRunTime = 10s;
+
+using Latencies = std::vector<Duration>;
+
+double get_iops(const Latencies& latencies) { return static_cast<double>(latencies.size()) / to_seconds(kRunTime); }
+
+double get_p99_ms(Latencies latencies) {
+  std::ranges::sort(latencies);
+  return to_seconds(latencies.at(latencies.size() * 99 / 100)) * 1000;
+}
+
+// A shaper on a device that is `speed` times as fast as declared.
+struct ShapedDevice {
+  explicit ShapedDevice(double speed = 1)
+      : emulated(
+            process, backing,
+            {kDeclaredProfile.iops * speed, 10.0 * kGiB, from_seconds(to_seconds(kDeclaredProfile.latency) / speed)}) {
+    shaper->set_share(kStrictPool, {400, 10ms});
+    shaper->set_share(kOtherPool, {500, 100ms});
+  }
+
+  Task<> run_request(PoolId pool_id, IoClass io_class, Latencies& latencies) {
+    const TimePoint start_time = process.get_time();
+    const Result<Permit> permit = co_await shaper->acquire_permit({pool_id, io_class, kBlockBytes});
+    if (!permit.ok()) co_return;
+    EXPECT_OK(co_await shaper->get_metered_device().read(0, kBlockBytes));
+    latencies.push_back(process.get_time() - start_time);
+  }
+
+  const Latencies& start_open_loop(PoolId pool_id, double iops) {
+    Latencies& latencies = results.emplace_back();
+    tasks.spawn([=, this, &latencies]() -> Task<> {
+      while (true) {
+        co_await sleep_for(process, from_seconds(std::exponential_distribution(iops)(process.get_random())));
+        tasks.spawn(run_request(pool_id, IoClass::kWithinBudget, latencies));
+      }
+    });
+    return latencies;
+  }
+
+  const Latencies& start_closed_loop(PoolId pool_id, IoClass io_class, int depth) {
+    Latencies& latencies = results.emplace_back();
+    for (int index = 0; index < depth; ++index) {
+      tasks.spawn([=, this, &latencies]() -> Task<> {
+        while (true) co_await run_request(pool_id, io_class, latencies);
+      });
+    }
+    return latencies;
+  }
+
+  simulation::Simulation simulation;
+  simulation::SimulatedProcess& process = simulation.add_process("server");
+  simulation::SimulatedDevice backing{process};
+  EmulatedDevice emulated;
+  std::unique_ptr<Shaper> shaper = make_shaper(process, emulated, kDeclaredProfile);
+  std::deque<Latencies> results;
+  TaskScope tasks;
+};
+
+TEST(Shaper, SaturatingTrafficOfAnyClassKeepsAnotherPoolsLatencyAndFillsTheDevice) {
+  for (const IoClass io_class : {IoClass::kWithinBudget, IoClass::kRepair, IoClass::kAboveBudget, IoClass::kScrub}) {
+    ShapedDevice device;
+    const Latencies& strict = device.start_open_loop(kStrictPool, 350);
+    const Latencies& other = device.start_closed_loop(kOtherPool, io_class, 200);
+    device.simulation.advance_time(kRunTime);
+    EXPECT_LT(get_p99_ms(strict), 10);
+    EXPECT_GT(get_iops(strict) + get_iops(other), 980);
+    EXPECT_FALSE(device.shaper->get_device_health().is_slow);
+  }
+}
+
+TEST(Shaper, SharesIdleTimeEquallyWhateverTheQueueDepth) {
+  ShapedDevice device;
+  const Latencies& shallow = device.start_closed_loop(kStrictPool, IoClass::kAboveBudget, 4);
+  const Latencies& deep = device.start_closed_loop(kOtherPool, IoClass::kAboveBudget, 400);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_NEAR(get_iops(shallow), get_iops(deep), 25);
+  EXPECT_NEAR(device.shaper->get_pool_counters(kOtherPool).delivered_units[static_cast<size_t>(IoClass::kAboveBudget)],
+              deep.size(), 4);
+}
+
+TEST(Shaper, RepairKeepsItsFloorUnderTenantOverload) {
+  ShapedDevice device;
+  device.start_closed_loop(kOtherPool, IoClass::kWithinBudget, 100);
+  const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_NEAR(get_iops(repair), 20, 3);
+}
+
+TEST(Shaper, UsesADeviceThatIsFasterThanDeclared) {
+  for (const IoClass io_class : {IoClass::kWithinBudget, IoClass::kAboveBudget}) {
+    ShapedDevice device(20);
+    const Latencies& latencies = device.start_closed_loop(kOtherPool, io_class, 64);
+    device.simulation.advance_time(kRunTime);
+    EXPECT_GT(get_iops(latencies), 19000);
+  }
+}
+
+TEST(Shaper, DetectsASlowDeviceAndKeepsItBusy) {
+  ShapedDevice device(0.1);
+  const Latencies& latencies = device.start_closed_loop(kOtherPool, IoClass::kWithinBudget, 64);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_GT(get_iops(latencies), 98);
+  EXPECT_TRUE(device.shaper->get_device_health().is_slow);
+}
+
+TEST(Shaper, DetectsAStallAndItsEnd) {
+  ShapedDevice device;
+  device.start_open_loop(kStrictPool, 10);
+  for (const bool is_stalled : {true, false}) {
+    device.backing.set_stalled(is_stalled);
+    device.simulation.advance_time(kRunTime);
+    EXPECT_EQ(device.shaper->get_device_health().is_stalled, is_stalled);
+  }
+}
+
+TEST(Shaper, BoundsEachPoolsQueueAndRecoversFromCancellation) {
+  ShapedDevice device;
+  Latencies& latencies = device.results.emplace_back();
+  for (int index = 0; index < 5000; ++index)
+    device.tasks.spawn(device.run_request(kOtherPool, IoClass::kAboveBudget, latencies));
+  device.tasks.spawn(device.run_request(kStrictPool, IoClass::kAboveBudget, latencies));
+  EXPECT_GT(device.shaper->get_pool_counters(kOtherPool).rejected_count, 0);
+  EXPECT_EQ(device.shaper->get_pool_counters(kStrictPool).rejected_count, 0);
+  device.tasks.cancel_all();
+  EXPECT_LT(device.shaper->get_expected_latency(kOtherPool), 3ms);
+  EXPECT_OK(
+      device.simulation.run_task(device.shaper->acquire_permit({kOtherPool, IoClass::kAboveBudget, kBlockBytes})));
+}
+
+}  // namespace
+}  // namespace fedpool::shaper

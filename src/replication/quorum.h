@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -8,14 +7,11 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "replication/layout.pb.h"
+#include "replication/member_set.h"
 
 namespace fedpool::replication {
 
 inline constexpr size_t kMaxCopies = 5;
-inline constexpr size_t kMaxMembers = 16;
-
-// Bit i stands for ShardQuorum::get_members()[i].
-using MemberSet = std::bitset<kMaxMembers>;
 
 // Checks a config received from a peer against the limits that ShardQuorum requires.
 Status validate_config(const proto::ShardConfig& config);

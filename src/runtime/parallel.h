@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/status.h"
 #include "base/task_scope.h"
 #include "runtime/condition.h"
 
@@ -20,6 +21,18 @@ Task<> run_in_parallel(Scheduler& scheduler, size_t count, size_t max_concurrenc
     });
   }
   while (!workers.is_empty()) co_await worker_finished.wait();
+}
+
+// As run_in_parallel(), for a `function` that returns Task<Status>. Starts no further call after a failure, and returns
+// the first failure.
+template <typename Function>
+Task<Status> run_until_failure(Scheduler& scheduler, size_t count, size_t max_concurrency, Function function) {
+  if (count == 1) co_return co_await function(0);
+  Status status;
+  co_await run_in_parallel(scheduler, count, max_concurrency, [&](size_t index) -> Task<> {
+    if (status.ok()) status.Update(co_await function(index));
+  });
+  co_return status;
 }
 
 }  // namespace fedpool

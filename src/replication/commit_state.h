@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/replication.pb.h"
+#include "store/extent.h"
+
+namespace fedpool::replication {
+
+// What is known about the outcome of the writes to one volume within one shard. Every field is a fact that stays true,
+// so states merge in any order.
+//
+// A version within a seal is void: its write was either stored again under a later epoch, or never acknowledged or
+// read. Any other version up to the watermark is settled: a majority holds it or a higher one.
+class CommitState {
+ public:
+  [[nodiscard]] Version get_watermark() const { return watermark_; }
+  // Sorted and disjoint.
+  [[nodiscard]] const std::vector<VersionRange>& get_seals() const { return seals_; }
+  [[nodiscard]] bool is_void(Version version) const;
+  [[nodiscard]] bool is_settled(Version version) const { return version <= watermark_ && !is_void(version); }
+
+  void advance_watermark(Version watermark) { watermark_ = std::max(watermark_, watermark); }
+  void add_seal(VersionRange seal);
+  // Requires that a majority has overwritten every void version up to `floor` that any member holds.
+  void drop_seals(Version floor);
+
+  void merge(const proto::CommitState& other);
+  [[nodiscard]] proto::CommitState to_message() const;
+
+ private:
+  void normalize_seals();
+
+  Version watermark_;
+  Version seal_floor_;
+  std::vector<VersionRange> seals_;
+};
+
+}  // namespace fedpool::replication

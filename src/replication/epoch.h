@@ -1,0 +1,25 @@
+#pragma once
+
+// An epoch is (config number, counter) in one integer. Members grant each epoch to one gateway only, and none of them
+// forgets a grant within a config, because a restarted server needs a new config. So an epoch has at most one owner.
+// Its writes have sequences from 1.
+
+#include <cstdint>
+
+#include "store/extent.h"
+
+namespace fedpool::replication {
+
+inline constexpr uint64_t kMaxConfigNumber = UINT32_MAX;
+inline constexpr uint64_t kMaxSequence = (uint64_t{1} << 40) - 1;
+
+// Returns the epoch below every owned epoch of the config.
+constexpr uint64_t get_base_epoch(uint64_t config_number) { return config_number << 32; }
+constexpr uint64_t get_config_number(uint64_t epoch) { return epoch >> 32; }
+
+// Returns a version that is above those of all lower epochs and below those of `epoch`.
+constexpr Version get_epoch_start(uint64_t epoch) { return {epoch, 0}; }
+constexpr Version get_epoch_end(uint64_t epoch) { return {epoch, kMaxSequence}; }
+constexpr Version get_config_start(uint64_t config_number) { return get_epoch_start(get_base_epoch(config_number)); }
+
+}  // namespace fedpool::replication

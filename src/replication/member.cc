@@ -1,0 +1,210 @@
+#include "replication/member.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "replication/config_transitions.h"
+#include "replication/epoch.h"
+#include "replication/wire.h"
+
+namespace fedpool::replication {
+namespace {
+
+// Further corrupt blocks are recorded when a later read or scrub finds them again.
+constexpr size_t kMaxSuspectBlocks = 65536;
+
+}  // namespace
+
+Member::Member(MemberContext& context, PoolId pool_id, GrantId grant_id)
+    : context_(context),
+      pool_id_(pool_id),
+      grant_id_(grant_id),
+      shaped_store_(context.runtime, context.store, context.shaper, pool_id),
+      write_completed_(context.runtime),
+      changed_(context.runtime),
+      released_(context.runtime) {}
+
+void Member::apply_config(const proto::ShardConfig& config) {
+  if (is_deactivated_ || PoolId{config.pool_id()} != pool_id_) return;
+  if (quorum_ && (config.number() <= get_config().number() || config.shard_index() != get_config().shard_index())) {
+    return;
+  }
+  if (!validate_config(config).ok()) return;
+  auto quorum = std::make_shared<const ShardQuorum>(config);
+  const std::optional<size_t> index = quorum->find_member(grant_id_);
+  if (!index && !quorum_) return;
+  quorum_ = std::move(quorum);
+  index_ = index;
+  if (index && Incarnation{quorum_->get_members()[*index]->incarnation()} != context_.incarnation) index_.reset();
+  status_.needs_sync = false;
+  if (is_active() && !is_standby() && !is_sync_pending(config)) status_.synced_number = config.number();
+  released_.notify_all();
+  notify_change();
+}
+
+void Member::deactivate() {
+  is_deactivated_ = true;
+  index_.reset();
+}
+
+bool Member::is_current() const {
+  if (!is_active()) return false;
+  if (FEDPOOL_PLANTED_BUG("no_restart_merge") && quorum_->get_replicas()[*index_]) return true;
+  return std::max(get_config().converged_number(), recovered_number_) >=
+         quorum_->get_members()[*index_]->joined_number();
+}
+
+void Member::mark_recovered() {
+  recovered_number_ = get_config().number();
+  notify_change();
+}
+
+void Member::mark_synced() {
+  status_.synced_number = get_config().number();
+  status_.remaining_bytes = 0;
+  mark_recovered();
+}
+
+std::string Member::get_seal_key(std::optional<VolumeId> volume_id) const {
+  return fmt::format("replication/seals/{:016x}/{}", to_number(grant_id_),
+                     volume_id ? std::to_string(to_number(*volume_id)) : "");
+}
+
+VolumeState& Member::get_volume_state(VolumeId volume_id) {
+  const auto [entry, is_new] = volumes_.try_emplace(volume_id);
+  if (is_new) {
+    CommitState& commit_state = entry->second.commit_state;
+    commit_state.advance_watermark(context_.store.get_watermark(get_object_id(volume_id)));
+    proto::CommitState stored;
+    if (stored.ParseFromString(context_.metadata.get_metadata(get_seal_key(volume_id)).value_or(""))) {
+      commit_state.merge(stored);
+    }
+  }
+  return entry->second;
+}
+
+std::set<VolumeId> Member::list_stored_volumes() const {
+  const std::vector<VolumeId> with_blocks = context_.store.list_volumes(grant_id_);
+  std::set<VolumeId> volume_ids(with_blocks.begin(), with_blocks.end());
+  const std::string prefix = get_seal_key(std::nullopt);
+  for (const auto& [key, value] : context_.metadata.list_metadata(prefix)) {
+    if (uint32_t number = 0; absl::SimpleAtoi(key.substr(prefix.size()), &number)) volume_ids.insert(VolumeId{number});
+  }
+  return volume_ids;
+}
+
+void Member::set_volumes(std::vector<VolumeId> volume_ids, VolumeId next_volume_id) {
+  if (next_volume_id < next_volume_id_) return;
+  std::erase_if(volume_ids, [this](VolumeId volume_id) { return is_deleted(volume_id); });
+  std::ranges::sort(volume_ids);
+  if (next_volume_id == next_volume_id_ && volume_ids == live_volume_ids_) return;
+  live_volume_ids_ = std::move(volume_ids);
+  next_volume_id_ = next_volume_id;
+  changed_.notify_all();
+}
+
+bool Member::is_deleted(VolumeId volume_id) const {
+  return volume_id < next_volume_id_ && !std::ranges::binary_search(live_volume_ids_, volume_id);
+}
+
+Version Member::get_handed_off_version() const {
+  return is_standby() ? get_config_start(get_config().converged_number()) : Version{};
+}
+
+ExtentList Member::list_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions) const {
+  versions.after = std::max(versions.after, get_handed_off_version());
+  return context_.store.list_extents(get_object_id(volume_id), blocks, versions, kMaxListedExtents);
+}
+
+Task<Status> Member::write_blocks(store::BlockWrite write) {
+  RunningWrite running{.number = ++write_count_};
+  running_writes_.push_back(running);
+  write.watermark = get_volume_state(write.object_id.volume_id).commit_state.get_watermark();
+  Status status = co_await context_.store.write_blocks(std::move(write));
+  write_completed_.notify_all();
+  co_return status;
+}
+
+Task<Status> Member::write_detached(std::vector<store::BlockWrite> writes) {
+  struct Progress {
+    size_t remaining_count;
+    Condition completed;
+    Status status;
+  };
+  const auto progress = std::make_shared<Progress>(writes.size(), Condition(context_.runtime));
+  for (store::BlockWrite& write : writes) {
+    detached_writes_.spawn([this, progress, write = std::move(write)]() mutable -> Task<> {
+      progress->status.Update(co_await write_blocks(std::move(write)));
+      if (--progress->remaining_count == 0) progress->completed.notify_all();
+    });
+  }
+  while (progress->remaining_count > 0) co_await progress->completed.wait();
+  co_return progress->status;
+}
+
+Task<> Member::wait_for_writes() {
+  const uint64_t last_number = write_count_;
+  while (!running_writes_.empty() && running_writes_.front().number <= last_number) {
+    FEDPOOL_COVER("replication.wait_for_running_write");
+    co_await write_completed_.wait();
+  }
+}
+
+Task<Status> Member::persist_seals(VolumeId volume_id) {
+  proto::CommitState message = get_volume_state(volume_id).commit_state.to_message();
+  message.clear_watermark();
+  store::MetadataChange change{get_seal_key(volume_id)};
+  if (!message.seals().empty()) change.value = message.SerializeAsString();
+  if (context_.metadata.get_metadata(change.key) == change.value) co_return absl::OkStatus();
+  co_return co_await context_.metadata.commit_metadata({std::move(change)});
+}
+
+Task<> Member::delete_volume(VolumeId volume_id) {
+  get_volume_state(volume_id).commit_state.drop_seals(kMaxVersion);
+  Status status = co_await context_.store.discard_blocks(get_object_id(volume_id), kMaxVersion);
+  status.Update(co_await persist_seals(volume_id));
+  if (!status.ok()) log_warning("cannot delete volume_id={}: {}", to_number(volume_id), get_message(status));
+}
+
+Task<Result<store::BlockData>> Member::read_blocks(shaper::IoClass io_class, VolumeId volume_id, BlockRange blocks) {
+  Result<store::BlockData> data = co_await shaped_store_.read_blocks(io_class, get_object_id(volume_id), blocks);
+  if (data.ok() && is_standby()) {
+    const auto is_handed_off = [&](const Extent& extent) { return extent.version <= get_handed_off_version(); };
+    data->extents.erase(std::remove_if(data->extents.begin(), data->extents.end(), is_handed_off), data->extents.end());
+  }
+  if (absl::IsDataLoss(data.status()) && suspect_blocks_.size() < kMaxSuspectBlocks) {
+    const size_t previous_count = suspect_blocks_.size();
+    for (uint64_t block = blocks.begin; block < blocks.end; ++block) suspect_blocks_.emplace(volume_id, block);
+    if (suspect_blocks_.size() != previous_count) notify_change();
+  }
+  co_return data;
+}
+
+ReplicaStatus Member::get_status() const {
+  ReplicaStatus status = status_;
+  status.config_number = is_active() ? get_config().number() : 0;
+  status.is_current = is_current();
+  status.used_bytes = context_.store.get_used_bytes(grant_id_);
+  status.corrupt_block_count = suspect_blocks_.size();
+  return status;
+}
+
+void Member::request_sync() {
+  if (!std::exchange(status_.needs_sync, true)) notify_change();
+}
+
+void Member::add_copied_bytes(uint64_t byte_count) {
+  status_.copied_bytes += byte_count;
+  status_.remaining_bytes -= std::min(status_.remaining_bytes, byte_count);
+}
+
+void Member::notify_change() {
+  changed_.notify_all();
+  if (context_.status_listener && !is_deactivated_) context_.status_listener(pool_id_, grant_id_);
+}
+
+}  // namespace fedpool::replication

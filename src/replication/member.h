@@ -1,0 +1,139 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/task_scope.h"
+#include "replication/commit_state.h"
+#include "replication/quorum.h"
+#include "replication/replica_host.h"
+#include "replication/shaped_store.h"
+#include "rpc/endpoint.h"
+#include "runtime/condition.h"
+#include "runtime/runtime.h"
+#include "store/metadata_store.h"
+
+namespace fedpool::replication {
+
+// What the members on one server share.
+struct MemberContext {
+  Runtime& runtime;
+  rpc::Endpoint& endpoint;
+  store::BlockStore& store;
+  store::MetadataStore& metadata;
+  shaper::Shaper& shaper;
+  Incarnation incarnation;
+  // Returns the used share of the capacity for standbys.
+  std::function<double()> get_standby_usage;
+  std::function<void(PoolId, GrantId)> status_listener;
+};
+
+// A member's state for one volume. Only the seals and, with each write, the watermark are durable.
+struct VolumeState {
+  uint64_t epoch = 0;
+  uint64_t owner_id = 0;
+  rpc::LinkPtr owner_link;  // Null once the owner has released the epoch.
+  CommitState commit_state;
+};
+
+// The state of one replica or standby, and its only path for changing the store.
+class Member {
+ public:
+  Member(MemberContext& context, PoolId pool_id, GrantId grant_id);
+
+  [[nodiscard]] MemberContext& get_context() const { return context_; }
+  [[nodiscard]] PoolId get_pool_id() const { return pool_id_; }
+  [[nodiscard]] GrantId get_grant_id() const { return grant_id_; }
+  [[nodiscard]] store::ObjectId get_object_id(VolumeId volume_id) const { return {grant_id_, volume_id}; }
+  ShapedStore& get_shaped_store() { return shaped_store_; }
+
+  // Ignores a config that is invalid, of another shard, or not newer than the present one.
+  void apply_config(const proto::ShardConfig& config);
+  // Refuses all further requests.
+  void deactivate();
+  // Whether the latest config names this member and incarnation. The accessors of the config require it.
+  [[nodiscard]] bool is_active() const { return index_.has_value(); }
+  [[nodiscard]] bool has_config(uint64_t number) const { return is_active() && get_config().number() == number; }
+  [[nodiscard]] const std::shared_ptr<const ShardQuorum>& get_quorum() const { return quorum_; }
+  [[nodiscard]] const proto::ShardConfig& get_config() const { return quorum_->get_config(); }
+  [[nodiscard]] size_t get_index() const { return *index_; }
+  [[nodiscard]] bool is_standby() const { return is_active() && quorum_->get_standbys()[*index_]; }
+  [[nodiscard]] bool is_current() const;
+  // Records that the replica has caught up under the present config, since its restart or creation.
+  void mark_recovered();
+  // Records that the replica has merged a sync quorum under the present config.
+  void mark_synced();
+
+  // The reference stays valid as long as the member.
+  VolumeState& get_volume_state(VolumeId volume_id);
+  // Returns the volumes with stored blocks or seals, deleted ones included.
+  [[nodiscard]] std::set<VolumeId> list_stored_volumes() const;
+  void set_volumes(std::vector<VolumeId> volume_ids, VolumeId next_volume_id);
+  [[nodiscard]] bool is_deleted(VolumeId volume_id) const;
+
+  // Returns the highest version that a standby has handed off and must no longer report; zero on a replica.
+  [[nodiscard]] Version get_handed_off_version() const;
+  // Returns at most kMaxListedExtents extents.
+  [[nodiscard]] ExtentList list_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions = {}) const;
+
+  // Requires a permit. The caller must not be cancelled while the member exists; see write_detached().
+  Task<Status> write_blocks(store::BlockWrite write);
+  // Runs `writes` concurrently and to completion, even if the caller is cancelled.
+  Task<Status> write_detached(std::vector<store::BlockWrite> writes);
+  // Returns once the writes that have started are complete.
+  Task<> wait_for_writes();
+  Task<Status> persist_seals(VolumeId volume_id);
+  Task<> delete_volume(VolumeId volume_id);
+
+  // Reads through the shaper, and records the range for repair if it is corrupt.
+  Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeId volume_id, BlockRange blocks);
+  // The blocks of failed reads. The caller removes those that it has verified or repaired.
+  std::set<std::pair<VolumeId, uint64_t>>& get_suspect_blocks() { return suspect_blocks_; }
+
+  // The latest config under which this standby stored a write that a replica did not receive.
+  [[nodiscard]] uint64_t get_skipped_number() const { return skipped_number_; }
+  void mark_replica_skipped() { skipped_number_ = get_config().number(); }
+
+  [[nodiscard]] ReplicaStatus get_status() const;
+  void request_sync();
+  void set_remaining_bytes(uint64_t byte_count) { status_.remaining_bytes = byte_count; }
+  void add_copied_bytes(uint64_t byte_count);
+  // Wakes the waiters of get_change_condition() and calls the status listener.
+  void notify_change();
+  Condition& get_change_condition() { return changed_; }
+  // Notified when an owner releases its epoch or the config changes.
+  Condition& get_release_condition() { return released_; }
+
+ private:
+  struct RunningWrite : ListHook {
+    uint64_t number = 0;
+  };
+
+  [[nodiscard]] std::string get_seal_key(std::optional<VolumeId> volume_id) const;
+
+  MemberContext& context_;
+  PoolId pool_id_;
+  GrantId grant_id_;
+  ShapedStore shaped_store_;
+  std::shared_ptr<const ShardQuorum> quorum_;
+  std::optional<size_t> index_;
+  bool is_deactivated_ = false;
+  uint64_t recovered_number_ = 0;
+  uint64_t skipped_number_ = 0;
+  ReplicaStatus status_;
+  std::map<VolumeId, VolumeState> volumes_;
+  std::vector<VolumeId> live_volume_ids_;
+  VolumeId next_volume_id_{};
+  std::set<std::pair<VolumeId, uint64_t>> suspect_blocks_;
+  uint64_t write_count_ = 0;
+  IntrusiveList<RunningWrite> running_writes_;
+  Condition write_completed_;
+  Condition changed_;
+  Condition released_;
+  TaskScope detached_writes_;
+};
+
+using MemberPtr = std::shared_ptr<Member>;
+
+}  // namespace fedpool::replication

@@ -1,0 +1,221 @@
+#include "replication/owner_requests.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "replication/epoch.h"
+
+namespace fedpool::replication {
+namespace {
+
+constexpr Duration kMaxWait = 10s;
+
+TimePoint get_wait_deadline(const Member& member, uint32_t wait_ms) {
+  return member.get_context().runtime.get_time() + std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
+}
+
+ReplyStatus check_epoch(Member& member, VolumeId volume_id, uint64_t epoch) {
+  if (member.get_quorum() && get_config_number(epoch) < member.get_config().number()) return ReplyStatus::kSuperseded;
+  if (!member.has_config(get_config_number(epoch))) return ReplyStatus::kUnavailable;
+  if (member.is_deleted(volume_id)) return ReplyStatus::kVolumeDeleted;
+  return epoch < member.get_volume_state(volume_id).epoch ? ReplyStatus::kSuperseded : ReplyStatus::kOk;
+}
+
+ReplyStatus check_epoch(Member& member, const RequestHeader& header) {
+  return check_epoch(member, header.volume_id, header.version.epoch);
+}
+
+void set_owner(VolumeState& state, uint64_t epoch, uint64_t owner_id, const rpc::LinkPtr& link) {
+  state.epoch = epoch;
+  state.owner_id = owner_id;
+  if (state.owner_link != link) state.owner_link = link;
+}
+
+shaper::IoClass get_io_class(const RequestHeader& header) {
+  return (header.flags & RequestHeader::kAboveBudget) != 0 ? shaper::IoClass::kAboveBudget
+                                                           : shaper::IoClass::kWithinBudget;
+}
+
+ReplyStatus to_reply_status(const Status& status) {
+  switch (status.code()) {
+    case absl::StatusCode::kOk:
+      return ReplyStatus::kOk;
+    case absl::StatusCode::kUnavailable:
+      return ReplyStatus::kOverloaded;
+    case absl::StatusCode::kResourceExhausted:
+      return ReplyStatus::kNoSpace;
+    case absl::StatusCode::kDataLoss:
+      return ReplyStatus::kCorrupt;
+    default:
+      return ReplyStatus::kFailed;
+  }
+}
+
+Task<ReplyStatus> serve_write(Member& member, Request& request) {
+  const RequestHeader& header = request.header;
+  if (compute_block_checksums(request.data) != request.checksums) co_return ReplyStatus::kCorrupt;
+  if (member.is_standby()) {
+    if (!request.data.empty() && member.get_context().get_standby_usage() >= 1) co_return ReplyStatus::kOverloaded;
+    if ((header.flags & RequestHeader::kReplicaSkipped) != 0) member.mark_replica_skipped();
+  }
+  const store::BlockWrite write{member.get_object_id(header.volume_id), header.blocks, header.version,
+                                std::move(request.data), std::move(request.checksums)};
+  bool has_stored_piece = false;
+  // The epoch is checked again under the permit, so that a fence waits only for the device and not for the queue.
+  const auto write_piece = [&](BlockRange piece) -> Task<Status> {
+    if (check_epoch(member, header) != ReplyStatus::kOk) co_return absl::CancelledError();
+    Status status = co_await member.write_blocks(slice_write(write, piece));
+    has_stored_piece |= status.ok();
+    co_return status;
+  };
+  ShapedStore& store = member.get_shaped_store();
+  const Status status =
+      co_await (write.data.empty() ? store.run_with_permit(get_io_class(header), true, 0, write_piece(write.blocks))
+                                   : store.run_pieces(get_io_class(header), true, write.blocks, write_piece));
+  if (!status.ok() && has_stored_piece) co_return ReplyStatus::kFailed;
+  co_return absl::IsCancelled(status) ? check_epoch(member, header) : to_reply_status(status);
+}
+
+// Returns the first kMaxListedExtents extents from `first_block` on that are not settled.
+ExtentList list_tail(const Member& member, VolumeId volume_id, const CommitState& commit_state, uint64_t first_block) {
+  const BlockRange blocks{std::min(first_block, kAllBlocks.end), kAllBlocks.end};
+  const Version watermark = commit_state.get_watermark();
+  ExtentList tail = member.list_extents(volume_id, blocks, {.after = watermark});
+  for (const VersionRange& seal : commit_state.get_seals()) {
+    std::ranges::copy(member.list_extents(volume_id, blocks, {seal.after, std::min(seal.through, watermark)}),
+                      std::back_inserter(tail));
+  }
+  std::ranges::sort(tail, {}, &Extent::blocks);
+  tail.resize(std::min(tail.size(), kMaxListedExtents));
+  return tail;
+}
+
+bool has_other_owner(const VolumeState& state, uint64_t owner_id) {
+  return state.owner_id != owner_id && state.owner_link && !state.owner_link->is_closed();
+}
+
+bool can_grant_epoch(Member& member, const proto::FenceRequest& request) {
+  const VolumeId volume_id{request.volume_id()};
+  if (check_epoch(member, volume_id, request.epoch()) != ReplyStatus::kOk) return false;
+  const VolumeState& state = member.get_volume_state(volume_id);
+  return request.epoch() > state.epoch || request.owner_id() == state.owner_id;
+}
+
+// Asks a connected owner to hand over, and returns whether the requested epoch can then be granted.
+Task<bool> wait_for_handover(Member& member, const VolumeState& state, const proto::FenceRequest& request) {
+  const TimePoint deadline = get_wait_deadline(member, request.wait_ms());
+  uint64_t asked_epoch = 0;
+  while (can_grant_epoch(member, request)) {
+    if (!has_other_owner(state, request.owner_id())) co_return true;
+    if (std::exchange(asked_epoch, state.epoch) != state.epoch) {
+      send_request(*state.owner_link, {.type = FrameType::kReleaseRequest,
+                                       .volume_id = VolumeId{request.volume_id()},
+                                       .grant_id = member.get_grant_id(),
+                                       .owner_id = state.owner_id,
+                                       .version = get_epoch_start(state.epoch)});
+    }
+    if (request.is_forced()) {
+      FEDPOOL_COVER("replication.forced_fence");
+      co_return true;
+    }
+    if (!co_await member.get_release_condition().wait_until(deadline)) break;
+  }
+  co_return false;
+}
+
+void serve_release(Member& member, const RequestHeader& header) {
+  VolumeState& state = member.get_volume_state(header.volume_id);
+  state.commit_state.advance_watermark(header.watermark);
+  if (state.owner_id != header.owner_id || state.epoch > header.version.epoch) return;
+  state.owner_link = nullptr;
+  member.get_release_condition().notify_all();
+}
+
+}  // namespace
+
+Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
+  const RequestHeader& header = request.header;
+  if (header.type == FrameType::kRelease) co_return serve_release(*member, header);
+  store::BlockData blocks;
+  ReplyStatus status = check_epoch(*member, header);
+  if (status == ReplyStatus::kOk) {
+    // Only the gateway that won the epoch sends I/O, so a member that missed its fence follows it.
+    VolumeState& state = member->get_volume_state(header.volume_id);
+    set_owner(state, header.version.epoch, header.owner_id, link);
+    state.commit_state.advance_watermark(header.watermark);
+    if (header.type == FrameType::kWrite) {
+      status = co_await serve_write(*member, request);
+    } else if (header.type == FrameType::kProbe) {
+      blocks.extents = member->list_extents(header.volume_id, header.blocks);
+    } else {
+      Result<store::BlockData> data =
+          co_await member->read_blocks(get_io_class(header), header.volume_id, header.blocks);
+      status = data.ok() ? check_epoch(*member, header) : to_reply_status(data.status());
+      if (status == ReplyStatus::kOk) blocks = *std::move(data);
+    }
+  }
+  const Duration latency = member->get_context().shaper.get_expected_latency(member->get_pool_id());
+  send_reply(*link,
+             {.status = status,
+              .is_current = member->is_current(),
+              .request_id = header.request_id,
+              .expected_latency_ns = static_cast<uint64_t>(latency.count())},
+             blocks);
+}
+
+Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::FenceRequest request,
+                                                        rpc::LinkPtr link) {
+  member.apply_config(request.config());
+  const VolumeId volume_id{request.volume_id()};
+  if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
+  VolumeState& state = member.get_volume_state(volume_id);
+  bool is_granted = co_await wait_for_handover(member, state, request);
+  if (is_granted) {
+    set_owner(state, request.epoch(), request.owner_id(), link);
+    if (!FEDPOOL_PLANTED_BUG("fence_ignores_running_writes")) co_await member.wait_for_writes();
+    is_granted = can_grant_epoch(member, request);
+  }
+  proto::FenceRequest::Response response;
+  if (attach_newer_config(member, request.config(), response)) co_return response;
+  if (!member.is_active()) co_return make_inactive_error(member.get_grant_id());
+  response.set_epoch(state.epoch);
+  response.set_is_granted(is_granted);
+  if (!is_granted) co_return response;
+  state.commit_state.merge(request.commit_state());
+  response.set_is_current(member.is_current());
+  *response.mutable_commit_state() = state.commit_state.to_message();
+  response.set_tail(encode_extents(list_tail(member, volume_id, state.commit_state, request.first_tail_block())));
+  co_return response;
+}
+
+Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::SealRequest request) {
+  const VolumeId volume_id{request.volume_id()};
+  if (!member.is_active()) co_return make_inactive_error(member.get_grant_id());
+  if (check_epoch(member, volume_id, request.epoch()) != ReplyStatus::kOk) {
+    co_return absl::FailedPreconditionError(fmt::format("epoch={:x} is not the member's epoch", request.epoch()));
+  }
+  member.get_volume_state(volume_id).commit_state.merge(request.commit_state());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await member.persist_seals(volume_id));
+  // A sync may have started to store a version that is void from now on; it must be visible to the owner's first read.
+  co_await member.wait_for_writes();
+  co_return proto::SealRequest::Response();
+}
+
+Task<Result<proto::ExchangeConfigRequest::Response>> serve_exchange_config(Member& member,
+                                                                           proto::ExchangeConfigRequest request) {
+  member.apply_config(request.config());
+  const TimePoint deadline = get_wait_deadline(member, request.wait_ms());
+  proto::ExchangeConfigRequest::Response response;
+  while (!attach_newer_config(member, request.config(), response)) {
+    if (!co_await member.get_change_condition().wait_until(deadline)) break;
+  }
+  co_return response;
+}
+
+Status make_inactive_error(GrantId grant_id) {
+  return absl::UnavailableError(fmt::format("grant_id={:016x} is not an active shard member", to_number(grant_id)));
+}
+
+}  // namespace fedpool::replication

@@ -1,0 +1,185 @@
+#include "replication/replica_service.h"
+
+#include "base/log.h"
+#include "replication/owner_requests.h"
+#include "replication/replica_sync.h"
+#include "replication/scrub.h"
+#include "replication/space_reclaim.h"
+#include "replication/sync_requests.h"
+
+namespace fedpool::replication {
+namespace {
+
+constexpr Duration kStandbyCheckInterval = 2s;
+constexpr Duration kScrubPassInterval = 10s;
+
+template <typename Request>
+GrantId get_grant_id(const Request& request) {
+  if constexpr (requires { request.range(); }) {
+    return GrantId{request.range().grant_id()};
+  } else {
+    return GrantId{request.grant_id()};
+  }
+}
+
+class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
+ public:
+  explicit ReplicaService(MemberContext context) : context_(std::move(context)) {
+    context_.get_standby_usage = [this] { return get_standby_usage(); };
+    context_.endpoint.set_frame_handler(this);
+    serve_method<proto::FenceRequest>(serve_fence);
+    serve_method<proto::SealRequest>(serve_seal);
+    serve_method<proto::ExchangeConfigRequest>(serve_exchange_config);
+    serve_method<proto::StartSyncRequest>(serve_start_sync);
+    serve_method<proto::ListExtentsRequest>(serve_list_extents);
+    serve_method<proto::FetchBlocksRequest>(serve_fetch_blocks);
+    tasks_.spawn(check_standbys());
+    tasks_.spawn(scrub_members());
+  }
+
+  ~ReplicaService() override { context_.endpoint.set_frame_handler(nullptr); }
+
+  void add_replica(PoolId pool_id, GrantId grant_id, uint64_t /*capacity_bytes*/) override {
+    Entry& entry = entries_[grant_id];
+    if (entry.member) return;
+    entry.member = std::make_shared<Member>(context_, pool_id, grant_id);
+    entry.tasks.spawn(run_replica_sync(*entry.member));
+    entry.tasks.spawn(run_space_reclaim(*entry.member));
+    entry.tasks.spawn(run_corruption_repair(*entry.member));
+    PoolEntry& pool = pools_[pool_id];
+    pool.members.push_back(entry.member);
+    entry.member->set_volumes(pool.volume_ids, pool.next_volume_id);
+  }
+
+  Task<> remove_replica(GrantId grant_id) override {
+    MemberPtr member = find_member(grant_id);
+    if (member) {
+      member->deactivate();
+      entries_.erase(grant_id);
+      std::vector<MemberPtr>& pool_members = pools_.at(member->get_pool_id()).members;
+      std::erase(pool_members, member);
+      if (pool_members.empty()) pools_.erase(member->get_pool_id());
+    } else {
+      member = std::make_shared<Member>(context_, PoolId{}, grant_id);
+    }
+    co_await member->wait_for_writes();
+    for (const VolumeId volume_id : member->list_stored_volumes()) co_await member->delete_volume(volume_id);
+  }
+
+  void apply_config(const proto::ShardConfig& config) override {
+    const auto pool = pools_.find(PoolId{config.pool_id()});
+    if (pool == pools_.end()) return;
+    for (const MemberPtr& member : pool->second.members) member->apply_config(config);
+  }
+
+  void set_volumes(PoolId pool_id, std::vector<VolumeId> volume_ids, VolumeId next_volume_id) override {
+    const auto pool = pools_.find(pool_id);
+    if (pool == pools_.end()) return;
+    for (const MemberPtr& member : pool->second.members) member->set_volumes(volume_ids, next_volume_id);
+    pool->second.volume_ids = std::move(volume_ids);
+    pool->second.next_volume_id = next_volume_id;
+  }
+
+  void set_standby_capacity(uint64_t capacity_bytes) override { standby_capacity_bytes_ = capacity_bytes; }
+
+  [[nodiscard]] std::optional<ReplicaStatus> get_status(GrantId grant_id) const override {
+    const MemberPtr member = find_member(grant_id);
+    return member ? std::optional(member->get_status()) : std::nullopt;
+  }
+
+  void set_status_listener(std::function<void(PoolId, GrantId)> listener) override {
+    context_.status_listener = std::move(listener);
+  }
+
+ private:
+  struct Entry {
+    MemberPtr member;
+    HandOffPolicy hand_off_policy;
+    TaskScope tasks;
+  };
+
+  struct PoolEntry {
+    std::vector<MemberPtr> members;
+    std::vector<VolumeId> volume_ids;
+    VolumeId next_volume_id{};
+  };
+
+  [[nodiscard]] MemberPtr find_member(GrantId grant_id) const {
+    const auto entry = entries_.find(grant_id);
+    return entry == entries_.end() ? nullptr : entry->second.member;
+  }
+
+  template <typename Request, typename Handler>
+  void serve_method(Handler handler) {
+    using Response = typename Request::Response;
+    registrations_.push_back(
+        context_.endpoint.serve<Request>([this, handler](Request request, rpc::LinkPtr link) -> Task<Result<Response>> {
+          const MemberPtr member = find_member(get_grant_id(request));
+          if (!member) co_return make_inactive_error(get_grant_id(request));
+          if constexpr (std::is_invocable_v<Handler, Member&, Request>) {
+            co_return co_await handler(*member, std::move(request));
+          } else {
+            co_return co_await handler(*member, std::move(request), std::move(link));
+          }
+        }));
+  }
+
+  void handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) override {
+    std::optional<Request> request = parse_request(header, std::move(payload));
+    if (!request || request->header.type == FrameType::kReleaseRequest) {
+      return log_debug("discarded a malformed data frame with header_bytes={}", header.size());
+    }
+    const bool is_ping = request->header.type == FrameType::kPing;
+    if (MemberPtr member = is_ping ? nullptr : find_member(request->header.grant_id)) {
+      return tasks_.spawn(serve_frame(std::move(member), link, *std::move(request)));
+    }
+    send_reply(*link, {.status = is_ping ? ReplyStatus::kOk : ReplyStatus::kUnavailable,
+                       .request_id = request->header.request_id});
+  }
+
+  void handle_link_close(const rpc::LinkPtr& /*link*/) override {}
+
+  [[nodiscard]] double get_standby_usage() const {
+    uint64_t used_bytes = 0;
+    for (const auto& [grant_id, entry] : entries_) {
+      if (entry.member->is_standby()) used_bytes += context_.store.get_used_bytes(grant_id);
+    }
+    return static_cast<double>(used_bytes + 1) / (static_cast<double>(standby_capacity_bytes_) + 1);
+  }
+
+  Task<> check_standbys() {
+    while (true) {
+      co_await sleep_for(context_.runtime, kStandbyCheckInterval);
+      for (auto& [grant_id, entry] : entries_) entry.hand_off_policy.check_standby(*entry.member);
+    }
+  }
+
+  Task<> scrub_members() {
+    while (true) {
+      co_await sleep_for(context_.runtime, context_.runtime.get_random().add_jitter(kScrubPassInterval));
+      // In random order, so that a server that restarts more often than a pass completes still covers every member.
+      std::vector<GrantId> grant_ids = context_.store.list_grants();
+      std::ranges::shuffle(grant_ids, context_.runtime.get_random());
+      for (const GrantId grant_id : grant_ids) {
+        if (const MemberPtr member = find_member(grant_id)) co_await scrub_member(*member);
+      }
+    }
+  }
+
+  MemberContext context_;
+  uint64_t standby_capacity_bytes_ = UINT64_MAX;
+  std::map<GrantId, Entry> entries_;
+  std::map<PoolId, PoolEntry> pools_;
+  std::vector<rpc::Registration> registrations_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<ReplicaHost> make_replica_host(Runtime& runtime, rpc::Endpoint& endpoint, store::BlockStore& store,
+                                               store::MetadataStore& metadata, shaper::Shaper& shaper,
+                                               Incarnation incarnation) {
+  return std::make_unique<ReplicaService>(MemberContext{runtime, endpoint, store, metadata, shaper, incarnation});
+}
+
+}  // namespace fedpool::replication

@@ -1,0 +1,115 @@
+#include "replication/replica_sync.h"
+
+#include <list>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "replication/config_transitions.h"
+#include "replication/member_calls.h"
+#include "replication/volume_sync.h"
+
+namespace fedpool::replication {
+namespace {
+
+// How long to wait for further sources once there are enough. They spread the load and guard against a second old disk.
+constexpr Duration kExtraSourceTimeout = 50ms;
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+// One attempt to merge the reachable members.
+class SyncPass {
+ public:
+  explicit SyncPass(Member& member)
+      : member_(member), runtime_(member.get_context().runtime), sources_{member.get_quorum(), member.get_index()} {
+    sources_.current[sources_.own_index] = member.is_current();
+  }
+
+  Task<Status> run() {
+    co_await contact_sources();
+    if (!sources_.can_sync() && (member_.is_current() || !sources_.can_recover())) co_return make_quorum_error();
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await merge_volumes());
+    if (!member_.has_config(sources_.quorum->get_config().number())) co_return absl::AbortedError("the config changed");
+    if (sources_.can_sync()) {
+      member_.mark_synced();
+      co_return absl::OkStatus();
+    }
+    FEDPOOL_COVER("replication.recovered_from_restarted_members");
+    member_.mark_recovered();
+    co_return make_quorum_error();
+  }
+
+ private:
+  [[nodiscard]] Status make_quorum_error() const {
+    return absl::UnavailableError(fmt::format("too few sources: {} reachable, {} current", sources_.members.count(),
+                                              (sources_.members & sources_.current).count()));
+  }
+
+  Task<> contact_sources() {
+    PeerMembers peers(member_.get_context().endpoint, sources_.quorum);
+    MemberCalls calls(runtime_, sources_.quorum->get_all().reset(sources_.own_index), [&](size_t index) -> Task<> {
+      if (const auto response = co_await peers.start_sync(index); response.ok()) add_source(index, *response);
+    });
+    const bool was_current = sources_.current[sources_.own_index];
+    co_await calls.wait_until([&] { return sources_.can_sync() || (!was_current && sources_.can_recover()); });
+    if (FEDPOOL_PLANTED_BUG("backfill_from_one") || FEDPOOL_PLANTED_BUG("restart_merge_from_one")) co_return;
+    co_await calls.wait_until([] { return false; }, runtime_.get_time() + kExtraSourceTimeout);
+  }
+
+  void add_source(size_t index, const proto::StartSyncRequest::Response& response) {
+    if (response.has_newer_config()) return member_.apply_config(response.newer_config());
+    sources_.members.set(index);
+    sources_.current[index] = response.is_current();
+    for (const proto::StartSyncRequest::Volume& volume : response.volumes()) {
+      const VolumeId volume_id{volume.volume_id()};
+      member_.get_volume_state(volume_id).commit_state.merge(volume.commit_state());
+      end_blocks_[volume_id] = std::max(end_blocks_[volume_id], std::min(volume.end_block(), kAllBlocks.end));
+    }
+  }
+
+  Task<Status> merge_volumes() {
+    std::list<VolumeSync> volumes;
+    uint64_t remaining_bytes = 0;
+    for (const auto& [volume_id, end_block] : end_blocks_) {
+      if (member_.is_deleted(volume_id)) continue;
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.persist_seals(volume_id));
+      const Result<uint64_t> byte_count =
+          co_await volumes.emplace_back(member_, sources_, volume_id).find_differences(end_block);
+      if (!byte_count.ok()) co_return byte_count.status();
+      remaining_bytes += *byte_count;
+    }
+    member_.set_remaining_bytes(remaining_bytes);
+    for (VolumeSync& volume : volumes) FEDPOOL_CO_RETURN_IF_ERROR(co_await volume.copy_differences());
+    co_return absl::OkStatus();
+  }
+
+  Member& member_;
+  Runtime& runtime_;
+  SyncSources sources_;
+  std::map<VolumeId, uint64_t> end_blocks_;
+};
+
+Task<> sync_under_config(Member& member, uint64_t config_number) {
+  Runtime& runtime = member.get_context().runtime;
+  for (Duration delay = kMinRetryDelay; member.has_config(config_number); delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const Status status = co_await SyncPass(member).run();
+    log_debug("sync of shard_index={} grant_id={:016x} under config_number={}: {}", member.get_config().shard_index(),
+              to_number(member.get_grant_id()), config_number, status.ToString());
+    if (status.ok()) co_return;
+    co_await sleep_for(runtime, runtime.get_random().add_jitter(delay));
+  }
+}
+
+}  // namespace
+
+Task<> run_replica_sync(Member& member) {
+  while (true) {
+    const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
+    TaskScope sync;
+    if (member.is_active() && !member.is_standby() && is_sync_pending(quorum->get_config())) {
+      sync.spawn(sync_under_config(member, quorum->get_config().number()));
+    }
+    while (member.get_quorum() == quorum) co_await member.get_change_condition().wait();
+  }
+}
+
+}  // namespace fedpool::replication

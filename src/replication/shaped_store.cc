@@ -1,0 +1,62 @@
+#include "replication/shaped_store.h"
+
+#include <algorithm>
+
+namespace fedpool::replication {
+namespace {
+
+void insert_piece(store::BlockData& whole, BlockRange blocks, const store::BlockData& part, BlockRange piece) {
+  const auto* position = std::ranges::lower_bound(whole.extents, piece.begin, {},
+                                                  [](const Extent& extent) { return extent.blocks.begin; });
+  whole.extents.insert(position, part.extents.begin(), part.extents.end());
+  if (part.data.empty()) return;
+  if (whole.data.empty()) {
+    whole.data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
+    whole.checksums.assign(blocks.size(), compute_crc32c(whole.data.get_slice(0, kBlockBytes)));
+  }
+  copy_blocks(part.data, whole.data, piece.begin - blocks.begin);
+  std::ranges::copy(part.checksums, whole.checksums.begin() + (piece.begin - blocks.begin));
+}
+
+}  // namespace
+
+uint64_t ShapedStore::get_max_piece_blocks(shaper::IoClass io_class) const {
+  return io_class == shaper::IoClass::kRepair || io_class == shaper::IoClass::kScrub ? 8 : 16;
+}
+
+Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class, store::ObjectId object_id,
+                                                        BlockRange blocks) {
+  store::BlockData whole{store_.list_extents(object_id, blocks, {}, blocks.size())};
+  if (std::ranges::all_of(whole.extents, &Extent::is_zero)) co_return whole;
+  whole.extents.clear();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(io_class, false, blocks, [&](BlockRange piece) -> Task<Status> {
+    Result<store::BlockData> part = co_await store_.read_blocks(object_id, piece);
+    if (!part.ok()) co_return part.status();
+    if (piece == blocks) {
+      whole = *std::move(part);
+    } else {
+      insert_piece(whole, blocks, *part, piece);
+    }
+    co_return absl::OkStatus();
+  }));
+  co_return whole;
+}
+
+Task<Status> ShapedStore::run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
+                                          Task<Status> operation) {
+  const Result<shaper::Permit> permit = co_await shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write});
+  if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
+  co_return co_await operation;
+}
+
+store::BlockWrite slice_write(const store::BlockWrite& write, BlockRange blocks) {
+  store::BlockWrite slice{write.object_id, blocks, write.version, {}, {}, write.watermark, write.is_repair};
+  if (!write.data.empty()) {
+    slice.data = slice_blocks(write.data, write.blocks.begin, blocks);
+    const auto* first_checksum = write.checksums.begin() + (blocks.begin - write.blocks.begin);
+    slice.checksums.assign(first_checksum, first_checksum + blocks.size());
+  }
+  return slice;
+}
+
+}  // namespace fedpool::replication

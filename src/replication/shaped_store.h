@@ -1,0 +1,57 @@
+#pragma once
+
+#include "runtime/parallel.h"
+#include "shaper/shaper.h"
+#include "store/block_store.h"
+
+namespace fedpool::replication {
+
+// Passes one pool's block operations through the shaper, in pieces short enough not to delay other pools.
+class ShapedStore {
+ public:
+  ShapedStore(Scheduler& scheduler, store::BlockStore& store, shaper::Shaper& shaper, PoolId pool_id)
+      : scheduler_(scheduler), store_(store), shaper_(shaper), pool_id_(pool_id) {}
+
+  [[nodiscard]] uint64_t get_max_piece_blocks(shaper::IoClass io_class) const;
+
+  // As BlockStore::read_blocks, but each piece is read at its own instant. Fails with kUnavailable on a full queue.
+  Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, store::ObjectId object_id, BlockRange blocks);
+
+  // Awaits `operation(piece)`, a Task<Status>, under a permit for each piece of `blocks`. Returns the first failure.
+  template <typename Operation>
+  Task<Status> run_pieces(shaper::IoClass io_class, bool is_write, BlockRange blocks, Operation operation) {
+    const uint64_t piece_blocks = get_max_piece_blocks(io_class);
+    return run_until_failure(scheduler_, divide_rounding_up(blocks.size(), piece_blocks), kMaxConcurrentPieces,
+                             [=, this](size_t index) {
+                               const uint64_t begin = blocks.begin + index * piece_blocks;
+                               const BlockRange piece = blocks.intersect({begin, begin + piece_blocks});
+                               return run_with_permit(io_class, is_write, piece.size() * kBlockBytes, operation(piece));
+                             });
+  }
+
+  // Fails with kUnavailable, without starting `operation`, on a full queue.
+  Task<Status> run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count, Task<Status> operation);
+
+ private:
+  static constexpr size_t kMaxConcurrentPieces = 16;
+
+  Scheduler& scheduler_;
+  store::BlockStore& store_;
+  shaper::Shaper& shaper_;
+  PoolId pool_id_;
+};
+
+// Returns the part of `write` that covers `blocks`.
+store::BlockWrite slice_write(const store::BlockWrite& write, BlockRange blocks);
+
+// Returns the bytes of `blocks` within `data`, whose first block has the index `first_block`.
+inline Buffer slice_blocks(const Buffer& data, uint64_t first_block, BlockRange blocks) {
+  return data.get_slice((blocks.begin - first_block) * kBlockBytes, blocks.size() * kBlockBytes);
+}
+
+// Copies `source` into `destination`, starting `block_offset` blocks into it.
+inline void copy_blocks(const Buffer& source, Buffer& destination, uint64_t block_offset) {
+  std::copy(source.begin(), source.end(), destination.get_slice(block_offset * kBlockBytes, source.size()).data());
+}
+
+}  // namespace fedpool::replication

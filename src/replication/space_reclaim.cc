@@ -1,0 +1,62 @@
+#include "replication/space_reclaim.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "replication/config_transitions.h"
+
+namespace fedpool::replication {
+namespace {
+
+constexpr Duration kMaxHoldTime = 5min;
+constexpr double kStandbyUsageThreshold = 0.25;
+constexpr Duration kReclaimInterval = 10ms;
+
+bool has_blocks(const Member& member, VolumeId volume_id, VersionRange versions) {
+  return !member.get_context().store.list_extents(member.get_object_id(volume_id), kAllBlocks, versions, 1).empty();
+}
+
+// Returns whether there was anything to free.
+Task<bool> reclaim_space(Member& member) {
+  bool has_reclaimed = false;
+  for (const VolumeId volume_id : member.list_stored_volumes()) {
+    const Version handed_off = member.get_handed_off_version();
+    if (member.is_deleted(volume_id)) {
+      co_await member.delete_volume(volume_id);
+      has_reclaimed = true;
+    } else if (member.is_standby() && has_blocks(member, volume_id, {.through = handed_off})) {
+      FEDPOOL_COVER("replication.standby_hand_off");
+      // Only a failed device makes this fail, and that stops the server.
+      (co_await member.get_context().store.discard_blocks(member.get_object_id(volume_id), handed_off)).IgnoreError();
+      has_reclaimed = true;
+    }
+  }
+  co_return has_reclaimed;
+}
+
+}  // namespace
+
+Task<> run_space_reclaim(Member& member) {
+  while (true) {
+    co_await member.get_change_condition().wait();
+    while (co_await reclaim_space(member)) co_await sleep_for(member.get_context().runtime, kReclaimInterval);
+  }
+}
+
+void HandOffPolicy::check_standby(Member& member) {
+  if (!member.is_standby() || is_sync_pending(member.get_config())) return;
+  const MemberContext& context = member.get_context();
+  if (std::ranges::none_of(context.store.list_volumes(member.get_grant_id()), [&](VolumeId volume_id) {
+        return has_blocks(member, volume_id, {.after = member.get_handed_off_version()});
+      })) {
+    return;
+  }
+  const TimePoint now = context.runtime.get_time();
+  if (std::exchange(config_number_, member.get_config().number()) != member.get_config().number()) holding_since_ = now;
+  if (member.get_skipped_number() >= member.get_config().converged_number() || now - holding_since_ >= kMaxHoldTime ||
+      context.get_standby_usage() >= kStandbyUsageThreshold) {
+    member.request_sync();
+  }
+}
+
+}  // namespace fedpool::replication

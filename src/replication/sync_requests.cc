@@ -1,0 +1,142 @@
+#include "replication/sync_requests.h"
+
+#include <fmt/core.h>
+
+#include "replication/owner_requests.h"
+#include "replication/wire.h"
+
+namespace fedpool::replication {
+namespace {
+
+constexpr Duration kListTimeout = 2s;
+// Includes the wait in the source's repair queue.
+constexpr Duration kFetchTimeout = 5s;
+
+Status check_range(const Member& member, const proto::SyncRange& range, uint64_t max_block_count) {
+  const BlockRange blocks{range.begin_block(), range.end_block()};
+  if (!is_valid_range(blocks) || blocks.size() > max_block_count) {
+    return absl::InvalidArgumentError(fmt::format("invalid block range [{}, {})", blocks.begin, blocks.end));
+  }
+  if (!member.has_config(range.config_number())) {
+    return absl::FailedPreconditionError(fmt::format("config_number={} is not the member's", range.config_number()));
+  }
+  if (member.is_deleted(VolumeId{range.volume_id()})) return absl::NotFoundError("the volume is deleted");
+  return absl::OkStatus();
+}
+
+// Returns a power of two above the index of every stored block.
+uint64_t find_end_block(const Member& member, VolumeId volume_id) {
+  uint64_t end_block = store::kDigestRegionBlocks;
+  const store::BlockStore& store = member.get_context().store;
+  while (end_block < kAllBlocks.end &&
+         !store.list_extents(member.get_object_id(volume_id), {end_block, kAllBlocks.end}, {}, 1).empty()) {
+    end_block *= 2;
+  }
+  return end_block;
+}
+
+}  // namespace
+
+Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member, proto::StartSyncRequest request) {
+  member.apply_config(request.config());
+  co_await member.wait_for_writes();
+  proto::StartSyncRequest::Response response;
+  if (attach_newer_config(member, request.config(), response)) co_return response;
+  if (!member.has_config(request.config().number())) co_return make_inactive_error(member.get_grant_id());
+  response.set_is_current(member.is_current());
+  for (const VolumeId volume_id : member.list_stored_volumes()) {
+    if (member.is_deleted(volume_id)) continue;
+    proto::StartSyncRequest::Volume& volume = *response.add_volumes();
+    volume.set_volume_id(to_number(volume_id));
+    volume.set_end_block(find_end_block(member, volume_id));
+    *volume.mutable_commit_state() = member.get_volume_state(volume_id).commit_state.to_message();
+  }
+  co_return response;
+}
+
+Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& member,
+                                                                     proto::ListExtentsRequest request) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, request.range(), kAllBlocks.size()));
+  const VolumeId volume_id{request.range().volume_id()};
+  const BlockRange blocks{request.range().begin_block(), request.range().end_block()};
+  proto::ListExtentsRequest::Response response;
+  response.set_is_equal(member.get_context().store.get_digest(member.get_object_id(volume_id), blocks) ==
+                        request.digest());
+  if (response.is_equal()) co_return response;
+  const ExtentList extents = member.list_extents(volume_id, blocks);
+  response.set_has_too_many_extents(extents.size() == kMaxListedExtents && blocks.size() > kMaxListedExtents);
+  if (!response.has_too_many_extents()) response.set_extents(encode_extents(extents));
+  co_return response;
+}
+
+Task<Result<proto::FetchBlocksRequest::Response>> serve_fetch_blocks(Member& member,
+                                                                     proto::FetchBlocksRequest request) {
+  const proto::SyncRange& range = request.range();
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks));
+  const Result<store::BlockData> data = co_await member.read_blocks(
+      shaper::IoClass::kRepair, VolumeId{range.volume_id()}, {range.begin_block(), range.end_block()});
+  if (!data.ok()) co_return data.status();
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks));
+  proto::FetchBlocksRequest::Response response;
+  response.set_extents(encode_extents(data->extents));
+  *response.mutable_checksums() = to_text(get_array_bytes(data->checksums));
+  *response.mutable_data() = to_text(data->data);
+  co_return response;
+}
+
+const Address& PeerMembers::get_address(size_t member_index) const {
+  return quorum_->get_members()[member_index]->server().address();
+}
+
+proto::SyncRange PeerMembers::make_range(size_t member_index, VolumeId volume_id, BlockRange blocks) const {
+  proto::SyncRange range;
+  range.set_grant_id(quorum_->get_members()[member_index]->grant_id());
+  range.set_config_number(quorum_->get_config().number());
+  range.set_volume_id(to_number(volume_id));
+  range.set_begin_block(blocks.begin);
+  range.set_end_block(blocks.end);
+  return range;
+}
+
+Task<Result<proto::StartSyncRequest::Response>> PeerMembers::start_sync(size_t member_index) {
+  proto::StartSyncRequest request;
+  request.set_grant_id(quorum_->get_members()[member_index]->grant_id());
+  *request.mutable_config() = quorum_->get_config();
+  return endpoint_.call(get_address(member_index), request, kListTimeout);
+}
+
+Task<Result<ExtentListing>> PeerMembers::list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks,
+                                                      uint64_t digest) {
+  proto::ListExtentsRequest request;
+  *request.mutable_range() = make_range(member_index, volume_id, blocks);
+  request.set_digest(digest);
+  const auto response = co_await endpoint_.call(get_address(member_index), request, kListTimeout);
+  if (!response.ok()) co_return response.status();
+  std::optional<ExtentList> extents = decode_extents(to_bytes(response->extents()));
+  if (!extents || (response->has_too_many_extents() && blocks.size() <= kMaxListedExtents)) {
+    co_return absl::InternalError("malformed extent list from " + get_address(member_index));
+  }
+  co_return ExtentListing{response->is_equal(), response->has_too_many_extents(), *std::move(extents)};
+}
+
+Task<Result<store::BlockData>> PeerMembers::fetch_blocks(size_t member_index, VolumeId volume_id, BlockRange blocks) {
+  proto::FetchBlocksRequest request;
+  *request.mutable_range() = make_range(member_index, volume_id, blocks);
+  const auto response = co_await endpoint_.call(get_address(member_index), request, kFetchTimeout);
+  if (!response.ok()) co_return response.status();
+  const std::optional<ExtentList> extents = decode_extents(to_bytes(response->extents()));
+  store::BlockData data{extents.value_or(ExtentList()), Buffer::copy_from(to_bytes(response->data())),
+                        decode_array<BlockChecksums>(to_bytes(response->checksums()))};
+  if (!extents || !is_intact(data, blocks)) {
+    co_return absl::InternalError("blocks were damaged in transit from " + get_address(member_index));
+  }
+  co_return data;
+}
+
+store::BlockWrite make_extent_write(store::ObjectId object_id, const store::BlockData& data, BlockRange fetched_blocks,
+                                    const Extent& extent) {
+  if (extent.is_zero) return {object_id, extent.blocks, extent.version};
+  return slice_write({object_id, fetched_blocks, extent.version, data.data, data.checksums}, extent.blocks);
+}
+
+}  // namespace fedpool::replication

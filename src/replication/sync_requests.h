@@ -1,0 +1,43 @@
+#pragma once
+
+// The methods by which one member reads another's blocks: the handlers, and their callers.
+
+#include "replication/member.h"
+#include "replication/replication.pb.h"
+
+namespace fedpool::replication {
+
+Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member, proto::StartSyncRequest request);
+Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& member, proto::ListExtentsRequest request);
+Task<Result<proto::FetchBlocksRequest::Response>> serve_fetch_blocks(Member& member, proto::FetchBlocksRequest request);
+
+struct ExtentListing {
+  bool is_equal = false;
+  bool has_too_many_extents = false;
+  ExtentList extents;  // Empty if either flag is set.
+};
+
+// The other members of a shard under one config.
+class PeerMembers {
+ public:
+  PeerMembers(rpc::Endpoint& endpoint, std::shared_ptr<const ShardQuorum> quorum)
+      : endpoint_(endpoint), quorum_(std::move(quorum)) {}
+
+  Task<Result<proto::StartSyncRequest::Response>> start_sync(size_t member_index);
+  Task<Result<ExtentListing>> list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks, uint64_t digest);
+  // Verifies the checksums.
+  Task<Result<store::BlockData>> fetch_blocks(size_t member_index, VolumeId volume_id, BlockRange blocks);
+
+ private:
+  [[nodiscard]] const Address& get_address(size_t member_index) const;
+  [[nodiscard]] proto::SyncRange make_range(size_t member_index, VolumeId volume_id, BlockRange blocks) const;
+
+  rpc::Endpoint& endpoint_;
+  std::shared_ptr<const ShardQuorum> quorum_;
+};
+
+// Returns the write that stores `extent` of `data`, which was fetched for `fetched_blocks`.
+store::BlockWrite make_extent_write(store::ObjectId object_id, const store::BlockData& data, BlockRange fetched_blocks,
+                                    const Extent& extent);
+
+}  // namespace fedpool::replication

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+
+#include "replication/commit_state.h"
+#include "replication/quorum.h"
+#include "store/extent.h"
+
+namespace fedpool::replication {
+
+// The extents that members reported for one range. It refers to the lists and does not copy them.
+class VersionReports {
+ public:
+  void add_report(size_t member_index, const ExtentList& extents) {
+    members_.set(member_index);
+    extents_.at(member_index) = &extents;
+  }
+  [[nodiscard]] MemberSet get_members() const { return members_; }
+  [[nodiscard]] const ExtentList& get_extents(size_t member_index) const { return *extents_.at(member_index); }
+
+ private:
+  MemberSet members_;
+  std::array<const ExtentList*, kMaxMembers> extents_{};
+};
+
+struct MergedExtent : Extent {
+  MemberSet holders;       // The members that reported this version.
+  MemberSet void_holders;  // The members that reported a void version that is at least this one.
+};
+
+// Covers a range completely. Never-written blocks appear as zero extents with the zero version.
+using MergedExtents = absl::InlinedVector<MergedExtent, 4>;
+
+// Returns the highest reported version of each block.
+MergedExtents merge_highest_versions(BlockRange blocks, const VersionReports& reports);
+
+// Returns the version that defines the contents of each block: the highest that is not void. A member with a void
+// version has overwritten what it held before, so if the other reports could miss an acknowledged write, the void
+// version is returned instead: an unacknowledged write may appear late, but an acknowledged one must not be rolled
+// back.
+MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports, const CommitState& commit_state,
+                               const ShardQuorum& quorum, MemberSet current);
+
+// Returns the stored extent that contains `block`, or the never-written one that starts there.
+Extent find_extent(const ExtentList& extents, uint64_t block);
+
+}  // namespace fedpool::replication

@@ -1,0 +1,114 @@
+#pragma once
+
+// The data frames between gateways and shard members, and the encoding of struct arrays. All are little-endian.
+
+#include <cstring>
+#include <optional>
+#include <string>
+
+#include "rpc/endpoint.h"
+#include "store/block_store.h"
+
+namespace fedpool::replication {
+
+// A list of this many extents may be incomplete.
+inline constexpr size_t kMaxListedExtents = store::kDigestRegionBlocks;
+
+enum class FrameType : uint8_t {
+  kWrite = 1,       // Without a payload, writes zeros.
+  kRead,            // Returns extents and data.
+  kProbe,           // Returns the first kMaxListedExtents extents, from memory.
+  kPing,            // Addresses the server, not a member.
+  kRelease,         // The owner gives up its epoch. No reply.
+  kReleaseRequest,  // From a member to the owner: another gateway is waiting. No reply.
+  kReply,
+};
+
+enum class ReplyStatus : uint8_t {
+  kOk,
+  kSuperseded,   // The member has a higher config or epoch.
+  kUnavailable,  // The member is unknown, or lacks the request's config.
+  kVolumeDeleted,
+  kOverloaded,
+  kNoSpace,
+  kCorrupt,
+  kFailed,  // The only failure after which a write may be stored, in whole or in part.
+};
+
+// A write's block checksums follow this header.
+struct RequestHeader {
+  static constexpr uint8_t kAboveBudget = 1;
+  static constexpr uint8_t kReplicaSkipped = 2;  // To a standby: a replica will not receive this write.
+
+  FrameType type{};
+  uint8_t flags = 0;
+  uint16_t reserved = 0;
+  VolumeId volume_id{};
+  uint64_t request_id = 0;
+  GrantId grant_id{};
+  uint64_t owner_id = 0;
+  Version version;  // The sequence is 0 except in a write.
+  Version watermark;
+  BlockRange blocks;
+};
+
+// `extent_count` WireExtent values follow this header, and then the payload's block checksums.
+struct ReplyHeader {
+  FrameType type = FrameType::kReply;
+  ReplyStatus status{};
+  uint16_t is_current = 0;
+  uint32_t extent_count = 0;
+  uint64_t request_id = 0;
+  uint64_t expected_latency_ns = 0;
+};
+
+struct Request {
+  RequestHeader header;
+  BlockChecksums checksums;
+  Buffer data;
+};
+
+struct Reply {
+  ReplyHeader header;
+  store::BlockData blocks;
+};
+
+void send_request(rpc::Link& link, const RequestHeader& header, const BlockChecksums& checksums = {},
+                  const Buffer& data = {});
+void send_reply(rpc::Link& link, ReplyHeader header, const store::BlockData& blocks = {});
+
+// Both return nullopt for a malformed frame or one of the other kind.
+std::optional<Request> parse_request(ByteSpan header, Buffer payload);
+std::optional<Reply> parse_reply(ByteSpan header, Buffer payload);
+
+// Whether `blocks` has the form that BlockStore::read_blocks returns for `range`, and matches its checksums.
+bool is_intact(const store::BlockData& blocks, BlockRange range);
+bool is_valid_range(BlockRange range);
+
+std::string encode_extents(const ExtentList& extents);
+// Returns nullopt unless the extents are nonempty, sorted and free of overlaps.
+std::optional<ExtentList> decode_extents(ByteSpan bytes);
+
+template <typename Array>
+ByteSpan get_array_bytes(const Array& array) {
+  static_assert(std::has_unique_object_representations_v<typename Array::value_type>);
+  return {reinterpret_cast<const uint8_t*>(array.data()), array.size() * sizeof(typename Array::value_type)};
+}
+
+// Ignores a trailing partial element.
+template <typename Array>
+Array decode_array(ByteSpan bytes) {
+  Array array(bytes.size() / sizeof(typename Array::value_type));
+  if (!array.empty()) std::memcpy(array.data(), bytes.data(), get_array_bytes(array).size());
+  return array;
+}
+
+// Returns a zero value if `bytes` is too short.
+template <typename Value>
+Value decode_object(ByteSpan bytes) {
+  Value value{};
+  if (bytes.size() >= sizeof(Value)) std::memcpy(&value, bytes.data(), sizeof(Value));
+  return value;
+}
+
+}  // namespace fedpool::replication

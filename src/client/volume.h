@@ -17,6 +17,16 @@ class RequestOrigin {
 
   // Whether the tenant has disconnected by now, and so may have resent its writes elsewhere. Called after each fence.
   [[nodiscard]] virtual bool is_disconnected() const = 0;
+
+  // As is_disconnected(), but asks the connection only once per value of the gateway's `fence_count`.
+  [[nodiscard]] bool is_disconnected_after_fence(uint64_t fence_count) const {
+    if (fence_count != verified_fence_count_ && is_disconnected()) return true;
+    verified_fence_count_ = fence_count;
+    return false;
+  }
+
+ private:
+  mutable uint64_t verified_fence_count_ = 0;
 };
 
 struct AllocationExtent {

@@ -1,0 +1,66 @@
+#include "client/peer_channel.h"
+
+#include "replication/wire.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr Duration kUnansweredPingInterval = 50ms;
+constexpr Duration kAnsweredPingInterval = 2ms;
+constexpr Duration kBlockedSilence = 1s;
+constexpr size_t kBlockedBytes = rpc::kMaxPendingWriteBytes / 2;
+
+}  // namespace
+
+rpc::Link& PeerChannel::get_link() {
+  // A link that has closed stays in the index until record_close(), so that its pending requests fail.
+  if (!link_ || (link_->is_closed() && !link_index_.contains(link_.get()))) {
+    link_ = endpoint_.get_link(address_);
+    if (!link_->is_closed()) link_index_[link_.get()] = this;
+  }
+  return *link_;
+}
+
+rpc::Link& PeerChannel::start_request() {
+  rpc::Link& link = get_link();
+  if (link.is_closed()) {
+    has_failed_ = true;
+  } else if (!unanswered_since_) {
+    unanswered_since_ = scheduler_.get_time();
+  }
+  return link;
+}
+
+void PeerChannel::record_reply() {
+  has_failed_ = false;
+  unanswered_since_.reset();
+  next_ping_time_ = std::min(next_ping_time_, scheduler_.get_time() + kAnsweredPingInterval);
+}
+
+void PeerChannel::record_close() {
+  link_index_.erase(link_.get());
+  has_failed_ = true;
+  unanswered_since_.reset();
+}
+
+bool PeerChannel::is_unresponsive(Duration timeout) {
+  if (!has_failed_ && get_silence() < timeout) return false;
+  maybe_ping();
+  return true;
+}
+
+bool PeerChannel::is_blocked() const {
+  return get_silence() >= kBlockedSilence || (link_ && link_->get_pending_write_bytes() >= kBlockedBytes);
+}
+
+void PeerChannel::maybe_ping() {
+  if (scheduler_.get_time() < next_ping_time_) return;
+  next_ping_time_ = scheduler_.get_time() + kUnansweredPingInterval;
+  replication::send_request(start_request(), {.type = replication::FrameType::kPing});
+}
+
+Duration PeerChannel::get_silence() const {
+  return unanswered_since_ ? scheduler_.get_time() - *unanswered_since_ : Duration::zero();
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "rpc/endpoint.h"
+#include "runtime/scheduler.h"
+
+namespace fedpool::client {
+
+// A gateway's link to one server, and what the replies tell about that server. Only a hint: safety never depends on it.
+class PeerChannel {
+ public:
+  using LinkIndex = absl::flat_hash_map<const rpc::Link*, PeerChannel*>;
+
+  // The channel keeps its entry in `link_index` up to date.
+  PeerChannel(Scheduler& scheduler, rpc::Endpoint& endpoint, LinkIndex& link_index, Address address)
+      : scheduler_(scheduler), endpoint_(endpoint), link_index_(link_index), address_(std::move(address)) {}
+  PeerChannel(const PeerChannel&) = delete;
+  PeerChannel& operator=(const PeerChannel&) = delete;
+  ~PeerChannel() { link_index_.erase(link_.get()); }
+
+  // Reconnects if necessary. The result is closed while the endpoint delays the next connection attempt.
+  rpc::Link& get_link();
+  // As get_link(), for a request that expects a reply.
+  rpc::Link& start_request();
+  void record_reply();
+  void record_close();
+  void set_expected_latency(Duration latency) { expected_latency_ = latency; }
+
+  // Whether the link has failed since the last reply, or the server has left requests unanswered for `timeout`.
+  // Pings such a server, so that its recovery is noticed.
+  bool is_unresponsive(Duration timeout);
+  // Whether further requests would only accumulate in the link.
+  [[nodiscard]] bool is_blocked() const;
+  // Sends a ping unless one was sent recently. A server answers it even if its device is busy.
+  void maybe_ping();
+  [[nodiscard]] Duration get_expected_latency() const { return expected_latency_; }
+
+ private:
+  [[nodiscard]] Duration get_silence() const;
+
+  Scheduler& scheduler_;
+  rpc::Endpoint& endpoint_;
+  LinkIndex& link_index_;
+  Address address_;
+  rpc::LinkPtr link_;
+  bool has_failed_ = false;
+  std::optional<TimePoint> unanswered_since_;
+  TimePoint next_ping_time_ = TimePoint::min();
+  Duration expected_latency_{};
+};
+
+}  // namespace fedpool::client

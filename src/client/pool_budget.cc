@@ -1,0 +1,54 @@
+#include "client/pool_budget.h"
+
+#include <cmath>
+
+namespace fedpool::client {
+namespace {
+
+constexpr double kBurstSeconds = 1;
+constexpr size_t kMaxAboveBudgetUnits = 2048;
+
+}  // namespace
+
+void PoolBudget::set_target(const proto::PoolTarget& target) {
+  copies_ = target.copies();
+  const double write_fraction = target.write_percent() / 100.0;
+  units_per_second_ = std::max(1.0, target.iops() * (1 - write_fraction + write_fraction * copies_));
+}
+
+Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write) {
+  const double cost = is_write ? io_units * copies_ : io_units;
+  if (waiting_requests_.empty()) {
+    if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
+  }
+  WaitingRequest request(*this);
+  while (&waiting_requests_.front() != &request) co_await request.became_first.wait();
+  while (true) {
+    if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
+    co_await above_budget_finished_.wait_for(from_seconds(spent_units_ / units_per_second_ - kBurstSeconds) + 1us);
+  }
+}
+
+std::optional<PoolBudget::Ticket> PoolBudget::try_admit(double cost) {
+  const TimePoint now = scheduler_.get_time();
+  spent_units_ = std::max(0.0, spent_units_ - to_seconds(now - std::exchange(refill_time_, now)) * units_per_second_);
+  if (spent_units_ < kBurstSeconds * units_per_second_) {
+    spent_units_ += cost;
+    return Ticket{};
+  }
+  exceeded_time_ = now;
+  if (above_budget_units_ >= kMaxAboveBudgetUnits) return std::nullopt;
+  return Ticket{true, ScopedIncrement(above_budget_units_, &above_budget_finished_, std::ceil(cost))};
+}
+
+PoolBudget::WaitingRequest::WaitingRequest(PoolBudget& budget)
+    : queue(budget.waiting_requests_), became_first(budget.scheduler_) {
+  queue.push_back(*this);
+}
+
+PoolBudget::WaitingRequest::~WaitingRequest() {
+  unlink();
+  if (!queue.empty()) queue.front().became_first.notify_all();
+}
+
+}  // namespace fedpool::client

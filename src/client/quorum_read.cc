@@ -1,0 +1,202 @@
+#include "client/quorum_read.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "replication/shaped_store.h"
+
+namespace fedpool::client {
+namespace {
+
+using replication::find_extent;
+using replication::FrameType;
+using replication::MergedExtent;
+using replication::ReplyStatus;
+
+constexpr Duration kStallTime = 50ms;
+
+bool is_void_required(const MergedExtent& extent) { return (extent.holders & extent.void_holders).any(); }
+
+}  // namespace
+
+QuorumRead::QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options)
+    : ownership_(ownership),
+      route_(ownership.get_route()),
+      blocks_(blocks),
+      mode_(mode),
+      options_(options),
+      replies_(route_.get_members().size()),
+      wakeup_(ownership),
+      data_requests_(ownership, FrameType::kRead, blocks, options, wakeup_, this),
+      probes_(ownership, FrameType::kProbe, blocks, options, wakeup_, this) {}
+
+Task<Result<BlockContents>> QuorumRead::read_contents() {
+  HedgeTimer timer(ownership_.get_runtime(), ownership_.get_hedge_policy(), route_, options_);
+  const uint32_t shard_index = route_.get_config().shard_index();
+  while (!ownership_.has_ended()) {
+    const MemberSet late = timer.get_late_members();
+    if (required_.empty()) maybe_resolve_versions(late);
+    if (!required_.empty()) {
+      if (std::optional<BlockContents> contents = assemble_contents()) co_return *std::move(contents);
+    }
+    if (mode_ == Mode::kData) request_data(late);
+    if (should_exclude_corrupt_holders(late)) {
+      FEDPOOL_COVER("client.all_holders_corrupt");
+      excluded_ |= missing_holders_;
+      required_.clear();
+      if (route_.is_majority(~excluded_)) continue;
+      co_return absl::DataLossError(
+          fmt::format("shard {} has no intact copy of a block in [{}, {})", shard_index, blocks_.begin, blocks_.end));
+    }
+    if (required_.empty()) request_versions(late);
+    if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
+    if (timer.is_past_deadline()) {
+      co_return absl::DeadlineExceededError(fmt::format("shard {} has no read quorum", shard_index));
+    }
+    retry_members(timer);
+  }
+  co_return make_epoch_ended_error();
+}
+
+void QuorumRead::observe_reply(FrameType request_type, size_t member_index, replication::Reply& reply) {
+  const bool has_data = request_type == FrameType::kRead;
+  ReplyStatus& status = reply.header.status;
+  if (status == ReplyStatus::kOk && has_data && !replication::is_intact(reply.blocks, blocks_)) {
+    status = ReplyStatus::kFailed;
+  }
+  if (status == ReplyStatus::kCorrupt) corrupt_.set(member_index);
+  if (status != ReplyStatus::kOk) return;
+  for (const Extent& extent : reply.blocks.extents) {
+    // A member that missed a later owner's fence can have that owner's writes from a peer.
+    if (extent.version.epoch > ownership_.get_epoch()) ownership_.end_epoch();
+  }
+  if (!has_data && with_data_[member_index] && current_[member_index]) return;
+  replies_[member_index] = std::move(reply.blocks);
+  reported_.set(member_index);
+  current_[member_index] = reply.header.is_current != 0;
+  with_data_[member_index] = has_data;
+}
+
+void QuorumRead::maybe_resolve_versions(MemberSet late) {
+  const MemberSet members = reported_ & ~excluded_;
+  const bool is_single_reply_enough = FEDPOOL_PLANTED_BUG("single_reply_read") && (members & with_data_).any();
+  if (!route_.is_read_quorum(members, current_) && !is_single_reply_enough) return;
+  replication::VersionReports reports;
+  BlockRange covered = blocks_;
+  for (const size_t index : MemberIndices(members)) {
+    const ExtentList& extents = replies_[index].extents;
+    reports.add_report(index, extents);
+    if (extents.size() >= replication::kMaxListedExtents)
+      covered.end = std::min(covered.end, extents.back().blocks.end);
+  }
+  required_ = resolve_versions(covered, reports, ownership_.get_state().commit_state, route_, current_);
+  // A void version is accepted only if no further member can show what it has overwritten.
+  const MemberSet unheard = ~reported_ & (probes_.get_unsent() | probes_.get_pending());
+  if (std::ranges::any_of(required_, is_void_required) &&
+      (unheard & ~(late & route_.find_unresponsive(kStallTime))).any()) {
+    needs_all_versions_ = true;
+    required_.clear();
+  }
+}
+
+std::optional<size_t> QuorumRead::find_data_source(const MergedExtent& required, uint64_t block) const {
+  for (const size_t index : MemberIndices(with_data_)) {
+    const Version version = find_extent(replies_[index].extents, block).version;
+    if (version == required.version ||
+        (version > required.version && !ownership_.get_state().commit_state.is_void(version))) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<BlockContents> QuorumRead::assemble_contents() {
+  BlockContents contents;
+  absl::InlinedVector<std::pair<BlockRange, size_t>, 4> data_pieces;
+  for (const MergedExtent& required : required_) {
+    if (mode_ == Mode::kVersionsOnly || required.is_zero) {
+      contents.extents.push_back(required);
+      continue;
+    }
+    for (BlockRange rest = required.blocks; !rest.empty(); rest.begin = contents.extents.back().blocks.end) {
+      const std::optional<size_t> source = find_data_source(required, rest.begin);
+      if (!source) {
+        missing_holders_ = required.holders;
+        return std::nullopt;
+      }
+      Extent& extent = contents.extents.emplace_back(find_extent(replies_[*source].extents, rest.begin));
+      extent.blocks = extent.blocks.intersect(rest);
+      if (extent.is_zero) continue;
+      if (data_pieces.empty() || data_pieces.back().second != *source || data_pieces.back().first.end != rest.begin) {
+        data_pieces.emplace_back(extent.blocks, *source);
+      }
+      data_pieces.back().first.end = extent.blocks.end;
+    }
+  }
+  if (data_pieces.size() == 1 && data_pieces.front().first == blocks_) {
+    contents.data = std::move(replies_[data_pieces.front().second].data);
+  } else if (!data_pieces.empty()) {
+    contents.data = Buffer::allocate_zeroed(blocks_.size() * kBlockBytes);
+    for (const auto& [piece, source] : data_pieces) {
+      replication::copy_blocks(replication::slice_blocks(replies_[source].data, blocks_.begin, piece), contents.data,
+                               piece.begin - blocks_.begin);
+    }
+  }
+  return contents;
+}
+
+void QuorumRead::request_data(MemberSet late) {
+  while ((data_requests_.get_pending() & ~late).none()) {
+    const MemberSet unsent = data_requests_.get_unsent();
+    // Until the versions are resolved, data that has arrived is presumed to be the latest.
+    if (required_.empty() && with_data_.any()) return;
+    const MemberSet preferred =
+        unsent & (required_.empty() ? route_.get_replicas() & ownership_.get_current_members() : missing_holders_);
+    MemberSet candidates = preferred & ~late;
+    if (candidates.none() && !required_.empty()) candidates = unsent & ~late & ~reported_;
+    if (candidates.none() && (!required_.empty() || data_requests_.get_pending().none())) candidates = preferred;
+    if (candidates.none() && !required_.empty()) candidates = unsent & ~reported_;
+    if (candidates.none()) return;
+    data_requests_.send_request(
+        HedgePolicy::choose_data_source(route_, candidates, ownership_.get_runtime().get_random()));
+  }
+}
+
+void QuorumRead::request_versions(MemberSet late) {
+  const MemberSet current = (ownership_.get_current_members() & ~reported_) | current_;
+  const auto get_expected = [&] { return (reported_ | (get_pending() & ~late)) & ~excluded_; };
+  for (const MemberSet candidates : {current & ~late, ~late, late}) {
+    for (const size_t index : MemberIndices(candidates & probes_.get_unsent() & ~excluded_)) {
+      if (!needs_all_versions_ && route_.is_read_quorum(get_expected(), current)) return;
+      if (needs_all_versions_ ? !reported_[index] : !get_expected()[index]) probes_.send_request(index);
+    }
+  }
+}
+
+bool QuorumRead::should_exclude_corrupt_holders(MemberSet late) const {
+  return !required_.empty() && (missing_holders_ & ~corrupt_).none() && (data_requests_.get_pending() & ~late).none();
+}
+
+void QuorumRead::retry_members(HedgeTimer& timer) {
+  timer.advance(get_pending());
+  const MemberSet failed = data_requests_.get_failed() | probes_.get_failed();
+  if (timer.get_elapsed_time() < kStallTime || (failed | timer.get_late_members()).none()) {
+    if (get_pending().any()) return;
+  } else {
+    ownership_.get_state().locator.search_config();
+  }
+  // Starts over without the reports of failed members: a version that only they hold has no majority.
+  const MemberSet stale = failed | ~current_ | route_.find_unresponsive(kStallTime);
+  reported_ &= ~stale;
+  current_ &= reported_;
+  with_data_ &= reported_;
+  data_requests_.reset_members(route_.get_all());
+  probes_.reset_members(stale);
+  corrupt_.reset();
+  excluded_.reset();
+  required_.clear();
+}
+
+}  // namespace fedpool::client

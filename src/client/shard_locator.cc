@@ -1,0 +1,49 @@
+#include "client/shard_locator.h"
+
+#include "replication/member_calls.h"
+#include "replication/replication.pb.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr std::chrono::milliseconds kSearchTime = 250ms;
+constexpr Duration kBlockingSilence = 200ms;
+
+}  // namespace
+
+ShardLocator::ShardLocator(PoolContext& pool, const proto::ShardConfig& config)
+    : pool_(pool), route_(std::make_shared<const ShardRoute>(pool.gateway.router, config)) {}
+
+void ShardLocator::apply_config(const proto::ShardConfig& config) {
+  if (config.number() <= route_->get_config().number() || !replication::validate_config(config).ok()) return;
+  route_ = std::make_shared<const ShardRoute>(pool_.gateway.router, config);
+  for (RouteListener& listener : listeners_) listener.handle_route_change();
+}
+
+void ShardLocator::search_config() {
+  pool_.request_layout();
+  if (search_.is_empty()) search_.spawn(exchange_configs(route_));
+}
+
+void ShardLocator::handle_stalled_write() {
+  search_config();
+  const MemberSet unresponsive = route_->find_unresponsive(kBlockingSilence);
+  if (route_->is_write_quorum(~unresponsive)) return;
+  for (const size_t index : MemberIndices(unresponsive)) pool_.report_blocking_member(route_->get_grant_id(index));
+}
+
+Task<> ShardLocator::exchange_configs(RoutePtr route) {
+  Runtime& runtime = pool_.gateway.runtime;
+  const TimePoint end_time = runtime.get_time() + kSearchTime;
+  proto::ExchangeConfigRequest request;
+  *request.mutable_config() = route->get_config();
+  request.set_wait_ms(kSearchTime.count());
+  replication::MemberCalls calls(runtime, route->get_all(), [&](size_t index) -> Task<> {
+    const auto response = co_await route->call_member(pool_.gateway.endpoint, index, request, 2 * kSearchTime);
+    if (response.ok()) apply_config(response->newer_config());
+  });
+  co_await calls.wait_until([&] { return route != route_; }, end_time);
+  if (route == route_) co_await sleep_until(runtime, end_time);
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/frame_router.h"
+#include "replication/quorum.h"
+
+namespace fedpool::client {
+
+using replication::MemberIndices;
+using replication::MemberSet;
+
+// One config of a shard, with a channel to each member.
+class ShardRoute : public replication::ShardQuorum {
+ public:
+  ShardRoute(FrameRouter& router, proto::ShardConfig config) : ShardQuorum(std::move(config)) {
+    for (const size_t index : MemberIndices(get_all())) channels_.push_back(router.get_channel(get_address(index)));
+  }
+
+  [[nodiscard]] PeerChannel& get_channel(size_t index) const { return *channels_[index]; }
+  [[nodiscard]] const Address& get_address(size_t index) const { return get_members()[index]->server().address(); }
+  [[nodiscard]] GrantId get_grant_id(size_t index) const { return GrantId{get_members()[index]->grant_id()}; }
+
+  [[nodiscard]] MemberSet find_unresponsive(Duration timeout) const {
+    MemberSet members;
+    for (size_t index = 0; index < channels_.size(); ++index) {
+      members[index] = channels_[index]->is_unresponsive(timeout);
+    }
+    return members;
+  }
+
+  // Addresses `request` to one member and sends it.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_member(rpc::Endpoint& endpoint, size_t index, Request request,
+                                                       Duration timeout) const {
+    request.set_grant_id(to_number(get_grant_id(index)));
+    return endpoint.call(get_address(index), request, timeout);
+  }
+
+ private:
+  std::vector<std::shared_ptr<PeerChannel>> channels_;
+};
+
+using RoutePtr = std::shared_ptr<const ShardRoute>;
+
+}  // namespace fedpool::client

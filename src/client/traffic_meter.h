@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+
+#include "base/units.h"
+#include "pool/pool.pb.h"
+
+namespace fedpool::client {
+
+struct RequestSample {
+  bool is_write = false;
+  double io_units = 0;
+  Duration latency{};
+  bool is_within_budget = false;
+  bool is_error = false;
+};
+
+// Accumulates a pool's tenant requests for the reports to its manager.
+class TrafficMeter {
+ public:
+  void record_request(const RequestSample& sample, Duration target_p99);
+  void record_shard_units(uint32_t shard_index, double io_units);
+  [[nodiscard]] bool is_empty() const { return counts_.read_count() + counts_.write_count() == 0; }
+  // Returns the counts and the p99 since the previous call.
+  proto::ReportTrafficRequest take_report();
+
+ private:
+  static constexpr int kBucketsPerOctave = 8;
+
+  proto::ReportTrafficRequest counts_;
+  std::array<uint32_t, 26 * kBucketsPerOctave> latency_histogram_{};  // From 1 us to 67 s.
+};
+
+}  // namespace fedpool::client

@@ -18,3 +18,18 @@ file(GLOB self_test_sources CONFIGURE_DEPENDS self_tests/*.cc)
 add_executable(simulation_self_test ${self_test_sources})
 target_link_libraries(simulation_self_test PRIVATE fedpool_history fedpool_test_support)
 add_test(NAME simulation_self_test COMMAND simulation_self_test)
+
+add_simulation_library(fedpool_simulated_cluster cluster fedpool_simulated_runtime fedpool_admin)
+
+file(GLOB cluster_test_sources CONFIGURE_DEPENDS tests/*.cc)
+if(cluster_test_sources)
+  add_executable(cluster_test ${cluster_test_sources})
+  target_link_libraries(cluster_test PRIVATE fedpool_simulated_cluster fedpool_test_support)
+  set(shard_count 16)
+  math(EXPR last_shard_index "${shard_count} - 1")
+  foreach(shard_index RANGE ${last_shard_index})
+    add_test(NAME cluster_test_${shard_index} COMMAND cluster_test)
+    set_property(TEST cluster_test_${shard_index}
+                 PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${shard_count} GTEST_SHARD_INDEX=${shard_index})
+  endforeach()
+endif()

@@ -1,0 +1,161 @@
+#include "simulation/cluster/simulated_cluster.h"
+
+#include "replication/config_transitions.h"
+
+namespace fedpool::simulation {
+namespace {
+
+constexpr size_t kMaxJoinAddresses = 16;
+constexpr Duration kSetupTimeout = 120s;
+
+std::string make_server_name(size_t server_index) { return fmt::format("server-{}", server_index); }
+Address make_server_address(size_t server_index) { return make_server_name(server_index) + ":7000"; }
+
+void check_setup_step(std::string_view step, const Status& status) {
+  FEDPOOL_CHECK(status.ok(), "{} failed: {}", step, status.ToString());
+}
+
+}  // namespace
+
+proto::PoolTarget PoolOptions::to_target() const {
+  proto::PoolTarget target;
+  target.set_capacity_bytes(capacity_bytes);
+  target.set_iops(iops);
+  target.set_p99_us(p99 / 1us);
+  target.set_copies(copy_count);
+  target.set_write_percent(write_percent);
+  return target;
+}
+
+SimulatedCluster::SimulatedCluster(ClusterOptions options)
+    : options_(std::move(options)),
+      simulation_(options_.seed),
+      secret_("secret of a simulated cluster"),
+      admin_process_(simulation_.add_process("admin")),
+      admin_endpoint_(rpc::create_endpoint(admin_process_, {.secret = secret_}).value()) {
+  const size_t server_count = options_.rack_count * options_.servers_per_rack;
+  while (join_addresses_.size() < std::min(server_count, kMaxJoinAddresses)) {
+    join_addresses_.push_back(make_server_address(join_addresses_.size()));
+  }
+  admin_.emplace(admin_process_, *admin_endpoint_, join_addresses_);
+  while (servers_.size() < server_count) add_server(fmt::format("rack-{}", servers_.size() % options_.rack_count));
+  wait_for_servers([&](const membership::Membership& membership) {
+    size_t up_count = 0;
+    for (const proto::RackSummary& rack : membership.get_rack_summaries()) up_count += rack.up_count();
+    return up_count == server_count;
+  });
+  check_setup_step("cluster initialization", run_task(admin_->initialize_cluster()).status());
+  wait_for_servers([](const auto& membership) { return membership.get_cluster_record().cluster_id() != 0; });
+  while (gateways_.size() < options_.gateway_count) add_gateway();
+}
+
+void SimulatedCluster::wait_for_servers(absl::FunctionRef<bool(const membership::Membership&)> is_ready) {
+  for (const SimulatedServer& server : servers_) {
+    const auto is_server_ready = [&] {
+      check_setup_step("server start", server.get_exit_status());
+      return server.is_serving() && is_ready(server.get_instance()->get_membership());
+    };
+    FEDPOOL_CHECK(wait_until(is_server_ready, kSetupTimeout), "gossip did not converge on {}", server.get_name());
+  }
+}
+
+SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
+  const size_t server_index = servers_.size();
+  server::ServerOptions options{.name = make_server_name(server_index),
+                                .rack = rack,
+                                .listen_address = make_server_address(server_index),
+                                .join_addresses = join_addresses_,
+                                .secret = secret_};
+  ServerHardware hardware = options_.hardware;
+  if (options_.configure_server) options_.configure_server(server_index, options, hardware);
+  SimulatedServer& server = servers_.emplace_back(simulation_, std::move(options), hardware);
+  server_by_name_[server.get_name()] = &server;
+  server.start();
+  return server;
+}
+
+SimulatedGateway& SimulatedCluster::add_gateway() {
+  gateways_.emplace_back(simulation_, fmt::format("gateway-{}", gateways_.size()), secret_, join_addresses_).start();
+  return gateways_.back();
+}
+
+std::vector<SimulatedServer*> SimulatedCluster::list_rack_servers(std::string_view rack) {
+  std::vector<SimulatedServer*> rack_servers;
+  for (SimulatedServer& server : servers_) {
+    if (server.get_rack() == rack) rack_servers.push_back(&server);
+  }
+  return rack_servers;
+}
+
+PartitionId SimulatedCluster::isolate_rack(std::string_view rack) {
+  ProcessList processes;
+  for (const SimulatedServer* server : list_rack_servers(rack)) processes.push_back(&server->get_process());
+  return get_network().isolate(processes);
+}
+
+PoolId SimulatedCluster::create_pool(const PoolOptions& options) {
+  check_setup_step("pool creation", run_task(admin_->create_pool(options.name, options.to_target())).status());
+  if (const uint64_t size_bytes = options.volume_bytes.value_or(options.capacity_bytes)) {
+    check_setup_step("volume creation",
+                     run_task(admin_->create_volume(options.name, kDefaultVolumeName, size_bytes)).status());
+  }
+  const Result<proto::PoolStatus> status = run_task(admin_->get_pool(options.name));
+  check_setup_step("pool lookup", status.status());
+  const PoolId pool_id{status->pool_id()};
+  pool_names_[pool_id] = options.name;
+  FEDPOOL_CHECK(wait_until([&] { return is_pool_converged(pool_id); }, kSetupTimeout),
+                "new pool {} did not become healthy", options.name);
+  return pool_id;
+}
+
+SimulatedServer* SimulatedCluster::find_manager(PoolId pool_id) {
+  SimulatedServer* manager = nullptr;
+  uint64_t highest_term = 0;
+  for (SimulatedServer& server : servers_) {
+    if (!server.is_serving()) continue;
+    const auto* group = server.get_instance()->get_group_host().find_group(consensus::GroupId{to_number(pool_id)});
+    if (group == nullptr || !group->is_leader() || group->get_term() < highest_term) continue;
+    manager = &server;
+    highest_term = group->get_term();
+  }
+  return manager;
+}
+
+proto::PoolStatus SimulatedCluster::get_pool_status(PoolId pool_id) {
+  const SimulatedServer* manager = find_manager(pool_id);
+  if (manager == nullptr) return {};
+  return manager->get_instance()->get_pool_status(pool_id).value_or(proto::PoolStatus());
+}
+
+proto::PoolLayout SimulatedCluster::get_pool_layout(PoolId pool_id) {
+  proto::PoolLayout newest;
+  for (const SimulatedServer& server : servers_) {
+    if (server.get_instance() == nullptr) continue;
+    std::optional<proto::PoolLayout> layout = server.get_instance()->get_pool_layout(pool_id);
+    if (layout && layout->revision() > newest.revision()) newest = *std::move(layout);
+  }
+  return newest;
+}
+
+bool SimulatedCluster::is_pool_converged(PoolId pool_id) {
+  const proto::PoolStatus status = get_pool_status(pool_id);
+  if (status.state() != proto::POOL_STATE_HEALTHY || status.move_count() != 0) return false;
+  const proto::PoolLayout layout = get_pool_layout(pool_id);
+  return std::none_of(layout.shards().begin(), layout.shards().end(), replication::is_sync_pending);
+}
+
+Status SimulatedCluster::write_block(PoolId pool_id, uint64_t block_index, const Block& block, size_t gateway_index) {
+  SimulatedGateway& gateway = gateways_.at(gateway_index);
+  return run_task(
+      gateway.write(pool_names_.at(pool_id), kDefaultVolumeName, block_index * kBlockBytes, Buffer::copy_from(block)));
+}
+
+Result<Block> SimulatedCluster::read_block(PoolId pool_id, uint64_t block_index, size_t gateway_index) {
+  SimulatedGateway& gateway = gateways_.at(gateway_index);
+  const Result<Buffer> data =
+      run_task(gateway.read(pool_names_.at(pool_id), kDefaultVolumeName, block_index * kBlockBytes, kBlockBytes));
+  if (!data.ok()) return data.status();
+  return Block(data->begin(), data->end());
+}
+
+}  // namespace fedpool::simulation

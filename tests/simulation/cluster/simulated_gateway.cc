@@ -1,0 +1,54 @@
+#include "simulation/cluster/simulated_gateway.h"
+
+#include "client/cluster_catalog.h"
+
+namespace fedpool::simulation {
+
+SimulatedGateway::SimulatedGateway(Simulation& simulation, std::string name, rpc::ClusterSecret secret,
+                                   std::vector<Address> join_addresses)
+    : process_(simulation.add_process(std::move(name))), secret_(secret), join_addresses_(std::move(join_addresses)) {}
+
+void SimulatedGateway::start() {
+  FEDPOOL_CHECK(!catalog_, "gateway {} is already running", process_.get_name());
+  if (process_.is_crashed()) process_.restart();
+  endpoint_ = rpc::create_endpoint(process_, {.secret = secret_}).value();
+  directory_.emplace(process_, *endpoint_, join_addresses_);
+  catalog_ = client::make_volume_catalog(process_, *endpoint_, *directory_);
+}
+
+void SimulatedGateway::crash(CrashKind kind) {
+  process_.crash(kind);
+  tasks_.cancel_all();
+  volumes_.clear();
+  catalog_.reset();
+  directory_.reset();
+  endpoint_.reset();
+}
+
+Task<Result<client::Volume*>> SimulatedGateway::open_volume(std::string pool_name, std::string volume_name) {
+  const Result<std::shared_ptr<client::Volume>> volume = co_await catalog_->open_volume(pool_name, volume_name);
+  if (!volume.ok()) co_return volume.status();
+  volumes_.insert({{pool_name, volume_name}, *volume});
+  co_return volume->get();
+}
+
+Task<Result<client::Volume*>> SimulatedGateway::get_open_volume(std::string pool_name, std::string volume_name) {
+  const auto [first, last] = volumes_.equal_range({pool_name, volume_name});
+  if (first != last) co_return std::prev(last)->second.get();
+  co_return co_await open_volume(pool_name, volume_name);
+}
+
+Task<Result<Buffer>> SimulatedGateway::read(std::string pool_name, std::string volume_name, uint64_t offset,
+                                            uint64_t length) {
+  const Result<client::Volume*> volume = co_await get_open_volume(pool_name, volume_name);
+  if (!volume.ok()) co_return volume.status();
+  co_return co_await (*volume)->read(offset, length);
+}
+
+Task<Status> SimulatedGateway::write(std::string pool_name, std::string volume_name, uint64_t offset, Buffer data) {
+  const Result<client::Volume*> volume = co_await get_open_volume(pool_name, volume_name);
+  if (!volume.ok()) co_return volume.status();
+  co_return co_await (*volume)->write(offset, std::move(data), connection_);
+}
+
+}  // namespace fedpool::simulation

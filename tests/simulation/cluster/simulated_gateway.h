@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "client/volume.h"
+#include "directory/directory_client.h"
+#include "rpc/endpoint_factory.h"
+#include "simulation/runtime/simulation.h"
+
+namespace fedpool::simulation {
+
+struct TenantConnection final : client::RequestOrigin {
+  [[nodiscard]] bool is_disconnected() const override { return is_closed; }
+
+  bool is_closed = false;
+};
+
+// One tenant host, running the production gateway without its NBD front end.
+class SimulatedGateway {
+ public:
+  SimulatedGateway(Simulation& simulation, std::string name, rpc::ClusterSecret secret,
+                   std::vector<Address> join_addresses);
+
+  void start();
+  // Cancels get_tasks() and closes the volumes. No other request may be in flight.
+  void crash(CrashKind kind = CrashKind::kKill);
+
+  // The volume stays open until the gateway crashes.
+  Task<Result<client::Volume*>> open_volume(std::string pool_name, std::string volume_name);
+
+  // These open the volume on first use.
+  Task<Result<Buffer>> read(std::string pool_name, std::string volume_name, uint64_t offset, uint64_t length);
+  Task<Status> write(std::string pool_name, std::string volume_name, uint64_t offset, Buffer data);
+
+  [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
+  client::VolumeCatalog& get_catalog() { return *catalog_; }
+  // For tenant code that runs on this host.
+  TaskScope& get_tasks() { return tasks_; }
+
+ private:
+  Task<Result<client::Volume*>> get_open_volume(std::string pool_name, std::string volume_name);
+
+  SimulatedProcess& process_;
+  rpc::ClusterSecret secret_;
+  std::vector<Address> join_addresses_;
+  TenantConnection connection_;
+  std::unique_ptr<rpc::Endpoint> endpoint_;
+  std::optional<directory::DirectoryClient> directory_;
+  std::unique_ptr<client::VolumeCatalog> catalog_;
+  std::multimap<std::pair<std::string, std::string>, std::shared_ptr<client::Volume>> volumes_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::simulation

@@ -1,0 +1,49 @@
+#include "simulation/cluster/simulated_server.h"
+
+#include "base/log.h"
+
+namespace fedpool::simulation {
+
+SimulatedServer::SimulatedServer(Simulation& simulation, server::ServerOptions options, const ServerHardware& hardware)
+    : options_(std::move(options)),
+      process_(simulation.add_process(options_.name)),
+      device_(process_, {.size_bytes = hardware.device_bytes,
+                         .min_latency = hardware.profile.latency / 10,
+                         .max_latency = hardware.profile.latency}),
+      exit_timer_(simulation, [this] { crash(); }) {
+  options_.profile = hardware.profile;
+  options_.handle_fatal_error = [this](const Status& status) { exit_with_error(status); };
+  if (hardware.emulates_device) emulated_device_.emplace(process_, device_, hardware.profile);
+}
+
+void SimulatedServer::start() {
+  FEDPOOL_CHECK(!instance_ && startup_.is_empty(), "server {} is already running", get_name());
+  if (process_.is_crashed()) process_.restart();
+  exit_status_ = absl::OkStatus();
+  startup_.spawn(run_startup());
+}
+
+void SimulatedServer::crash(CrashKind kind) {
+  process_.crash(kind);
+  exit_timer_.cancel();
+  startup_.cancel_all();
+  instance_.reset();
+}
+
+Task<> SimulatedServer::run_startup() {
+  Device& device = emulated_device_ ? static_cast<Device&>(*emulated_device_) : device_;
+  Result<std::unique_ptr<server::Server>> instance = co_await server::start_server(process_, device, options_);
+  if (instance.ok()) {
+    instance_ = *std::move(instance);
+  } else {
+    exit_with_error(instance.status());
+  }
+}
+
+void SimulatedServer::exit_with_error(const Status& status) {
+  log_error("server exits: {}", get_message(status));
+  exit_status_ = status;
+  exit_timer_.post();
+}
+
+}  // namespace fedpool::simulation

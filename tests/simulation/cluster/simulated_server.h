@@ -1,0 +1,54 @@
+#pragma once
+
+#include "runtime/emulated_device.h"
+#include "server/server.h"
+#include "simulation/runtime/device.h"
+
+namespace fedpool::simulation {
+
+struct ServerHardware {
+  uint64_t device_bytes = 256 * kMiB;
+  DeviceProfile profile{.iops = 20'000, .bandwidth_bytes_per_second = 500 * kMiB, .latency = 200us};
+  // Limits the device to `profile`, as --emulate-device does. Otherwise it has no queueing.
+  bool emulates_device = false;
+};
+
+// One host with one disk, running the production server. A fatal error stops the process like a kill.
+class SimulatedServer {
+ public:
+  SimulatedServer(Simulation& simulation, server::ServerOptions options, const ServerHardware& hardware);
+
+  // Starts a stopped server in the background, with the present options and disk.
+  void start();
+  void crash(CrashKind kind = CrashKind::kKill);
+  void pause() { process_.pause(); }
+  void resume() { process_.resume(); }
+
+  // nullptr while the server is stopped or opening its store.
+  [[nodiscard]] server::Server* get_instance() const { return instance_.get(); }
+  // Whether the server has started and is not paused.
+  [[nodiscard]] bool is_serving() const { return instance_ && process_.is_running(); }
+  // Returns the error with which the latest run stopped by itself, or OK.
+  [[nodiscard]] const Status& get_exit_status() const { return exit_status_; }
+
+  [[nodiscard]] const std::string& get_name() const { return options_.name; }
+  [[nodiscard]] const std::string& get_rack() const { return options_.rack; }
+  [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
+  server::ServerOptions& get_options() { return options_; }
+  SimulatedDevice& get_device() { return device_; }
+
+ private:
+  Task<> run_startup();
+  void exit_with_error(const Status& status);
+
+  server::ServerOptions options_;
+  SimulatedProcess& process_;
+  SimulatedDevice device_;
+  std::optional<EmulatedDevice> emulated_device_;
+  Status exit_status_;
+  Timer exit_timer_;
+  std::unique_ptr<server::Server> instance_;
+  TaskScope startup_;
+};
+
+}  // namespace fedpool::simulation

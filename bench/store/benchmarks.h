@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "store/store.h"
+
+namespace fedpool::store {
+
+struct IoUnitsOptions {
+  uint64_t device_mib = 512;
+  double fill_fraction = 0.85;
+  double read_fraction = 0.3;
+  double zipf_theta = 0;
+  // The relative frequencies of requests of 1, 2, 3, ... blocks.
+  std::vector<double> size_weights{1};
+  double request_rate = 300;
+  uint64_t request_count = 600'000;
+  double device_iops = 1000;
+  uint64_t device_latency_us = 700;
+  StoreOptions store;
+};
+
+// Prints the device cost and the latency of open-loop requests, and the time of a restart, in simulated time.
+void measure_io_units(const IoUnitsOptions& options);
+// Prints CPU times, index memory and restart time for `data_gib` of single-block extents, on a device in memory.
+void measure_resources(uint64_t data_gib);
+// Prints the throughput of the store and of the bare device, on a new file at `path`.
+void measure_throughput(const std::string& path);
+
+}  // namespace fedpool::store

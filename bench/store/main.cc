@@ -1,0 +1,36 @@
+#include <CLI/CLI.hpp>
+
+#include "benchmarks.h"
+
+int main(int argc, char** argv) {
+  namespace store = fedpool::store;
+  CLI::App app("Benchmarks of one store");
+  app.require_subcommand(1);
+  app.option_defaults()->always_capture_default();
+
+  store::IoUnitsOptions options;
+  CLI::App* units = app.add_subcommand("units", "Device I/O units per request, in simulated time");
+  units->add_option("--device-mib", options.device_mib)->check(CLI::Range(64, 1 << 20));
+  units->add_option("--fill", options.fill_fraction, "Written share of the device")->check(CLI::Range(0.01, 0.96));
+  units->add_option("--read-fraction", options.read_fraction)->check(CLI::Range(0.0, 1.0));
+  units->add_option("--zipf-theta", options.zipf_theta);
+  units->add_option("--size-weights", options.size_weights, "Frequencies of 1, 2, 3, ... blocks")->delimiter(',');
+  units->add_option("--rate", options.request_rate, "Requests per second")->check(CLI::PositiveNumber);
+  units->add_option("--request-count", options.request_count);
+  units->add_option("--device-iops", options.device_iops)->check(CLI::PositiveNumber);
+  units->add_option("--device-latency-us", options.device_latency_us);
+  units->add_option("--inline-tails", options.store.uses_inline_tails);
+  units->callback([&] { store::measure_io_units(options); });
+
+  uint64_t data_gib = 20;
+  CLI::App* resources = app.add_subcommand("resources", "CPU time, memory and restart time when fully fragmented");
+  resources->add_option("--data-gib", data_gib)->check(CLI::Range(1, 4096));
+  resources->callback([&] { store::measure_resources(data_gib); });
+
+  std::string path;
+  CLI::App* throughput = app.add_subcommand("throughput", "The store against the bare device, on a temporary file");
+  throughput->add_option("path", path)->required()->check(CLI::NonexistentPath);
+  throughput->callback([&] { store::measure_throughput(path); });
+
+  CLI11_PARSE(app, argc, argv);
+}

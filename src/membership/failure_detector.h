@@ -4,8 +4,8 @@
 #include <set>
 
 #include "base/task_scope.h"
-#include "membership/gossip_sender.h"
 #include "base/throttle.h"
+#include "membership/gossip_sender.h"
 #include "runtime/condition.h"
 
 namespace fedpool::membership {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/names.h"
 #include "membership/rack_mirror.h"
 #include "membership/server_record.h"
 #include "rpc/hedged_call.h"
@@ -157,7 +158,7 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::s
   for (const ServerRecord* record : list_all_records(*listings)) {
     if (record->server().name() == name) identities.push_back(*record);
   }
-  if (identities.empty()) co_return absl::NotFoundError(fmt::format("server '{}' does not exist", name));
+  if (identities.empty()) co_return absl::NotFoundError(fmt::format("server {} does not exist", quote_text(name)));
   std::ranges::sort(identities, is_newer_identity);
   co_return identities;
 }

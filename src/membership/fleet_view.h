@@ -4,10 +4,10 @@
 #include <map>
 #include <optional>
 
+#include "base/throttle.h"
 #include "membership/cluster_state.h"
 #include "membership/gossip_clock.h"
 #include "membership/server_record.h"
-#include "base/throttle.h"
 #include "runtime/runtime.h"
 
 namespace fedpool::membership {

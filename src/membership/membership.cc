@@ -1,13 +1,14 @@
 #include "membership/membership.h"
 
 #include "base/log.h"
+#include "base/names.h"
+#include "base/throttle.h"
 #include "membership/fleet_service.h"
 #include "membership/peer_discovery.h"
 #include "membership/synchronizer.h"
 #include "membership/view_queries.h"
 #include "membership/view_storage.h"
 #include "rpc/datagram_authentication.h"
-#include "base/throttle.h"
 #include "rpc/hedged_call.h"
 
 namespace fedpool::membership {
@@ -157,11 +158,12 @@ class GossipMembership final : public Membership, private FleetView::Observer {
 Result<std::unique_ptr<Membership>> start_membership(Runtime& runtime, rpc::Endpoint& endpoint,
                                                      store::MetadataStore& metadata, const rpc::ClusterSecret& secret,
                                                      MembershipOptions options) {
+  FEDPOOL_RETURN_IF_ERROR(validate_name(options.server.name()));
+  FEDPOOL_RETURN_IF_ERROR(validate_name(options.server.rack()));
   if (!is_valid_server(options.server)) {
-    return absl::InvalidArgumentError(fmt::format(
-        "name='{}' and rack='{}' must have 1 to {} bytes, address='{}' 1 to {} bytes, and server_id={} must not be 0",
-        options.server.name(), options.server.rack(), kMaxNameBytes, options.server.address(), kMaxAddressBytes,
-        options.server.server_id()));
+    return absl::InvalidArgumentError(fmt::format("address={} must have 1 to {} bytes, and server_id={} must not be 0",
+                                                  quote_text(options.server.address()), kMaxAddressBytes,
+                                                  options.server.server_id()));
   }
   ServerRecord record;
   *record.mutable_server() = std::move(options.server);

@@ -66,8 +66,8 @@ struct MembershipOptions {
   std::vector<Address> join_addresses;
 };
 
-// Starts gossiping in the background. Fails if listen_address cannot be bound, or if the name or rack is empty or
-// longer than 128 bytes. `runtime`, `endpoint` and `metadata` must outlive the result.
+// Starts gossiping in the background. Fails if listen_address cannot be bound, or if the name or rack is invalid.
+// `runtime`, `endpoint` and `metadata` must outlive the result.
 Result<std::unique_ptr<Membership>> start_membership(Runtime& runtime, rpc::Endpoint& endpoint,
                                                      store::MetadataStore& metadata, const rpc::ClusterSecret& secret,
                                                      MembershipOptions options);

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/task_scope.h"
-#include "membership/fleet_view.h"
 #include "base/throttle.h"
+#include "membership/fleet_view.h"
 #include "rpc/endpoint.h"
 
 namespace fedpool::membership {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/names.h"
 #include "membership/gossip_clock.h"
 
 namespace fedpool::membership {
@@ -11,7 +12,7 @@ namespace {
 // Leaves room for fields that a later version adds, which are stored and forwarded.
 constexpr size_t kMaxEncodedBytes = 768;
 
-bool is_valid_name(std::string_view name) { return !name.empty() && name.size() <= kMaxNameBytes; }
+bool is_valid_name(std::string_view name) { return validate_name(name).ok(); }
 
 void add_to_summary(const proto::ServerOffer& offer, proto::RackSummary& summary) {
   if (offer.state() == proto::ServerOffer::DRAINING) {

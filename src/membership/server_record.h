@@ -8,7 +8,6 @@
 
 namespace fedpool::membership {
 
-inline constexpr size_t kMaxNameBytes = 128;
 inline constexpr size_t kMaxAddressBytes = 262;
 
 using RecordPointers = std::vector<const proto::ServerRecord*>;

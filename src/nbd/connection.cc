@@ -1,6 +1,7 @@
 #include "nbd/connection.h"
 
 #include "base/log.h"
+#include "base/names.h"
 #include "runtime/tls_stream.h"
 
 namespace fedpool::nbd {
@@ -68,7 +69,8 @@ Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
   const size_t max_count = context_.options.max_connections_per_pool;
   if (pool_.emplace(context_, *pool_name).get_usage().connection_count > max_count) {
     pool_.reset();
-    co_await negotiation.refuse_client(fmt::format("pool '{}' has reached the limit of {} connections", *pool_name, max_count));
+    co_await negotiation.refuse_client(
+        fmt::format("pool '{}' has reached the limit of {} connections", *pool_name, max_count));
     co_return std::nullopt;
   }
   unlink();
@@ -78,7 +80,7 @@ Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
 Task<Result<std::string>> Connection::authenticate_client() {
   Result<std::string> key;
   const auto find_key = [&](std::string identity) -> Task<Result<std::string>> {
-    if (!is_printable(identity)) co_return absl::NotFoundError("the identity is not printable ASCII");
+    FEDPOOL_CO_RETURN_IF_ERROR(validate_name(get_pool_name(identity)));
     key = co_await context_.catalog.get_credential_key(get_pool_name(identity), identity);
     co_return key;
   };

@@ -1,16 +1,14 @@
 #include "nbd/negotiation.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "base/names.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::nbd {
 namespace {
 
-constexpr size_t kMaxQuotedBytes = 256;
 constexpr size_t kListConcurrency = 32;
 
 // Reads the fields of an option. A read past the end returns an empty value and makes the payload invalid.
@@ -51,13 +49,11 @@ ExportDescription describe_export(const Attachment& attachment) {
 }
 
 Status make_missing_export_error(std::string_view export_name) {
-  return absl::NotFoundError(fmt::format("export '{}' does not exist; an export name is POOL/VOLUME",
-                                         absl::CHexEscape(std::string(export_name.substr(0, kMaxQuotedBytes)))));
+  return absl::NotFoundError(
+      fmt::format("export {} does not exist; an export name is POOL/VOLUME", quote_text(export_name)));
 }
 
 }  // namespace
-
-bool is_printable(std::string_view name) { return std::ranges::all_of(name, absl::ascii_isprint); }
 
 Task<bool> Negotiation::exchange_greeting() {
   channel_.write_value(Greeting());
@@ -159,11 +155,12 @@ Task<Result<Attachment>> Negotiation::open_export(std::string export_name) {
   const std::pair<std::string, std::string> names = absl::StrSplit(export_name, absl::MaxSplits('/', 1));
   const auto& [pool_name, volume_name] = names;
   const bool is_permitted = permitted_pool_.value_or(pool_name) == pool_name;
-  if (!is_permitted || pool_name.empty() || volume_name.empty() || !is_printable(export_name)) {
+  if (!is_permitted || !validate_name(pool_name).ok() || !validate_name(volume_name).ok()) {
     co_return make_missing_export_error(export_name);
   }
   const auto volume = co_await wait_for_catalog(catalog_.open_volume(pool_name, volume_name));
-  if (!volume.ok()) co_return absl::IsNotFound(volume.status()) ? make_missing_export_error(export_name) : volume.status();
+  if (!volume.ok())
+    co_return absl::IsNotFound(volume.status()) ? make_missing_export_error(export_name) : volume.status();
   co_return Attachment{.export_name = export_name,
                        .pool_name = pool_name,
                        .volume = *volume,
@@ -184,7 +181,8 @@ Task<Result<std::vector<std::string>>> Negotiation::list_exports() {
     const Result<std::vector<std::string>> volumes = co_await catalog_.list_volumes(pool_name);
     if (!absl::IsNotFound(volumes.status())) status.Update(volumes.status());
     if (!volumes.ok()) co_return;
-    for (const std::string& volume_name : *volumes) export_names.push_back(fmt::format("{}/{}", pool_name, volume_name));
+    for (const std::string& volume_name : *volumes)
+      export_names.push_back(fmt::format("{}/{}", pool_name, volume_name));
   });
   if (export_names.empty() && !status.ok()) co_return status;
   std::ranges::sort(export_names);
@@ -229,7 +227,8 @@ Task<> Negotiation::handle_list() {
 void Negotiation::handle_meta_context() {
   const bool is_list = option_ == kOptionListMetaContext;
   if (!is_list) allocation_export_.reset();
-  if (!is_list && !has_structured_replies_) return send_error(kReplyInvalid, "SET_META_CONTEXT requires STRUCTURED_REPLY");
+  if (!is_list && !has_structured_replies_)
+    return send_error(kReplyInvalid, "SET_META_CONTEXT requires STRUCTURED_REPLY");
   PayloadReader reader(payload_);
   const std::string_view export_name = reader.read_string();
   const uint32_t query_count = reader.read_number<Big32>();

@@ -16,9 +16,6 @@ struct Attachment {
   bool has_allocation_context = false;
 };
 
-// Whether `name` is printable ASCII, as all names of pools, volumes and credentials are.
-bool is_printable(std::string_view name);
-
 // The handshake of one connection. After any failure the caller closes the connection. The channel's deadline applies,
 // and is extended by the time spent waiting for the catalog.
 class Negotiation {

@@ -8,12 +8,15 @@ namespace {
 class ListeningServer final : public Server {
  public:
   ListeningServer(Runtime& runtime, client::VolumeCatalog& catalog, const ServerOptions& options)
-      : runtime_(runtime), context_{.scheduler = runtime, .catalog = catalog, .options = options}, connection_closed_(runtime) {}
+      : runtime_(runtime),
+        context_{.scheduler = runtime, .catalog = catalog, .options = options},
+        connection_closed_(runtime) {}
 
   Result<Address> listen(const Address& address) override {
     const bool requires_tls = !address.starts_with("unix:");
-    auto listener = runtime_.get_network().listen(
-        address, [this, requires_tls](std::unique_ptr<Stream> stream) { add_connection(std::move(stream), requires_tls); });
+    auto listener = runtime_.get_network().listen(address, [this, requires_tls](std::unique_ptr<Stream> stream) {
+      add_connection(std::move(stream), requires_tls);
+    });
     FEDPOOL_RETURN_IF_ERROR(listener.status());
     return listeners_.emplace_back(*std::move(listener))->get_address();
   }
@@ -32,7 +35,8 @@ class ListeningServer final : public Server {
  private:
   void add_connection(std::unique_ptr<Stream> stream, bool requires_tls) {
     const uint64_t number = ++accepted_count_;
-    connections_.try_emplace(number, context_, std::move(stream), requires_tls, [this, number] { erase_connection(number); });
+    connections_.try_emplace(number, context_, std::move(stream), requires_tls,
+                             [this, number] { erase_connection(number); });
     if (context_.unauthenticated.size() > context_.options.max_unauthenticated_connections) {
       context_.unauthenticated.front().close_now();
     }

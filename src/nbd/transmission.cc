@@ -15,7 +15,9 @@ constexpr Duration kDisconnectGracePeriod = 10s;
 // More than a kernel buffers for one socket.
 constexpr size_t kMaxFinalInputBytes = 64 * kMiB;
 
-uint64_t get_payload_bytes(const Request& request) { return request.command == kCommandWrite ? request.length.value() : 0; }
+uint64_t get_payload_bytes(const Request& request) {
+  return request.command == kCommandWrite ? request.length.value() : 0;
+}
 
 // `input` starts with `payload_bytes` of a write, followed by requests.
 bool contains_disconnect_request(ByteQueue input, uint64_t payload_bytes) {

@@ -1,0 +1,2 @@
+add_executable(fedpool_gossip_scale main.cc)
+target_link_libraries(fedpool_gossip_scale PRIVATE fedpool_membership fedpool_simulated_runtime)

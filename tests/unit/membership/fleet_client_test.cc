@@ -1,0 +1,125 @@
+#include <map>
+
+#include "simulation/runtime/status_matchers.h"
+#include "unit/membership/gossip_fleet.h"
+
+namespace fedpool::membership {
+namespace {
+
+using simulation::has_error;
+using StateCounts = std::map<std::string_view, int>;
+
+struct FleetClientTest : testing::Test, GossipFleet {
+  void start_fleet(size_t server_count, size_t rack_count) {
+    start_servers(server_count, rack_count);
+    ASSERT_TRUE(wait_for_server_count(server_count));
+  }
+
+  // Also checks the documented response time, in simulated time.
+  std::map<std::string, proto::ServerRecord> list_servers() {
+    std::map<std::string, proto::ServerRecord> record_by_name;
+    const auto records = simulation.run_task(client.list_servers(), 2s);
+    for (const auto& record : records.value())
+      EXPECT_TRUE(record_by_name.emplace(record.server().name(), record).second);
+    return record_by_name;
+  }
+
+  StateCounts count_states() {
+    StateCounts counts;
+    for (const auto& [name, record] : list_servers()) ++counts[get_state_name(record)];
+    return counts;
+  }
+};
+
+TEST_F(FleetClientTest, ListsCurrentOffers) {
+  start_fleet(90, 3);
+  for (GossipServer& server : servers) {
+    server.options.offer.set_granted_iops(123);
+    server.membership->publish_offer(server.options.offer);
+  }
+  const auto records = list_servers();
+  EXPECT_EQ(records.size(), 90);
+  for (const auto& [name, record] : records) EXPECT_EQ(record.offer().granted_iops(), 123) << name;
+}
+
+TEST_F(FleetClientTest, ListsServersAndRackThatJustWentSilent) {
+  start_fleet(48, 6);
+  for (GossipServer* server : list_rack(0)) server->process.pause();
+  servers[1].process.pause();
+  servers[2].power_off();
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 38}, {"down", 10}}));
+  EXPECT_EQ(list_servers()["server-6"].offer().granted_iops(), servers[6].options.offer.granted_iops());
+  const auto racks = simulation.run_task(client.list_racks(), 2s).value();
+  ASSERT_EQ(racks.size(), 6);
+  EXPECT_EQ(racks[0].down_count(), 8);
+  EXPECT_EQ(racks[1].advertised_iops(), 7 * servers[1].options.offer.advertised_iops());
+}
+
+TEST_F(FleetClientTest, NewestIdentityOfNameWins) {
+  start_fleet(9, 3);
+  simulation.advance_time(1min);
+  servers[5].membership->publish_offer({});
+  simulation.advance_time(10s);
+  servers[5].power_off();
+  servers[5].format_disk();
+  servers[5].start_process();
+  simulation.advance_time(1s);
+  EXPECT_EQ(get_server_id(list_servers()["server-5"]), servers[5].get_id());
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 9}}));
+  const auto identities = simulation.run_task(client.find_servers_by_name("server-5")).value();
+  ASSERT_EQ(identities.size(), 2);
+  EXPECT_EQ(get_server_id(identities[0]), servers[5].get_id());
+}
+
+TEST_F(FleetClientTest, ForgottenServerStaysUnlistedAfterItRestarts) {
+  start_fleet(9, 3);
+  servers[5].power_off();
+  ASSERT_OK(simulation.run_task(client.forget_servers({servers[5].get_id()})));
+  simulation.advance_time(2s);
+  servers[5].start_process();
+  simulation.advance_time(2s);
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 8}}));
+  EXPECT_THAT(simulation.run_task(client.find_servers_by_name("server-5")), has_error(absl::StatusCode::kNotFound));
+}
+
+TEST_F(FleetClientTest, RackLargerThanItsSampleIsLocatedListedAndRemoved) {
+  start_fleet(900, 10);
+  const proto::ServerRef previous = servers[19].options.server;
+  servers[19].power_off();
+  servers[19].options.server.set_address("moved:7000");
+  servers[19].start_process();
+  simulation.advance_time(12s);
+  for (size_t index = 0; index < 18; ++index) {
+    EXPECT_EQ(simulation.run_task(servers[index].membership->locate_server(previous)).value().server().address(),
+              "moved:7000");
+  }
+
+  std::vector<ServerId> server_ids;
+  for (GossipServer* server : list_rack(9)) {
+    server->power_off();
+    server_ids.push_back(server->get_id());
+  }
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 810}, {"down", 90}}));
+  ASSERT_OK(simulation.run_task(client.forget_servers(server_ids)));
+  simulation.advance_time(2s);
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 810}}));
+}
+
+TEST_F(FleetClientTest, PrefersJoinAddressThatKnowsTheCluster) {
+  start_fleet(4, 2);
+  EXPECT_EQ(simulation.run_task(client.get_cluster_record()).value().cluster().cluster_id(), 0);
+  simulation.get_network().partition({&servers[0].process},
+                                     {&servers[1].process, &servers[2].process, &servers[3].process});
+  ASSERT_OK(servers[3].membership->publish_cluster_record(make_cluster_record(7, 1)));
+  EXPECT_EQ(simulation.run_task(client.get_cluster_record()).value().cluster().cluster_id(), 7);
+}
+
+TEST_F(FleetClientTest, ErrorNamesTheAddressesAndTheCause) {
+  EXPECT_THAT(get_message(simulation.run_task(client.list_servers()).status()), testing::HasSubstr("server-3:7000"));
+  add_server(0).secret = "secret of another cluster";
+  servers[0].start_process();
+  EXPECT_THAT(simulation.run_task(client.list_servers()), has_error(absl::StatusCode::kUnauthenticated, "secret"));
+}
+
+}  // namespace
+}  // namespace fedpool::membership

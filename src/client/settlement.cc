@@ -104,6 +104,16 @@ std::vector<BlockRange> Settlement::list_unsettled_ranges(const Ownership& owner
 Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite) {
   while (!blocks.empty()) {
     const RequestOptions options{.deadline = ownership->get_runtime().get_time() + kStepTimeout};
+    if (!should_rewrite) {
+      // Usually the versions alone show that there is no conflict.
+      const Result<BlockContents> versions =
+          co_await QuorumRead(*ownership, blocks, QuorumRead::Mode::kVersionsOnly, options).read_contents();
+      if (!versions.ok()) co_return versions.status();
+      if (std::ranges::none_of(versions->extents, [this](const Extent& extent) { return may_conflict(extent); })) {
+        blocks.begin = versions->get_blocks().end;
+        continue;
+      }
+    }
     const Result<BlockContents> contents = co_await read_prefix(*ownership, blocks, options);
     if (!contents.ok()) co_return contents.status();
     mark_conflicts(*contents);
@@ -117,14 +127,21 @@ Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange 
   co_return absl::OkStatus();
 }
 
+bool Settlement::is_overwritten_by_other_owner(const SentWrite& write, const Extent& extent) const {
+  return extent.blocks.overlaps(write.blocks) && extent.version > write.version &&
+         !own_epochs_.contains(extent.version.epoch);
+}
+
+bool Settlement::may_conflict(const Extent& extent) const {
+  return std::ranges::any_of(sent_writes_,
+                             [&](const SentWrite& write) { return is_overwritten_by_other_owner(write, extent); });
+}
+
 void Settlement::mark_conflicts(const BlockContents& contents) {
   for (const Extent& extent : contents.extents) {
-    if (own_epochs_.contains(extent.version.epoch)) continue;
     for (SentWrite& write : sent_writes_) {
-      const BlockRange overlap = extent.blocks.intersect(write.blocks);
-      if (!overlap.empty() && extent.version > write.version && !has_same_bytes(write, contents, overlap)) {
-        write.has_conflict = true;
-      }
+      write.has_conflict |= is_overwritten_by_other_owner(write, extent) &&
+                            !has_same_bytes(write, contents, extent.blocks.intersect(write.blocks));
     }
   }
 }

@@ -34,6 +34,8 @@ class Settlement {
   [[nodiscard]] std::vector<BlockRange> list_unsettled_ranges(const Ownership& ownership,
                                                               const FenceResult& fence) const;
   Task<Status> settle_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite);
+  [[nodiscard]] bool is_overwritten_by_other_owner(const SentWrite& write, const Extent& extent) const;
+  [[nodiscard]] bool may_conflict(const Extent& extent) const;
   void mark_conflicts(const BlockContents& contents);
 
   IntrusiveList<SentWrite> sent_writes_;

@@ -1,0 +1,100 @@
+#include "unit/client/shard_fixture.h"
+
+namespace fedpool::client {
+namespace {
+
+class DataPathByCopies : public ShardFixture, public testing::WithParamInterface<size_t> {};
+using DataPath = ShardFixture;
+
+TEST_P(DataPathByCopies, RandomUnalignedRequestsMatchAnArray) {
+  create_shard(GetParam(), 1);
+  Gateway& gateway = add_gateway();
+  Random random(GetParam());
+  std::vector<uint8_t> expected(kMiB);
+  for (int step = 0; step < 300; ++step) {
+    const uint64_t length = 1 + random.draw_below(random.draw_bool(0.8) ? 3 * kBlockBytes : expected.size() / 2);
+    const uint64_t offset = random.draw_below(expected.size() - length);
+    const std::span<uint8_t> range(expected.data() + offset, length);
+    if (step % 3 == 0) {
+      const Result<Buffer> data = simulation.run_task(gateway.volume.read(offset, length));
+      ASSERT_OK(data);
+      ASSERT_TRUE(std::ranges::equal(*data, range)) << "step=" << step;
+    } else if (random.draw_bool(0.3)) {
+      std::ranges::fill(range, 0);
+      ASSERT_OK(simulation.run_task(gateway.volume.write_zeroes(offset, length, gateway)));
+    } else {
+      std::ranges::generate(range, std::ref(random));
+      ASSERT_OK(simulation.run_task(gateway.volume.write(offset, Buffer::copy_from(range), gateway)));
+    }
+  }
+}
+
+TEST_P(DataPathByCopies, PowerLossOfAllMembersKeepsAcknowledgedWrites) {
+  create_shard(GetParam(), 1);
+  ASSERT_OK(write_blocks(add_gateway(), 0, 1));
+  for (size_t index = 0; index <= GetParam(); ++index) stop_server(index);
+  for (size_t index = 0; index <= GetParam(); ++index) rejoin_server(index);
+  EXPECT_EQ(read_block(add_gateway(), 0), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(All, DataPathByCopies, testing::Range<size_t>(1, 6));
+
+TEST_F(DataPath, AllocationDistinguishesDataFromZeros) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 60, 1, 10));
+  ASSERT_OK(simulation.run_task(gateway.volume.write_zeroes(68 * kBlockBytes, 2 * kBlockBytes, gateway)));
+  const auto extents = simulation.run_task(gateway.volume.get_allocation(512, kVolumeBytes - 512));
+  ASSERT_OK(extents);
+  using testing::FieldsAre;
+  EXPECT_THAT(*extents, testing::ElementsAre(FieldsAre(60 * kBlockBytes - 512, true), FieldsAre(8 * kBlockBytes, false),
+                                             FieldsAre(kVolumeBytes - 68 * kBlockBytes, true)));
+}
+
+TEST_F(DataPath, AnyPausedMemberCostsOnlyAHedge) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  for (size_t paused = 0; paused < 4; ++paused) {
+    servers[paused].process.pause();
+    for (int value = 0; value < 50; ++value) {
+      const TimePoint start_time = simulation.get_time();
+      ASSERT_OK(write_blocks(gateway, 0, value));
+      ASSERT_EQ(read_block(gateway, 0), value);
+      ASSERT_LT(simulation.get_time() - start_time, 20ms);
+    }
+    servers[paused].process.resume();
+    simulation.advance_time(100ms);
+  }
+}
+
+TEST_F(DataPath, WriteWithoutWriteQuorumFailsAndDoesNotBlockReads) {
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  stop_server(2);
+  start_write(gateway, 0, 2);
+  simulation.advance_time(10ms);
+  EXPECT_EQ(read_block(gateway, 0), 2);
+  EXPECT_FALSE(gateway.started_write_status);
+  simulation.advance_time(30s);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(gateway.started_write_status.value()));
+  EXPECT_EQ(read_block(add_gateway(), 0), 2);
+}
+
+TEST_F(DataPath, ReadAfterGatewayRestartWithMemberDownWritesNothing) {
+  create_shard(3, 1);
+  Gateway& first = add_gateway();
+  for (uint64_t block = 0; block < 100; ++block) ASSERT_OK(write_blocks(first, block, 1));
+  first.process.crash(simulation::CrashKind::kKill);
+  stop_server(2);
+  Gateway& second = add_gateway();
+  ASSERT_EQ(read_block(second, 0), 1);
+  simulation.advance_time(1s);
+  for (Server& server : servers) server.device.get_counters() = {};
+  for (uint64_t block = 0; block < 100; ++block) ASSERT_EQ(read_block(second, block), 1);
+  EXPECT_EQ(servers[0].device.get_counters().read_units + servers[1].device.get_counters().read_units, 100);
+  EXPECT_EQ(servers[0].device.get_counters().write_count, 0);
+}
+
+}  // namespace
+}  // namespace fedpool::client

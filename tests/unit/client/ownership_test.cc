@@ -1,0 +1,107 @@
+#include "runtime/parallel.h"
+#include "unit/client/shard_fixture.h"
+
+namespace fedpool::client {
+namespace {
+
+class Takeover : public ShardFixture {
+ protected:
+  // Leaves the acknowledged value 1 in block 0, and the unacknowledged value 2 on server 2 alone, which is paused.
+  void abandon_write_on_one_replica() {
+    create_shard(3, 1);
+    Gateway& crashed = add_gateway();
+    ASSERT_OK(write_blocks(crashed, 0, 1));
+    cut_links(crashed, {0, 1, 3});
+    start_write(crashed, 0, 2);
+    simulation.advance_time(2ms);
+    crashed.process.crash(simulation::CrashKind::kPowerLoss);
+    servers[2].process.pause();
+  }
+
+  // Returns a gateway that is paused after its write of the value 2 to block 0 has reached the replicas.
+  Gateway& pause_during_write() {
+    create_shard(3, 1);
+    Gateway& paused = add_gateway();
+    EXPECT_OK(write_blocks(paused, 0, 1));
+    start_write(paused, 0, 2);
+    simulation.advance_time(10us);
+    paused.process.pause();
+    return paused;
+  }
+
+  Status resume_write(Gateway& gateway) {
+    gateway.process.resume();
+    EXPECT_TRUE(simulation.wait_until([&] { return gateway.started_write_status.has_value(); }, 10s));
+    return gateway.started_write_status.value_or(absl::UnknownError(""));
+  }
+};
+
+TEST_F(Takeover, ConcurrentGatewaysLoseNoPartialWrite) {
+  create_shard(3, 1);
+  constexpr size_t kGatewayCount = 4;
+  for (size_t index = 0; index < kGatewayCount; ++index) add_gateway();
+  simulation.run_task(run_in_parallel(simulation, kGatewayCount, kGatewayCount, [&](size_t index) -> Task<> {
+    const Buffer data = Buffer::copy_from(std::vector<uint8_t>(16, 7));
+    for (uint64_t offset = index * data.size(); offset < kBlockBytes; offset += kGatewayCount * data.size()) {
+      const TimePoint start_time = simulation.get_time();
+      const Status status = co_await gateways[index].volume.write(offset, data, gateways[index]);
+      EXPECT_OK(status);
+      EXPECT_LT((simulation.get_time() - start_time) / 1ms, 1000);
+    }
+  }));
+  EXPECT_EQ(read_block(gateways[0], 0), 7);
+}
+
+TEST_F(Takeover, AbandonedWriteDoesNotAppearAfterItsHolderReturns) {
+  abandon_write_on_one_replica();
+  Gateway& second = add_gateway();
+  ASSERT_EQ(read_block(second, 0), 1);
+  second.process.crash(simulation::CrashKind::kKill);
+  servers[2].process.resume();
+  commit_config(replication::renew_config(config));
+  converge_shard();
+  stop_server(0);
+  EXPECT_EQ(read_block(add_gateway(), 0), 1);
+}
+
+TEST_F(Takeover, IdleOwnerOverwritesVoidVersionsAndDropsTheSeal) {
+  abandon_write_on_one_replica();
+  ASSERT_EQ(read_block(add_gateway(), 0), 1);
+  const auto has_seal = [&] { return !servers[0].instance->store->list_metadata("replication/").empty(); };
+  ASSERT_TRUE(has_seal());
+  servers[2].process.resume();
+  ASSERT_TRUE(simulation.wait_until([&] { return !has_seal(); }, 20s));
+  stop_server(0);
+  EXPECT_EQ(read_block(add_gateway(), 0), 1);
+}
+
+TEST_F(Takeover, DeposedGatewayDoesNotRepeatAWriteThatWasOverwritten) {
+  Gateway& deposed = pause_during_write();
+  Gateway& successor = add_gateway();
+  ASSERT_EQ(read_block(successor, 0), 2);
+  ASSERT_OK(write_blocks(successor, 0, 3));
+  simulation.get_network().reset_connections(deposed.process);
+  EXPECT_THAT(resume_write(deposed), simulation::has_error(absl::StatusCode::kAborted, "unknown"));
+  EXPECT_EQ(read_block(successor, 0), 3);
+}
+
+TEST_F(Takeover, DeposedGatewayCompletesAWriteThatNobodyOverwrote) {
+  Gateway& deposed = pause_during_write();
+  ASSERT_OK(write_blocks(add_gateway(), 1, 3));
+  simulation.get_network().reset_connections(deposed.process);
+  EXPECT_OK(resume_write(deposed));
+  EXPECT_EQ(read_block(deposed, 0), 2);
+}
+
+TEST_F(Takeover, QueuedWriteOfClosedConnectionIsDiscarded) {
+  create_shard(3, 1);
+  Gateway& stale = add_gateway();
+  ASSERT_OK(write_blocks(stale, 0, 1));
+  ASSERT_OK(write_blocks(add_gateway(), 0, 3));
+  stale.is_client_closed = true;
+  EXPECT_THAT(write_blocks(stale, 0, 2), simulation::has_error(absl::StatusCode::kAborted, "disconnected"));
+  EXPECT_EQ(read_block(stale, 0), 3);
+}
+
+}  // namespace
+}  // namespace fedpool::client

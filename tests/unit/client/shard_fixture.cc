@@ -1,0 +1,147 @@
+#include "unit/client/shard_fixture.h"
+
+#include <numeric>
+
+#include "client/cluster_catalog.h"
+#include "rpc/endpoint_factory.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr PoolId kPoolId{1};
+constexpr size_t kServerCount = 8;
+
+Address get_address(const simulation::SimulatedProcess& process) { return process.get_name() + ":1"; }
+
+std::unique_ptr<rpc::Endpoint> make_endpoint(simulation::SimulatedProcess& process) {
+  return *rpc::create_endpoint(process, {rpc::ClusterSecret("0123456789abcdef"), get_address(process)});
+}
+
+VolumeMap make_volume_map(uint64_t size_bytes) {
+  proto::VolumeLayout layout;
+  layout.set_size_bytes(size_bytes);
+  layout.set_stripe_blocks(64);
+  layout.add_segments()->set_row_count(size_bytes / kBlockBytes / layout.stripe_blocks());
+  layout.mutable_segments(0)->add_shard_indices(0);
+  return *VolumeMap::create(layout);
+}
+
+Buffer make_blocks(uint8_t value, uint64_t block_count) {
+  return Buffer::copy_from(std::vector<uint8_t>(block_count * kBlockBytes, value));
+}
+
+}  // namespace
+
+ShardFixture::Gateway::Gateway(simulation::SimulatedProcess& process, ShardFixture& fixture)
+    : process(process),
+      endpoint(make_endpoint(process)),
+      context(process, *endpoint),
+      volume(std::make_shared<PoolSession>(
+                 context, fixture.make_layout(),
+                 [&fixture]() -> Task<Result<proto::PoolLayout>> { co_return fixture.make_layout(); }),
+             VolumeId{1}, make_volume_map(kVolumeBytes), kDefaultRequestTimeout) {}
+
+void ShardFixture::create_shard(size_t copies, size_t standby_count) {
+  for (size_t index = 0; index < kServerCount; ++index) {
+    servers.emplace_back(simulation.add_process("server-" + std::to_string(index)), GrantId{index + 1});
+    start_server(index);
+  }
+  std::vector<size_t> replicas(copies);
+  std::vector<size_t> standbys(standby_count);
+  std::iota(replicas.begin(), replicas.end(), 0);
+  std::iota(standbys.begin(), standbys.end(), copies);
+  commit_config(replication::make_initial_config(kPoolId, 0, make_members(replicas), make_members(standbys)));
+}
+
+ShardFixture::Gateway& ShardFixture::add_gateway() {
+  return gateways.emplace_back(simulation.add_process("gateway-" + std::to_string(gateways.size())), *this);
+}
+
+void ShardFixture::start_server(size_t index) {
+  Server& server = servers[index];
+  if (server.process.is_crashed()) server.process.restart();
+  Server::Instance& instance = server.instance.emplace();
+  instance.incarnation = simulation.get_random().draw_id<Incarnation>();
+  instance.endpoint = make_endpoint(server.process);
+  instance.shaper = shaper::make_shaper(server.process, server.device, {100'000, 1e9, 200us});
+  instance.shaper->set_share(kPoolId, {50'000, 10ms});
+  instance.store = *simulation.run_task(store::open_store(server.process, instance.shaper->get_metered_device(), {}));
+  instance.host = replication::make_replica_host(server.process, *instance.endpoint, *instance.store, *instance.store,
+                                                 *instance.shaper, instance.incarnation);
+  instance.host->add_replica(kPoolId, server.grant_id, kVolumeBytes);
+}
+
+void ShardFixture::stop_server(size_t index) {
+  servers[index].process.crash(simulation::CrashKind::kPowerLoss);
+  servers[index].instance.reset();
+}
+
+void ShardFixture::rejoin_server(size_t index) {
+  start_server(index);
+  commit_config(
+      replication::rejoin_server(config, make_members({index})[0].server(), servers[index].instance->incarnation));
+}
+
+replication::MemberList ShardFixture::make_members(const std::vector<size_t>& indices) const {
+  replication::MemberList members;
+  for (const size_t index : indices) {
+    proto::ShardMember& member = members.emplace_back();
+    member.set_grant_id(to_number(servers[index].grant_id));
+    member.set_incarnation(to_number(servers[index].instance->incarnation));
+    member.mutable_server()->set_server_id(index + 1);
+    member.mutable_server()->set_rack("rack-" + std::to_string(index));
+    member.mutable_server()->set_address(get_address(servers[index].process));
+  }
+  return members;
+}
+
+void ShardFixture::commit_config(proto::ShardConfig next) {
+  config = std::move(next);
+  for (Server& server : servers) {
+    if (server.process.is_running()) server.instance->host->apply_config(config);
+  }
+}
+
+void ShardFixture::converge_shard() {
+  const auto get_synced_number = [&](GrantId grant_id) {
+    const Server& server = servers[to_number(grant_id) - 1];
+    return server.instance ? server.get_status().synced_number : 0;
+  };
+  ASSERT_TRUE(simulation.wait_until([&] { return replication::can_complete_sync(config, get_synced_number); }, 20s));
+  commit_config(replication::complete_sync(config));
+}
+
+simulation::PartitionId ShardFixture::cut_links(const Gateway& gateway, const std::vector<size_t>& server_indices) {
+  simulation::ProcessList processes;
+  for (const size_t index : server_indices) processes.push_back(&servers[index].process);
+  return simulation.get_network().partition({&gateway.process}, processes);
+}
+
+Status ShardFixture::write_blocks(Gateway& gateway, uint64_t block, uint8_t value, uint64_t block_count) {
+  return simulation.run_task(gateway.volume.write(block * kBlockBytes, make_blocks(value, block_count), gateway));
+}
+
+void ShardFixture::start_write(Gateway& gateway, uint64_t block, uint8_t value) {
+  gateway.tasks.spawn([&gateway, block, value]() -> Task<> {
+    gateway.started_write_status = co_await gateway.volume.write(block * kBlockBytes, make_blocks(value, 1), gateway);
+  });
+}
+
+int ShardFixture::read_block(Gateway& gateway, uint64_t block) {
+  const Result<Buffer> data = simulation.run_task(gateway.volume.read(block * kBlockBytes, kBlockBytes));
+  if (!data.ok()) return kFailedRead;
+  EXPECT_TRUE(std::ranges::equal(*data, make_blocks(*data->data(), 1)));
+  return *data->data();
+}
+
+proto::PoolLayout ShardFixture::make_layout() const {
+  proto::PoolLayout layout;
+  layout.set_pool_id(to_number(kPoolId));
+  layout.mutable_target()->set_iops(10'000);
+  layout.mutable_target()->set_p99_us(10'000);
+  layout.mutable_target()->set_copies(config.copies());
+  *layout.add_shards() = config;
+  return layout;
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "client/striped_volume.h"
+#include "replication/config_transitions.h"
+#include "replication/replica_service.h"
+#include "simulation/runtime/device.h"
+#include "simulation/runtime/simulation.h"
+#include "simulation/runtime/status_matchers.h"
+#include "store/store.h"
+
+namespace fedpool::client {
+
+// One shard with production members and gateways. The test takes the role of the manager.
+class ShardFixture : public testing::Test {
+ protected:
+  static constexpr uint64_t kVolumeBytes = 8 * kMiB;
+  static constexpr int kFailedRead = -1;
+
+  struct Server {
+    struct Instance {
+      Incarnation incarnation;
+      std::unique_ptr<rpc::Endpoint> endpoint;
+      std::unique_ptr<shaper::Shaper> shaper;
+      std::unique_ptr<store::Store> store;
+      std::unique_ptr<replication::ReplicaHost> host;
+    };
+
+    simulation::SimulatedProcess& process;
+    GrantId grant_id;
+    simulation::SimulatedDevice device{process, {.size_bytes = 32 * kMiB}};
+    std::optional<Instance> instance;
+
+    [[nodiscard]] replication::ReplicaStatus get_status() const { return *instance->host->get_status(grant_id); }
+  };
+
+  struct Gateway : RequestOrigin {
+    Gateway(simulation::SimulatedProcess& process, ShardFixture& fixture);
+    [[nodiscard]] bool is_disconnected() const override { return is_client_closed; }
+
+    simulation::SimulatedProcess& process;
+    bool is_client_closed = false;
+    std::unique_ptr<rpc::Endpoint> endpoint;
+    GatewayContext context;
+    StripedVolume volume;
+    std::optional<Status> started_write_status;
+    TaskScope tasks;
+  };
+
+  // Servers 0 to copies - 1 are the replicas, and the following ones the standbys.
+  void create_shard(size_t copies, size_t standby_count);
+  Gateway& add_gateway();
+  void start_server(size_t index);
+  void stop_server(size_t index);
+  // Starts the server and commits its new incarnation.
+  void rejoin_server(size_t index);
+  [[nodiscard]] replication::MemberList make_members(const std::vector<size_t>& indices) const;
+  void commit_config(proto::ShardConfig next);
+  // Waits for the replicas to synchronize, and commits complete_sync().
+  void converge_shard();
+  simulation::PartitionId cut_links(const Gateway& gateway, const std::vector<size_t>& server_indices);
+
+  Status write_blocks(Gateway& gateway, uint64_t block, uint8_t value, uint64_t block_count = 1);
+  // Returns at once; the result appears in Gateway::started_write_status.
+  static void start_write(Gateway& gateway, uint64_t block, uint8_t value);
+  // Returns the byte that fills the block, or kFailedRead.
+  int read_block(Gateway& gateway, uint64_t block);
+
+  simulation::Simulation simulation{1};
+  proto::ShardConfig config;
+  std::deque<Server> servers;
+  std::deque<Gateway> gateways;
+
+ private:
+  [[nodiscard]] proto::PoolLayout make_layout() const;
+};
+
+}  // namespace fedpool::client

@@ -1,0 +1,89 @@
+#include "unit/client/shard_fixture.h"
+
+namespace fedpool::client {
+namespace {
+
+class Sync : public ShardFixture {
+ protected:
+  // Writes the value 2 to block 0 on servers 0, 1 and the standby. Server 2 keeps the value 1, as in all other blocks.
+  Gateway& write_without_third_replica() {
+    create_shard(3, 1);
+    Gateway& gateway = add_gateway();
+    EXPECT_OK(write_blocks(gateway, 0, 1, kVolumeBytes / kBlockBytes));
+    simulation.advance_time(1s);
+    old_image = servers[0].device.get_image();
+    stop_server(2);
+    EXPECT_OK(write_blocks(gateway, 0, 2));
+    return gateway;
+  }
+
+  simulation::DiskImage old_image;
+};
+
+TEST_F(Sync, ReturningReplicaCopiesOnlyWhatItMissedAndFreesTheStandby) {
+  write_without_third_replica();
+  ASSERT_GT(servers[3].get_status().used_bytes, 0);
+  rejoin_server(2);
+  converge_shard();
+  simulation.advance_time(1s);
+  EXPECT_EQ(servers[2].get_status().copied_bytes, kBlockBytes);
+  EXPECT_EQ(servers[3].get_status().used_bytes, 0);
+}
+
+TEST_F(Sync, OldDiskAnswersOnlyAfterItHasMergedAHolderOfEveryWrite) {
+  write_without_third_replica();
+  stop_server(0);
+  stop_server(1);
+  servers[3].process.pause();
+  servers[0].device.restore_image(old_image);
+  rejoin_server(0);
+  rejoin_server(2);
+  Gateway& reader = add_gateway();
+  EXPECT_EQ(read_block(reader, 0), kFailedRead);
+  servers[3].process.resume();
+  EXPECT_EQ(read_block(reader, 0), 2);
+}
+
+TEST_F(Sync, SurvivorsOfALostMajorityKeepEveryAcknowledgedWrite) {
+  Gateway& gateway = write_without_third_replica();
+  stop_server(0);
+  stop_server(1);
+  rejoin_server(2);
+  commit_config(*replication::remove_lost_servers(config, {ServerId{1}, ServerId{2}}));
+  commit_config(replication::begin_move(config, make_members({2, 4, 5})));
+  converge_shard();
+  stop_server(2);
+  EXPECT_EQ(read_block(gateway, 0), 2);
+  EXPECT_OK(write_blocks(gateway, 0, 3));
+}
+
+TEST_F(Sync, MoveOfEveryReplicaUnderWritesKeepsTheLatestData) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  std::vector<uint8_t> expected(kVolumeBytes / kBlockBytes);
+  const auto write_random_blocks = [&](int count) {
+    for (int step = 0; step < count; ++step) {
+      const uint64_t block = simulation.get_random().draw_below(expected.size());
+      ASSERT_OK(write_blocks(gateway, block, ++expected[block]));
+    }
+  };
+  write_random_blocks(3000);
+  commit_config(replication::begin_move(config, make_members({4, 5})));
+  write_random_blocks(100);
+  converge_shard();
+  for (const size_t index : {0, 1, 2, 4}) stop_server(index);
+  for (uint64_t block = 0; block < expected.size(); ++block) ASSERT_EQ(read_block(gateway, block), expected[block]);
+}
+
+TEST_F(Sync, DeletedVolumeIsFreedAndRefusesRequests) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  for (Server& server : servers) server.instance->host->set_volumes(PoolId{config.pool_id()}, {}, VolumeId{2});
+  EXPECT_THAT(write_blocks(gateway, 0, 2), simulation::has_error(absl::StatusCode::kNotFound));
+  simulation.advance_time(1s);
+  EXPECT_EQ(servers[0].get_status().used_bytes, 0);
+}
+
+}  // namespace
+}  // namespace fedpool::client

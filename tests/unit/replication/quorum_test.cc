@@ -1,0 +1,124 @@
+#include "replication/quorum.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "replication/config_transitions.h"
+
+namespace fedpool::replication {
+namespace {
+
+// Member i has the grant i + 1 and a rack of its own.
+MemberList make_members(size_t first, size_t count) {
+  MemberList members(count);
+  for (size_t index = 0; index < count; ++index) {
+    members[index].set_grant_id(first + index + 1);
+    members[index].mutable_server()->set_server_id(first + index + 1);
+    members[index].mutable_server()->set_rack(std::to_string(first + index));
+  }
+  return members;
+}
+
+proto::ShardConfig make_config(size_t copies, size_t standby_count) {
+  return make_initial_config(PoolId{1}, 0, make_members(0, copies), make_members(copies, standby_count));
+}
+
+// Returns each subset that satisfies `predicate` as a set of grant numbers, so that configs can be compared.
+std::vector<MemberSet> list_quorums(const proto::ShardConfig& config, bool (ShardQuorum::*predicate)(MemberSet) const) {
+  const ShardQuorum quorum(config);
+  std::vector<MemberSet> quorums;
+  for (uint64_t bits = 0; bits <= quorum.get_all().to_ullong(); ++bits) {
+    if (!(quorum.*predicate)(bits)) continue;
+    MemberSet& grants = quorums.emplace_back();
+    for (const size_t index : MemberIndices(bits)) grants.set(quorum.get_members()[index]->grant_id());
+  }
+  EXPECT_FALSE(quorums.empty());
+  return quorums;
+}
+
+void expect_majorities_intersect(const proto::ShardConfig& earlier, const proto::ShardConfig& later) {
+  EXPECT_GT(later.number(), earlier.number());
+  const std::vector<MemberSet> later_quorums = list_quorums(later, &ShardQuorum::is_majority);
+  for (const MemberSet first : list_quorums(earlier, &ShardQuorum::is_majority)) {
+    for (const MemberSet second : later_quorums) ASSERT_TRUE((first & second).any()) << first << " " << second;
+  }
+}
+
+class QuorumByCopies : public testing::TestWithParam<std::tuple<size_t, size_t>> {
+ protected:
+  const size_t copies = std::get<0>(GetParam());
+  const proto::ShardConfig config = make_config(copies, std::get<1>(GetParam()));
+
+  [[nodiscard]] proto::ShardConfig replace_first_replica() const {
+    MemberList next = make_members(1, copies - 1);
+    next.push_back(make_members(10, 1).front());
+    return begin_move(config, next);
+  }
+};
+
+TEST_P(QuorumByCopies, MajoritiesOfConsecutiveConfigsIntersect) {
+  const proto::ShardConfig moving = replace_first_replica();
+  const proto::ShardConfig new_standby = set_standbys(config, make_members(11, 1));
+  const proto::ShardConfig two_copies = begin_move(config, make_members(12, 2));
+  for (const proto::ShardConfig& pending : {moving, new_standby, two_copies}) {
+    expect_majorities_intersect(config, pending);
+    expect_majorities_intersect(pending, complete_sync(pending));
+  }
+  expect_majorities_intersect(moving, cancel_move(moving));
+}
+
+TEST_P(QuorumByCopies, WriteDuringMoveKeepsAllCopiesAfterIt) {
+  for (MemberSet grants : list_quorums(replace_first_replica(), &ShardQuorum::is_write_quorum)) {
+    EXPECT_GE(grants.reset(1).count(), copies);
+  }
+}
+
+TEST_P(QuorumByCopies, RecoverySourcesIntersectEveryWriteQuorum) {
+  for (const proto::ShardConfig& tested : {config, replace_first_replica()}) {
+    const ShardQuorum quorum(tested);
+    const size_t restarted = copies - 1;
+    EXPECT_TRUE(quorum.is_recovery_quorum(restarted, quorum.get_all().reset(restarted)));
+    for (uint64_t sources = 0; copies > 1 && sources <= quorum.get_all().to_ullong(); ++sources) {
+      if (MemberSet(sources)[restarted] || !quorum.is_recovery_quorum(restarted, sources)) continue;
+      for (uint64_t holders = 0; holders <= quorum.get_all().to_ullong(); ++holders) {
+        ASSERT_TRUE(!quorum.is_write_quorum(holders) || (holders & sources) != 0) << holders << " " << sources;
+      }
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, QuorumByCopies,
+                         testing::Combine(testing::Range<size_t>(1, 6), testing::Range<size_t>(0, 2)));
+
+TEST(Quorum, StandbyInTheRackOfAReplicaIsNoFurtherCopy) {
+  MemberList standbys = make_members(3, 1);
+  standbys[0].mutable_server()->set_rack("0");
+  const ShardQuorum quorum(make_initial_config(PoolId{1}, 0, make_members(0, 3), standbys));
+  EXPECT_TRUE(quorum.is_write_quorum(0b1110));
+  EXPECT_FALSE(quorum.is_write_quorum(0b1011));
+}
+
+TEST(Quorum, RestartedReplicaDoesNotCountForReads) {
+  const ShardQuorum quorum(make_config(3, 1));
+  EXPECT_TRUE(quorum.is_read_quorum(0b0011, 0b1111));
+  EXPECT_FALSE(quorum.is_read_quorum(0b1011, 0b1110));
+}
+
+TEST(ConfigTransitions, MoveCompletesOnlyAfterEveryNextReplicaHasSynchronized) {
+  const proto::ShardConfig moving = begin_move(make_config(3, 0), make_members(1, 3));
+  const auto make_lookup = [&](GrantId lagging) {
+    return [&, lagging](GrantId grant_id) { return moving.number() - (grant_id == lagging); };
+  };
+  EXPECT_TRUE(can_complete_sync(moving, make_lookup(GrantId{1})));
+  EXPECT_FALSE(can_complete_sync(moving, make_lookup(GrantId{2})));
+  EXPECT_FALSE(can_complete_sync(moving, make_lookup(GrantId{4})));
+  EXPECT_FALSE(is_sync_pending(complete_sync(moving)));
+}
+
+TEST(ConfigTransitions, RemovingEveryReplicaIsDataLoss) {
+  EXPECT_TRUE(absl::IsDataLoss(remove_lost_servers(make_config(2, 1), {ServerId{1}, ServerId{2}}).status()));
+}
+
+}  // namespace
+}  // namespace fedpool::replication

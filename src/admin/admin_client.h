@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,14 @@ struct ClusterStatus {
   std::vector<proto::PoolStatus> pools;
 };
 
+struct VolumeInfo {
+  std::string pool_name;
+  std::string volume_name;
+  uint64_t size_bytes = 0;
+
+  auto operator<=>(const VolumeInfo&) const = default;
+};
+
 enum class CreateOutcome {
   kCreated,
   kAlreadyExists,  // With the same name and the same parameters.
@@ -26,6 +35,12 @@ enum class CreateOutcome {
 using DrainStatus = proto::GetDrainStatusRequest::Response;
 // The fields to change; pool_id is ignored.
 using TargetChange = proto::SetPoolTargetRequest;
+
+inline constexpr uint32_t kDefaultCopies = 3;
+inline constexpr uint32_t kDefaultWritePercent = 50;
+
+// Returns the target with these fields, and with the defaults for absent copies and write_percent.
+proto::PoolTarget make_target(const TargetChange& fields);
 
 // Every administrative operation, for the command line, the HTTP API and the simulator. Calls may run concurrently;
 // the client must outlive them. Each may be repeated after kUnavailable or kDeadlineExceeded. Lists are sorted by name.
@@ -61,6 +76,8 @@ class AdminClient {
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
   Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
   Task<Status> delete_volume(std::string pool_name, std::string volume_name);
+  // An empty `pool_name` selects all pools.
+  Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);
 
   // The identity of a credential is "POOL+LABEL". Issuing it again returns the same key.
   Task<Result<proto::PoolCredential>> issue_credential(std::string pool_name, std::string label);
@@ -73,6 +90,11 @@ class AdminClient {
   Task<Result<typename Request::Response>> call_manager(std::string pool_name, Request request);
   template <typename Request>
   Task<Result<typename Request::Response>> call_server(std::string server_name, Request request);
+  // Returns whether this identity answers at its address.
+  Task<bool> probe_server(proto::ServerRef server);
+  // Returns the identities with this name that the directory and the pools refer to; gossip may not know them.
+  Task<std::set<ServerId>> find_referenced_identities(std::string server_name);
+  Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   Task<Status> send_pool_creation(proto::CreatePoolRequest request);
   Task<proto::PoolStatus> fetch_pool_status(proto::PoolRef pool);
 

@@ -36,8 +36,9 @@ class RangeDistribution {
     std::iota(blocks_by_rank_.begin(), blocks_by_rank_.end(), 0);
     std::shuffle(blocks_by_rank_.begin(), blocks_by_rank_.end(), random);
     weights.clear();
-    for (uint64_t rank = 1; rank <= blocks_by_rank_.size(); ++rank)
+    for (uint64_t rank = 1; rank <= blocks_by_rank_.size(); ++rank) {
       weights.push_back(std::pow(rank, -workload.zipf_theta));
+    }
     rank_distribution_ = {weights.begin(), weights.end()};
   }
 
@@ -110,8 +111,9 @@ void LoadGenerator::run_workload() {
   wait_for_in_flight(0);
   for (OperationStatistics* operation : {&statistics_.reads, &statistics_.writes}) {
     operation->error_count += operation->in_flight_count;
-    if (operation->in_flight_count > 0)
+    if (operation->in_flight_count > 0) {
       operation->max_latency_s = std::max(operation->max_latency_s, kCompletionTimeoutSeconds);
+    }
   }
 }
 
@@ -178,8 +180,9 @@ void LoadGenerator::complete_request(const Request& request, int error) {
   ++request.window->success_count;
   if (latency <= workload_.p99_ms / 1e3) ++request.window->on_time_count;
   request.statistics.latencies_s.push_back(static_cast<float>(latency));
-  if (now <= start_time_ + workload_.duration_s)
+  if (now <= start_time_ + workload_.duration_s) {
     statistics_.completed_io_units += std::max(1.0, request.blocks.size() / 4.0);
+  }
 }
 
 void LoadGenerator::poll_connections(double timeout_s) {

@@ -50,7 +50,7 @@ class Monitor:
         """Return by how much a counter has increased during the load, summed over pool_names (default: all)."""
         names = self.pools.keys() & self.initial_pools.keys()
         return sum(
-            self.pools[name][counter_name] - self.initial_pools[name][counter_name]
+            self.pools[name]["counters"][counter_name] - self.initial_pools[name]["counters"][counter_name]
             for name in (names if pool_names is None else names & pool_names)
         )
 

@@ -74,6 +74,7 @@ def summarize_repair(scenario: Scenario, monitor: Monitor) -> JsonObject:
 
     first_event_s = min((event.at_s for event in scenario.events), default=0)
     moved_bytes, lost_bytes = monitor.get_increase("moved_bytes"), sum(monitor.lost_bytes_by_server.values())
+    started_move_count = max(1, monitor.get_increase("started_move_count"))
     untouched_pools = scenario.pools.keys() - monitor.touched_pools
     return {
         "healthy_after_s": get_elapsed(monitor.healthy_since_s, scenario.last_event_s),
@@ -82,6 +83,10 @@ def summarize_repair(scenario: Scenario, monitor: Monitor) -> JsonObject:
         "degraded_count": sum(pool["state"] != "healthy" for pool in monitor.pools.values()),
         "affected_count": len(monitor.affected_pools),
         "move_count": monitor.get_increase("completed_move_count"),
+        "cancelled_move_count": monitor.get_increase("cancelled_move_count"),
+        "rejected_awards_per_move": round(monitor.get_increase("rejected_award_count") / started_move_count, 3),
+        "unused_grants_per_move": round(monitor.get_increase("unused_grant_count") / started_move_count, 3),
+        "max_repair_grant_ms": max(pool["counters"]["max_repair_grant_ms"] for pool in monitor.pools.values()),
         "moved_bytes": moved_bytes,
         "lost_bytes": lost_bytes,
         "moved_per_lost_byte": round(moved_bytes / lost_bytes, 3) if lost_bytes else None,

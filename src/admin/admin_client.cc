@@ -1,0 +1,351 @@
+#include "admin/admin_client.h"
+
+#include <fmt/format.h>
+
+#include "base/names.h"
+#include "base/quantity.h"
+#include "consensus/leader_client.h"
+#include "pool/pool_client.h"
+#include "rpc/hedged_call.h"
+#include "runtime/parallel.h"
+#include "runtime/timeout.h"
+
+namespace fedpool::admin {
+namespace {
+
+constexpr Duration kManagerTimeout = 20s;
+constexpr Duration kServerTimeout = 5s;
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kCreationTimeout = 50s;
+constexpr Duration kCreationAttemptTimeout = 30s;
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kLastLayoutTimeout = 300ms;
+constexpr size_t kMaxConcurrentPoolQueries = 1024;
+
+std::vector<proto::ServerRef> list_replica_servers(const proto::PoolLayout& layout) {
+  std::vector<proto::ServerRef> servers;
+  for (const proto::ShardConfig& shard : layout.shards()) {
+    for (const proto::ShardMember& replica : shard.replicas()) servers.push_back(replica.server());
+  }
+  return servers;
+}
+
+// `layout` is empty if no member has answered either.
+proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool, const proto::PoolLayout& layout) {
+  proto::PoolStatus status;
+  status.set_pool_id(pool.pool_id());
+  status.set_name(pool.name());
+  status.add_reasons("no voter of the pool answers: restart them, or run 'fedpool server remove' if they are gone");
+  *status.mutable_voters() = pool.voters();
+  *status.mutable_target() = layout.target();
+  status.set_shard_count(layout.shards_size());
+  std::set<std::string> members;
+  for (const proto::ServerRef& server : list_replica_servers(layout)) members.insert(server.name());
+  status.mutable_members()->Add(members.begin(), members.end());
+  for (const proto::VolumeLayout& volume : layout.volumes()) {
+    proto::VolumeStatus& entry = *status.add_volumes();
+    entry.set_name(volume.name());
+    entry.set_size_bytes(volume.size_bytes());
+  }
+  return status;
+}
+
+std::string make_identity(const std::string& pool_name, const std::string& label) { return pool_name + "+" + label; }
+
+}  // namespace
+
+proto::PoolTarget make_target(const TargetChange& fields) {
+  proto::PoolTarget target;
+  target.set_capacity_bytes(fields.capacity_bytes());
+  target.set_iops(fields.iops());
+  target.set_p99_us(fields.p99_us());
+  target.set_copies(fields.has_copies() ? fields.copies() : kDefaultCopies);
+  target.set_write_percent(fields.has_write_percent() ? fields.write_percent() : kDefaultWritePercent);
+  return target;
+}
+
+AdminClient::AdminClient(Runtime& runtime, rpc::Endpoint& endpoint, const std::vector<Address>& join_addresses)
+    : runtime_(runtime),
+      endpoint_(endpoint),
+      join_addresses_(join_addresses),
+      fleet_(runtime, endpoint, join_addresses),
+      directory_(runtime, endpoint, join_addresses) {}
+
+template <typename Request>
+Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request) {
+  const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
+  if (!pool.ok()) co_return pool.status();
+  request.set_pool_id(pool->pool_id());
+  consensus::LeaderClient client(runtime_, endpoint_, consensus::GroupId{pool->pool_id()},
+                                 {pool->voters().begin(), pool->voters().end()});
+  auto response = co_await client.call_leader(std::move(request), kManagerTimeout);
+  if (!absl::IsUnavailable(response.status())) co_return response;
+  co_return absl::UnavailableError(
+      fmt::format("no manager of pool '{}' confirmed the change, which may still take effect: {}", pool_name,
+                  get_message(response.status())));
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> AdminClient::call_server(std::string server_name, Request request) {
+  const Result<std::vector<proto::ServerRecord>> identities = co_await fleet_.find_servers_by_name(server_name);
+  if (!identities.ok()) co_return identities.status();
+  const proto::ServerRef& server = identities->front().server();
+  if (!co_await probe_server(server)) {
+    co_return absl::UnavailableError(fmt::format(
+        "server '{}' does not answer at {}; its pools replace it without a drain", server_name, server.address()));
+  }
+  co_return co_await endpoint_.call(server.address(), request, kServerTimeout);
+}
+
+Task<bool> AdminClient::probe_server(proto::ServerRef server) {
+  const auto response = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest(), kProbeTimeout);
+  co_return response.ok() && response->server().server_id() == server.server_id();
+}
+
+Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
+  const Result<proto::PoolRef> registered = co_await directory_.find_pool(pool_name);
+  if (!absl::IsUnavailable(registered.status())) co_return registered;
+  const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_name);
+  if (!layout.ok()) co_return registered;
+  proto::PoolRef pool;
+  pool.set_pool_id(layout->pool_id());
+  pool.set_name(pool_name);
+  *pool.mutable_voters() = layout->voters();
+  co_return pool;
+}
+
+Task<Result<directory::InitResult>> AdminClient::initialize_cluster() {
+  return directory::initialize_cluster(runtime_, endpoint_, join_addresses_);
+}
+
+Task<Result<ClusterStatus>> AdminClient::get_cluster_status() {
+  Result<std::vector<proto::RackSummary>> racks;
+  Result<std::vector<proto::PoolStatus>> pools;
+  co_await run_in_parallel(runtime_, 2, 2, [&](size_t index) -> Task<> {
+    if (index == 0) racks = co_await fleet_.list_racks();
+    if (index == 1) pools = co_await list_pools();
+  });
+  FEDPOOL_CO_RETURN_IF_ERROR(racks.status());
+  FEDPOOL_CO_RETURN_IF_ERROR(pools.status());
+  co_return ClusterStatus{*std::move(racks), *std::move(pools)};
+}
+
+Task<Result<std::vector<proto::ServerRecord>>> AdminClient::list_servers() { return fleet_.list_servers(); }
+
+Task<Status> AdminClient::set_drain(std::string server_name, bool is_draining) {
+  proto::SetDrainRequest request;
+  request.set_is_draining(is_draining);
+  co_return (co_await call_server(server_name, request)).status();
+}
+
+Task<Result<DrainStatus>> AdminClient::get_drain_status(std::string server_name) {
+  return call_server(std::move(server_name), proto::GetDrainStatusRequest());
+}
+
+Task<Status> AdminClient::remove_server(std::string server_name) {
+  const Result<std::vector<proto::ServerRecord>> identities = co_await fleet_.find_servers_by_name(server_name);
+  if (!identities.ok() && !absl::IsNotFound(identities.status())) co_return identities.status();
+  std::set<ServerId> server_ids = co_await find_referenced_identities(server_name);
+  for (const proto::ServerRecord& record : identities.value_or(std::vector<proto::ServerRecord>())) {
+    const ServerId server_id{record.server().server_id()};
+    server_ids.insert(server_id);
+    if (!co_await probe_server(record.server())) continue;
+    const auto drain =
+        co_await endpoint_.call(record.server().address(), proto::GetDrainStatusRequest(), kServerTimeout);
+    if (!drain.ok() || !drain->is_drained()) server_ids.erase(server_id);
+  }
+  if (!server_ids.empty()) co_return co_await fleet_.forget_servers({server_ids.begin(), server_ids.end()});
+  FEDPOOL_CO_RETURN_IF_ERROR(identities.status());
+  co_return absl::FailedPreconditionError(
+      fmt::format("server '{0}' is running and not drained: run 'fedpool server drain {0} --wait' first", server_name));
+}
+
+Task<std::set<ServerId>> AdminClient::find_referenced_identities(std::string server_name) {
+  std::set<ServerId> server_ids;
+  const auto add_matches = [&](const auto& servers) {
+    for (const proto::ServerRef& server : servers) {
+      if (server.name() == server_name) server_ids.insert(ServerId{server.server_id()});
+    }
+  };
+  if (const auto record = co_await fleet_.get_cluster_record(); record.ok()) {
+    add_matches(record->cluster().directory_voters());
+  }
+  const std::vector<std::string> pool_names =
+      (co_await directory_.list_pool_names()).value_or(std::vector<std::string>());
+  co_await run_in_parallel(runtime_, pool_names.size(), kMaxConcurrentPoolQueries, [&](size_t index) -> Task<> {
+    const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_names[index]);
+    if (!layout.ok()) co_return;
+    add_matches(layout->voters());
+    add_matches(list_replica_servers(*layout));
+  });
+  co_return server_ids;
+}
+
+Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run) {
+  proto::CreatePoolRequest request;
+  request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
+  request.set_name(pool_name);
+  *request.mutable_target() = target;
+  request.set_is_dry_run(is_dry_run);
+  // An existing pool takes precedence over a shortfall, so that a repeated creation succeeds on a full fleet.
+  const Status lookup = (co_await directory_.find_pool(pool_name)).status();
+  if (!lookup.ok()) {
+    const Status creation = absl::IsNotFound(lookup) ? co_await send_pool_creation(request) : lookup;
+    if (creation.ok()) co_return is_dry_run ? CreateOutcome::kWouldFit : CreateOutcome::kCreated;
+    if (!absl::IsAlreadyExists(creation)) co_return creation;
+  }
+  // An empty change is answered only once a concurrent creation holds its grants.
+  const auto existing = co_await call_manager(pool_name, TargetChange());
+  if (!existing.ok()) co_return existing.status();
+  if (existing->target().SerializeAsString() == target.SerializeAsString()) co_return CreateOutcome::kAlreadyExists;
+  co_return absl::AlreadyExistsError(
+      fmt::format("pool '{}' already exists with another target: change it with 'fedpool pool set'", pool_name));
+}
+
+Task<Status> AdminClient::send_pool_creation(proto::CreatePoolRequest request) {
+  const TimePoint deadline = runtime_.get_time() + kCreationTimeout;
+  for (;; co_await sleep_for(runtime_, kRetryDelay)) {
+    const auto contact = co_await fleet_.get_cluster_record();
+    if (!contact.ok()) co_return contact.status();
+    const Duration timeout = std::min(kCreationAttemptTimeout, deadline - runtime_.get_time());
+    const Status status = (co_await endpoint_.call(contact->server().address(), request, timeout)).status();
+    const bool is_outcome_unknown = absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+    if (!is_outcome_unknown || runtime_.get_time() + kServerTimeout >= deadline) co_return status;
+  }
+}
+
+Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_name, TargetChange change) {
+  if (change.ByteSizeLong() == 0) {
+    co_return absl::InvalidArgumentError("nothing to change: give the capacity, IOPS, p99, copies or write percentage");
+  }
+  const auto response = co_await call_manager(pool_name, change);
+  if (!response.ok()) co_return response.status();
+  co_return response->target();
+}
+
+Task<Status> AdminClient::delete_pool(std::string pool_name) {
+  co_return (co_await call_manager(pool_name, proto::DeletePoolRequest())).status();
+}
+
+Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
+  const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
+  if (!pool.ok()) co_return pool.status();
+  co_return co_await fetch_pool_status(*pool);
+}
+
+Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools() {
+  const Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
+  if (!pools.ok()) co_return pools.status();
+  std::vector<proto::PoolStatus> statuses(pools->size());
+  co_await run_in_parallel(runtime_, pools->size(), kMaxConcurrentPoolQueries, [&](size_t index) -> Task<> {
+    statuses[index] = co_await fetch_pool_status((*pools)[index]);
+  });
+  co_return statuses;
+}
+
+Task<proto::PoolStatus> AdminClient::fetch_pool_status(proto::PoolRef pool) {
+  Result<proto::PoolStatus> status = co_await pool::fetch_pool_status(runtime_, endpoint_, pool);
+  if (status.ok()) co_return *std::move(status);
+  const auto layout = co_await run_with_timeout(runtime_, kLastLayoutTimeout, directory_.fetch_layout(pool.name()));
+  co_return make_silent_pool_status(pool, layout && layout->ok() ? **layout : proto::PoolLayout());
+}
+
+Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::string pool_name) {
+  const Result<proto::PoolStatus> pool = co_await get_pool(pool_name);
+  if (!pool.ok()) co_return pool.status();
+  std::vector<Address> addresses;
+  for (const proto::ServerRef& voter : pool->voters()) {
+    addresses.insert(voter.name() == pool->manager() ? addresses.begin() : addresses.end(), voter.address());
+  }
+  proto::ListPoolEventsRequest request;
+  request.set_pool_id(pool->pool_id());
+  const auto response = co_await rpc::call_any(runtime_, endpoint_, addresses, request,
+                                               {.delay = kRetryDelay, .timeout = kServerTimeout});
+  if (!response.ok()) co_return response.status();
+  co_return std::vector(response->events().begin(), response->events().end());
+}
+
+Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, std::string volume_name,
+                                                       uint64_t size_bytes) {
+  proto::CreateVolumeRequest request;
+  request.set_name(volume_name);
+  request.set_size_bytes(size_bytes);
+  request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
+  const Status status = (co_await call_manager(pool_name, request)).status();
+  if (status.ok()) co_return CreateOutcome::kCreated;
+  if (!absl::IsAlreadyExists(status)) co_return status;
+  for (const VolumeInfo& volume : (co_await list_volumes(pool_name)).value_or(std::vector<VolumeInfo>())) {
+    if (volume.volume_name != volume_name) continue;
+    if (volume.size_bytes == round_up(size_bytes, kBlockBytes)) co_return CreateOutcome::kAlreadyExists;
+    co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with another size ({})", pool_name,
+                                                   volume_name, format_size(volume.size_bytes)));
+  }
+  co_return status;
+}
+
+Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes) {
+  proto::ResizeVolumeRequest request;
+  request.set_name(volume_name);
+  request.set_size_bytes(size_bytes);
+  co_return (co_await call_manager(pool_name, request)).status();
+}
+
+Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volume_name) {
+  proto::DeleteVolumeRequest request;
+  request.set_name(volume_name);
+  request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
+  co_return (co_await call_manager(pool_name, request)).status();
+}
+
+Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool_name) {
+  Result<std::vector<proto::PoolStatus>> pools;
+  if (pool_name.empty()) {
+    pools = co_await list_pools();
+  } else {
+    const Result<proto::PoolStatus> pool = co_await get_pool(pool_name);
+    if (!pool.ok()) co_return pool.status();
+    pools = std::vector{*pool};
+  }
+  if (!pools.ok()) co_return pools.status();
+  std::vector<VolumeInfo> volumes;
+  for (const proto::PoolStatus& pool : *pools) {
+    for (const proto::VolumeStatus& volume : pool.volumes()) {
+      volumes.push_back({pool.name(), volume.name(), volume.size_bytes()});
+    }
+  }
+  std::ranges::sort(volumes);
+  co_return volumes;
+}
+
+Task<Result<proto::PoolCredential>> AdminClient::issue_credential(std::string pool_name, std::string label) {
+  FEDPOOL_CO_RETURN_IF_ERROR(validate_name(label));
+  proto::IssueCredentialRequest request;
+  request.set_identity(make_identity(pool_name, label));
+  const auto response = co_await call_manager(pool_name, request);
+  if (!response.ok()) co_return response.status();
+  co_return response->credential();
+}
+
+Task<Status> AdminClient::revoke_credential(std::string pool_name, std::string label) {
+  // The manager accepts an unknown identity, but a mistyped label must not pass for a revocation.
+  const Result<std::vector<std::string>> labels = co_await list_credentials(pool_name);
+  if (!labels.ok()) co_return labels.status();
+  proto::RevokeCredentialRequest request;
+  request.set_identity(make_identity(pool_name, label));
+  FEDPOOL_CO_RETURN_IF_ERROR((co_await call_manager(pool_name, request)).status());
+  if (std::ranges::binary_search(*labels, label)) co_return absl::OkStatus();
+  co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, label));
+}
+
+Task<Result<std::vector<std::string>>> AdminClient::list_credentials(std::string pool_name) {
+  const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_name);
+  if (!layout.ok()) co_return layout.status();
+  std::vector<std::string> labels;
+  for (const proto::PoolCredential& credential : layout->credentials()) {
+    labels.push_back(credential.identity().substr(credential.identity().find('+') + 1));
+  }
+  std::ranges::sort(labels);
+  co_return labels;
+}
+
+}  // namespace fedpool::admin

@@ -1,0 +1,166 @@
+#include "admin/api_routes.h"
+
+#include <fmt/core.h>
+
+#include "admin/json_views.h"
+#include "admin/metrics.h"
+
+namespace fedpool::admin {
+namespace {
+
+using Reply = Task<Result<HttpResponse>>;
+
+HttpResponse make_json_response(const Json& document, bool is_created = false) {
+  return {is_created ? 201U : 200U, "application/json", serialize_json(document)};
+}
+
+template <typename Document>
+Result<HttpResponse> make_response(const Result<Document>& result) {
+  if (!result.ok()) return result.status();
+  return make_json_response(make_json(*result));
+}
+
+Result<HttpResponse> make_response(const Status& status) {
+  if (!status.ok()) return status;
+  return HttpResponse{.status_code = 204};
+}
+
+template <typename Document>
+Result<HttpResponse> make_metrics_response(const Result<Document>& result) {
+  if (!result.ok()) return result.status();
+  return HttpResponse{.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = format_metrics(*result)};
+}
+
+Result<HttpResponse> make_creation_response(const Result<CreateOutcome>& outcome) {
+  if (!outcome.ok()) return outcome.status();
+  const bool is_created = *outcome == CreateOutcome::kCreated;
+  return make_json_response({{"outcome", is_created                             ? "created"
+                                         : *outcome == CreateOutcome::kWouldFit ? "would_fit"
+                                                                                : "already_exists"}},
+                            is_created);
+}
+
+TargetChange get_target_change(const ApiCall& call) {
+  TargetChange change;
+  for (const auto& [name, value] : call.fields) {
+    if (name == "capacity_bytes") change.set_capacity_bytes(value);
+    if (name == "iops") change.set_iops(value);
+    if (name == "p99_ms") change.set_p99_us(value);
+    if (name == "copies") change.set_copies(std::min<uint64_t>(value, UINT32_MAX));
+    if (name == "write_percent") change.set_write_percent(std::min<uint64_t>(value, UINT32_MAX));
+  }
+  return change;
+}
+
+Reply get_cluster(const ApiCall& call) { co_return make_response(co_await call.admin.get_cluster_status()); }
+
+Reply initialize_cluster(const ApiCall& call) {
+  const Result<directory::InitResult> result = co_await call.admin.initialize_cluster();
+  if (!result.ok()) co_return result.status();
+  co_return make_creation_response(result->is_new ? CreateOutcome::kCreated : CreateOutcome::kAlreadyExists);
+}
+
+Reply list_servers(const ApiCall& call) { co_return make_response(co_await call.admin.list_servers()); }
+
+Reply remove_server(const ApiCall& call) { co_return make_response(co_await call.admin.remove_server(call.names[0])); }
+
+Reply get_drain(const ApiCall& call) { co_return make_response(co_await call.admin.get_drain_status(call.names[0])); }
+
+Reply start_drain(const ApiCall& call) { co_return make_response(co_await call.admin.set_drain(call.names[0], true)); }
+
+Reply cancel_drain(const ApiCall& call) {
+  co_return make_response(co_await call.admin.set_drain(call.names[0], false));
+}
+
+Reply list_pools(const ApiCall& call) { co_return make_response(co_await call.admin.list_pools()); }
+
+Reply get_pool(const ApiCall& call) { co_return make_response(co_await call.admin.get_pool(call.names[0])); }
+
+Reply create_pool(const ApiCall& call) {
+  co_return make_creation_response(
+      co_await call.admin.create_pool(call.names[0], make_target(get_target_change(call)), call.is_dry_run));
+}
+
+Reply set_pool_target(const ApiCall& call) {
+  co_return make_response(co_await call.admin.set_pool_target(call.names[0], get_target_change(call)));
+}
+
+Reply delete_pool(const ApiCall& call) { co_return make_response(co_await call.admin.delete_pool(call.names[0])); }
+
+Reply list_pool_events(const ApiCall& call) {
+  co_return make_response(co_await call.admin.list_pool_events(call.names[0]));
+}
+
+Reply list_volumes(const ApiCall& call) { co_return make_response(co_await call.admin.list_volumes(call.names[0])); }
+
+Reply create_volume(const ApiCall& call) {
+  co_return make_creation_response(
+      co_await call.admin.create_volume(call.names[0], call.names[1], call.fields.at("size_bytes")));
+}
+
+Reply resize_volume(const ApiCall& call) {
+  co_return make_response(
+      co_await call.admin.resize_volume(call.names[0], call.names[1], call.fields.at("size_bytes")));
+}
+
+Reply delete_volume(const ApiCall& call) {
+  co_return make_response(co_await call.admin.delete_volume(call.names[0], call.names[1]));
+}
+
+Reply list_credentials(const ApiCall& call) {
+  co_return make_response(co_await call.admin.list_credentials(call.names[0]));
+}
+
+Reply issue_credential(const ApiCall& call) {
+  co_return make_response(co_await call.admin.issue_credential(call.names[0], call.names[1]));
+}
+
+Reply revoke_credential(const ApiCall& call) {
+  co_return make_response(co_await call.admin.revoke_credential(call.names[0], call.names[1]));
+}
+
+Reply get_cluster_metrics(const ApiCall& call) {
+  co_return make_metrics_response(co_await call.admin.get_cluster_status());
+}
+
+Reply get_server_metrics(const ApiCall& call) { co_return make_metrics_response(co_await call.admin.list_servers()); }
+
+}  // namespace
+
+std::span<const ApiRoute> get_api_routes() {
+  static const std::vector<ApiRoute> kRoutes{
+      {"GET", "/api/v1/cluster", get_cluster},
+      {"PUT", "/api/v1/cluster", initialize_cluster},
+      {"GET", "/api/v1/servers", list_servers},
+      {"DELETE", "/api/v1/servers/{server}", remove_server},
+      {"GET", "/api/v1/servers/{server}/drain", get_drain},
+      {"PUT", "/api/v1/servers/{server}/drain", start_drain},
+      {"DELETE", "/api/v1/servers/{server}/drain", cancel_drain},
+      {"GET", "/api/v1/pools", list_pools},
+      {"GET", "/api/v1/pools/{pool}", get_pool},
+      {"PUT",
+       "/api/v1/pools/{pool}",
+       create_pool,
+       {"capacity_bytes", "iops", "p99_ms"},
+       {"copies", "write_percent"},
+       /*accepts_dry_run=*/true},
+      {"PATCH",
+       "/api/v1/pools/{pool}",
+       set_pool_target,
+       {},
+       {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent"}},
+      {"DELETE", "/api/v1/pools/{pool}", delete_pool},
+      {"GET", "/api/v1/pools/{pool}/events", list_pool_events},
+      {"GET", "/api/v1/pools/{pool}/volumes", list_volumes},
+      {"PUT", "/api/v1/pools/{pool}/volumes/{volume}", create_volume, {"size_bytes"}},
+      {"PATCH", "/api/v1/pools/{pool}/volumes/{volume}", resize_volume, {"size_bytes"}},
+      {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}", delete_volume},
+      {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
+      {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},
+      {"DELETE", "/api/v1/pools/{pool}/credentials/{label}", revoke_credential},
+      {"GET", "/metrics", get_cluster_metrics},
+      {"GET", "/metrics/servers", get_server_metrics}};
+  return kRoutes;
+}
+
+}  // namespace fedpool::admin

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+
+#include "admin/admin_client.h"
+#include "admin/http_server.h"
+
+namespace fedpool::admin {
+
+// An authorized request whose path, query and body are valid for its route.
+struct ApiCall {
+  AdminClient& admin;
+  // The path segments that the route has in braces, in order.
+  std::vector<std::string> names;
+  // The fields of the body. Those that end in "_ms" are converted to microseconds.
+  std::map<std::string, uint64_t> fields;
+  bool is_dry_run = false;
+};
+
+struct ApiRoute {
+  std::string method;
+  std::string path;
+  Task<Result<HttpResponse>> (*handle_call)(const ApiCall&);
+  // The body is a JSON object with these numeric fields.
+  std::vector<std::string> required_fields;
+  std::vector<std::string> optional_fields;
+  bool accepts_dry_run = false;
+};
+
+// resources/openapi.yaml documents the routes.
+std::span<const ApiRoute> get_api_routes();
+
+}  // namespace fedpool::admin

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "admin/admin_client.h"
+
+namespace fedpool::admin {
+
+inline constexpr std::array kPoolStates{proto::POOL_STATE_HEALTHY, proto::POOL_STATE_DEGRADED,
+                                        proto::POOL_STATE_UNAVAILABLE};
+
+// Returns "healthy", "degraded" or "unavailable".
+std::string get_state_name(proto::PoolState state);
+
+// Returns the sums of the counts and resources of `racks`.
+proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks);
+
+// Pairs of a state name and a count, for every state, the normal one first.
+using StateCounts = std::vector<std::pair<std::string, uint64_t>>;
+
+StateCounts count_servers_by_state(const proto::RackSummary& rack);
+StateCounts count_pools_by_state(const std::vector<proto::PoolStatus>& pools);
+
+struct RackLossAssessment {
+  // The rack with the largest share of the fleet's capacity or IOPS. Empty if no server is running.
+  std::string rack;
+  // What the other racks lack to restore every copy after its loss. Empty if they can.
+  std::vector<std::string> shortfalls;
+};
+
+// Estimates from the sums per rack; it does not consider latency targets.
+RackLossAssessment assess_rack_loss(const ClusterStatus& status);
+
+}  // namespace fedpool::admin

@@ -1,0 +1,148 @@
+#include "admin/http_api.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "admin/api_routes.h"
+#include "admin/api_tokens.h"
+#include "admin/resources.h"
+#include "base/names.h"
+
+namespace fedpool::admin {
+namespace {
+
+// A JSON number above this may not be exact.
+constexpr double kMaxFieldValue = 0x1p53;
+
+unsigned get_http_status_code(const Status& status) {
+  using enum absl::StatusCode;
+  static const std::map<absl::StatusCode, unsigned> kHttpCodes{
+      {kInvalidArgument, 400}, {kOutOfRange, 400},         {kNotFound, 404},
+      {kAlreadyExists, 409},   {kFailedPrecondition, 409}, {kResourceExhausted, 409},
+      {kAborted, 503},         {kUnavailable, 503},        {kDeadlineExceeded, 503}};
+  return kHttpCodes.contains(status.code()) ? kHttpCodes.at(status.code()) : 500;
+}
+
+std::optional<HttpResponse> find_static_file(const std::string& path) {
+  static const std::map<std::string_view, std::string> kMediaTypes{{".css", "text/css"},
+                                                                   {".html", "text/html"},
+                                                                   {".js", "text/javascript"},
+                                                                   {".svg", "image/svg+xml"},
+                                                                   {".yaml", "application/yaml"}};
+  for (const auto& [name, contents] : resources::kFiles) {
+    if ((path == "/" ? "/index.html" : path) != fmt::format("/{}", name)) continue;
+    return HttpResponse{.content_type = kMediaTypes.at(name.substr(name.rfind('.'))) + "; charset=utf-8",
+                        .body = std::string(contents)};
+  }
+  return std::nullopt;
+}
+
+// Returns the segments of `path` that `route` has in braces, or nullopt if it does not match.
+std::optional<std::vector<std::string>> match_path(const ApiRoute& route, const std::vector<std::string>& path) {
+  const std::vector<std::string> pattern = absl::StrSplit(route.path, '/');
+  if (pattern.size() != path.size()) return std::nullopt;
+  std::vector<std::string> names;
+  for (size_t index = 0; index < path.size(); ++index) {
+    if (pattern[index].starts_with('{')) {
+      names.push_back(path[index]);
+    } else if (pattern[index] != path[index]) {
+      return std::nullopt;
+    }
+  }
+  return names;
+}
+
+Status parse_query(const ApiRoute& route, const std::string& query, ApiCall& call) {
+  for (const absl::string_view item : absl::StrSplit(query, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> parameter = absl::StrSplit(item, '=');
+    if (parameter.first != "dry_run" || !route.accepts_dry_run) {
+      return absl::InvalidArgumentError("unknown query parameter " + quote_text(parameter.first));
+    }
+    if (!absl::SimpleAtob(parameter.second, &call.is_dry_run)) {
+      return absl::InvalidArgumentError("dry_run must be true or false");
+    }
+  }
+  return absl::OkStatus();
+}
+
+Result<uint64_t> parse_field(const std::string& name, const nlohmann::json& value) {
+  const double number = value.is_number() ? value.get<double>() : -1;
+  const bool is_milliseconds = name.ends_with("_ms");
+  if (number < 0 || number > kMaxFieldValue || (!is_milliseconds && number != std::floor(number))) {
+    return absl::InvalidArgumentError(
+        fmt::format("field '{}' must be {} from 0 to 2^53, not {}", name, is_milliseconds ? "a number" : "an integer",
+                    value.is_number() ? value.dump() : fmt::format("of type {}", value.type_name())));
+  }
+  return std::llround(is_milliseconds ? number * 1000 : number);
+}
+
+Status parse_body(const ApiRoute& route, const std::string& body, ApiCall& call) {
+  nlohmann::json document = nlohmann::json::object();
+  try {
+    if (!body.empty()) document = nlohmann::json::parse(body);
+  } catch (const nlohmann::json::exception& error) {
+    return absl::InvalidArgumentError(fmt::format("the body is not JSON: {:.200}", error.what()));
+  }
+  if (!document.is_object()) return absl::InvalidArgumentError("the body is not a JSON object");
+  for (const auto& [name, value] : document.items()) {
+    if (std::ranges::count(route.required_fields, name) + std::ranges::count(route.optional_fields, name) == 0) {
+      return absl::InvalidArgumentError("unknown field " + quote_text(name));
+    }
+    const Result<uint64_t> number = parse_field(name, value);
+    if (!number.ok()) return number.status();
+    call.fields[name] = *number;
+  }
+  for (const std::string& name : route.required_fields) {
+    if (!call.fields.contains(name)) return absl::InvalidArgumentError("missing field " + quote_text(name));
+  }
+  return absl::OkStatus();
+}
+
+Task<Result<HttpResponse>> call_route(const ApiRoute& route, ApiCall call, std::string query, std::string body) {
+  for (const std::string& name : call.names) FEDPOOL_CO_RETURN_IF_ERROR(validate_name(name));
+  FEDPOOL_CO_RETURN_IF_ERROR(parse_query(route, query, call));
+  FEDPOOL_CO_RETURN_IF_ERROR(parse_body(route, body, call));
+  co_return co_await route.handle_call(call);
+}
+
+std::optional<HttpResponse> refuse_unauthorized(const rpc::ClusterSecret& secret, const HttpRequest& request) {
+  const std::optional<Role> role = authenticate_header(secret, request.authorization);
+  if (role == Role::kAdministrator || (role == Role::kReader && request.method == "GET")) return std::nullopt;
+  if (role) return make_error_response(403, absl::PermissionDeniedError("the token is read-only"));
+  HttpResponse response = make_error_response(
+      401, absl::UnauthenticatedError("send 'Authorization: Bearer TOKEN' with the token from 'fedpool secret token'"));
+  response.headers["WWW-Authenticate"] = "Bearer realm=\"fedpool\"";
+  return response;
+}
+
+}  // namespace
+
+Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request) {
+  const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
+  const auto& [path, query] = target;
+  if (const auto file = find_static_file(path); file && request.method == "GET") co_return *file;
+  if (const auto refusal = refuse_unauthorized(secret, request)) co_return *refusal;
+
+  const std::vector<std::string> segments = absl::StrSplit(path, '/');
+  std::vector<std::string> allowed_methods;
+  for (const ApiRoute& route : get_api_routes()) {
+    const std::optional<std::vector<std::string>> names = match_path(route, segments);
+    if (names) allowed_methods.push_back(route.method);
+    if (!names || route.method != request.method) continue;
+    Result<HttpResponse> response = co_await call_route(route, {admin, *names}, query, request.body);
+    if (!response.ok()) co_return make_error_response(get_http_status_code(response.status()), response.status());
+    co_return *std::move(response);
+  }
+  if (allowed_methods.empty()) {
+    co_return make_error_response(404, absl::NotFoundError("unknown path " + quote_text(path) + "; see /openapi.yaml"));
+  }
+  HttpResponse response = make_error_response(
+      405, absl::UnimplementedError("this path does not support the method " + quote_text(request.method)));
+  response.headers["Allow"] = fmt::to_string(fmt::join(allowed_methods, ", "));
+  co_return response;
+}
+
+}  // namespace fedpool::admin

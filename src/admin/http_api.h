@@ -1,0 +1,13 @@
+#pragma once
+
+#include "admin/admin_client.h"
+#include "admin/http_server.h"
+#include "rpc/cluster_secret.h"
+
+namespace fedpool::admin {
+
+// Authenticates, validates and dispatches one request. Only the static files of the dashboard and the OpenAPI document,
+// which contain no cluster data, are served without a token.
+Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request);
+
+}  // namespace fedpool::admin

@@ -1,0 +1,176 @@
+#include "admin/http_server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <sstream>
+
+#include "admin/json_views.h"
+#include "runtime/condition.h"
+
+namespace fedpool::admin {
+namespace {
+
+namespace http = boost::beast::http;
+
+using RequestParser = http::request_parser<http::string_body>;
+
+constexpr size_t kMaxBufferedBytes = HttpServer::kMaxHeaderBytes + HttpServer::kMaxBodyBytes;
+constexpr Duration kLingerTimeout = 250ms;
+
+HttpResponse make_parse_error_response(boost::beast::error_code error) {
+  const unsigned status_code = error == http::error::body_limit ? 413 : error == http::error::header_limit ? 431 : 400;
+  return make_error_response(status_code, absl::InvalidArgumentError("invalid HTTP request: " + error.message()));
+}
+
+std::string serialize_header(const HttpResponse& response, bool is_keep_alive) {
+  http::response_header<> header;
+  header.result(response.status_code);
+  header.set(http::field::connection, is_keep_alive ? "keep-alive" : "close");
+  if (header.result() != http::status::no_content) {
+    header.set(http::field::content_type, response.content_type);
+    header.set(http::field::content_length, std::to_string(response.body.size()));
+  }
+  header.set(http::field::cache_control, "no-store");
+  header.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+  header.set("X-Content-Type-Options", "nosniff");
+  for (const auto& [name, value] : response.headers) header.set(name, value);
+  return (std::ostringstream() << header).str();
+}
+
+}  // namespace
+
+HttpResponse make_error_response(unsigned status_code, const Status& status) {
+  const Json error = {{"code", absl::AsciiStrToLower(absl::StatusCodeToString(status.code()))},
+                      {"message", get_message(status)}};
+  return {status_code, "application/json", serialize_json({{"error", error}})};
+}
+
+class HttpServer::Connection final : public StreamHandler {
+ public:
+  Connection(Runtime& runtime, std::unique_ptr<Stream> stream)
+      : runtime_(runtime), stream_(std::move(stream)), changed_(runtime) {
+    stream_->set_handler(*this);
+  }
+
+  // Answers one request, and returns whether another may follow.
+  Task<bool> serve_request(const Handler& handler) {
+    RequestParser parser;
+    parser.header_limit(kMaxHeaderBytes);
+    parser.body_limit(kMaxBodyBytes);
+    const boost::beast::error_code error = co_await read_request(parser);
+    if (error == http::error::end_of_stream) co_return false;
+    if (error) {
+      co_await write_response(make_parse_error_response(error), /*is_keep_alive=*/false, /*has_body=*/true);
+      co_await discard_input();
+      co_return false;
+    }
+    const auto& request = parser.get();
+    const bool is_head = request.method() == http::verb::head;
+    is_idle_ = false;
+    const HttpResponse response = co_await handler({is_head ? "GET" : request.method_string(), request.target(),
+                                                    request[http::field::authorization], request.body()});
+    const bool is_sent = co_await write_response(response, request.keep_alive(), !is_head);
+    is_idle_ = true;
+    co_return is_sent&& request.keep_alive();
+  }
+
+  // Returns false if a request is in progress.
+  bool close_if_idle() {
+    if (!is_idle_ || is_input_closed_) return false;
+    handle_close(absl::OkStatus());
+    return true;
+  }
+
+ private:
+  void handle_data(Buffer data) override {
+    input_ += to_text(data);
+    if (input_.size() > kMaxBufferedBytes) stream_->set_reading(false);
+    changed_.notify_all();
+  }
+
+  void handle_drain() override { changed_.notify_all(); }
+
+  void handle_close(Status status) override {
+    is_input_closed_ = true;
+    has_failed_ = !status.ok();
+    changed_.notify_all();
+  }
+
+  Task<bool> wait_for_input(TimePoint deadline) {
+    if (is_input_closed_) co_return false;
+    stream_->set_reading(true);
+    co_return co_await changed_.wait_until(deadline);
+  }
+
+  // Returns end_of_stream after a close or a timeout.
+  Task<boost::beast::error_code> read_request(RequestParser& parser) {
+    const TimePoint deadline = runtime_.get_time() + kTransferTimeout;
+    while (!parser.is_done()) {
+      const bool was_header_done = parser.is_header_done();
+      boost::beast::error_code error = http::error::need_more;
+      if (!input_.empty()) {
+        error = {};
+        input_.erase(0, parser.put(boost::asio::buffer(input_), error));
+      }
+      if (error == http::error::need_more) {
+        if (input_.size() > kMaxBufferedBytes) co_return http::error::body_limit;
+        if (!co_await wait_for_input(deadline)) co_return http::error::end_of_stream;
+      } else if (error) {
+        co_return error;
+      } else if (!was_header_done && boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+        stream_->write_copy(to_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
+      }
+    }
+    co_return boost::beast::error_code();
+  }
+
+  // Returns whether the whole response was sent.
+  Task<bool> write_response(const HttpResponse& response, bool is_keep_alive, bool has_body) {
+    if (has_failed_) co_return false;
+    stream_->write_copy(to_bytes(serialize_header(response, is_keep_alive)));
+    if (has_body) stream_->write_copy(to_bytes(response.body));
+    const TimePoint deadline = runtime_.get_time() + kTransferTimeout;
+    while (stream_->get_pending_write_bytes() > 0) {
+      if (has_failed_ || !co_await changed_.wait_until(deadline)) co_return false;
+    }
+    co_return true;
+  }
+
+  // Closing a socket with unread input resets the connection, which may discard the response at the client.
+  Task<> discard_input() {
+    const TimePoint deadline = runtime_.get_time() + kLingerTimeout;
+    while (runtime_.get_time() < deadline && co_await wait_for_input(deadline)) input_.clear();
+  }
+
+  Runtime& runtime_;
+  std::unique_ptr<Stream> stream_;
+  Condition changed_;
+  std::string input_;
+  bool is_idle_ = true;
+  bool is_input_closed_ = false;
+  bool has_failed_ = false;
+};
+
+Status HttpServer::listen(const Address& address) {
+  auto listener = runtime_.get_network().listen(
+      address, [this](std::unique_ptr<Stream> stream) { tasks_.spawn(serve_connection(std::move(stream))); });
+  if (!listener.ok()) return listener.status();
+  listener_ = *std::move(listener);
+  return absl::OkStatus();
+}
+
+Task<> HttpServer::serve_connection(std::unique_ptr<Stream> stream) {
+  if (connections_.size() >= kMaxConnectionCount && !std::ranges::any_of(connections_, &Connection::close_if_idle)) {
+    co_return;
+  }
+  Connection connection(runtime_, std::move(stream));
+  const auto entry = connections_.insert(connections_.end(), &connection);
+  const absl::Cleanup erase_entry = [&] { connections_.erase(entry); };
+  while (co_await connection.serve_request(handler_)) connections_.splice(connections_.end(), connections_, entry);
+}
+
+}  // namespace fedpool::admin

@@ -1,0 +1,164 @@
+#include "admin/json_views.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include "admin/fleet_summary.h"
+
+namespace fedpool::admin {
+namespace {
+
+template <typename Range, typename Function = std::identity>
+Json make_array(const Range& elements, Function make_element = {}) {
+  Json array = Json::array();
+  for (const auto& element : elements) array.push_back(std::invoke(make_element, element));
+  return array;
+}
+
+Json make_resources(uint64_t capacity_bytes, uint64_t iops) {
+  return {{"capacity_bytes", capacity_bytes}, {"iops", iops}};
+}
+
+Json make_state_counts(const StateCounts& counts) { return Json::object_t(counts.begin(), counts.end()); }
+
+Json make_rack_totals(const proto::RackSummary& rack) {
+  return {{"server_counts", make_state_counts(count_servers_by_state(rack))},
+          {"advertised", make_resources(rack.advertised_capacity_bytes(), rack.advertised_iops())},
+          {"granted", make_resources(rack.granted_capacity_bytes(), rack.granted_iops())},
+          {"used_bytes", rack.used_bytes()}};
+}
+
+Json make_counters(const proto::PoolCounters& counters) {
+  return {{"started_move_count", counters.started_move_count()},
+          {"completed_move_count", counters.completed_move_count()},
+          {"cancelled_move_count", counters.cancelled_move_count()},
+          {"moved_bytes", counters.moved_bytes()},
+          {"rejected_award_count", counters.rejected_award_count()},
+          {"unused_grant_count", counters.unused_grant_count()},
+          {"max_repair_grant_ms", counters.max_repair_grant_ms()}};
+}
+
+// A whole number is printed without a fractional part.
+Json make_milliseconds(uint64_t microseconds) {
+  return microseconds % 1000 == 0 ? Json(microseconds / 1000) : Json(static_cast<double>(microseconds) / 1000);
+}
+
+}  // namespace
+
+Json make_json(const proto::ServerRecord& record) {
+  const proto::ServerOffer& offer = record.offer();
+  return {{"name", record.server().name()},
+          {"rack", record.server().rack()},
+          {"state", membership::get_state_name(record)},
+          {"address", record.server().address()},
+          {"id", fmt::format("{:016x}", record.server().server_id())},
+          {"advertised", make_resources(offer.advertised_capacity_bytes(), offer.advertised_iops())},
+          {"granted", make_resources(offer.granted_capacity_bytes(), offer.granted_iops())},
+          {"used_bytes", offer.used_bytes()},
+          {"latency_ms", make_milliseconds(offer.latency_us())}};
+}
+
+Json make_json(const DrainStatus& status) {
+  const auto make_pool = [](const proto::DrainingPool& pool) -> Json {
+    return {{"name", pool.pool_name()},
+            {"grant_count", pool.grant_count()},
+            {"used_bytes", pool.used_bytes()},
+            {"blocked_reason", pool.blocked_reason().empty() ? Json() : Json(pool.blocked_reason())}};
+  };
+  return {{"draining", status.is_draining()},
+          {"drained", status.is_drained()},
+          {"pools", make_array(status.pools(), make_pool)},
+          {"voter_count", status.group_count()}};
+}
+
+Json make_json(const proto::PoolTarget& target) {
+  return {{"capacity_bytes", target.capacity_bytes()},
+          {"iops", target.iops()},
+          {"p99_ms", make_milliseconds(target.p99_us())},
+          {"copies", target.copies()},
+          {"write_percent", target.write_percent()}};
+}
+
+Json make_json(const proto::MoveStatus& move) {
+  return {{"shard_index", move.shard_index()},
+          {"sources", make_array(move.sources())},
+          {"destinations", make_array(move.destinations())},
+          {"reason", move.reason()},
+          {"copied_bytes", move.copied_bytes()},
+          {"remaining_bytes", move.remaining_bytes()},
+          {"remaining_ms", move.remaining_ms() == 0 ? Json() : Json(move.remaining_ms())}};
+}
+
+Json make_json(const proto::PoolStatus& pool) {
+  const auto make_volume = [&](const proto::VolumeStatus& volume) {
+    return make_json(VolumeInfo{pool.name(), volume.name(), volume.size_bytes()});
+  };
+  return {{"name", pool.name()},
+          {"state", get_state_name(pool.state())},
+          {"reasons", make_array(pool.reasons())},
+          {"warnings", make_array(pool.warnings())},
+          {"manager", pool.manager().empty() ? Json() : Json(pool.manager())},
+          {"members", make_array(pool.members())},
+          {"standbys", make_array(pool.standbys())},
+          {"voters", make_array(pool.voters(), &proto::ServerRef::name)},
+          {"target", make_json(pool.target())},
+          {"granted", make_resources(pool.granted_bytes(), pool.granted_iops())},
+          {"delivered",
+           {{"iops", std::llround(pool.delivered_iops())}, {"p99_ms", make_milliseconds(pool.delivered_p99_us())}}},
+          {"used_bytes", pool.used_bytes()},
+          {"volumes", make_array(pool.volumes(), make_volume)},
+          {"shard_count", pool.shard_count()},
+          {"min_copy_count", pool.min_copy_count()},
+          {"move_count", pool.move_count()},
+          {"moves", make_array(pool.moves(), [](const proto::MoveStatus& move) { return make_json(move); })},
+          {"counters", make_counters(pool.counters())}};
+}
+
+Json make_json(const proto::PoolEvent& event) {
+  const auto make_bid = [](const proto::EventBid& bid) -> Json {
+    return {{"server", bid.server_name()}, {"price", bid.price()}, {"won", bid.is_winner()}};
+  };
+  return {{"sequence", event.sequence()},
+          {"time", format_event_time(event)},
+          {"kind", event.kind()},
+          {"message", event.message()},
+          {"bids", make_array(event.bids(), make_bid)}};
+}
+
+Json make_json(const VolumeInfo& volume) {
+  return {{"name", volume.pool_name + "/" + volume.volume_name},
+          {"pool", volume.pool_name},
+          {"volume", volume.volume_name},
+          {"size_bytes", volume.size_bytes}};
+}
+
+Json make_json(const proto::PoolCredential& credential) {
+  return {{"identity", credential.identity()}, {"key", absl::BytesToHexString(credential.key())}};
+}
+
+Json make_json(const ClusterStatus& status) {
+  Json document = make_rack_totals(sum_racks(status.racks));
+  document["pool_counts"] = make_state_counts(count_pools_by_state(status.pools));
+  const RackLossAssessment assessment = assess_rack_loss(status);
+  document["largest_rack_loss"] = {
+      {"rack", assessment.rack}, {"absorbable", assessment.shortfalls.empty()}, {"shortfalls", assessment.shortfalls}};
+  document["racks"] = make_array(status.racks, [](const proto::RackSummary& rack) {
+    Json element = {{"name", rack.rack()}};
+    element.update(make_rack_totals(rack));
+    return element;
+  });
+  document["pools"] = make_json(status.pools);
+  return document;
+}
+
+std::string format_event_time(const proto::PoolEvent& event) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(static_cast<int64_t>(event.unix_time_ms())),
+                          absl::UTCTimeZone());
+}
+
+std::string serialize_json(const Json& document) {
+  return document.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace fedpool::admin

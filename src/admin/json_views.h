@@ -1,0 +1,37 @@
+#pragma once
+
+// The JSON documents of `--json` and of the HTTP API. resources/openapi.yaml has their schemas.
+
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_client.h"
+
+namespace fedpool::admin {
+
+using Json = nlohmann::ordered_json;
+
+// Returns an RFC 3339 timestamp in UTC.
+std::string format_event_time(const proto::PoolEvent& event);
+
+Json make_json(const proto::ServerRecord& record);
+Json make_json(const DrainStatus& status);
+Json make_json(const proto::PoolTarget& target);
+Json make_json(const proto::MoveStatus& move);
+Json make_json(const proto::PoolStatus& pool);
+Json make_json(const proto::PoolEvent& event);
+Json make_json(const VolumeInfo& volume);
+Json make_json(const proto::PoolCredential& credential);
+Json make_json(const ClusterStatus& status);
+inline Json make_json(const std::string& text) { return text; }
+
+template <typename Element>
+Json make_json(const std::vector<Element>& elements) {
+  Json array = Json::array();
+  for (const Element& element : elements) array.push_back(make_json(element));
+  return array;
+}
+
+// Returns `document` on one line, followed by a line break.
+std::string serialize_json(const Json& document);
+
+}  // namespace fedpool::admin

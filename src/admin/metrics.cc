@@ -1,0 +1,98 @@
+#include "admin/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include "admin/fleet_summary.h"
+#include "admin/json_views.h"
+
+namespace fedpool::admin {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class MetricSet {
+ public:
+  // A name that ends in "_total" is a counter, and any other is a gauge.
+  void add_sample(std::string_view name, const char* help, const Labels& labels, double value) {
+    const auto [entry, is_new] = index_by_name_.emplace(name, families_.size());
+    if (is_new) {
+      using enum prometheus::MetricType;
+      families_.push_back(
+          {.name = "fedpool_" + std::string(name), .help = help, .type = name.ends_with("_total") ? Counter : Gauge});
+    }
+    families_[entry->second].metric.push_back({.label = labels, .counter = {value}, .gauge = {value}});
+  }
+
+  [[nodiscard]] std::string serialize_text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::map<std::string_view, size_t> index_by_name_;
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_rack_metrics(MetricSet& metrics, const proto::RackSummary& rack) {
+  const Labels labels{{"rack", rack.rack()}};
+  for (const auto& [state, count] : count_servers_by_state(rack)) {
+    metrics.add_sample("rack_servers", "Servers by state.", {labels[0], {"state", state}}, count);
+  }
+  metrics.add_sample("rack_advertised_bytes", "Capacity of the servers that are not down.", labels,
+                     rack.advertised_capacity_bytes());
+  metrics.add_sample("rack_granted_bytes", "Capacity granted to pools.", labels, rack.granted_capacity_bytes());
+  metrics.add_sample("rack_used_bytes", "Stored tenant data, counting every copy.", labels, rack.used_bytes());
+  metrics.add_sample("rack_advertised_iops", "IOPS of the servers that are not down.", labels, rack.advertised_iops());
+  metrics.add_sample("rack_granted_iops", "IOPS granted to pools.", labels, rack.granted_iops());
+}
+
+void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
+  const Labels labels{{"pool", pool.name()}};
+  const proto::PoolTarget& target = pool.target();
+  for (const proto::PoolState state : kPoolStates) {
+    metrics.add_sample("pool_state", "1 for the current state, otherwise 0.",
+                       {labels[0], {"state", get_state_name(state)}}, pool.state() == state);
+  }
+  metrics.add_sample("pool_target_bytes", "Capacity of the target.", labels, target.capacity_bytes());
+  metrics.add_sample("pool_target_iops", "IOPS of the target.", labels, target.iops());
+  metrics.add_sample("pool_target_latency_seconds", "p99 latency of the target.", labels, target.p99_us() / 1e6);
+  metrics.add_sample("pool_target_copies", "Copies of the target.", labels, target.copies());
+  metrics.add_sample("pool_used_bytes", "Stored tenant data, counted once.", labels, pool.used_bytes());
+  metrics.add_sample("pool_delivered_iops", "Recent I/O units per second.", labels, pool.delivered_iops());
+  metrics.add_sample("pool_delivered_latency_seconds", "Recent p99 latency; 0 without traffic.", labels,
+                     pool.delivered_p99_us() / 1e6);
+  metrics.add_sample("pool_min_copies", "Fewest complete, reachable copies of any shard.", labels,
+                     pool.min_copy_count());
+  metrics.add_sample("pool_moves_in_progress", "Replica moves in progress.", labels, pool.move_count());
+  metrics.add_sample("pool_moves_total", "Completed replica moves.", labels, pool.counters().completed_move_count());
+  metrics.add_sample("pool_moved_bytes_total", "Data copied by replica moves.", labels, pool.counters().moved_bytes());
+}
+
+void add_server_metrics(MetricSet& metrics, const proto::ServerRecord& record) {
+  const Labels labels{{"server", record.server().name()}, {"rack", record.server().rack()}};
+  const proto::ServerOffer& offer = record.offer();
+  metrics.add_sample("server_state", "1, labelled with the current state.",
+                     {labels[0], labels[1], {"state", std::string(membership::get_state_name(record))}}, 1);
+  metrics.add_sample("server_advertised_bytes", "Capacity of the server.", labels, offer.advertised_capacity_bytes());
+  metrics.add_sample("server_granted_bytes", "Capacity granted to pools.", labels, offer.granted_capacity_bytes());
+  metrics.add_sample("server_used_bytes", "Stored tenant data.", labels, offer.used_bytes());
+  metrics.add_sample("server_advertised_iops", "IOPS of the server.", labels, offer.advertised_iops());
+  metrics.add_sample("server_granted_iops", "IOPS granted to pools.", labels, offer.granted_iops());
+}
+
+}  // namespace
+
+std::string format_metrics(const ClusterStatus& status) {
+  MetricSet metrics;
+  metrics.add_sample("largest_rack_loss_absorbable", "1 if all copies could be restored after losing the largest rack.",
+                     {}, assess_rack_loss(status).shortfalls.empty());
+  for (const proto::RackSummary& rack : status.racks) add_rack_metrics(metrics, rack);
+  for (const proto::PoolStatus& pool : status.pools) add_pool_metrics(metrics, pool);
+  return metrics.serialize_text();
+}
+
+std::string format_metrics(const std::vector<proto::ServerRecord>& servers) {
+  MetricSet metrics;
+  for (const proto::ServerRecord& record : servers) add_server_metrics(metrics, record);
+  return metrics.serialize_text();
+}
+
+}  // namespace fedpool::admin

@@ -1,0 +1,13 @@
+#pragma once
+
+// Prometheus text exposition. docs/monitoring.md lists the metrics.
+
+#include "admin/admin_client.h"
+
+namespace fedpool::admin {
+
+// Has series per rack and per pool, but none per server.
+std::string format_metrics(const ClusterStatus& status);
+std::string format_metrics(const std::vector<proto::ServerRecord>& servers);
+
+}  // namespace fedpool::admin

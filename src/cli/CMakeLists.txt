@@ -1,0 +1,7 @@
+include(${PROJECT_SOURCE_DIR}/cmake/resources.cmake)
+embed_resources(cli)
+
+target_compile_definitions(fedpool_cli PRIVATE FEDPOOL_VERSION="${PROJECT_VERSION}")
+
+add_executable(fedpool main.cc)
+target_link_libraries(fedpool PRIVATE fedpool_cli)

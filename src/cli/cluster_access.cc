@@ -1,0 +1,21 @@
+#include "cli/cluster_access.h"
+
+namespace fedpool::cli {
+
+Status require_join_addresses(const Arguments& arguments) {
+  if (arguments.contains("--join")) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "missing --join (or FEDPOOL_JOIN); after 'fedpool cluster up --dir DIR', run '. DIR/env'");
+}
+
+Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments) {
+  if (!arguments.contains("--secret-file")) {
+    return absl::InvalidArgumentError(
+        "missing --secret-file (or FEDPOOL_SECRET_FILE); for a new cluster, run 'fedpool secret create PATH'");
+  }
+  const Result<rpc::ClusterSecret> secret = rpc::read_secret_file(arguments.get_text("--secret-file"));
+  if (!secret.ok()) return secret.status();
+  return rpc::EndpointOptions{.secret = *secret, .encrypts_local_links = arguments.is_enabled("--encrypt-local-links")};
+}
+
+}  // namespace fedpool::cli

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cli/command.h"
+#include "rpc/endpoint_factory.h"
+
+namespace fedpool::cli {
+
+// Fails with a usage error if `arguments` lack --join.
+Status require_join_addresses(const Arguments& arguments);
+
+// Reads the file of --secret-file, and returns the options of an endpoint without a listener.
+Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments);
+
+}  // namespace fedpool::cli

@@ -1,0 +1,55 @@
+#include <unistd.h>
+
+#include "base/log.h"
+#include "cli/commands.h"
+#include "cli/session.h"
+#include "runtime/condition.h"
+
+namespace fedpool::cli {
+namespace {
+
+constexpr Duration kWatchInterval = 1s;
+constexpr const char* kClearScreen = "\033[H\033[2J";
+
+Task<Status> initialize_cluster(Session session) {
+  const Result<directory::InitResult> result = co_await session.admin.initialize_cluster();
+  if (result.ok()) {
+    print_line("Cluster {:016x} {}", result->cluster.cluster_id(),
+               result->is_new ? "initialized" : "is already initialized");
+  }
+  co_return result.status();
+}
+
+Task<Status> show_status(Session session) {
+  if (!session.arguments.is_enabled("--watch")) {
+    co_return session.print_result(co_await session.admin.get_cluster_status());
+  }
+  for (bool is_first = true;; is_first = false) {
+    const TimePoint next_refresh = session.runtime.get_time() + kWatchInterval;
+    const Result<admin::ClusterStatus> status = co_await session.admin.get_cluster_status();
+    if (is_first && !status.ok()) co_return status.status();
+    if (!session.arguments.is_enabled("--json")) print_text(isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n");
+    if (!session.print_result(status).ok()) log_warning("{}; retrying", get_message(status.status()));
+    co_await sleep_until(session.runtime, next_refresh);
+  }
+}
+
+}  // namespace
+
+CommandGroup make_cluster_commands() {
+  return {"cluster",
+          "Initialize and inspect a cluster, or run one on this machine",
+          {make_cluster_up_command(),
+           make_cluster_down_command(),
+           {.name = "init",
+            .summary = "Initialize a new cluster",
+            .details = "Run it once, after the first servers have started. Repeating it has no effect.",
+            .run = run_in_session<initialize_cluster>},
+           {.name = "status",
+            .summary = "Summarize servers, headroom, pools and repairs",
+            .parameters = {make_json_parameter(),
+                           {.name = "--watch", .help = "Refresh every second; with --json, print one line each time"}},
+            .run = run_in_session<show_status>}}};
+}
+
+}  // namespace fedpool::cli

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace fedpool::cli {
+
+// Returns all commands, in the order of the help.
+std::vector<CommandGroup> make_command_groups();
+// Returns the flags that every command accepts besides its own.
+std::vector<Parameter> make_global_parameters();
+Parameter make_json_parameter();
+
+CommandGroup make_cluster_commands();
+CommandGroup make_server_commands();
+CommandGroup make_pool_commands();
+CommandGroup make_volume_commands();
+CommandGroup make_credential_commands();
+CommandGroup make_secret_commands();
+
+Command make_server_run_command();
+Command make_gateway_run_command();
+Command make_cluster_up_command();
+Command make_cluster_down_command();
+
+}  // namespace fedpool::cli

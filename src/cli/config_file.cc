@@ -1,0 +1,92 @@
+#include "cli/config_file.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <filesystem>
+#include <sstream>
+
+#include "base/names.h"
+#include "cli/commands.h"
+#include "cli/files.h"
+
+namespace fedpool::cli {
+namespace {
+
+// Returns `node` as it would be typed on the command line.
+std::string format_node(const toml::node& node) {
+  if (node.is_string()) return node.as_string()->get();
+  if (!node.is_array()) return (std::ostringstream() << toml::node_view(node)).str();
+  std::vector<std::string> items;
+  for (const toml::node& item : *node.as_array()) items.push_back(format_node(item));
+  return fmt::to_string(fmt::join(items, ","));
+}
+
+class ConfigReader {
+ public:
+  ConfigReader(std::string path, const std::vector<CommandGroup>& groups) : path_(std::move(path)) {
+    parameters_by_group_[""] = make_global_parameters();
+    for (const CommandGroup& group : groups) {
+      const auto command = std::ranges::find(group.commands, "run", &Command::name);
+      if (command != group.commands.end()) parameters_by_group_[group.name] = command->parameters;
+    }
+  }
+
+  Status read_table(const toml::table& table, const std::string& group_name, const std::string& instance) {
+    Settings& settings = settings_by_table_[instance.empty() ? group_name : group_name + "." + instance];
+    for (const auto& [key, node] : table) {
+      const std::string name = absl::StrReplaceAll(absl::AsciiStrToLower(std::string(key.str())), {{"_", "-"}});
+      const std::string origin = fmt::format("{}:{}: {}", path_, node.source().begin.line, quote_text(key.str()));
+      if (!node.is_table()) {
+        FEDPOOL_RETURN_IF_ERROR(add_setting(settings, group_name, "--" + name, {format_node(node), origin}));
+      } else if (group_name.empty() && parameters_by_group_.contains(name)) {
+        FEDPOOL_RETURN_IF_ERROR(read_table(*node.as_table(), name, ""));
+      } else if (!group_name.empty() && instance.empty()) {
+        FEDPOOL_RETURN_IF_ERROR(read_table(*node.as_table(), group_name, std::string(key.str())));
+      } else {
+        return absl::InvalidArgumentError(origin + ": unknown table");
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  std::map<std::string, Settings> take_settings() { return std::move(settings_by_table_); }
+
+ private:
+  Status add_setting(Settings& settings, const std::string& group_name, const std::string& flag, Setting setting) {
+    const std::vector<Parameter>& parameters = parameters_by_group_.at(group_name);
+    const auto parameter = std::ranges::find(parameters, flag, &Parameter::name);
+    if (parameter == parameters.end() || flag == "--config" || flag == "--instance") {
+      return absl::InvalidArgumentError(fmt::format(
+          "{}: unknown key {}", setting.origin, group_name.empty() ? "at the top level" : "in [" + group_name + "]"));
+    }
+    if (parameter->type == ValueType::kPath && !setting.text.empty()) {
+      setting.text = std::filesystem::path(path_).parent_path() / setting.text;
+    }
+    if (!settings.emplace(flag, setting).second) return absl::InvalidArgumentError(setting.origin + ": duplicate key");
+    return absl::OkStatus();
+  }
+
+  std::string path_;
+  std::map<std::string, std::vector<Parameter>> parameters_by_group_;
+  std::map<std::string, Settings> settings_by_table_;
+};
+
+}  // namespace
+
+Result<std::map<std::string, Settings>> read_config_file(const std::string& path,
+                                                         const std::vector<CommandGroup>& groups) {
+  const Result<std::string> text = read_small_file(path);
+  if (!text.ok()) return text.status();
+  ConfigReader reader(path, groups);
+  try {
+    FEDPOOL_RETURN_IF_ERROR(reader.read_table(toml::parse(*text), "", ""));
+  } catch (const toml::parse_error& error) {
+    return absl::InvalidArgumentError(fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
+  }
+  return reader.take_settings();
+}
+
+}  // namespace fedpool::cli

@@ -1,0 +1,42 @@
+#include "cli/files.h"
+
+#include <fcntl.h>
+
+#include <array>
+
+#include "base/file_descriptor.h"
+#include "base/units.h"
+
+namespace fedpool::cli {
+
+Result<std::string> read_small_file(const std::filesystem::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string contents;
+  for (std::array<char, kBlockBytes> chunk{}; contents.size() <= kMiB;) {
+    const ssize_t length = file.is_open() ? read(file.get(), chunk.data(), chunk.size()) : -1;
+    if (length < 0) return absl::ErrnoToStatus(errno, "cannot read " + path.string());
+    if (length == 0) return contents;
+    contents.append(chunk.data(), length);
+  }
+  return absl::InvalidArgumentError(path.string() + " is larger than 1 MiB");
+}
+
+Status replace_file(const std::filesystem::path& path, std::string_view contents) {
+  const std::string temporary_path = path.string() + ".tmp";
+  const FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_DSYNC, 0644));
+  if (file.is_open()) {
+    errno = ENOSPC;  // A short write sets no error code.
+    if (write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
+        ::rename(temporary_path.c_str(), path.c_str()) == 0)
+      return absl::OkStatus();
+  }
+  return absl::ErrnoToStatus(errno, "cannot write " + path.string());
+}
+
+Status make_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  return absl::ErrnoToStatus(error.value(), "cannot create directory " + path.string());
+}
+
+}  // namespace fedpool::cli

@@ -1,0 +1,45 @@
+#include <sys/resource.h>
+
+#include <cstdio>
+
+#include "base/log.h"
+#include "cli/command_line.h"
+#include "cli/output.h"
+
+namespace fedpool::cli {
+namespace {
+
+constexpr int kExitFailure = 1;
+constexpr int kExitUsage = 2;
+
+int report_error(const Status& status, int exit_code) {
+  std::fprintf(stderr, "fedpool: %s\n", get_message(status).c_str());
+  return exit_code;
+}
+
+// A process may have a link to thousands of servers.
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int run_program(std::vector<std::string> words) {
+  const Result<Invocation> invocation = parse_command_line(std::move(words));
+  if (!invocation.ok()) return report_error(invocation.status(), kExitUsage);
+  print_text(invocation->help);
+  if (invocation->run != nullptr) {
+    set_log_level(static_cast<LogLevel>(invocation->arguments.get_number("--log-level")));
+    raise_open_file_limit();
+    const Status status = invocation->run(invocation->arguments);
+    if (!status.ok()) return report_error(status, absl::IsInvalidArgument(status) ? kExitUsage : kExitFailure);
+  }
+  return std::ferror(stdout) == 0 ? 0
+                                  : report_error(absl::DataLossError("cannot write to standard output"), kExitFailure);
+}
+
+}  // namespace
+}  // namespace fedpool::cli
+
+int main(int argc, char** argv) { return fedpool::cli::run_program({argv + 1, argv + argc}); }

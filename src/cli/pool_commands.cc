@@ -1,0 +1,114 @@
+#include "cli/commands.h"
+#include "cli/session.h"
+
+namespace fedpool::cli {
+namespace {
+
+admin::TargetChange get_target_change(const Arguments& arguments) {
+  admin::TargetChange change;
+  if (arguments.contains("--capacity")) change.set_capacity_bytes(arguments.get_number("--capacity"));
+  if (arguments.contains("--iops")) change.set_iops(arguments.get_number("--iops"));
+  if (arguments.contains("--p99")) change.set_p99_us(arguments.get_duration("--p99") / 1us);
+  if (arguments.contains("--copies")) change.set_copies(arguments.get_number("--copies"));
+  if (arguments.contains("--write-percent")) change.set_write_percent(arguments.get_number("--write-percent"));
+  return change;
+}
+
+Task<Status> create_pool(Session session) {
+  const std::string name = session.arguments.get_text("NAME");
+  const proto::PoolTarget target = admin::make_target(get_target_change(session.arguments));
+  const Result<admin::CreateOutcome> outcome =
+      co_await session.admin.create_pool(name, target, session.arguments.is_enabled("--dry-run"));
+  if (!outcome.ok()) co_return outcome.status();
+  print_text(fmt::format("Pool {} {}: {}", name, describe_outcome(*outcome), format_text(target)));
+  co_return absl::OkStatus();
+}
+
+Task<Status> set_pool_target(Session session) {
+  const std::string name = session.arguments.get_text("NAME");
+  const Result<proto::PoolTarget> target =
+      co_await session.admin.set_pool_target(name, get_target_change(session.arguments));
+  if (target.ok()) print_text(fmt::format("Pool {} has the new target: {}", name, format_text(*target)));
+  co_return target.status();
+}
+
+Task<Status> list_pools(Session session) { co_return session.print_result(co_await session.admin.list_pools()); }
+
+Task<Status> show_pool(Session session) {
+  co_return session.print_result(co_await session.admin.get_pool(session.arguments.get_text("NAME")));
+}
+
+Task<Status> list_pool_events(Session session) {
+  co_return session.print_result(co_await session.admin.list_pool_events(session.arguments.get_text("NAME")));
+}
+
+Task<Status> delete_pool(Session session) {
+  const std::string name = session.arguments.get_text("NAME");
+  co_return print_on_success(co_await session.admin.delete_pool(name), "Pool {} deleted", name);
+}
+
+}  // namespace
+
+CommandGroup make_pool_commands() {
+  const Parameter name{.name = "NAME", .type = ValueType::kName, .help = "Name of the pool", .is_required = true};
+  const auto make_target_parameters = [&](bool is_new) -> std::vector<Parameter> {
+    return {name,
+            {.name = "--capacity",
+             .type = ValueType::kSize,
+             .help = "Total size of the pool's volumes",
+             .is_required = is_new},
+            {.name = "--iops",
+             .type = ValueType::kCount,
+             .help = "Requests per second; one above 16 KiB counts as its size / 16 KiB",
+             .is_required = is_new},
+            {.name = "--p99",
+             .type = ValueType::kDuration,
+             .help = "Latency that 99% of the requests stay within",
+             .is_required = is_new},
+            {.name = "--copies",
+             .type = ValueType::kCount,
+             .help = "Copies of each block, in distinct racks: 1 to 5",
+             .default_value = is_new ? std::to_string(admin::kDefaultCopies) : "",
+             .max_count = 5},
+            {.name = "--write-percent",
+             .type = ValueType::kPercent,
+             .help = "Expected share of writes in --iops",
+             .default_value = is_new ? std::to_string(admin::kDefaultWritePercent) : ""}};
+  };
+  std::vector<Parameter> create_parameters = make_target_parameters(true);
+  create_parameters.push_back({.name = "--dry-run", .help = "Only report whether the target fits, and what is short"});
+  return {"pool",
+          "Create, inspect and change pools",
+          {{.name = "create",
+            .summary = "Create a pool with a target",
+            .details = "Returns when the grants are held. If the target does not fit, it holds nothing, names the "
+                       "shortfall and exits 1. Succeeds if the pool exists with the same target.",
+            .example = "db --capacity 40TB --iops 6000 --p99 10ms --copies 3",
+            .parameters = create_parameters,
+            .run = run_in_session<create_pool>},
+           {.name = "set",
+            .summary = "Change the target of a pool online",
+            .details = "Returns once the change is recorded. The pool is degraded while the target cannot be met.",
+            .example = "db --iops 9000",
+            .parameters = make_target_parameters(false),
+            .run = run_in_session<set_pool_target>},
+           {.name = "list",
+            .summary = "List the pools against their targets",
+            .parameters = {make_json_parameter()},
+            .run = run_in_session<list_pools>},
+           {.name = "show",
+            .summary = "Show the state, members and moves of a pool",
+            .parameters = {name, make_json_parameter()},
+            .run = run_in_session<show_pool>},
+           {.name = "events",
+            .summary = "Show why each recent move happened, and its bids",
+            .parameters = {name, make_json_parameter()},
+            .run = run_in_session<list_pool_events>},
+           {.name = "delete",
+            .summary = "Delete a pool and all of its volumes",
+            .details = "This cannot be undone.",
+            .parameters = {name},
+            .run = run_in_session<delete_pool>}}};
+}
+
+}  // namespace fedpool::cli

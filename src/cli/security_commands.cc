@@ -1,0 +1,85 @@
+#include "admin/api_tokens.h"
+#include "cli/cluster_access.h"
+#include "cli/commands.h"
+#include "cli/session.h"
+
+namespace fedpool::cli {
+namespace {
+
+constexpr const char* kCredentialArgument = "POOL/LABEL";
+
+Task<Status> issue_credential(Session session) {
+  const std::vector<std::string> names = session.arguments.get_items(kCredentialArgument);
+  co_return session.print_result(co_await session.admin.issue_credential(names[0], names[1]));
+}
+
+Task<Status> list_credentials(Session session) {
+  co_return session.print_result(co_await session.admin.list_credentials(session.arguments.get_text("POOL")));
+}
+
+Task<Status> revoke_credential(Session session) {
+  const std::vector<std::string> names = session.arguments.get_items(kCredentialArgument);
+  co_return print_on_success(co_await session.admin.revoke_credential(names[0], names[1]), "Credential {}/{} revoked",
+                             names[0], names[1]);
+}
+
+Status create_secret(const Arguments& arguments) {
+  const std::string path = arguments.get_text("PATH");
+  return print_on_success(rpc::create_secret_file(path), "Secret written to {}; copy it to every host of the cluster",
+                          path);
+}
+
+Status print_token(const Arguments& arguments) {
+  const Result<rpc::EndpointOptions> options = load_endpoint_options(arguments);
+  if (!options.ok()) return options.status();
+  print_line("{}",
+             admin::derive_token(options->secret, arguments.is_enabled("--read-only") ? admin::Role::kReader
+                                                                                      : admin::Role::kAdministrator));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+CommandGroup make_credential_commands() {
+  const Parameter name{.name = kCredentialArgument,
+                       .type = ValueType::kQualifiedName,
+                       .help = "The pool, and a name for the credential",
+                       .is_required = true};
+  return {"credential",
+          "Manage the per-pool keys of NBD clients that connect over TCP",
+          {{.name = "issue",
+            .summary = "Issue a TLS key that admits NBD clients to one pool",
+            .details = "Prints a line of the PSK file that QEMU and libnbd read; its user name is POOL+LABEL. Issuing "
+                       "a label again prints the same key.",
+            .example = "db/host-7 > keys.psk",
+            .parameters = {name, make_json_parameter()},
+            .run = run_in_session<issue_credential>},
+           {.name = "list",
+            .summary = "List the credentials of a pool",
+            .parameters = {{.name = "POOL", .type = ValueType::kName, .help = "Name of the pool", .is_required = true},
+                           make_json_parameter()},
+            .run = run_in_session<list_credentials>},
+           {.name = "revoke",
+            .summary = "Revoke a credential and disconnect its clients",
+            .parameters = {name},
+            .run = run_in_session<revoke_credential>}}};
+}
+
+CommandGroup make_secret_commands() {
+  return {
+      "secret",
+      "Create the cluster secret and derive tokens from it",
+      {{.name = "create",
+        .summary = "Write a new cluster secret",
+        .details = "The file gets mode 0600. An existing file is never overwritten.",
+        .example = "/etc/fedpool/secret",
+        .parameters = {{.name = "PATH", .type = ValueType::kPath, .help = "The file to create", .is_required = true}},
+        .run = create_secret,
+        .reads_config_file = false},
+       {.name = "token",
+        .summary = "Print the bearer token for the dashboard, API and metrics",
+        .parameters = {{.name = "--read-only", .help = "Print the token that permits only GET requests"}},
+        .run = print_token}}};
+}
+
+}  // namespace fedpool::cli

@@ -1,0 +1,112 @@
+#include "cli/server_device.h"
+
+#include <absl/strings/str_split.h>
+
+#include "base/log.h"
+#include "base/quantity.h"
+#include "cli/device_measurement.h"
+#include "cli/files.h"
+#include "store/store.h"
+
+namespace fedpool::cli {
+namespace {
+
+using Path = std::filesystem::path;
+
+std::string serialize_profile(const DeviceProfile& profile) {
+  return fmt::format("iops={:.0f}\nbandwidth={:.0f}B/s\nlatency={}ns\n", profile.iops,
+                     profile.bandwidth_bytes_per_second, profile.latency.count());
+}
+
+Result<DeviceProfile> read_profile(const Path& path) {
+  const Result<std::string> text = read_small_file(path);
+  if (!text.ok()) return text.status();
+  std::map<std::string, std::string> fields = absl::StrSplit(*text, absl::ByAnyChar("=\n"));
+  const Result<uint64_t> iops = parse_count(fields["iops"]);
+  const Result<uint64_t> bandwidth = parse_byte_rate(fields["bandwidth"]);
+  const Result<Duration> latency = parse_duration(fields["latency"]);
+  if (iops.value_or(0) == 0 || bandwidth.value_or(0) == 0 || !latency.ok()) {
+    return absl::DataLossError(path.string() + " is malformed: pass --iops, --bandwidth and --latency");
+  }
+  return DeviceProfile{static_cast<double>(*iops), static_cast<double>(*bandwidth), *latency};
+}
+
+Task<Status> check_device_is_unused(Runtime& runtime, Device& device) {
+  const auto store = co_await store::open_store(runtime, device, {.handle_fatal_error = [](const Status&) {}});
+  if (!store.ok() || (*store)->get_used_bytes() == 0) co_return store.status();
+  co_return absl::FailedPreconditionError(
+      "the device holds tenant data, so it is not measured: pass --iops, --bandwidth and --latency");
+}
+
+Task<Result<DeviceProfile>> load_or_measure_profile(Runtime& runtime, Device& device, Path path) {
+  Result<DeviceProfile> profile = read_profile(path);
+  if (!absl::IsNotFound(profile.status())) co_return profile;
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await check_device_is_unused(runtime, device));
+  log_info("measuring the device; the result is saved in {}", path.string());
+  profile = co_await measure_device(runtime, device);
+  if (profile.ok()) FEDPOOL_CO_RETURN_IF_ERROR(replace_file(path, serialize_profile(*profile)));
+  co_return profile;
+}
+
+}  // namespace
+
+std::vector<Parameter> make_device_parameters(const std::string& profile_default,
+                                              const std::string& allocation_default) {
+  const std::string suffix = " [default: " + profile_default + "]";
+  return {
+      {.name = "--iops",
+       .type = ValueType::kCount,
+       .help = "Requests of up to 16 KiB that the disk completes per second" + suffix,
+       .max_count = 100'000'000},
+      {.name = "--bandwidth", .type = ValueType::kByteRate, .help = "Throughput of the disk" + suffix},
+      {.name = "--latency", .type = ValueType::kDuration, .help = "Latency of one request on the idle disk" + suffix},
+      // The choices are in the order of FileDeviceOptions::Allocation.
+      {.name = "--allocation",
+       .type = ValueType::kChoice,
+       .help = "How a new data file gets its space; zeroed makes writes fastest [default: " + allocation_default + "]",
+       .value_name = "sparse|reserved|zeroed"}};
+}
+
+Status validate_device_capacity(const Arguments& arguments) {
+  const uint64_t capacity_bytes = arguments.get_number("--capacity");
+  if (capacity_bytes == 0 || (capacity_bytes >= store::kMinDeviceBytes && capacity_bytes <= store::kMaxDeviceBytes)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(fmt::format("--capacity: '{}' is outside the supported range of {} to {}",
+                                                arguments.get_text("--capacity"), format_size(store::kMinDeviceBytes),
+                                                format_size(store::kMaxDeviceBytes)));
+}
+
+Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const Arguments& arguments) {
+  FEDPOOL_RETURN_IF_ERROR(validate_device_capacity(arguments));
+  const Path directory = arguments.get_text("--data-dir");
+  FileDeviceOptions options{.path = directory / "device", .size_bytes = arguments.get_number("--capacity")};
+  if (arguments.contains("--device")) options.path = arguments.get_text("--device");
+  if (std::error_code error; !std::filesystem::exists(options.path, error) && !error) {
+    if (arguments.contains("--device")) return absl::NotFoundError("--device: " + options.path + " does not exist");
+    if (options.size_bytes == 0) {
+      return absl::InvalidArgumentError("missing --capacity, the size of the new data file " + options.path);
+    }
+  }
+  if (arguments.is_enabled("--emulate-device")) options.allocation = FileDeviceOptions::Allocation::kSparse;
+  if (arguments.contains("--allocation")) {
+    options.allocation = static_cast<FileDeviceOptions::Allocation>(arguments.get_number("--allocation"));
+  }
+  FEDPOOL_RETURN_IF_ERROR(make_directory(directory));
+  return runtime.open_device(options);
+}
+
+Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, const Arguments& arguments) {
+  Result<DeviceProfile> profile = DeviceProfile();
+  if (!arguments.contains("--iops") || !arguments.contains("--bandwidth") || !arguments.contains("--latency")) {
+    profile =
+        co_await load_or_measure_profile(runtime, device, Path(arguments.get_text("--data-dir")) / "measured-profile");
+    if (!profile.ok()) co_return profile;
+  }
+  if (arguments.contains("--iops")) profile->iops = arguments.get_number("--iops");
+  if (arguments.contains("--bandwidth")) profile->bandwidth_bytes_per_second = arguments.get_number("--bandwidth");
+  if (arguments.contains("--latency")) profile->latency = arguments.get_duration("--latency");
+  co_return profile;
+}
+
+}  // namespace fedpool::cli

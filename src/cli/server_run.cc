@@ -1,0 +1,148 @@
+#include "base/log.h"
+#include "base/quantity.h"
+#include "base/task_scope.h"
+#include "cli/cluster_access.h"
+#include "cli/commands.h"
+#include "cli/files.h"
+#include "cli/local_addresses.h"
+#include "cli/server_device.h"
+#include "runtime/condition.h"
+#include "runtime/emulated_device.h"
+#include "server/server.h"
+
+namespace fedpool::cli {
+namespace {
+
+constexpr Duration kSlowdownPollInterval = 250ms;
+
+std::string get_server_name(const Arguments& arguments) {
+  if (arguments.contains("--name")) return arguments.get_text("--name");
+  const Address address = arguments.get_text("--listen");
+  return get_host_name() + "-" +
+         (arguments.contains("--instance") ? arguments.get_text("--instance") : address.substr(address.rfind(':') + 1));
+}
+
+Address get_advertised_address(const Arguments& arguments) {
+  if (arguments.contains("--advertise")) return arguments.get_text("--advertise");
+  const Address address = arguments.get_text("--listen");
+  const bool is_wildcard = address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
+  return is_wildcard ? find_external_host(arguments.get_items("--join")).value_or(get_host_name()) +
+                           address.substr(address.rfind(':'))
+                     : address;
+}
+
+Task<> follow_slowdown_file(Runtime& runtime, EmulatedDevice& device, DeviceProfile profile, std::string path) {
+  for (;; co_await sleep_for(runtime, kSlowdownPollInterval)) {
+    const int factor = std::clamp<uint64_t>(parse_count(read_small_file(path).value_or("")).value_or(1), 1, 100'000);
+    device.set_profile({profile.iops / factor, profile.bandwidth_bytes_per_second / factor, profile.latency * factor});
+  }
+}
+
+Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::ServerOptions options,
+                                 Task<> termination) {
+  std::optional<Status> exit_status;
+  Condition stop_requested(runtime);
+  const auto request_stop = [&](const Status& status) {
+    exit_status = status;
+    stop_requested.notify_all();
+  };
+  options.handle_fatal_error = request_stop;
+  const Result<std::unique_ptr<server::Server>> server = co_await server::start_server(runtime, device, options);
+  if (!server.ok()) co_return server.status();
+  log_info("fedpool {} server {} in rack {} serves {} at {}: {} IOPS, {}, latency {}", FEDPOOL_VERSION, options.name,
+           options.rack, format_size(device.get_size_bytes()), options.advertised_address,
+           format_count(options.profile.iops), format_byte_rate(options.profile.bandwidth_bytes_per_second),
+           format_duration(options.profile.latency));
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    co_await Task<>(std::move(termination));
+    co_await (*server)->prepare_shutdown();
+    log_info("server {} stopped", options.name);
+    request_stop(absl::OkStatus());
+  });
+  while (!exit_status) co_await stop_requested.wait();
+  co_return *exit_status;
+}
+
+Status run_server(const Arguments& arguments) {
+  const bool is_emulated = arguments.is_enabled("--emulate-device");
+  if (arguments.contains("--slowdown-file") && !is_emulated) {
+    return absl::InvalidArgumentError("--slowdown-file requires --emulate-device");
+  }
+  const Result<rpc::EndpointOptions> endpoint_options = load_endpoint_options(arguments);
+  if (!endpoint_options.ok()) return endpoint_options.status();
+  const Result<std::unique_ptr<LinuxRuntime>> created_runtime = LinuxRuntime::create();
+  if (!created_runtime.ok()) return created_runtime.status();
+  LinuxRuntime& runtime = **created_runtime;
+  const Result<std::unique_ptr<Device>> device = open_server_device(runtime, arguments);
+  if (!device.ok()) return device.status();
+  Task<> termination = runtime.wait_for_termination_signal();
+  const Result<DeviceProfile> profile = runtime.run(resolve_device_profile(runtime, **device, arguments));
+  if (!profile.ok()) return profile.status();
+
+  EmulatedDevice emulated_device(runtime, **device, *profile);
+  TaskScope scope;
+  if (arguments.contains("--slowdown-file")) {
+    scope.spawn(follow_slowdown_file(runtime, emulated_device, *profile, arguments.get_text("--slowdown-file")));
+  }
+  const server::ServerOptions options{.name = get_server_name(arguments),
+                                      .rack = arguments.get_text("--rack"),
+                                      .listen_address = arguments.get_text("--listen"),
+                                      .advertised_address = get_advertised_address(arguments),
+                                      .join_addresses = arguments.get_items("--join"),
+                                      .secret = endpoint_options->secret,
+                                      .profile = *profile,
+                                      .encrypts_local_links = endpoint_options->encrypts_local_links};
+  return runtime.run(
+      serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, std::move(termination)));
+}
+
+}  // namespace
+
+Command make_server_run_command() {
+  std::vector<Parameter> parameters{
+      {.name = "--name",
+       .type = ValueType::kName,
+       .help = "Unique name of this server [default: HOSTNAME-INSTANCE, or HOSTNAME-PORT]"},
+      {.name = "--rack",
+       .type = ValueType::kName,
+       .help = "Failure domain; no two copies share one",
+       .is_required = true},
+      {.name = "--listen",
+       .type = ValueType::kAddress,
+       .help = "Address for TCP and UDP traffic from peers",
+       .is_required = true},
+      {.name = "--advertise",
+       .type = ValueType::kAddress,
+       .help = "Address that peers connect to [default: from --listen]"},
+      {.name = "--data-dir",
+       .type = ValueType::kPath,
+       .help = "Directory for the data file and the measured profile",
+       .is_required = true,
+       .value_name = "DIR"},
+      {.name = "--device",
+       .type = ValueType::kPath,
+       .help = "Block device to use instead of a data file; one with foreign data is refused"},
+      {.name = "--capacity",
+       .type = ValueType::kSize,
+       .help = "Size of a new data file, or how much of --device to use"}};
+  std::ranges::move(make_device_parameters("measured once", "reserved, or sparse with --emulate-device"),
+                    std::back_inserter(parameters));
+  parameters.insert(
+      parameters.end(),
+      {{.name = "--emulate-device", .help = "Slow the disk down to --iops, --bandwidth and --latency, for tests"},
+       {.name = "--slowdown-file",
+        .type = ValueType::kPath,
+        .help = "While this file holds an integer, the emulated disk is slower by that factor"},
+       {.name = "--instance",
+        .type = ValueType::kName,
+        .help = "Also read the table [server.NAME] of the configuration file"}});
+  return {.name = "run",
+          .summary = "Run a storage server for one disk",
+          .details = "Stays in the foreground, logs to standard error and stops cleanly on SIGTERM.",
+          .example = "--rack r1 --listen 192.0.2.1:7100 --data-dir /srv/fedpool --capacity 2TB",
+          .parameters = parameters,
+          .run = run_server};
+}
+
+}  // namespace fedpool::cli

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "admin/admin_client.h"
+#include "admin/json_views.h"
+#include "cli/command.h"
+#include "cli/output.h"
+#include "cli/text_views.h"
+#include "rpc/cluster_secret.h"
+#include "runtime/linux_runtime.h"
+
+namespace fedpool::cli {
+
+// The context of a command that talks to a cluster.
+struct Session {
+  const Arguments& arguments;
+  const rpc::ClusterSecret& secret;
+  LinuxRuntime& runtime;
+  rpc::Endpoint& endpoint;
+  admin::AdminClient& admin;
+
+  // Prints `result` as JSON if the command has --json, and as text otherwise. Returns its status.
+  template <typename Document>
+  [[nodiscard]] Status print_result(const Result<Document>& result) const {
+    if (result.ok()) {
+      print_text(arguments.is_enabled("--json") ? admin::serialize_json(admin::make_json(*result))
+                                                : format_text(*result));
+    }
+    return result.status();
+  }
+};
+
+// Connects to the cluster that --join and --secret-file name, and runs `function` to completion.
+Status run_session(const Arguments& arguments, const std::function<Task<Status>(Session)>& function);
+
+// Adapts a coroutine to Command::run.
+template <Task<Status> (*kFunction)(Session)>
+Status run_in_session(const Arguments& arguments) {
+  return run_session(arguments, kFunction);
+}
+
+}  // namespace fedpool::cli

@@ -1,0 +1,261 @@
+#include "cli/text_views.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "admin/fleet_summary.h"
+#include "admin/json_views.h"
+#include "base/quantity.h"
+#include "cli/output.h"
+#include "membership/server_record.h"
+
+namespace fedpool::cli {
+namespace {
+
+constexpr size_t kMaxStatusPoolCount = 15;
+constexpr size_t kMaxListedNameCount = 12;
+
+std::string format_microseconds(uint64_t count) { return format_duration(std::chrono::microseconds(count)); }
+
+std::string format_percentage(uint64_t part, uint64_t total) {
+  return fmt::format("{:.0f}%", total == 0 ? 0 : 100 * static_cast<double>(part) / static_cast<double>(total));
+}
+
+// Orders "server-2" before "server-10".
+bool compare_names(const std::string& left, const std::string& right) {
+  return strverscmp(left.c_str(), right.c_str()) < 0;
+}
+
+template <typename Range>
+std::string format_names(const Range& range) {
+  std::vector<std::string> names(range.begin(), range.end());
+  if (names.empty()) return "-";
+  std::ranges::sort(names, compare_names);
+  if (names.size() <= kMaxListedNameCount) return fmt::to_string(fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kMaxListedNameCount, ", "),
+                     names.size() - kMaxListedNameCount);
+}
+
+// Lists the first state, and the others if their count is not zero: "29 up, 1 down".
+std::string format_state_counts(const admin::StateCounts& counts) {
+  std::vector<std::string> items;
+  for (const auto& [state, count] : counts) {
+    if (count > 0 || items.empty()) items.push_back(format_count(count) + " " + state);
+  }
+  return fmt::to_string(fmt::join(items, ", "));
+}
+
+std::string format_time_left(uint64_t remaining_ms) {
+  return remaining_ms == 0 ? "-" : format_microseconds(remaining_ms * 1000);
+}
+
+std::string format_delivered_iops(const proto::PoolStatus& pool) {
+  return format_count(std::llround(pool.delivered_iops()));
+}
+
+std::string format_delivered_p99(const proto::PoolStatus& pool) {
+  return pool.delivered_p99_us() == 0 ? "-" : format_microseconds(pool.delivered_p99_us());
+}
+
+std::string summarize_moves(const std::vector<proto::PoolStatus>& pools) {
+  uint64_t move_count = 0;
+  uint64_t remaining_bytes = 0;
+  uint64_t remaining_ms = 0;
+  for (const proto::PoolStatus& pool : pools) {
+    move_count += pool.move_count();
+    for (const proto::MoveStatus& move : pool.moves()) {
+      remaining_bytes += move.remaining_bytes();
+      remaining_ms = std::max(remaining_ms, move.remaining_ms());
+    }
+  }
+  if (move_count == 0) return "none";
+  return fmt::format("{} in progress, {} to copy{}", format_count(move_count), format_size(remaining_bytes),
+                     remaining_ms == 0 ? "" : ", about " + format_time_left(remaining_ms) + " left");
+}
+
+std::string describe_rack_loss(const admin::RackLossAssessment& assessment) {
+  if (assessment.shortfalls.empty()) {
+    return fmt::format("can absorb the loss of the largest rack ({})", assessment.rack);
+  }
+  return fmt::format("cannot restore all copies after the loss of the largest rack ({}): short of {}", assessment.rack,
+                     fmt::join(assessment.shortfalls, " and "));
+}
+
+std::string format_moves(const proto::PoolStatus& pool) {
+  Table table({">SHARD", "FROM", "TO", ">COPIED", ">REMAINING", ">TIME LEFT", "REASON"});
+  for (const proto::MoveStatus& move : pool.moves()) {
+    table.add_row({std::to_string(move.shard_index()), format_names(move.sources()), format_names(move.destinations()),
+                   format_percentage(move.copied_bytes(), move.copied_bytes() + move.remaining_bytes()),
+                   format_size(move.remaining_bytes()), format_time_left(move.remaining_ms()), move.reason()});
+  }
+  return table.format_rows();
+}
+
+}  // namespace
+
+std::string format_text(const admin::ClusterStatus& status) {
+  const proto::RackSummary fleet = admin::sum_racks(status.racks);
+  std::vector<std::string> failures;
+  for (const proto::RackSummary& rack : status.racks) {
+    if (rack.down_count() > 0) {
+      failures.push_back(fmt::format("{} ({} of {})", rack.rack(), rack.down_count(), membership::count_servers(rack)));
+    }
+  }
+
+  Table summary({"", ""});
+  summary.add_row({"Servers", fmt::format("{} in {} rack{}", format_state_counts(admin::count_servers_by_state(fleet)),
+                                          status.racks.size(), status.racks.size() == 1 ? "" : "s")});
+  if (!failures.empty()) summary.add_row({"Down", format_names(failures)});
+  summary.add_row(
+      {"Capacity", fmt::format("{} of {} granted ({})", format_size(fleet.granted_capacity_bytes()),
+                               format_size(fleet.advertised_capacity_bytes()),
+                               format_percentage(fleet.granted_capacity_bytes(), fleet.advertised_capacity_bytes()))});
+  summary.add_row({"IOPS", fmt::format("{} of {} granted ({})", format_count(fleet.granted_iops()),
+                                       format_count(fleet.advertised_iops()),
+                                       format_percentage(fleet.granted_iops(), fleet.advertised_iops()))});
+  summary.add_row({"Headroom", describe_rack_loss(admin::assess_rack_loss(status))});
+  summary.add_row({"Pools", format_state_counts(admin::count_pools_by_state(status.pools))});
+  summary.add_row({"Moves", summarize_moves(status.pools)});
+  if (status.pools.empty()) return summary.format_rows();
+
+  // The least healthy pools come first, and then those with the highest IOPS target.
+  std::vector<proto::PoolStatus> pools(std::min(status.pools.size(), kMaxStatusPoolCount));
+  const auto get_rank = [](const proto::PoolStatus& pool) {
+    return std::tuple(pool.state(), ~pool.target().iops(), pool.name());
+  };
+  std::ranges::partial_sort_copy(status.pools, pools, {}, get_rank, get_rank);
+  const size_t omitted_count = status.pools.size() - pools.size();
+  return summary.format_rows() + "\n" + format_text(pools) +
+         (omitted_count == 0
+              ? ""
+              : fmt::format("\n'fedpool pool list' shows the other {} pools.\n", format_count(omitted_count)));
+}
+
+std::string format_text(const std::vector<proto::ServerRecord>& servers) {
+  std::vector<std::reference_wrapper<const proto::ServerRecord>> records(servers.begin(), servers.end());
+  std::ranges::sort(records, compare_names,
+                    [](const proto::ServerRecord& record) -> const std::string& { return record.server().name(); });
+  Table table({"NAME", "RACK", "STATE", "ADDRESS", ">CAPACITY", ">GRANTED", ">USED", ">IOPS", ">GRANTED", ">LATENCY"});
+  for (const proto::ServerRecord& record : records) {
+    const proto::ServerOffer& offer = record.offer();
+    table.add_row({record.server().name(), record.server().rack(), std::string(membership::get_state_name(record)),
+                   record.server().address(), format_size(offer.advertised_capacity_bytes()),
+                   format_percentage(offer.granted_capacity_bytes(), offer.advertised_capacity_bytes()),
+                   format_percentage(offer.used_bytes(), offer.advertised_capacity_bytes()),
+                   format_count(offer.advertised_iops()),
+                   format_percentage(offer.granted_iops(), offer.advertised_iops()),
+                   format_microseconds(offer.latency_us())});
+  }
+  return table.format_rows();
+}
+
+std::string format_text(const admin::DrainStatus& status) {
+  if (status.is_drained()) return "drained; it can be stopped and removed\n";
+  uint64_t grant_count = 0;
+  uint64_t used_bytes = 0;
+  std::string blocked_pools;
+  for (const proto::DrainingPool& pool : status.pools()) {
+    grant_count += pool.grant_count();
+    used_bytes += pool.used_bytes();
+    if (!pool.blocked_reason().empty()) {
+      blocked_pools += fmt::format("  pool {} cannot move: {}\n", pool.pool_name(), pool.blocked_reason());
+    }
+  }
+  return fmt::format("{} left to move (grants: {}, pools: {}, voter roles: {})\n{}", format_size(used_bytes),
+                     grant_count, status.pools_size(), status.group_count(), blocked_pools);
+}
+
+std::string format_text(const proto::PoolTarget& target) {
+  return fmt::format("{}, {} IOPS ({}% writes), p99 {}, {} {}\n", format_size(target.capacity_bytes()),
+                     format_count(target.iops()), target.write_percent(), format_microseconds(target.p99_us()),
+                     target.copies(), target.copies() == 1 ? "copy" : "copies");
+}
+
+std::string format_text(const proto::PoolStatus& pool) {
+  std::vector<std::string> voters;
+  for (const proto::ServerRef& voter : pool.voters()) voters.push_back(voter.name());
+  std::vector<std::string> volumes;
+  for (const proto::VolumeStatus& volume : pool.volumes()) {
+    volumes.push_back(fmt::format("{} ({})", volume.name(), format_size(volume.size_bytes())));
+  }
+
+  Table summary({"", ""});
+  summary.add_row({"Pool", pool.name()});
+  summary.add_row({"State", admin::get_state_name(pool.state())});
+  for (const std::string& reason : pool.reasons()) summary.add_row({"Reason", reason});
+  for (const std::string& warning : pool.warnings()) summary.add_row({"Warning", warning});
+  summary.add_row({"Volumes", format_names(volumes)});
+  summary.add_row({"Manager", pool.manager().empty() ? "none" : pool.manager()});
+  summary.add_row({"Voters", format_names(voters)});
+  summary.add_row({"Members", format_names(pool.members())});
+  summary.add_row({"Standbys", format_names(pool.standbys())});
+  summary.add_row({"Shards", format_count(pool.shard_count())});
+  summary.add_row({"Moves", fmt::format("{} in progress, {} completed ({})", pool.move_count(),
+                                        format_count(pool.counters().completed_move_count()),
+                                        format_size(pool.counters().moved_bytes()))});
+
+  const proto::PoolTarget& target = pool.target();
+  Table comparison({"", ">TARGET", ">CURRENT"});
+  comparison.add_row({"Capacity", format_size(target.capacity_bytes()), format_size(pool.used_bytes())});
+  comparison.add_row({fmt::format("IOPS ({}% writes)", target.write_percent()), format_count(target.iops()),
+                      format_delivered_iops(pool)});
+  comparison.add_row({"p99 latency", format_microseconds(target.p99_us()), format_delivered_p99(pool)});
+  comparison.add_row({"Copies", format_count(target.copies()), format_count(pool.min_copy_count())});
+  return summary.format_rows() + "\n" + comparison.format_rows() +
+         (pool.moves().empty() ? "" : "\n" + format_moves(pool));
+}
+
+std::string format_text(const std::vector<proto::PoolStatus>& pools) {
+  Table table(
+      {"POOL", "STATE", ">COPIES", ">USED", ">CAPACITY", ">IOPS", ">TARGET", ">P99", ">TARGET", ">MOVES", "MANAGER"});
+  std::string notes;
+  for (const proto::PoolStatus& pool : pools) {
+    const proto::PoolTarget& target = pool.target();
+    table.add_row({pool.name(), admin::get_state_name(pool.state()),
+                   fmt::format("{}/{}", pool.min_copy_count(), target.copies()), format_size(pool.used_bytes()),
+                   format_size(target.capacity_bytes()), format_delivered_iops(pool), format_count(target.iops()),
+                   format_delivered_p99(pool), format_microseconds(target.p99_us()), format_count(pool.move_count()),
+                   pool.manager().empty() ? "-" : pool.manager()});
+    for (const std::string& reason : pool.reasons()) notes += fmt::format("{}: {}\n", pool.name(), reason);
+    for (const std::string& warning : pool.warnings()) notes += fmt::format("{}: warning: {}\n", pool.name(), warning);
+  }
+  return table.format_rows() + (notes.empty() ? "" : "\n" + notes);
+}
+
+std::string format_text(const std::vector<proto::PoolEvent>& events) {
+  Table table({"TIME", "EVENT", "DETAILS"});
+  for (const proto::PoolEvent& event : events) {
+    table.add_row({admin::format_event_time(event), event.kind(), event.message()});
+    std::vector<std::string> bids;
+    for (const proto::EventBid& bid : event.bids()) {
+      bids.push_back(fmt::format("{} at {:.3g}{}", bid.server_name(), bid.price(), bid.is_winner() ? " (won)" : ""));
+    }
+    if (!bids.empty()) table.add_row({"", "", fmt::format("bids: {}", fmt::join(bids, ", "))});
+  }
+  return table.format_rows();
+}
+
+std::string format_text(const std::vector<admin::VolumeInfo>& volumes) {
+  Table table({"NAME", ">SIZE"});
+  for (const admin::VolumeInfo& volume : volumes) {
+    table.add_row({volume.pool_name + "/" + volume.volume_name, format_size(volume.size_bytes)});
+  }
+  return table.format_rows();
+}
+
+std::string format_text(const proto::PoolCredential& credential) {
+  return fmt::format("{}:{}\n", credential.identity(), absl::BytesToHexString(credential.key()));
+}
+
+std::string format_text(const std::vector<std::string>& lines) {
+  return lines.empty() ? "" : fmt::format("{}\n", fmt::join(lines, "\n"));
+}
+
+const char* describe_outcome(admin::CreateOutcome outcome) {
+  if (outcome == admin::CreateOutcome::kWouldFit) return "would fit (dry run)";
+  return outcome == admin::CreateOutcome::kCreated ? "created" : "already exists";
+}
+
+}  // namespace fedpool::cli

@@ -1,0 +1,75 @@
+#include "base/quantity.h"
+#include "cli/commands.h"
+#include "cli/session.h"
+
+namespace fedpool::cli {
+namespace {
+
+constexpr const char* kVolumeArgument = "POOL/VOLUME";
+
+Task<Status> create_volume(Session session) {
+  const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
+  const uint64_t size_bytes = session.arguments.get_number("--size");
+  const Result<admin::CreateOutcome> outcome = co_await session.admin.create_volume(names[0], names[1], size_bytes);
+  if (outcome.ok()) {
+    print_line("Volume {}/{} {}: {}", names[0], names[1], describe_outcome(*outcome), format_size(size_bytes));
+  }
+  co_return outcome.status();
+}
+
+Task<Status> resize_volume(Session session) {
+  const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
+  const uint64_t size_bytes = session.arguments.get_number("--size");
+  co_return print_on_success(co_await session.admin.resize_volume(names[0], names[1], size_bytes),
+                             "Volume {}/{} resized: {}", names[0], names[1], format_size(size_bytes));
+}
+
+Task<Status> list_volumes(Session session) {
+  co_return session.print_result(co_await session.admin.list_volumes(session.arguments.get_text("POOL")));
+}
+
+Task<Status> delete_volume(Session session) {
+  const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
+  co_return print_on_success(co_await session.admin.delete_volume(names[0], names[1]), "Volume {}/{} deleted", names[0],
+                             names[1]);
+}
+
+}  // namespace
+
+CommandGroup make_volume_commands() {
+  const Parameter name{.name = kVolumeArgument,
+                       .type = ValueType::kQualifiedName,
+                       .help = "Name of the volume, and of its NBD export",
+                       .is_required = true};
+  const Parameter size{.name = "--size",
+                       .type = ValueType::kSize,
+                       .help = "Size, rounded up to a multiple of 4 KiB",
+                       .is_required = true};
+  return {"volume",
+          "Create, resize and delete volumes",
+          {{.name = "create",
+            .summary = "Create a sparse volume in a pool",
+            .details = "The sizes of a pool's volumes add up to at most its capacity. Unwritten blocks read as zeros. "
+                       "Succeeds if the volume exists with the same size.",
+            .example = "db/disk --size 100GiB",
+            .parameters = {name, size},
+            .run = run_in_session<create_volume>},
+           {.name = "resize",
+            .summary = "Grow a volume",
+            .details = "An NBD client sees the new size when it reconnects.",
+            .example = "db/disk --size 200GiB",
+            .parameters = {name, size},
+            .run = run_in_session<resize_volume>},
+           {.name = "list",
+            .summary = "List volumes",
+            .parameters = {{.name = "POOL", .type = ValueType::kName, .help = "List only the volumes of this pool"},
+                           make_json_parameter()},
+            .run = run_in_session<list_volumes>},
+           {.name = "delete",
+            .summary = "Delete a volume and its data",
+            .details = "This cannot be undone.",
+            .parameters = {name},
+            .run = run_in_session<delete_volume>}}};
+}
+
+}  // namespace fedpool::cli

@@ -61,9 +61,8 @@ std::vector<ServerId> FailureDetector::list_probe_targets() const {
 }
 
 const ServerRecord* FailureDetector::find_target(ServerId server_id) const {
-  const auto& records = view_.get_own_rack().records;
-  const auto entry = records.find(server_id);
-  return entry == records.end() || is_down(entry->second) ? nullptr : &entry->second;
+  const ServerRecord* record = view_.get_own_rack().find_record(server_id);
+  return record == nullptr || is_down(*record) ? nullptr : record;
 }
 
 Task<> FailureDetector::probe_server(ServerId server_id) {

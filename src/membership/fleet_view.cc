@@ -17,6 +17,11 @@ constexpr uint64_t kRecentHeartbeatMs = 3000;
 
 }  // namespace
 
+const ServerRecord* Rack::find_record(ServerId server_id) const {
+  const auto entry = records.find(server_id);
+  return entry == records.end() ? nullptr : &entry->second;
+}
+
 const ServerRecord* Rack::draw_record(Random& random) const {
   return records.empty() ? nullptr : &records.nth(random.draw_below(records.size()))->second;
 }
@@ -71,11 +76,15 @@ const Rack* FleetView::find_rack(std::string_view name) const {
 }
 
 const ServerRecord* FleetView::find_record(ServerId server_id) const {
-  if (const auto entry = own_rack_.records.find(server_id); entry != own_rack_.records.end()) return &entry->second;
+  if (const ServerRecord* record = own_rack_.find_record(server_id)) return record;
   for (const auto& [name, rack] : racks_) {
-    if (const auto entry = rack.records.find(server_id); entry != rack.records.end()) return &entry->second;
+    if (const ServerRecord* record = rack.find_record(server_id)) return record;
   }
   return nullptr;
+}
+
+bool FleetView::is_full(const Rack& rack) const {
+  return rack.records.size() >= (&rack == &own_rack_ ? kMaxRackSize : get_sample_limit());
 }
 
 proto::RackSummary FleetView::get_own_summary() const {
@@ -121,7 +130,13 @@ void FleetView::refute_record(const ServerRecord& record) {
 
 void FleetView::merge_record(const ServerRecord& record, Rotation rotation) {
   const ServerId server_id = get_server_id(record);
-  const ServerRecord* known = find_record(server_id);
+  const Rack* named_rack = find_rack(record.server().rack());
+  const ServerRecord* known = named_rack != nullptr ? named_rack->find_record(server_id) : nullptr;
+  if (known == nullptr) known = own_rack_.find_record(server_id);
+  if (known == nullptr) {
+    if (rotation == Rotation::kKeepSample && named_rack != nullptr && is_full(*named_rack)) return;
+    known = find_record(server_id);  // The server may have moved from another rack.
+  }
   if (known != nullptr && is_newer_record(*known, record)) return;
   if (!is_valid_record(record) || cluster_.is_forgotten(server_id)) return;
   if (server_id == get_own_id()) return refute_record(record);
@@ -150,10 +165,9 @@ void FleetView::merge_accusation(const ServerRecord& known, ServerRecord accusat
 }
 
 void FleetView::add_record(Rack& rack, const ServerRecord& record, Rotation rotation) {
-  const bool is_own_rack = &rack == &own_rack_;
-  if (rack.records.size() < (is_own_rack ? kMaxRackSize : get_sample_limit())) return store_record(rack, record);
-  if (!is_alive(record) || (!is_own_rack && rotation == Rotation::kKeepSample) || !evict_record(rack)) return;
-  if (is_own_rack) return store_record(rack, record);
+  if (!is_full(rack)) return store_record(rack, record);
+  if (!is_alive(record) || rotation == Rotation::kKeepSample || !evict_record(rack)) return;
+  if (&rack == &own_rack_) return store_record(rack, record);
   // The rotation of a sample is not reported to the observer.
   rack.records[get_server_id(record)] = record;
 }

@@ -18,7 +18,8 @@ struct Rack {
   [[nodiscard]] bool is_silent() const { return missed_check_count > kMaxMissedCheckCount; }
   // Whether `records` lacks servers that the summary counts.
   [[nodiscard]] bool is_sampled() const { return count_servers(summary) > records.size(); }
-  // Both return nullptr if there is no such record.
+  // All three return nullptr if there is no such record.
+  [[nodiscard]] const proto::ServerRecord* find_record(ServerId server_id) const;
   const proto::ServerRecord* draw_record(Random& random) const;
   const proto::ServerRecord* draw_live_record(Random& random, ServerId excluded_id = {}) const;
 
@@ -90,6 +91,7 @@ class FleetView {
   void write_racks(proto::GossipState& state, size_t sample_limit) const;
 
  private:
+  [[nodiscard]] bool is_full(const Rack& rack) const;
   Rack* find_or_add_rack(const std::string& name);
   void reissue_own_record(uint64_t superseded_version, bool is_urgent);
   void refute_record(const proto::ServerRecord& record);

@@ -105,7 +105,7 @@ bool Transmission::can_admit(uint64_t byte_count) {
   const uint64_t total_bytes = charged_bytes_ + byte_count;
   return request_count_ < options_.max_in_flight_requests &&
          (charged_bytes_ == 0 || total_bytes <= options_.max_in_flight_bytes) &&
-         (total_bytes <= kGuaranteedBytes || pool_bytes_ < options_.max_in_flight_bytes_per_pool);
+         (total_bytes <= kGuaranteedBytes || pool_bytes_ + byte_count <= options_.max_in_flight_bytes_per_pool);
 }
 
 Task<> Transmission::wait_for_admission(uint64_t byte_count, uint64_t unread_payload_bytes) {

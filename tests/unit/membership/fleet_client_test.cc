@@ -83,11 +83,14 @@ TEST_F(FleetClientTest, ForgottenServerStaysUnlistedAfterItRestarts) {
 }
 
 TEST_F(FleetClientTest, RackLargerThanItsSampleIsLocatedListedAndRemoved) {
-  start_fleet(900, 10);
-  const proto::ServerRef previous = servers[19].options.server;
-  servers[19].power_off();
-  servers[19].options.server.set_address("moved:7000");
-  servers[19].start_process();
+  // 45 racks give a sample size of 16, and rack-9 has 90 servers.
+  start_servers(90, 45);
+  for (int index = 0; index < 88; ++index) add_server(9).start_process();
+  ASSERT_TRUE(wait_for_server_count(178));
+  const proto::ServerRef previous = servers[100].options.server;
+  servers[100].power_off();
+  servers[100].options.server.set_address("moved:7000");
+  servers[100].start_process();
   simulation.advance_time(12s);
   for (size_t index = 0; index < 18; ++index) {
     EXPECT_EQ(simulation.run_task(servers[index].membership->locate_server(previous)).value().server().address(),
@@ -99,10 +102,10 @@ TEST_F(FleetClientTest, RackLargerThanItsSampleIsLocatedListedAndRemoved) {
     server->power_off();
     server_ids.push_back(server->get_id());
   }
-  EXPECT_EQ(count_states(), (StateCounts{{"up", 810}, {"down", 90}}));
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 88}, {"down", 90}}));
   ASSERT_OK(simulation.run_task(client.forget_servers(server_ids)));
   simulation.advance_time(2s);
-  EXPECT_EQ(count_states(), (StateCounts{{"up", 810}}));
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 88}}));
 }
 
 TEST_F(FleetClientTest, PrefersJoinAddressThatKnowsTheCluster) {

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+
+#include "base/check.h"
+#include "client/volume.h"
+#include "runtime/condition.h"
+
+namespace fedpool::nbd {
+
+// Aborts on a request that violates the contract of client::Volume.
+struct MemoryVolume final : client::Volume {
+  MemoryVolume(Scheduler& scheduler, size_t size_bytes) : scheduler(scheduler), content(size_bytes, '\0') {}
+
+  [[nodiscard]] uint64_t get_size_bytes() const override { return content.size(); }
+
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override {
+    start_request(offset, length);
+    co_await sleep_for(scheduler, 100us);
+    FEDPOOL_CO_RETURN_IF_ERROR(error);
+    co_return Buffer::copy_from(to_bytes(content).subspan(offset, length));
+  }
+
+  Task<Status> write(uint64_t offset, Buffer data, const client::RequestOrigin& origin) override {
+    start_request(offset, data.size());
+    co_await sleep_for(scheduler, write_latency);
+    FEDPOOL_CO_RETURN_IF_ERROR(error);
+    if (checks_origin && origin.is_disconnected()) co_return absl::CancelledError("the client has disconnected");
+    content.replace(offset, data.size(), to_text(data));
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length, const client::RequestOrigin& origin) override {
+    return write(offset, Buffer::allocate_zeroed(length), origin);
+  }
+
+  Task<Result<std::vector<client::AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override {
+    const Result<Buffer> data = co_await read(offset, length);
+    FEDPOOL_CO_RETURN_IF_ERROR(data.status());
+    std::vector<client::AllocationExtent> extents;
+    for (const uint8_t byte : *data) {
+      if (extents.empty() || extents.back().is_zero != (byte == 0)) extents.push_back({.is_zero = byte == 0});
+      ++extents.back().length;
+    }
+    co_return extents;
+  }
+
+  void start_request(uint64_t offset, uint64_t length) {
+    FEDPOOL_CHECK(length > 0 && offset < content.size() && length <= content.size() - offset, "offset={} length={}",
+                  offset, length);
+    ++request_count;
+  }
+
+  Scheduler& scheduler;
+  std::string content;
+  Duration write_latency = 200us;
+  Status error;
+  bool checks_origin = false;
+  size_t request_count = 0;
+};
+
+// The pools "a" and "b", each with the volume "disk".
+struct MemoryCatalog final : client::VolumeCatalog {
+  MemoryCatalog(Scheduler& scheduler, size_t volume_bytes) {
+    for (const char* pool_name : {"a", "b"})
+      volume_by_pool[pool_name] = std::make_shared<MemoryVolume>(scheduler, volume_bytes);
+  }
+
+  Task<Result<std::shared_ptr<client::Volume>>> open_volume(std::string pool_name, std::string volume_name) override {
+    if (volume_name != "disk" || !volume_by_pool.contains(pool_name)) co_return absl::NotFoundError("no such volume");
+    co_return volume_by_pool[pool_name];
+  }
+
+  Task<Result<std::vector<std::string>>> list_pools() override { co_return std::vector<std::string>{"a", "b"}; }
+  Task<Result<std::vector<std::string>>> list_volumes(std::string /*pool_name*/) override {
+    co_return std::vector<std::string>{"disk"};
+  }
+
+  Task<Result<std::string>> get_credential_key(std::string pool_name, std::string identity) override {
+    FEDPOOL_CO_RETURN_IF_ERROR(credential_error);
+    const auto key = keys.find({pool_name, identity});
+    if (key == keys.end()) co_return absl::NotFoundError("no such credential");
+    co_return key->second;
+  }
+
+  std::map<std::string, std::shared_ptr<MemoryVolume>> volume_by_pool;
+  std::map<std::pair<std::string, std::string>, std::string> keys;  // By pool and identity.
+  Status credential_error;
+};
+
+}  // namespace fedpool::nbd

@@ -1,0 +1,192 @@
+#include "unit/nbd/server_fixture.h"
+
+namespace fedpool::nbd {
+namespace {
+
+struct TransmissionTest : ServerFixture {
+  TestClient& attach_structured_client(const std::string& context_export = "a/disk") {
+    TestClient& client = connect_client();
+    for (const auto& option :
+         {encode_option(kOptionStructuredReply), encode_set_meta_context(context_export), encode_go("a/disk")}) {
+      EXPECT_EQ(client.run_option(option).type, kReplyAck);
+    }
+    return client;
+  }
+
+  static void expect_chunk(TestClient& client, ChunkType type, const std::string& payload) {
+    const auto header = client.receive_value<ChunkHeader>();
+    EXPECT_EQ(encode_value(header),
+              encode_value(ChunkHeader{.type = type, .cookie = client.last_cookie, .length = header.length}));
+    EXPECT_EQ(client.receive_bytes(header.length), payload);
+  }
+};
+
+TEST_F(TransmissionTest, UnalignedRequestsSurviveFragmentation) {
+  simulation.get_network().get_conditions().fragmentation_probability = 0.9;
+  TestClient& client = attach_client();
+  EXPECT_EQ(client.run_request(kCommandWrite, 1, 3 * kMiB, kFlagFua), kSuccess);
+  EXPECT_EQ(client.run_request(kCommandWriteZeroes, 2, 1, kFlagNoHole | kFlagFastZero), kSuccess);
+  EXPECT_EQ(client.run_request(kCommandTrim, 4, 1), kSuccess);
+  EXPECT_EQ(client.run_request(kCommandRead, 0, 6), kSuccess);
+  EXPECT_EQ(client.receive_bytes(6), std::string("\0x\0x\0x", 6));
+  EXPECT_EQ(std::ranges::count(volume.content, 'x'), 3 * kMiB - 2);
+}
+
+TEST_F(TransmissionTest, InvalidRequestsFailWithoutReachingTheVolume) {
+  TestClient& client = attach_client();
+  EXPECT_EQ(client.run_request(kCommandRead, UINT64_MAX, 2), kErrorInvalid);
+  EXPECT_EQ(client.run_request(kCommandTrim, 0, UINT32_MAX), kErrorInvalid);
+  EXPECT_EQ(client.run_request(kCommandWrite, kVolumeBytes - 1, 2), kErrorNoSpace);
+  EXPECT_EQ(client.run_request(kCommandWriteZeroes, kVolumeBytes, 1), kErrorNoSpace);
+  EXPECT_EQ(client.run_request(kCommandWrite, 0, kMaxPayloadBytes + 1), kErrorInvalid);
+  EXPECT_EQ(client.run_request(kCommandWrite, 0, 512, kFlagNoHole), kErrorInvalid);
+  EXPECT_EQ(client.run_request(kCommandRead, 0, 512, kFlagDontFragment), kErrorInvalid);
+  EXPECT_EQ(client.run_request(kCommandBlockStatus, 0, 512), kErrorInvalid);
+  EXPECT_EQ(client.run_request(Command{99}, 0, 512), kErrorInvalid);
+  EXPECT_EQ(client.run_request(kCommandWrite, 0, 0), kSuccess);
+  EXPECT_EQ(volume.request_count, 0);
+}
+
+TEST_F(TransmissionTest, StructuredReadsUseChunksForEveryOutcome) {
+  TestClient& client = attach_structured_client();
+  volume.content.replace(7, 4, "data");
+  client.send_request(kCommandRead, 7, 4, kFlagDontFragment);
+  expect_chunk(client, kChunkData, encode_value(Big64(7)) + "data");
+  client.send_request(kCommandRead, 0, 0);
+  expect_chunk(client, kChunkNone, "");
+  client.send_request(kCommandRead, 0, kMaxPayloadBytes + 1);
+  expect_chunk(client, kChunkError, encode_value(ErrorChunk{.error = kErrorOverflow}));
+  volume.error = absl::UnavailableError("no quorum");
+  client.send_request(kCommandRead, 0, 1);
+  expect_chunk(client, kChunkError, encode_value(ErrorChunk{.error = kErrorIo}));
+}
+
+TEST_F(TransmissionTest, BlockStatusNeedsContextOfTheSameExport) {
+  volume.content.replace(512, 1024, 1024, 'x');
+  const std::string first_extent = encode_value(Big32(kAllocationContextId)) + encode_value(ExtentDescriptor{512, 3});
+  TestClient& client = attach_structured_client();
+  client.send_request(kCommandBlockStatus, 0, 1536);
+  expect_chunk(client, kChunkBlockStatus, first_extent + encode_value(ExtentDescriptor{1024, 0}));
+  client.send_request(kCommandBlockStatus, 0, 1536, kFlagOneExtent);
+  expect_chunk(client, kChunkBlockStatus, first_extent);
+
+  TestClient& other_client = attach_structured_client("b/disk");
+  other_client.send_request(kCommandBlockStatus, 0, 512);
+  expect_chunk(other_client, kChunkError, encode_value(ErrorChunk{.error = kErrorInvalid}));
+}
+
+TEST_F(TransmissionTest, WriteWithUnknownOutcomeClosesWithoutReply) {
+  TestClient& client = attach_client();
+  volume.error = absl::ResourceExhaustedError("no space");
+  EXPECT_EQ(client.run_request(kCommandWrite, 0, 1), kErrorNoSpace);
+  volume.error = absl::AbortedError("another gateway took over");
+  client.send_request(kCommandWrite, 0, 1);
+  EXPECT_TRUE(client.wait_for_close());
+  EXPECT_EQ(client.input, "");
+}
+
+TEST_F(TransmissionTest, ReadOvertakesWaitingWrites) {
+  volume.write_latency = 25s;
+  TestClient& client = attach_client();
+  for (int index = 0; index < 4000; ++index) client.send_request(kCommandWrite, 0, 16 * kKiB);
+  EXPECT_EQ(client.run_request(kCommandRead, 0, 512), kSuccess);
+}
+
+TEST_F(TransmissionTest, StopsReadingAtTheBoundAndResumes) {
+  options.max_in_flight_bytes = 4 * kMiB;
+  volume.write_latency = 2s;
+  TestClient& client = attach_client();
+  for (int index = 0; index < 32; ++index) client.send_request(kCommandWrite, 0, kMiB);
+  simulation.advance_time(1s);
+  EXPECT_EQ(volume.request_count, 4);
+  EXPECT_GT(client.stream->get_pending_write_bytes(), 0);
+  for (int index = 0; index < 32; ++index) EXPECT_EQ(client.receive_value<SimpleReply>().error, kSuccess);
+}
+
+TEST_F(TransmissionTest, UnreadRepliesAreBoundedPerPool) {
+  options.max_in_flight_bytes_per_pool = 8 * kMiB;
+  simulation.get_network().get_conditions().window_bytes = 64 * kKiB;
+  for (int client_index = 0; client_index < 3; ++client_index) {
+    TestClient& client = attach_client();
+    client.stream->set_reading(false);
+    for (int index = 0; index < 100; ++index) client.send_request(kCommandRead, 0, kMiB);
+  }
+  simulation.advance_time(10s);
+  EXPECT_EQ(volume.request_count, 8 + 2 + 2);
+  EXPECT_EQ(attach_client("b/disk").run_request(kCommandRead, 0, 4 * kMiB), kSuccess);
+  clients[0].stream.reset();
+  EXPECT_EQ(attach_client().run_request(kCommandRead, 0, 4 * kMiB), kSuccess);
+}
+
+TEST_F(TransmissionTest, CloseCancelsRequestsAlsoWhileReadingIsPaused) {
+  options.max_in_flight_requests = 2;
+  volume.write_latency = 5s;
+  for (const int write_count : {1, 10}) {
+    TestClient& client = attach_client();
+    for (int index = 0; index < write_count; ++index) client.send_request(kCommandWrite, 0, 256 * kKiB);
+    simulation.advance_time(1s);
+    client.stream.reset();
+    simulation.advance_time(1min);
+  }
+  EXPECT_EQ(volume.request_count, 3);
+  EXPECT_EQ(volume.content[0], 0);
+  EXPECT_EQ(server->get_connection_count(), 0);
+}
+
+TEST_F(TransmissionTest, ResumedGatewayStartsNoWriteOfAnAbandonedConnection) {
+  for (const bool sends_disconnect : {false, true}) {
+    TestClient& client = attach_client();
+    gateway.pause();
+    client.send_request(kCommandWrite, 0, 512);
+    simulation.advance_time(30s);
+    if (sends_disconnect) client.send_request(kCommandDisconnect, 0, 0);
+    simulation.advance_time(1s);
+    client.stream.reset();
+    simulation.advance_time(1s);
+    gateway.resume();
+    simulation.advance_time(1s);
+    EXPECT_EQ(volume.request_count, 0) << "sends_disconnect=" << sends_disconnect;
+  }
+}
+
+TEST_F(TransmissionTest, DisconnectRequestFinishesEarlierRequests) {
+  volume.write_latency = 20s;
+  TestClient& client = attach_client();
+  client.send_request(kCommandWrite, 0, 1);
+  client.send_request(kCommandDisconnect, 0, 0);
+  EXPECT_EQ(client.receive_value<SimpleReply>().error, kSuccess);
+  EXPECT_TRUE(client.wait_for_close());
+}
+
+TEST_F(TransmissionTest, WriteBeforeDisconnectRequestAndCloseIsApplied) {
+  volume.checks_origin = true;
+  TestClient& client = attach_client();
+  simulation.advance_time(1h);
+  gateway.pause();
+  client.send_request(kCommandWrite, 0, 1);
+  client.send_request(kCommandDisconnect, 0, 0);
+  simulation.advance_time(5ms);
+  client.stream.reset();
+  simulation.advance_time(5ms);
+  gateway.resume();
+  simulation.advance_time(1min);
+  EXPECT_EQ(volume.content[0], 'x');
+  EXPECT_EQ(server->get_connection_count(), 0);
+}
+
+TEST_F(TransmissionTest, ShutdownAnswersStartedRequestsUntilItsTimeout) {
+  volume.write_latency = 2s;
+  catalog.volume_by_pool["b"]->write_latency = 1min;
+  TestClient& fast_client = attach_client();
+  TestClient& slow_client = attach_client("b/disk");
+  for (TestClient& client : clients) client.send_request(kCommandWrite, 0, 1);
+  attach_client();
+  connect_client();
+  simulation.run_task(server->shut_down(5s), 6s);
+  for (TestClient& client : clients) EXPECT_TRUE(client.wait_for_close());
+  EXPECT_EQ(fast_client.receive_value<SimpleReply>().error, kSuccess);
+  EXPECT_EQ(slow_client.input, "");
+}
+
+}  // namespace
+}  // namespace fedpool::nbd

@@ -1,0 +1,33 @@
+#include "pool/grant_amounts.h"
+
+#include <algorithm>
+
+namespace fedpool::pool {
+
+GrantAmounts get_amounts(const proto::Grant& grant) {
+  return {grant.capacity_bytes(), grant.iops(), grant.write_iops(), grant.p99_us()};
+}
+
+proto::Grant replace_amounts(proto::Grant grant, const GrantAmounts& amounts) {
+  grant.set_capacity_bytes(amounts.capacity_bytes);
+  grant.set_iops(amounts.iops);
+  grant.set_write_iops(amounts.write_iops);
+  grant.set_p99_us(amounts.p99_us);
+  return grant;
+}
+
+GrantAmounts get_lower_amounts(const GrantAmounts& left, const GrantAmounts& right) {
+  return {std::min(left.capacity_bytes, right.capacity_bytes), std::min(left.iops, right.iops),
+          std::min(left.write_iops, right.write_iops), std::max(left.p99_us, right.p99_us)};
+}
+
+GrantAmounts get_higher_amounts(const GrantAmounts& left, const GrantAmounts& right) {
+  return {std::max(left.capacity_bytes, right.capacity_bytes), std::max(left.iops, right.iops),
+          std::max(left.write_iops, right.write_iops), std::min(left.p99_us, right.p99_us)};
+}
+
+bool covers_amounts(const GrantAmounts& held, const GrantAmounts& required) {
+  return get_lower_amounts(held, required) == required;
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,25 @@
+#pragma once
+
+// The partial order of grants by their amounts. A lower p99 is a higher amount.
+
+#include "market/market.pb.h"
+
+namespace fedpool::pool {
+
+struct GrantAmounts {
+  uint64_t capacity_bytes = 0;
+  double iops = 0;
+  double write_iops = 0;
+  uint64_t p99_us = 0;
+
+  bool operator==(const GrantAmounts&) const = default;
+};
+
+GrantAmounts get_amounts(const proto::Grant& grant);
+proto::Grant replace_amounts(proto::Grant grant, const GrantAmounts& amounts);
+
+GrantAmounts get_lower_amounts(const GrantAmounts& left, const GrantAmounts& right);
+GrantAmounts get_higher_amounts(const GrantAmounts& left, const GrantAmounts& right);
+bool covers_amounts(const GrantAmounts& held, const GrantAmounts& required);
+
+}  // namespace fedpool::pool

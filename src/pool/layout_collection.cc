@@ -1,0 +1,98 @@
+#include "pool/layout_collection.h"
+
+#include <map>
+
+#include "base/task_scope.h"
+#include "pool/shard_queries.h"
+#include "replication/quorum.h"
+#include "runtime/condition.h"
+
+namespace fedpool::pool {
+namespace {
+
+class LayoutCollector {
+ public:
+  LayoutCollector(const ServerContext& server, Duration timeout)
+      : server_(server), deadline_(server.runtime.get_time() + timeout), call_finished_(server.runtime) {}
+
+  Task<CollectedLayout> collect_parts(proto::PoolLayout layout, proto::PoolRoster roster) {
+    proto::LayoutPart seed;
+    seed.mutable_configs()->Swap(layout.mutable_shards());
+    *seed.mutable_roster() = std::move(roster);
+    result_.layout = std::move(layout);
+    merge_part(seed);
+    while (!calls_.is_empty() && server_.runtime.get_time() < deadline_) co_await call_finished_.wait_until(deadline_);
+    calls_.cancel_all();
+    for (const auto& [server_id, name] : unanswered_servers_) result_.silent_servers.insert(name);
+    for (auto& [shard_index, config] : configs_) *result_.layout.add_shards() = std::move(config);
+    *result_.layout.mutable_voters() = std::move(voters_);
+    co_return std::move(result_);
+  }
+
+ private:
+  void merge_part(const proto::LayoutPart& part) {
+    if (part.catalog().revision() > result_.layout.revision()) result_.layout = part.catalog();
+    if (part.has_roster() && part.roster().term() >= result_.term) {
+      result_.term = part.roster().term();
+      voters_ = part.roster().voters();
+    }
+    for (const proto::ServerRef& member : part.roster().members()) add_server(member);
+    for (const proto::ShardConfig& config : part.configs()) {
+      if (!replication::validate_config(config).ok()) continue;
+      proto::ShardConfig& newest = configs_[config.shard_index()];
+      if (config.number() <= newest.number()) continue;
+      newest = config;
+      for (const MemberField* members : {&config.replicas(), &config.next_replicas(), &config.standbys()}) {
+        for (const proto::ShardMember& member : *members) add_server(member.server());
+      }
+    }
+  }
+
+  void add_server(const proto::ServerRef& member) {
+    const ServerId server_id = get_server_id(member);
+    if (server_.membership.is_forgotten(server_id) || !asked_servers_.insert(server_id).second) return;
+    unanswered_servers_[server_id] = member.name();
+    calls_.spawn(fetch_part(member));
+  }
+
+  Task<> fetch_part(proto::ServerRef member) {
+    proto::GetLayoutPartRequest request;
+    request.set_pool_id(result_.layout.pool_id());
+    request.set_server_id(member.server_id());
+    request.set_known_revision(result_.layout.revision());
+    const auto get_remaining_time = [&] { return deadline_ - server_.runtime.get_time(); };
+    auto response = co_await server_.endpoint.call(member.address(), request, get_remaining_time() * 3 / 4);
+    if (!response.ok()) {
+      const auto record = co_await server_.membership.locate_server(member);
+      if (record.ok() && record->server().address() != member.address()) {
+        response = co_await server_.endpoint.call(record->server().address(), request, get_remaining_time());
+      }
+    }
+    call_finished_.notify_all();
+    if (!response.ok()) co_return;
+    unanswered_servers_.erase(get_server_id(member));
+    result_.has_voter |= response->is_voter();
+    if (response->has_part()) result_.members.insert(get_server_id(member));
+    merge_part(response->part());
+  }
+
+  const ServerContext& server_;
+  TimePoint deadline_;
+  CollectedLayout result_;
+  std::map<uint32_t, proto::ShardConfig> configs_;
+  google::protobuf::RepeatedPtrField<proto::ServerRef> voters_;
+  std::set<ServerId> asked_servers_;
+  std::map<ServerId, std::string> unanswered_servers_;
+  Condition call_finished_;
+  TaskScope calls_;
+};
+
+}  // namespace
+
+Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLayout layout, proto::PoolRoster roster,
+                                     Duration timeout) {
+  LayoutCollector collector(server, timeout);
+  co_return co_await collector.collect_parts(std::move(layout), std::move(roster));
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "pool/member.pb.h"
+#include "pool/server_context.h"
+
+namespace fedpool::pool {
+
+struct CollectedLayout {
+  // Has the newest catalog, the newest config of each shard, and the voters of the newest roster.
+  proto::PoolLayout layout;
+  uint64_t term = 0;                     // Of the newest roster.
+  std::set<ServerId> members;            // The servers that store a part.
+  std::set<std::string> silent_servers;  // Names of those that did not answer and are not removed.
+  bool has_voter = false;                // A server that answered has a replica of the pool's group.
+};
+
+// Merges `layout` with the parts that the pool's servers store: those in `roster`, and all that their parts name.
+// Needs no manager. Returns once all have answered or failed, at the latest after `timeout`.
+Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLayout layout, proto::PoolRoster roster,
+                                     Duration timeout);
+
+}  // namespace fedpool::pool

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/ids.h"
+#include "base/task_scope.h"
+#include "pool/member.pb.h"
+#include "runtime/scheduler.h"
+#include "store/metadata_store.h"
+
+namespace fedpool::pool {
+
+// The layout parts of one member. Reads see a change at once; it becomes durable within about a second, so that a burst
+// of changes costs one device write. A crash leaves an older but consistent part.
+class LayoutStore {
+ public:
+  LayoutStore(Scheduler& scheduler, store::MetadataStore& metadata) : scheduler_(scheduler), metadata_(metadata) {}
+
+  // Each ignores a value that is older than the stored one. A volume without segments stands for the stored one.
+  void save_catalog(proto::PoolLayout catalog);
+  void save_roster(PoolId pool_id, const proto::PoolRoster& roster);
+  void save_config(const proto::ShardConfig& config);
+  void erase_config(PoolId pool_id, uint32_t shard_index);
+  void erase_pool(PoolId pool_id);
+
+  // Both return an empty message if none is stored.
+  [[nodiscard]] proto::PoolLayout load_catalog(PoolId pool_id) const;
+  [[nodiscard]] proto::PoolRoster load_roster(PoolId pool_id) const;
+  [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id) const;
+  [[nodiscard]] std::set<PoolId> list_pools() const;
+
+ private:
+  template <typename Message>
+  [[nodiscard]] Message load_message(const std::string& key) const;
+  [[nodiscard]] std::set<std::string> list_keys(const std::string& prefix) const;
+  void set_value(std::string key, std::optional<std::string> value);
+  Task<> flush_changes();
+
+  Scheduler& scheduler_;
+  store::MetadataStore& metadata_;
+  std::map<std::string, std::optional<std::string>> pending_changes_;
+  TaskScope flush_;
+};
+
+}  // namespace fedpool::pool

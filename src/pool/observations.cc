@@ -1,0 +1,69 @@
+#include "pool/observations.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fedpool::pool {
+namespace {
+
+// Longer than the restart of a server process.
+constexpr Duration kMinGracePeriod = 5s;
+constexpr Duration kMaxGracePeriod = 10min;
+constexpr int kOutageGraceFactor = 3;
+
+const proto::GrantReport* find_member_report(const Observations& observations, const proto::ShardMember& member) {
+  const Incarnation incarnation = observations.members.at(get_server_id(member.server())).peer.incarnation;
+  if (to_number(incarnation) != member.incarnation()) return nullptr;
+  return observations.find_report(member.server(), GrantId{member.grant_id()});
+}
+
+}  // namespace
+
+void Backoff::record_failure(TimePoint now, Duration first_delay, Duration max_delay) {
+  retry_time = now + std::min(max_delay, first_delay * (1 << std::min(failure_count++, 16U)));
+}
+
+const proto::GrantReport* Observations::find_report(const proto::ServerRef& server, GrantId grant_id) const {
+  const MemberView& member = members.at(get_server_id(server));
+  const auto entry = member.grants.find(grant_id);
+  return member.is_reachable() && entry != member.grants.end() ? &entry->second : nullptr;
+}
+
+size_t Observations::count_usable(const RecordList& records) const {
+  return std::ranges::count_if(records, [&](const proto::GrantRecord* record) { return is_usable(*record); });
+}
+
+uint64_t Observations::estimate_used_bytes(const proto::ShardRecord& shard) const {
+  uint64_t used_bytes = 0;
+  for (const proto::GrantRecord* replica : list_replicas(shard)) {
+    if (const auto* report = find_report(*replica)) used_bytes = std::max(used_bytes, report->used_bytes());
+  }
+  return used_bytes;
+}
+
+uint64_t Observations::count_copied_bytes(const proto::ShardRecord& shard) const {
+  uint64_t copied_bytes = 0;
+  for (const proto::GrantRecord* replica : list_new_replicas(shard)) {
+    if (const auto* report = find_report(*replica)) copied_bytes += report->copied_bytes();
+  }
+  return copied_bytes;
+}
+
+replication::MemberSet Observations::select_usable(const replication::ShardQuorum& quorum) const {
+  return quorum.select_members([&](const auto& member) { return find_member_report(*this, member) != nullptr; });
+}
+
+replication::MemberSet Observations::select_current(const replication::ShardQuorum& quorum) const {
+  return quorum.select_members([&](const proto::ShardMember& member) {
+    const proto::GrantReport* report = find_member_report(*this, member);
+    return report != nullptr && report->is_current();
+  });
+}
+
+Duration compute_grace_period(uint64_t stored_bytes, uint32_t outage_count) {
+  const double size_factor = 1 + std::sqrt(static_cast<double>(stored_bytes) / kGiB);
+  const Duration period = from_seconds(to_seconds(kMinGracePeriod) * size_factor);
+  return std::min(kMaxGracePeriod, outage_count > 0 ? kOutageGraceFactor * period : period);
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,43 @@
+#include "pool/pool_client.h"
+
+#include <set>
+
+#include "base/task_scope.h"
+#include "runtime/condition.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr Duration kStatusTimeout = 900ms;
+
+}  // namespace
+
+Task<Result<proto::PoolStatus>> fetch_pool_status(Runtime& runtime, rpc::Endpoint& endpoint, proto::PoolRef pool) {
+  const TimePoint deadline = runtime.get_time() + kStatusTimeout;
+  proto::GetPoolStatusRequest request;
+  request.set_pool_id(pool.pool_id());
+  Result<proto::PoolStatus> status = absl::UnavailableError("no voter of pool " + pool.name() + " answers");
+  bool is_from_manager = false;
+  Condition call_finished(runtime);
+  const auto call_voter = [&](Address address) -> Task<> {
+    auto response = co_await endpoint.call(address, request, deadline - runtime.get_time());
+    call_finished.notify_all();
+    if (!response.ok() || is_from_manager) co_return;
+    is_from_manager = response->is_from_manager();
+    pool.mutable_voters()->MergeFrom(response->status().voters());
+    status = std::move(*response->mutable_status());
+  };
+  std::set<Address> called_addresses;
+  TaskScope calls;
+  while (!is_from_manager) {
+    for (int index = 0; index < pool.voters_size(); ++index) {
+      const Address& address = pool.voters(index).address();
+      if (called_addresses.insert(address).second) calls.spawn(call_voter(address));
+    }
+    if (calls.is_empty()) break;
+    co_await call_finished.wait();
+  }
+  co_return status;
+}
+
+}  // namespace fedpool::pool

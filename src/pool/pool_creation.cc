@@ -1,0 +1,124 @@
+#include "pool/pool_creation.h"
+
+#include <map>
+
+#include "base/names.h"
+#include "consensus/leader_client.h"
+#include "pool/auction_runner.h"
+#include "pool/lifecycle.h"
+#include "pool/shard_plan.h"
+#include "pool/validation.h"
+
+namespace fedpool::pool {
+namespace {
+
+using CreationResult = Result<proto::CreatePoolRequest::Response>;
+
+constexpr Duration kCreationTimeout = 28s;
+constexpr Duration kRetryDelay = 200ms;
+
+Task<CreationResult> wait_for_creation(const ServerContext& server, PoolId pool_id,
+                                       std::vector<proto::ServerRef> voters, uint64_t request_id) {
+  proto::AwaitCreationRequest request;
+  request.set_pool_id(to_number(pool_id));
+  request.set_request_id(request_id);
+  consensus::LeaderClient client(server.runtime, server.endpoint, get_group_id(pool_id), std::move(voters));
+  const auto response = co_await client.call_leader(request, kCreationTimeout);
+  FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+  co_return response->response();
+}
+
+// Gives up when the delegate falls silent, because a creation has no useful fixed timeout.
+Task<CreationResult> delegate_creation(const ServerContext& server, const proto::CreatePoolRequest& request) {
+  const std::vector<proto::ServerRecord> candidates = server.membership.sample_candidates({.count = 1});
+  const proto::ServerRef delegate = candidates.empty() ? server.get_local_server() : candidates.front().server();
+  proto::StartPoolRequest start;
+  *start.mutable_request() = request;
+  CreationResult result = absl::UnavailableError(delegate.name() + " fell silent while it created the pool");
+  Condition changed(server.runtime);
+  const auto watch = server.monitor.watch_peer(delegate, [&] { changed.notify_all(); });
+  TaskScope call;
+  call.spawn([&]() -> Task<> {
+    const auto response = co_await server.endpoint.call(delegate.address(), start, kCreationTimeout);
+    result = response.ok() ? CreationResult(response->response()) : response.status();
+    changed.notify_all();
+  });
+  while (!call.is_empty() && watch->get_state().is_responsive) co_await changed.wait();
+  co_return result;
+}
+
+ReplicatedState make_initial_state(const ServerContext& server, const proto::CreatePoolRequest& request) {
+  proto::PoolCommand command;
+  proto::PoolHeader& header = *command.mutable_header();
+  header.set_pool_id(to_number(server.runtime.get_random().draw_id<PoolId>()));
+  header.set_name(request.name());
+  header.set_create_request_id(request.request_id());
+  header.set_next_volume_id(1);
+  *header.mutable_target() = request.target();
+  *command.mutable_plan() =
+      plan_shards(request.target().capacity_bytes(), server.auction.choose_shard_count(request.target()), {});
+  ReplicatedState state;
+  state.apply_command(command).IgnoreError();  // The revisions match.
+  return state;
+}
+
+}  // namespace
+
+ResponseTask<proto::CreatePoolRequest> create_pool(const ServerContext& server, proto::CreatePoolRequest request) {
+  FEDPOOL_CO_RETURN_IF_ERROR(validate_name(request.name()));
+  FEDPOOL_CO_RETURN_IF_ERROR(validate_target(request.target()));
+  if (request.request_id() == 0) request.set_request_id(server.runtime.get_random()());
+  const TimePoint deadline = server.runtime.get_time() + kCreationTimeout;
+  while (true) {
+    // A pool with this name may come from an earlier attempt of this request, or may be about to disappear.
+    const Result<proto::PoolRef> existing = co_await server.directory.find_pool(request.name());
+    CreationResult result = existing.ok() ? absl::UnknownError("") : existing.status();
+    if (existing.ok()) {
+      result = co_await wait_for_creation(server, PoolId{existing->pool_id()},
+                                          {existing->voters().begin(), existing->voters().end()}, request.request_id());
+    } else if (absl::IsNotFound(existing.status())) {
+      result = co_await delegate_creation(server, request);
+    }
+    const Status& status = result.status();
+    const bool should_retry =
+        absl::IsUnavailable(status) || absl::IsNotFound(status) || (absl::IsAlreadyExists(status) && !existing.ok());
+    if (!should_retry || server.runtime.get_time() >= deadline) co_return result;
+    co_await sleep_for(server.runtime, kRetryDelay);
+  }
+}
+
+ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, proto::StartPoolRequest start) {
+  const proto::CreatePoolRequest& request = start.request();
+  FEDPOOL_CO_RETURN_IF_ERROR(validate_target(request.target()));
+  ReplicatedState state = make_initial_state(server, request);
+  Observations observations{.now = server.runtime.get_time()};
+  observations.shards.resize(state.get_shards().size());
+  const std::vector<Demand> demands = reconcile_pool(state, observations).demands;
+  market::PlacementRequest placement_request{.members = {server.get_local_server()}};
+  for (const Demand& demand : demands) placement_request.shards.push_back(demand.shard);
+  const market::Placement placement = co_await server.auction.plan_placement(std::move(placement_request));
+  if (!placement.shortfall.empty()) co_return make_shortfall_error(request.name(), placement.shortfall);
+
+  proto::StartPoolRequest::Response response;
+  response.mutable_response()->set_shard_count(state.get_shards().size());
+  if (request.is_dry_run()) co_return response;
+
+  proto::PoolCommand intents = make_intent_command(state, demands, placement.assignments);
+  intents.set_base_revision(state.get_snapshot().revision());
+  FEDPOOL_CO_RETURN_IF_ERROR(state.apply_command(intents));
+  std::vector<proto::ServerRef> voters = {server.get_local_server()};
+  std::set<ServerId> voter_ids = {get_server_id(voters.front())};
+  for (const market::Assignment& assignment : placement.assignments) {
+    if (voter_ids.insert(get_server_id(assignment.server)).second) voters.push_back(assignment.server);
+  }
+  const consensus::GroupId group_id = get_group_id(state.get_pool_id());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await server.group_host.create_group(
+      group_id, consensus::GroupKind::kPool, state.get_snapshot().SerializeAsString(), std::move(voters)));
+  CreationResult result =
+      co_await wait_for_creation(server, state.get_pool_id(), {server.get_local_server()}, request.request_id());
+  FEDPOOL_CO_RETURN_IF_ERROR(result.status());
+  *response.mutable_response() = *std::move(result);
+  co_return response;
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,201 @@
+#include "pool/pool_member.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "pool/recovery.h"
+#include "rpc/hedged_call.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr Duration kReportInterval = 30s;
+// A grant without a config may come from a late award that the manager has since given up.
+constexpr Duration kDoubtedGrantReportInterval = 3s;
+constexpr Duration kBatchDelay = 2ms;
+constexpr Duration kFirstRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 4s;
+constexpr rpc::HedgeOptions kReportHedging{.delay = 100ms, .timeout = 1s};
+// While a voter answers, the directory is unlikely to know more.
+constexpr uint32_t kFailuresPerDirectoryLookup = 8;
+
+void add_addresses(std::vector<Address>& addresses,
+                   const google::protobuf::RepeatedPtrField<proto::ServerRef>& servers) {
+  for (const proto::ServerRef& server : servers) addresses.push_back(server.address());
+}
+
+void set_replica_status(proto::GrantReport& report, const replication::ReplicaStatus& status) {
+  report.set_config_number(status.config_number);
+  report.set_synced_number(status.synced_number);
+  report.set_is_current(status.is_current);
+  report.set_needs_sync(status.needs_sync);
+  report.set_used_bytes(status.used_bytes);
+  report.set_copied_bytes(status.copied_bytes);
+  report.set_corrupt_block_count(status.corrupt_block_count);
+}
+
+}  // namespace
+
+proto::MemberReport MemberContext::make_empty_report() {
+  proto::MemberReport report;
+  *report.mutable_server() = server.get_local_server();
+  report.set_incarnation(to_number(server.monitor.get_local_state().incarnation));
+  report.set_sequence(++report_sequence);
+  report.set_is_draining(ledger.is_draining());
+  report.set_is_slow(shaper.get_device_health().is_slow);
+  return report;
+}
+
+PoolMember::PoolMember(MemberContext& context, PoolId pool_id)
+    : context_(context), pool_id_(pool_id), report_scheduled_(context.server.runtime) {
+  apply_catalog(context.layout_store.load_catalog(pool_id));
+  tasks_.spawn(run_reports());
+}
+
+bool PoolMember::prune_grants() {
+  std::erase_if(grant_ids_, [&](GrantId grant_id) { return !context_.ledger.get_grants().contains(grant_id); });
+  return !grant_ids_.empty();
+}
+
+void PoolMember::apply_update(proto::UpdateMemberRequest update) {
+  if (std::exchange(manager_address_, update.manager_address()) != manager_address_) report_scheduled_.notify_all();
+  blocked_reason_ = update.blocked_reason();
+  proto::LayoutPart& changes = *update.mutable_changes();
+  const bool has_base = update.base_catalog_revision() == 0 || update.base_catalog_revision() == catalog_revision_;
+  if (changes.catalog().revision() > catalog_revision_ && has_base) {
+    apply_catalog(changes.catalog());
+    context_.layout_store.save_catalog(std::move(*changes.mutable_catalog()));
+  }
+  if (changes.has_roster()) context_.layout_store.save_roster(pool_id_, changes.roster());
+  for (const proto::ShardConfig& config : changes.configs()) {
+    context_.layout_store.save_config(config);
+    context_.replica_host.apply_config(config);
+  }
+}
+
+void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
+  if (catalog.revision() == 0) return;
+  catalog_revision_ = catalog.revision();
+  pool_name_ = catalog.name();
+  std::vector<VolumeId> volume_ids;
+  for (const proto::VolumeLayout& volume : catalog.volumes()) volume_ids.push_back(VolumeId{volume.volume_id()});
+  context_.replica_host.set_volumes(pool_id_, std::move(volume_ids), VolumeId{catalog.next_volume_id()});
+}
+
+proto::MemberReport PoolMember::make_report() const {
+  proto::MemberReport report = context_.make_empty_report();
+  report.set_catalog_revision(catalog_revision_);
+  for (const GrantId grant_id : grant_ids_) {
+    const auto held = context_.ledger.get_grants().find(grant_id);
+    if (held == context_.ledger.get_grants().end()) continue;
+    proto::GrantReport& grant = *report.add_grants();
+    *grant.mutable_grant() = held->second;
+    grant.mutable_grant()->clear_pool_id();
+    grant.mutable_grant()->clear_covered_racks();
+    if (const auto status = context_.replica_host.get_status(grant_id)) set_replica_status(grant, *status);
+  }
+  return report;
+}
+
+void PoolMember::schedule_report() {
+  if (!std::exchange(is_report_due_, true)) report_scheduled_.notify_all();
+}
+
+void PoolMember::request_move(proto::MoveGrantRequest request) {
+  if (manager_address_.empty()) return;
+  request.set_pool_id(to_number(pool_id_));
+  tasks_.spawn([this, request = std::move(request)]() -> Task<> {
+    (co_await context_.server.endpoint.call(manager_address_, request, kReportHedging.timeout)).IgnoreError();
+  });
+}
+
+proto::DrainingPool PoolMember::get_drain_status() const {
+  proto::DrainingPool status;
+  status.set_pool_name(pool_name_);
+  status.set_grant_count(grant_ids_.size());
+  for (const GrantId grant_id : grant_ids_) {
+    if (const auto replica = context_.replica_host.get_status(grant_id)) {
+      status.set_used_bytes(status.used_bytes() + replica->used_bytes);
+    }
+  }
+  status.set_blocked_reason(manager_address_.empty() ? "the pool's manager does not answer" : blocked_reason_);
+  return status;
+}
+
+Task<> PoolMember::run_reports() {
+  Runtime& runtime = context_.server.runtime;
+  const auto is_doubted = [&](GrantId grant_id) {
+    return context_.replica_host.get_status(grant_id).value_or(replication::ReplicaStatus()).config_number == 0;
+  };
+  Duration interval = kDoubtedGrantReportInterval;
+  for (uint32_t failure_count = 0;;) {
+    if (failure_count > 0 || !is_report_due_) {
+      co_await report_scheduled_.wait_for(runtime.get_random().add_jitter(interval));
+    }
+    co_await sleep_for(runtime, kBatchDelay);
+    is_report_due_ = false;
+    std::vector<Address> addresses;
+    if (manager_address_.empty()) {
+      add_addresses(addresses, context_.layout_store.load_roster(pool_id_).voters());
+    } else {
+      addresses.push_back(manager_address_);
+    }
+    Status status = co_await send_report(std::move(addresses));
+    const bool has_voter = absl::IsFailedPrecondition(status);
+    if (!status.ok() && failure_count > 0 && (!has_voter || failure_count % kFailuresPerDirectoryLookup == 0)) {
+      status = co_await report_through_directory();
+    }
+    if (status.ok()) {
+      failure_count = 0;
+      interval = std::ranges::any_of(grant_ids_, is_doubted) ? kDoubtedGrantReportInterval : kReportInterval;
+    } else {
+      is_report_due_ = true;
+      interval = failure_count++ == 0 ? kFirstRetryDelay : std::min(kMaxRetryDelay, 2 * interval);
+    }
+  }
+}
+
+Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
+  proto::ReportMemberRequest request;
+  request.set_pool_id(to_number(pool_id_));
+  *request.mutable_report() = make_report();
+  const Address previous_address = manager_address_;
+  const auto response = co_await rpc::call_any(context_.server.runtime, context_.server.endpoint, std::move(addresses),
+                                               std::move(request), kReportHedging);
+  // If a new manager has called meanwhile, the report may have gone to its deposed predecessor.
+  if (manager_address_ == previous_address) {
+    manager_address_ = response.ok() ? response->manager_address() : "";
+  } else {
+    is_report_due_ = true;
+  }
+  if (!response.ok() || response->disowned_grant_ids().empty()) co_return response.status();
+  FEDPOOL_COVER("pool.disowned_grant");
+  context_.handle_abandonment();
+  proto::ReleaseRequest release;
+  *release.mutable_stamp() = response->stamp();
+  *release.mutable_grant_ids() = response->disowned_grant_ids();
+  co_return co_await release_grants(std::move(release));
+}
+
+Task<Status> PoolMember::report_through_directory() {
+  const Result<proto::PoolRef> pool = co_await context_.server.directory.find_pool_by_id(pool_id_);
+  if (absl::IsNotFound(pool.status())) {
+    FEDPOOL_COVER("pool.grant_of_deleted_pool");
+    proto::ReleaseRequest release;
+    for (const GrantId grant_id : grant_ids_) release.add_grant_ids(to_number(grant_id));
+    co_return co_await release_grants(std::move(release));
+  }
+  std::vector<Address> addresses;
+  if (pool.ok()) add_addresses(addresses, pool->voters());
+  const Status status = co_await send_report(std::move(addresses));
+  if (!status.ok()) co_await maybe_recreate_group(context_.server, context_.layout_store.load_part(pool_id_));
+  co_return status;
+}
+
+Task<Status> PoolMember::release_grants(proto::ReleaseRequest request) {
+  request.set_server_id(context_.server.get_local_server().server_id());
+  request.set_pool_id(to_number(pool_id_));
+  return context_.ledger.release_grants(std::move(request));
+}
+
+}  // namespace fedpool::pool

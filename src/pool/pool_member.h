@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "base/task_scope.h"
+#include "market/ledger.h"
+#include "pool/layout_store.h"
+#include "pool/server_context.h"
+#include "replication/replica_host.h"
+
+namespace fedpool::pool {
+
+// What the memberships of one server share.
+struct MemberContext {
+  const ServerContext& server;
+  market::Ledger& ledger;
+  replication::ReplicaHost& replica_host;
+  const shaper::Shaper& shaper;
+  LayoutStore& layout_store;
+  // Runs when this server learns that a replica was moved off it in its absence.
+  std::function<void()> handle_abandonment;
+  uint64_t report_sequence = 0;
+
+  // Returns a report without grants.
+  proto::MemberReport make_empty_report();
+};
+
+// One server's membership in one pool. Reports to the manager after each change and periodically, and releases the
+// grants that the manager disowns or whose pool the directory lists as deleted. A timeout never releases a grant.
+class PoolMember {
+ public:
+  PoolMember(MemberContext& context, PoolId pool_id);
+
+  void add_grant(GrantId grant_id) { grant_ids_.insert(grant_id); }
+  // Forgets the grants that the ledger has released. Returns whether any remains.
+  bool prune_grants();
+
+  void apply_update(proto::UpdateMemberRequest update);
+  [[nodiscard]] proto::MemberReport make_report() const;
+  void schedule_report();
+  void request_move(proto::MoveGrantRequest request);
+
+  [[nodiscard]] const std::string& get_pool_name() const { return pool_name_; }
+  [[nodiscard]] proto::DrainingPool get_drain_status() const;
+
+ private:
+  void apply_catalog(const proto::PoolLayout& catalog);
+  Task<> run_reports();
+  Task<Status> send_report(std::vector<Address> addresses);
+  Task<Status> report_through_directory();
+  Task<Status> release_grants(proto::ReleaseRequest request);
+
+  MemberContext& context_;
+  PoolId pool_id_;
+  std::set<GrantId> grant_ids_;
+  std::string pool_name_;
+  uint64_t catalog_revision_ = 0;
+  Address manager_address_;  // Empty if unknown.
+  std::string blocked_reason_;
+  bool is_report_due_ = false;
+  Condition report_scheduled_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::pool

@@ -1,0 +1,135 @@
+#include "pool/pool_service.h"
+
+#include "base/test_hooks.h"
+#include "pool/layout_collection.h"
+#include "pool/pool_creation.h"
+#include "runtime/scoped_call.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr Duration kLayoutCollectionTimeout = 400ms;
+
+Status make_no_voter_error() { return absl::UnavailableError("this server is no voter of the pool"); }
+Status make_no_manager_error() { return absl::UnavailableError("this server is not the pool's manager"); }
+
+}  // namespace
+
+template <typename Request>
+ResponseTask<Request> PoolService::handle_request(Request request) {
+  const PoolId pool_id{request.pool_id()};
+  if (Manager* manager = find_manager(pool_id)) {
+    co_return co_await call_in_scope<Result<typename Request::Response>>(
+        server_.runtime, manager->get_scope(), manager->handle_request(std::move(request)), make_no_manager_error());
+  }
+  // A member that reaches a voter need not ask the directory.
+  if (std::is_same_v<Request, proto::ReportMemberRequest> && voters_.contains(pool_id)) {
+    co_return absl::FailedPreconditionError(make_no_manager_error().message());
+  }
+  co_return make_no_manager_error();
+}
+
+PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) : server_(server), agent_(agent) {
+  group_kind_ = server.group_host.register_kind(consensus::GroupKind::kPool, [this](consensus::Group& group) {
+    return std::make_unique<PoolVoter>(server_, group, voters_);
+  });
+  registrations_ =
+      rpc::serve_methods<proto::CreatePoolRequest, proto::StartPoolRequest, proto::AwaitCreationRequest,
+                         proto::DeletePoolRequest, proto::SetPoolTargetRequest, proto::GetPoolStatusRequest,
+                         proto::ListPoolEventsRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
+                         proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
+                         proto::GetPoolLayoutRequest, proto::ReportTrafficRequest, proto::ReportMemberRequest,
+                         proto::MoveGrantRequest>(server.endpoint,
+                                                  [this](auto request) { return handle_request(std::move(request)); });
+}
+
+const PoolVoter* PoolService::find_voter(PoolId pool_id) const {
+  const auto entry = voters_.find(pool_id);
+  return entry != voters_.end() && entry->second->get_state().get_pool_id() == pool_id ? entry->second : nullptr;
+}
+
+Manager* PoolService::find_manager(PoolId pool_id) const {
+  const PoolVoter* voter = find_voter(pool_id);
+  return voter != nullptr ? voter->get_manager() : nullptr;
+}
+
+ResponseTask<proto::CreatePoolRequest> PoolService::handle_request(proto::CreatePoolRequest request) {
+  return create_pool(server_, std::move(request));
+}
+
+ResponseTask<proto::StartPoolRequest> PoolService::handle_request(proto::StartPoolRequest request) {
+  return start_pool(server_, std::move(request));
+}
+
+ResponseTask<proto::GetPoolStatusRequest> PoolService::handle_request(proto::GetPoolStatusRequest request) {
+  const PoolId pool_id{request.pool_id()};
+  if (Manager* manager = find_manager(pool_id)) {
+    (co_await call_in_scope(server_.runtime, manager->get_scope(), manager->wait_for_reports(), Status()))
+        .IgnoreError();
+  }
+  const PoolVoter* voter = find_voter(pool_id);
+  if (voter == nullptr) co_return make_no_voter_error();
+  proto::GetPoolStatusRequest::Response response;
+  *response.mutable_status() = voter->make_status();
+  response.set_is_from_manager(voter->get_manager() != nullptr);
+  co_return response;
+}
+
+ResponseTask<proto::ListPoolEventsRequest> PoolService::handle_request(proto::ListPoolEventsRequest request) {
+  const PoolVoter* voter = find_voter(PoolId{request.pool_id()});
+  if (voter == nullptr) co_return make_no_voter_error();
+  proto::ListPoolEventsRequest::Response response;
+  for (const proto::PoolEvent& event : voter->get_state().get_snapshot().events()) {
+    if (event.sequence() > request.after_sequence()) *response.add_events() = event;
+  }
+  co_return response;
+}
+
+PoolId PoolService::find_pool_id(const proto::GetPoolLayoutRequest& request) const {
+  if (request.pool_id() != 0) return PoolId{request.pool_id()};
+  for (const auto& [pool_id, voter] : voters_) {
+    const proto::PoolHeader& header = voter->get_state().get_header();
+    if (header.name() == request.name() && header.phase() != proto::PoolHeader::DELETING) return pool_id;
+  }
+  return agent_.find_pool_id(request.name()).value_or(PoolId{});
+}
+
+Task<Result<proto::PoolLayout>> PoolService::find_layout(PoolId pool_id) {
+  const Status not_found = absl::NotFoundError("this server does not know the pool");
+  proto::PoolLayout layout;
+  if (const PoolVoter* voter = find_voter(pool_id)) {
+    if (voter->get_state().get_phase() == proto::PoolHeader::DELETING) co_return not_found;
+    layout = voter->make_layout();
+    // Without a leader, a restarted voter has applied only its snapshot.
+    if (voter->get_group().get_leader()) co_return layout;
+  }
+  proto::LayoutPart part = agent_.load_part(pool_id);
+  if (layout.revision() == 0) layout = std::move(*part.mutable_catalog());
+  if (layout.revision() == 0) co_return not_found;
+  if (part.roster().voters().empty()) *part.mutable_roster()->mutable_voters() = layout.voters();
+  *part.mutable_roster()->add_members() = server_.get_local_server();
+  FEDPOOL_COVER("pool.layout_without_manager");
+  co_return (co_await collect_layout(server_, std::move(layout), part.roster(), kLayoutCollectionTimeout)).layout;
+}
+
+ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::GetPoolLayoutRequest request) {
+  const PoolId pool_id = find_pool_id(request);
+  proto::GetPoolLayoutRequest::Response response;
+  response.set_is_from_manager(find_manager(pool_id) != nullptr);
+  Result<proto::PoolLayout> layout = co_await find_layout(pool_id);
+  FEDPOOL_CO_RETURN_IF_ERROR(layout.status());
+  if (layout->revision() > request.known_revision()) *response.mutable_layout() = *std::move(layout);
+  co_return response;
+}
+
+ResponseTask<proto::ReportTrafficRequest> PoolService::handle_request(proto::ReportTrafficRequest request) {
+  const PoolVoter* voter = find_voter(PoolId{request.pool_id()});
+  if (voter == nullptr) co_return make_no_voter_error();
+  if (Manager* manager = voter->get_manager()) manager->record_traffic(request);
+  proto::ReportTrafficRequest::Response response;
+  if (const auto leader = voter->get_group().get_leader()) response.set_manager_address(leader->address());
+  response.set_layout_revision(voter->get_state().get_snapshot().layout_revision());
+  co_return response;
+}
+
+}  // namespace fedpool::pool

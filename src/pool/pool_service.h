@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "pool/member_agent.h"
+#include "pool/pool_voter.h"
+
+namespace fedpool::pool {
+
+// Hosts the pool groups of one server, and routes the methods of pools to their voters and managers.
+class PoolService {
+ public:
+  // Restores the stored groups. The references must outlive the service.
+  PoolService(const ServerContext& server, const MemberAgent& agent);
+
+  [[nodiscard]] const PoolVoter::Index& get_voters() const { return voters_; }
+  // Valid until the caller's next suspension point. nullptr if this server has none of the pool's state.
+  [[nodiscard]] const PoolVoter* find_voter(PoolId pool_id) const;
+
+ private:
+  [[nodiscard]] Manager* find_manager(PoolId pool_id) const;
+  [[nodiscard]] PoolId find_pool_id(const proto::GetPoolLayoutRequest& request) const;
+  Task<Result<proto::PoolLayout>> find_layout(PoolId pool_id);
+
+  // For the methods that only the manager serves.
+  template <typename Request>
+  ResponseTask<Request> handle_request(Request request);
+  ResponseTask<proto::CreatePoolRequest> handle_request(proto::CreatePoolRequest request);
+  ResponseTask<proto::StartPoolRequest> handle_request(proto::StartPoolRequest request);
+  ResponseTask<proto::GetPoolStatusRequest> handle_request(proto::GetPoolStatusRequest request);
+  ResponseTask<proto::ListPoolEventsRequest> handle_request(proto::ListPoolEventsRequest request);
+  ResponseTask<proto::GetPoolLayoutRequest> handle_request(proto::GetPoolLayoutRequest request);
+  ResponseTask<proto::ReportTrafficRequest> handle_request(proto::ReportTrafficRequest request);
+
+  const ServerContext& server_;
+  const MemberAgent& agent_;
+  PoolVoter::Index voters_;
+  rpc::Registration group_kind_;
+  std::vector<rpc::Registration> registrations_;
+};
+
+}  // namespace fedpool::pool

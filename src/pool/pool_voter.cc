@@ -1,0 +1,60 @@
+#include "pool/pool_voter.h"
+
+#include "base/check.h"
+#include "pool/pool_status.h"
+
+namespace fedpool::pool {
+
+PoolVoter::PoolVoter(const ServerContext& server, consensus::Group& group, Index& index)
+    : server_(server), group_(group), index_(index), pool_id_{to_number(group.get_id())} {
+  index_[pool_id_] = this;
+}
+
+PoolVoter::~PoolVoter() {
+  if (const auto entry = index_.find(pool_id_); entry != index_.end() && entry->second == this) index_.erase(entry);
+}
+
+Result<std::string> PoolVoter::apply_command(std::string_view command) {
+  proto::PoolCommand parsed;
+  if (!parsed.ParseFromArray(command.data(), static_cast<int>(command.size()))) {
+    return absl::InvalidArgumentError("malformed pool command");
+  }
+  FEDPOOL_RETURN_IF_ERROR(state_.apply_command(parsed));
+  if (manager_) manager_->handle_state_change();
+  return std::string();
+}
+
+void PoolVoter::restore_snapshot(std::string_view snapshot) {
+  proto::PoolSnapshot parsed;
+  FEDPOOL_CHECK(parsed.ParseFromArray(snapshot.data(), static_cast<int>(snapshot.size())),
+                "malformed snapshot of pool_id={:x}", to_number(pool_id_));
+  state_ = ReplicatedState(std::move(parsed));
+}
+
+void PoolVoter::start_leading(uint64_t /*term*/) { manager_ = std::make_unique<Manager>(server_, group_, state_); }
+
+void PoolVoter::handle_voter_change() {
+  if (manager_) manager_->handle_state_change();
+}
+
+proto::PoolLayout PoolVoter::make_layout() const {
+  proto::PoolLayout layout = state_.make_layout();
+  for (proto::ServerRef& voter : group_.get_voters()) *layout.add_voters() = std::move(voter);
+  return layout;
+}
+
+proto::PoolStatus PoolVoter::make_status() const {
+  proto::PoolStatus status = make_committed_status(state_);
+  for (proto::ServerRef& voter : group_.get_voters()) *status.add_voters() = std::move(voter);
+  if (manager_) {
+    status.set_manager(server_.get_local_server().name());
+    manager_->add_health(status);
+  } else {
+    add_reason(status, proto::POOL_STATE_DEGRADED,
+               "no manager answers, so I/O continues without repairs; if this lasts, restart a majority of the voters "
+               "or declare the lost ones permanently gone with `fedpool server remove`");
+  }
+  return status;
+}
+
+}  // namespace fedpool::pool

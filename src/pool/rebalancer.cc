@@ -1,0 +1,89 @@
+#include "pool/rebalancer.h"
+
+#include <algorithm>
+
+#include "market/bid.h"
+
+namespace fedpool::pool {
+namespace {
+
+// Lets gossip converge, and lets pending repairs take what they need first.
+constexpr Duration kArrivalDelay = 10s;
+constexpr Duration kFirstProbationTime = 5min;
+constexpr uint32_t kMaxProbationDoublingCount = 8;
+// The managers of all pools report one outage within this time.
+constexpr Duration kOutageReportTime = 1min;
+
+constexpr Duration kRoundInterval = 1s;
+constexpr Duration kOfferTimeout = 500ms;
+constexpr int kMaxIdleRoundCount = 10;
+constexpr size_t kSampleSize = 32;
+constexpr size_t kMaxConcurrentMoveCount = 4;
+// Only a filter for the offers: the auction decides whether a move is a clear gain.
+constexpr double kMinUtilizationDifference = 0.25;
+
+double get_utilization(const proto::ServerRecord& record) {
+  const proto::ServerOffer& offer = record.offer();
+  const auto divide = [](uint64_t part, uint64_t whole) {
+    return static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(whole, 1));
+  };
+  return std::max(divide(offer.granted_capacity_bytes(), offer.advertised_capacity_bytes()),
+                  divide(offer.granted_iops(), offer.advertised_iops()));
+}
+
+}  // namespace
+
+void Rebalancer::handle_arrival() {
+  task_.cancel_all();
+  task_.spawn(attract_replicas(kArrivalDelay));
+}
+
+void Rebalancer::handle_abandonment() {
+  const TimePoint now = context_.server.runtime.get_time();
+  if (now < abandonment_time_ + kOutageReportTime) return;
+  abandonment_time_ = now;
+  task_.cancel_all();
+  task_.spawn(attract_replicas(kFirstProbationTime * (1 << std::min(outage_count_++, kMaxProbationDoublingCount))));
+}
+
+Task<> Rebalancer::attract_replicas(Duration delay) {
+  const ServerContext& server = context_.server;
+  co_await sleep_for(server.runtime, delay);
+  proto::OfferCapacityRequest offer;
+  *offer.mutable_destination() = server.get_local_server();
+  for (int idle_round_count = 0; idle_round_count < kMaxIdleRoundCount;) {
+    const std::vector<proto::ServerRecord> sources = find_loaded_servers();
+    if (sources.empty() || context_.ledger.is_draining()) co_return;
+    const uint64_t granted_bytes = context_.ledger.get_bid().granted_bytes();
+    const size_t move_count = count_incomplete_replicas();
+    for (size_t index = 0; index + move_count < kMaxConcurrentMoveCount; ++index) {
+      // After a round without a move, the next servers get their turn.
+      const size_t source_index = (idle_round_count * kMaxConcurrentMoveCount + index) % sources.size();
+      (co_await server.endpoint.call(sources[source_index].server().address(), offer, kOfferTimeout)).IgnoreError();
+    }
+    co_await sleep_for(server.runtime, server.runtime.get_random().add_jitter(kRoundInterval));
+    if (context_.ledger.get_bid().granted_bytes() > granted_bytes) {
+      idle_round_count = 0;
+    } else if (move_count < kMaxConcurrentMoveCount) {
+      ++idle_round_count;
+    }
+  }
+}
+
+std::vector<proto::ServerRecord> Rebalancer::find_loaded_servers() const {
+  const double min_utilization = market::get_utilization(context_.ledger.get_bid()) + kMinUtilizationDifference;
+  std::vector<proto::ServerRecord> servers = context_.server.membership.sample_candidates(
+      {.count = kSampleSize,
+       .is_server_permitted = [&](const auto& record) { return get_utilization(record) > min_utilization; }});
+  std::ranges::sort(servers, std::greater(), get_utilization);
+  return servers;
+}
+
+size_t Rebalancer::count_incomplete_replicas() const {
+  return std::ranges::count_if(context_.ledger.get_grants(), [&](const auto& entry) {
+    const auto status = context_.replica_host.get_status(entry.first);
+    return !entry.second.is_standby() && status && !status->is_current;
+  });
+}
+
+}  // namespace fedpool::pool

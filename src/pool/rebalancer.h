@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/task_scope.h"
+#include "pool/pool_member.h"
+
+namespace fedpool::pool {
+
+// Attracts replicas from the most loaded servers to this one, after it has become available. The destination paces the
+// moves and nothing else starts them, so a stable fleet moves no data and a new server is not overrun.
+class Rebalancer {
+ public:
+  explicit Rebalancer(const MemberContext& context) : context_(context) {}
+
+  // For a server with an empty disk, or whose drain was cancelled.
+  void handle_arrival();
+  // For a server that lost replicas while it was silent. It must first stay up for minutes, longer after each outage.
+  void handle_abandonment();
+
+ private:
+  Task<> attract_replicas(Duration delay);
+  // Returns the servers that a move to this one would relieve, the most loaded first.
+  [[nodiscard]] std::vector<proto::ServerRecord> find_loaded_servers() const;
+  [[nodiscard]] size_t count_incomplete_replicas() const;
+
+  const MemberContext& context_;
+  uint32_t outage_count_ = 0;
+  TimePoint abandonment_time_ = TimePoint::min();
+  TaskScope task_;
+};
+
+}  // namespace fedpool::pool

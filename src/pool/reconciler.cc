@@ -1,0 +1,101 @@
+#include "pool/reconciler.h"
+
+#include <algorithm>
+
+#include "pool/shard_rules.h"
+
+namespace fedpool::pool {
+namespace {
+
+// Bounds the size of a log entry. Further changes follow in the next command.
+constexpr int kMaxShardsPerCommand = 128;
+constexpr int kMinVoluntaryMoveLimit = 16;
+constexpr int kShardsPerVoluntaryMove = 8;
+// After a power loss of the whole cluster, the servers do not all start at once.
+constexpr Duration kStartupGracePeriod = 20s;
+
+std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, const Observations& observations) {
+  std::map<ServerId, uint64_t> stored_bytes;
+  for (const auto& [server_id, member] : observations.members) {
+    if (member.is_silent()) stored_bytes[server_id] = 0;
+  }
+  if (stored_bytes.empty()) return {};
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    for (const proto::ShardMember& replica : shard.config().replicas()) {
+      const auto entry = stored_bytes.find(get_server_id(replica.server()));
+      if (entry != stored_bytes.end()) entry->second += observations.estimate_used_bytes(shard);
+    }
+  }
+  std::map<ServerId, Silence> silences;
+  for (const auto& [server_id, bytes] : stored_bytes) {
+    const MemberView& member = observations.members.at(server_id);
+    silences[server_id] = {
+        .duration = observations.now - member.peer.silent_since,
+        .grace_period = compute_grace_period(bytes, member.outage_count),
+        .may_be_starting = member.peer.incarnation == Incarnation{} && observations.uptime < kStartupGracePeriod};
+  }
+  return silences;
+}
+
+PoolContext make_context(const ReplicatedState& state, const Observations& observations) {
+  PoolContext context{state, observations, find_silent_servers(state, observations)};
+  context.voluntary_move_budget = std::max(kMinVoluntaryMoveLimit, state.get_shards().size() / kShardsPerVoluntaryMove);
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (!shard.has_config()) {
+      context.unplaced_traffic_fraction += state.get_plan().traffic_fractions(shard.shard_index());
+    } else if ((is_moving(shard) && !is_repair(shard.move_cause())) || !list_replica_intents(shard).empty() ||
+               observations.shards[shard.shard_index()].is_bidding) {
+      --context.voluntary_move_budget;
+    }
+  }
+  return context;
+}
+
+// The committed DELETING phase drops every grant.
+Steps release_all_grants(const ReplicatedState& state, const Observations& observations) {
+  Steps steps;
+  for (const auto& [server_id, member] : observations.members) {
+    if (!member.is_reachable() || member.is_busy) continue;
+    for (const auto& [grant_id, report] : member.grants) {
+      steps.ledger_steps[server_id].releases.emplace_back(report.grant()).set_pool_id(state.get_header().pool_id());
+    }
+  }
+  return steps;
+}
+
+void reconcile_shard(ShardEditor& editor) {
+  settle_intents(editor);
+  if (editor.get_shard().has_config()) {
+    admit_members(editor);
+    finish_move(editor);
+    update_replicas(editor);
+    update_standbys(editor);
+  } else {
+    place_shard(editor);
+  }
+  update_ledgers(editor);
+}
+
+}  // namespace
+
+Steps reconcile_pool(const ReplicatedState& state, const Observations& observations) {
+  if (state.get_phase() == proto::PoolHeader::DELETING) return release_all_grants(state, observations);
+  PoolContext context = make_context(state, observations);
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (context.steps.command.shards_size() >= kMaxShardsPerCommand) break;
+    ShardEditor editor(context, shard);
+    reconcile_shard(editor);
+    std::move(editor).add_to_command();
+  }
+  std::ranges::sort(context.steps.demands, {}, [](const Demand& demand) { return demand.shard.replicas.size(); });
+  return std::move(context.steps);
+}
+
+market::Purpose get_purpose(proto::MoveCause cause) {
+  if (is_repair(cause)) return market::Purpose::kRepair;
+  if (cause == proto::MOVE_CAUSE_DRAIN || cause == proto::MOVE_CAUSE_SLOW) return market::Purpose::kDrain;
+  if (cause == proto::MOVE_CAUSE_EVICTION) return market::Purpose::kEviction;
+  return cause == proto::MOVE_CAUSE_REBALANCE ? market::Purpose::kRebalance : market::Purpose::kGrowth;
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,20 @@
+#pragma once
+
+// Recovers the state of a pool whose group has lost a majority of its voters, or all of them, for good.
+
+#include "pool/member.pb.h"
+#include "pool/replicated_state.h"
+#include "pool/server_context.h"
+
+namespace fedpool::pool {
+
+// Returns the command that adopts whatever `collected` has that is newer than `state`, and raises every revision,
+// config number and volume identifier above those that the lost commits may have used.
+proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected,
+                                         uint64_t rebuild_count);
+
+// Creates the pool's group anew on this server if the operator has removed every voter, every other member answers, and
+// this server has the lowest identifier among the members. `part` is this server's.
+Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part);
+
+}  // namespace fedpool::pool

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "pool/state.pb.h"
+
+namespace fedpool::pool {
+
+inline constexpr int kMaxEventCount = 128;
+
+// The committed state of one pool. Deterministic, and performs no I/O.
+// Invariant: there is one shard record per entry of the plan, and each member of a config has an ACTIVE grant record.
+class ReplicatedState {
+ public:
+  ReplicatedState() = default;
+  explicit ReplicatedState(proto::PoolSnapshot snapshot);
+
+  // Fails with kAborted, and changes nothing, if the command was computed from another revision.
+  Status apply_command(const proto::PoolCommand& command);
+
+  [[nodiscard]] const proto::PoolSnapshot& get_snapshot() const { return snapshot_; }
+  [[nodiscard]] const proto::PoolHeader& get_header() const { return snapshot_.header(); }
+  [[nodiscard]] const proto::PoolTarget& get_target() const { return get_header().target(); }
+  [[nodiscard]] const proto::ShardPlan& get_plan() const { return snapshot_.plan(); }
+  [[nodiscard]] const auto& get_shards() const { return snapshot_.shards(); }
+  [[nodiscard]] PoolId get_pool_id() const { return PoolId{get_header().pool_id()}; }
+  [[nodiscard]] proto::PoolHeader::Phase get_phase() const { return get_header().phase(); }
+
+  [[nodiscard]] const proto::VolumeLayout* find_volume(std::string_view name) const;
+  // Returns the sum of the volume sizes.
+  [[nodiscard]] uint64_t get_volume_bytes() const;
+  // Returns, by shard_index, how many bytes the volumes can store in the shard.
+  [[nodiscard]] const std::vector<uint64_t>& get_allocated_bytes() const { return allocated_bytes_; }
+  // Returns the grant, without an identifier, for one replica of the shard: as the plan requires it, or for another
+  // share of the traffic.
+  [[nodiscard]] proto::Grant make_required_grant(uint32_t shard_index) const;
+  [[nodiscard]] proto::Grant make_grant(uint32_t shard_index, double traffic_fraction) const;
+
+  // Returns the layout without voters and shards.
+  [[nodiscard]] proto::PoolLayout make_catalog() const;
+  // Returns the layout without voters.
+  [[nodiscard]] proto::PoolLayout make_layout() const;
+
+ private:
+  void apply_shard(const proto::ShardRecord& shard);
+  void apply_volumes(const proto::PoolCommand& command);
+  void append_events(const proto::PoolCommand& command);
+  void count_allocated_bytes();
+
+  proto::PoolSnapshot snapshot_;
+  std::vector<uint64_t> allocated_bytes_;
+};
+
+proto::PoolEvent& add_event(proto::PoolCommand& command, std::string kind, std::string message);
+
+}  // namespace fedpool::pool

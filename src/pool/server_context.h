@@ -1,0 +1,40 @@
+#pragma once
+
+#include "consensus/group_host.h"
+#include "consensus/peer_monitor.h"
+#include "market/auction.h"
+#include "pool/pool.pb.h"
+#include "rpc/method_set.h"
+
+namespace fedpool::pool {
+
+using rpc::ResponseTask;
+
+// The methods of directory::DirectoryClient that pools need. The directory is a higher layer.
+class PoolDirectory {
+ public:
+  virtual ~PoolDirectory() = default;
+
+  virtual Task<Result<proto::PoolRef>> find_pool(std::string pool_name) = 0;
+  virtual Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id) = 0;
+  virtual Task<Status> register_pool(proto::PoolRef pool, uint64_t revision) = 0;
+  virtual Task<Status> unregister_pool(PoolId pool_id) = 0;
+};
+
+// The modules of one server that its managers and its member agent share.
+struct ServerContext {
+  Runtime& runtime;
+  rpc::Endpoint& endpoint;
+  membership::Membership& membership;
+  consensus::PeerMonitor& monitor;
+  consensus::GroupHost& group_host;
+  market::Auction& auction;
+  PoolDirectory& directory;
+  TimePoint start_time;
+
+  [[nodiscard]] const proto::ServerRef& get_local_server() const { return monitor.get_local_state().server; }
+};
+
+inline consensus::GroupId get_group_id(PoolId pool_id) { return consensus::GroupId{to_number(pool_id)}; }
+
+}  // namespace fedpool::pool

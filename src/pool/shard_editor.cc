@@ -1,0 +1,131 @@
+#include "pool/shard_editor.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace fedpool::pool {
+namespace {
+
+// Replacing a standby copies no data, so it only has to outlast the restart of a process.
+constexpr Duration kStandbyGracePeriod = 3s;
+// The first rejection may precede the release of the grants that an old ledger wrongly holds.
+constexpr uint32_t kRejectionsUntilLost = 3;
+
+auto find_record(proto::ShardRecord& shard, GrantId grant_id) {
+  return std::find_if(shard.mutable_grants()->begin(), shard.mutable_grants()->end(),
+                      [&](const proto::GrantRecord& record) { return get_grant_id(record) == grant_id; });
+}
+
+void set_state(proto::GrantRecord& record, proto::GrantRecord::State state) {
+  record.set_state(state);
+  record.clear_cause();
+  record.clear_replaced_grant_id();
+  record.clear_bids();
+}
+
+}  // namespace
+
+proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) const {
+  const Observations& observations = context_.observations;
+  const MemberView& member = observations.get_member(record);
+  const GrantId grant_id = get_grant_id(record);
+  if (member.is_gone()) return proto::MOVE_CAUSE_LOST;
+  if (!member.is_silent()) {
+    const auto rejection = member.rejections.find(grant_id);
+    const bool is_lost = rejection != member.rejections.end() && !member.grants.contains(grant_id) &&
+                         rejection->second.failure_count >= kRejectionsUntilLost;
+    return is_lost ? proto::MOVE_CAUSE_LOST : proto::MOVE_CAUSE_NONE;
+  }
+  if (observations.blocking_grants.contains(grant_id)) return proto::MOVE_CAUSE_SILENT;
+  const Silence& silence = context_.silent_servers.at(get_server_id(record.server()));
+  if (silence.may_be_starting) return proto::MOVE_CAUSE_NONE;
+  const Duration grace_period = record.grant().is_standby() ? kStandbyGracePeriod : silence.grace_period;
+  return silence.duration >= grace_period || !has_write_quorum() ? proto::MOVE_CAUSE_SILENT : proto::MOVE_CAUSE_NONE;
+}
+
+bool ShardEditor::has_write_quorum() const {
+  const replication::ShardQuorum quorum(get_config());
+  return quorum.is_write_quorum(quorum.select_members(
+      [&](const auto& member) { return !context_.silent_servers.contains(get_server_id(member.server())); }));
+}
+
+proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) const {
+  const MemberView& member = context_.observations.get_member(record);
+  if (member.is_draining) return proto::MOVE_CAUSE_DRAIN;
+  return member.is_slow ? proto::MOVE_CAUSE_SLOW : proto::MOVE_CAUSE_NONE;
+}
+
+replication::MemberList ShardEditor::make_members(const RecordList& records) const {
+  replication::MemberList members;
+  for (const proto::GrantRecord* record : records) {
+    const consensus::PeerState& peer = context_.observations.get_member(*record).peer;
+    proto::ShardMember& member = members.emplace_back();
+    member.set_grant_id(record->grant().grant_id());
+    *member.mutable_server() = peer.server;
+    member.set_incarnation(to_number(peer.incarnation));
+  }
+  return members;
+}
+
+void ShardEditor::set_config(proto::ShardConfig config) {
+  const replication::ShardQuorum quorum(config);
+  proto::ShardRecord& shard = edit_shard();
+  *shard.mutable_config() = std::move(config);
+  if (!is_moving(shard)) shard.clear_move_cause();
+  for (proto::GrantRecord& record : *shard.mutable_grants()) {
+    if (const std::optional<size_t> index = quorum.find_member(get_grant_id(record))) {
+      set_state(record, proto::GrantRecord::ACTIVE);
+      *record.mutable_server() = quorum.get_members()[*index]->server();
+    } else if (record.state() == proto::GrantRecord::ACTIVE) {
+      set_state(record, proto::GrantRecord::RELEASING);
+      record.set_is_abandoned(!record.grant().is_standby() && context_.observations.get_member(record).is_silent());
+    }
+  }
+}
+
+void ShardEditor::set_amounts(GrantId grant_id, const GrantAmounts& amounts) {
+  proto::Grant& grant = *edit_record(grant_id).mutable_grant();
+  grant = replace_amounts(grant, amounts);
+}
+
+void ShardEditor::release_intent(GrantId grant_id) {
+  proto::GrantRecord& record = edit_record(grant_id);
+  set_state(record, proto::GrantRecord::RELEASING);
+  if (!record.grant().is_standby()) get_counters().set_unused_grant_count(get_counters().unused_grant_count() + 1);
+}
+
+void ShardEditor::erase_record(GrantId grant_id) {
+  proto::ShardRecord& shard = edit_shard();
+  shard.mutable_grants()->erase(find_record(shard, grant_id));
+}
+
+proto::PoolEvent& ShardEditor::record_event(std::string kind, std::string_view message) {
+  return add_event(context_.steps.command, std::move(kind), fmt::format("shard {}: {}", get_index(), message));
+}
+
+Demand& ShardEditor::add_demand(std::vector<Vacancy> vacancies, const RecordList& replicas,
+                                const RecordList& standbys) {
+  has_demand_ = true;
+  Demand& demand = context_.steps.demands.emplace_back();
+  demand.shard.grant = context_.state.make_required_grant(get_index());
+  demand.shard.replica_count = vacancies.size();
+  demand.shard.allows_standby_per_rack = true;
+  demand.vacancies = std::move(vacancies);
+  for (const proto::GrantRecord* replica : replicas) demand.shard.replicas.push_back(replica->server());
+  for (const proto::GrantRecord* standby : standbys) demand.shard.standbys.push_back(standby->server());
+  return demand;
+}
+
+void ShardEditor::add_to_command() && {
+  if (changed_) *context_.steps.command.add_shards() = *std::move(changed_);
+}
+
+proto::ShardRecord& ShardEditor::edit_shard() {
+  if (!changed_) changed_ = committed_;
+  return *changed_;
+}
+
+proto::GrantRecord& ShardEditor::edit_record(GrantId grant_id) { return *find_record(edit_shard(), grant_id); }
+
+}  // namespace fedpool::pool

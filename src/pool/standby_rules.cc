@@ -1,0 +1,96 @@
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "pool/shard_rules.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr size_t kMaxStandbyCount = replication::kMaxMembers - 2 * replication::kMaxCopies;
+
+// Returns one candidate in a further rack or, if there is none, the first one beside each replica.
+RecordList select_standbys(const RecordList& candidates, const RecordList& replicas) {
+  RecordList selected;
+  if (replicas.size() < 2) return selected;
+  for (const proto::GrantRecord* candidate : candidates) {
+    if (!has_rack(replicas, candidate->server())) return {candidate};
+    if (!has_server(replicas, candidate->server()) && !has_rack(selected, candidate->server())) {
+      selected.push_back(candidate);
+    }
+  }
+  return selected;
+}
+
+// A standby may hold the only other copy of a write that a replica missed, or lost with an old disk.
+bool can_drop_standby(const ShardEditor& editor, const proto::GrantRecord& standby) {
+  if (FEDPOOL_PLANTED_BUG("pool.drop_standby_early")) return true;
+  const Observations& observations = editor.get_observations();
+  const proto::ShardConfig& config = editor.get_config();
+  if (config.has_lost_majority()) return false;
+  const replication::ShardQuorum quorum(config);
+  const replication::MemberSet current_replicas = observations.select_current(quorum) & quorum.get_replicas();
+  const bool are_all_current = current_replicas == quorum.get_replicas();
+  if (!editor.has_failed(standby)) return are_all_current && !replication::is_sync_pending(config);
+  const bool is_voter = config.is_standby_voter() && config.standbys(0).grant_id() == standby.grant().grant_id() &&
+                        (quorum.get_replicas().count() % 2 == 0 || quorum.get_next_replicas().count() % 2 == 0);
+  return is_voter ? are_all_current : quorum.is_sync_quorum(current_replicas);
+}
+
+bool needs_standby(const ShardEditor& editor, const RecordList& selected, const RecordList& replicas) {
+  if (replicas.size() < 2) return false;
+  // A new config restarts the synchronization, so a move continues with any standby that it has.
+  if (!selected.empty() && (is_moving(editor.get_shard()) || !has_rack(replicas, selected.front()->server()))) {
+    return false;
+  }
+  const Observations& observations = editor.get_observations();
+  if (observations.rack_count > observations.count_usable(replicas)) return true;
+  return std::ranges::any_of(replicas, [&](const proto::GrantRecord* replica) {
+    return observations.is_usable(*replica) && !has_rack(selected, replica->server());
+  });
+}
+
+}  // namespace
+
+void update_standbys(ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const RecordList replicas = list_final_replicas(editor.get_shard());
+  const RecordList present = list_standbys(editor.get_shard());
+  const RecordList intents = list_standby_intents(editor.get_shard());
+  if (!observations.are_usable(intents)) return;
+
+  RecordList candidates = filter_records(present, [&](const proto::GrantRecord& standby) {
+    return standby.grant().is_standby() && !editor.has_failed(standby) && !editor.is_evacuating(standby);
+  });
+  candidates.insert(candidates.end(), intents.begin(), intents.end());
+  const RecordList selected = select_standbys(candidates, replicas);
+  const bool is_short = needs_standby(editor, selected, replicas);
+
+  // A standby that is silent or slow is better than none. A draining one leaves once an auction has had its turn.
+  RecordList next = filter_records(present, [&](const proto::GrantRecord& standby) {
+    const MemberView& member = observations.get_member(standby);
+    const bool must_leave = member.is_gone() || !standby.grant().is_standby() ||
+                            has_server(replicas, standby.server()) || present.size() == kMaxStandbyCount ||
+                            has_rack(selected, standby.server()) ||
+                            (member.is_draining && editor.get_progress().standby_auctions.failure_count > 0);
+    return has_record(selected, get_grant_id(standby)) || (is_short && !must_leave) ||
+           !can_drop_standby(editor, standby);
+  });
+  bool is_changed = next.size() != present.size();
+  for (const proto::GrantRecord* intent : intents) {
+    if (has_record(selected, get_grant_id(*intent)) && next.size() < kMaxStandbyCount) {
+      next.push_back(intent);
+      is_changed = true;
+    } else {
+      editor.release_intent(get_grant_id(*intent));
+    }
+  }
+  if (is_changed) editor.set_config(replication::set_standbys(editor.get_config(), editor.make_members(next)));
+
+  if (is_short && next.size() < kMaxStandbyCount && editor.can_demand() &&
+      list_replica_intents(editor.get_shard()).empty() &&
+      observations.now >= editor.get_progress().standby_auctions.retry_time) {
+    editor.add_demand({}, replicas, selected).shard.standby_count = 1;
+  }
+}
+
+}  // namespace fedpool::pool

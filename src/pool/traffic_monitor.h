@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/units.h"
+#include "pool/pool.pb.h"
+
+namespace fedpool::pool {
+
+inline constexpr Duration kLatencyWindow = 30s;
+
+struct TrafficSummary {
+  // Of the last seconds.
+  double iops = 0;
+  uint64_t p99_us = 0;
+  // Of the last kLatencyWindow.
+  uint64_t within_budget_count = 0;
+  uint64_t late_count = 0;
+  uint64_t error_count = 0;
+
+  // Whether more than 1% of the requests were late, by a margin that chance does not explain.
+  [[nodiscard]] bool has_missed_p99() const;
+};
+
+// Aggregates the gateways' reports for one pool. Performs no I/O.
+class TrafficMonitor {
+ public:
+  void add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count);
+  [[nodiscard]] TrafficSummary get_summary(TimePoint now) const;
+
+  // Ends a sampling period. Returns the I/O units by shard_index if this period and the previous one both had at least
+  // `min_units`, and had a similar distribution.
+  std::optional<std::vector<double>> take_lasting_distribution(double min_units);
+
+ private:
+  struct Sample {
+    TimePoint time;
+    TrafficSummary traffic;
+  };
+
+  std::map<uint64_t, Sample> rates_by_gateway_;
+  std::deque<Sample> counts_by_second_;
+  std::vector<double> shard_units_;
+  std::vector<double> previous_shard_units_;
+};
+
+}  // namespace fedpool::pool

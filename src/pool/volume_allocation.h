@@ -1,0 +1,24 @@
+#pragma once
+
+// Stripes volumes over shards. Every list is indexed by shard_index.
+
+#include <span>
+#include <vector>
+
+#include "replication/layout.pb.h"
+
+namespace fedpool::pool {
+
+// Returns a power of two: from 64 KiB to 1 MiB, so that 1% of the volume spans each shard several times; less if the
+// shards are smaller than a few such stripes.
+uint64_t choose_stripe_bytes(uint64_t volume_bytes, uint64_t capacity_bytes, size_t shard_count);
+
+// Appends segments until the volume holds `size_bytes`, a multiple of kBlockBytes, and sets its size. Takes equally
+// from all shards while they have free space. The sum of `free_bytes` must cover the growth. If it does so only in
+// fragments smaller than a stripe, some shards get less than one stripe more than they have free.
+void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<uint64_t> free_bytes);
+
+// Adds the bytes that each shard stores for the volume once it is fully written.
+void add_allocated_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> allocated_bytes);
+
+}  // namespace fedpool::pool

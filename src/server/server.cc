@@ -1,0 +1,208 @@
+#include "server/server.h"
+
+#include <cmath>
+
+#include "base/names.h"
+#include "directory/directory_client.h"
+#include "directory/directory_service.h"
+#include "market/market_service.h"
+#include "pool/pool_service.h"
+#include "replication/replica_service.h"
+
+namespace fedpool::server {
+namespace {
+
+constexpr Duration kOfferInterval = 1s;
+// The published used_bytes follows the store in steps of this fraction of itself, so that writes cause little gossip.
+constexpr uint64_t kUsedBytesResolution = 100;
+
+class DirectoryAdapter final : public pool::PoolDirectory {
+ public:
+  DirectoryAdapter(Runtime& runtime, rpc::Endpoint& endpoint, const Address& local_address)
+      : client_(runtime, endpoint, {local_address}) {}
+
+  Task<Result<proto::PoolRef>> find_pool(std::string pool_name) override {
+    return client_.find_pool(std::move(pool_name));
+  }
+  Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id) override { return client_.find_pool_by_id(pool_id); }
+  Task<Status> register_pool(proto::PoolRef pool, uint64_t revision) override {
+    return client_.register_pool(std::move(pool), revision);
+  }
+  Task<Status> unregister_pool(PoolId pool_id) override { return client_.unregister_pool(pool_id); }
+
+ private:
+  directory::DirectoryClient client_;
+};
+
+ServerOptions fill_defaults(ServerOptions options) {
+  if (options.advertised_address.empty()) options.advertised_address = options.listen_address;
+  ComponentFactories& factories = options.factories;
+  if (!factories.create_endpoint) factories.create_endpoint = rpc::create_endpoint;
+  if (!factories.open_store) factories.open_store = store::open_store;
+  if (!factories.make_replica_host) factories.make_replica_host = replication::make_replica_host;
+  return options;
+}
+
+// Each member may refer to those declared before it.
+class StorageServer final : public Server {
+ public:
+  StorageServer(Runtime& runtime, ServerOptions options)
+      : runtime_(runtime),
+        options_(fill_defaults(std::move(options))),
+        incarnation_(runtime.get_random().draw_id<Incarnation>()),
+        offer_timer_(runtime, [this] { publish_offer(); }) {}
+
+  Task<Status> start(Device& device) {
+    FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.name));
+    FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.rack));
+    shaper_ = shaper::make_shaper(runtime_, device, options_.profile);
+    auto store = co_await options_.factories.open_store(runtime_, shaper_->get_metered_device(),
+                                                        {.handle_fatal_error = options_.handle_fatal_error});
+    FEDPOOL_CO_RETURN_IF_ERROR(store.status());
+    store_ = *std::move(store);
+    ref_.set_server_id(to_number(store_->get_server_id()));
+    ref_.set_name(options_.name);
+    ref_.set_rack(options_.rack);
+    ref_.set_address(options_.advertised_address);
+    // There is no suspension point from here on, so no peer sees a server with only some of its methods.
+    FEDPOOL_CO_RETURN_IF_ERROR(start_data_plane());
+    co_return start_control_plane();
+  }
+
+  Task<> prepare_shutdown() override { return group_host_->transfer_leaderships(); }
+
+  [[nodiscard]] const proto::ServerRef& get_ref() const override { return ref_; }
+  [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
+  [[nodiscard]] const market::Ledger& get_ledger() const override { return *ledger_; }
+  rpc::Endpoint& get_endpoint() override { return *endpoint_; }
+  store::Store& get_store() override { return *store_; }
+  shaper::Shaper& get_shaper() override { return *shaper_; }
+  membership::Membership& get_membership() override { return *membership_; }
+  consensus::GroupHost& get_group_host() override { return *group_host_; }
+  replication::ReplicaHost& get_replica_host() override { return *replica_host_; }
+
+  [[nodiscard]] std::vector<PoolId> list_managed_pools() const override {
+    std::vector<PoolId> pool_ids;
+    for (const auto& [pool_id, voter] : pool_service_->get_voters()) {
+      if (voter->get_manager() != nullptr) pool_ids.push_back(pool_id);
+    }
+    return pool_ids;
+  }
+
+  [[nodiscard]] std::optional<proto::PoolLayout> get_pool_layout(PoolId pool_id) const override {
+    const pool::PoolVoter* voter = pool_service_->find_voter(pool_id);
+    return voter != nullptr ? std::optional(voter->make_layout()) : std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<proto::PoolStatus> get_pool_status(PoolId pool_id) const override {
+    const pool::PoolVoter* voter = pool_service_->find_voter(pool_id);
+    return voter != nullptr ? std::optional(voter->make_status()) : std::nullopt;
+  }
+
+ private:
+  Status start_data_plane() {
+    auto endpoint =
+        options_.factories.create_endpoint(runtime_, {.secret = options_.secret,
+                                                      .listen_address = options_.listen_address,
+                                                      .advertised_address = options_.advertised_address,
+                                                      .encrypts_local_links = options_.encrypts_local_links});
+    FEDPOOL_RETURN_IF_ERROR(endpoint.status());
+    endpoint_ = *std::move(endpoint);
+    replica_host_ =
+        options_.factories.make_replica_host(runtime_, *endpoint_, *store_, *store_, *shaper_, incarnation_);
+    ledger_.emplace(runtime_, *store_, *shaper_,
+                    market::LedgerOptions{.server = ref_,
+                                          .incarnation = incarnation_,
+                                          .capacity_bytes = store_->get_capacity_bytes(),
+                                          .profile = options_.profile,
+                                          .index_memory_bytes = options_.index_memory_bytes});
+    return absl::OkStatus();
+  }
+
+  Status start_control_plane() {
+    auto membership = membership::start_membership(runtime_, *endpoint_, *store_, options_.secret,
+                                                   {.server = ref_,
+                                                    .incarnation = incarnation_,
+                                                    .offer = make_offer(),
+                                                    .listen_address = options_.listen_address,
+                                                    .join_addresses = options_.join_addresses});
+    FEDPOOL_RETURN_IF_ERROR(membership.status());
+    membership_ = *std::move(membership);
+    monitor_ = consensus::start_peer_monitor(runtime_, *endpoint_, *membership_,
+                                             {.server = ref_, .incarnation = incarnation_, .is_disk_stalled = [this] {
+                                                return shaper_->get_device_health().is_stalled;
+                                              }});
+    group_host_ = consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_);
+    directory_service_ =
+        directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, options_.join_addresses);
+    directory_.emplace(runtime_, *endpoint_, options_.advertised_address);
+    auction_.emplace(runtime_, *endpoint_, *membership_);
+    context_.emplace(runtime_, *endpoint_, *membership_, *monitor_, *group_host_, *auction_, *directory_,
+                     runtime_.get_time());
+    agent_.emplace(*context_, *ledger_, *replica_host_, *shaper_, *store_);
+    FEDPOOL_RETURN_IF_ERROR(agent_->start(store_->is_newly_formatted(), [this] { publish_offer(); }));
+    pool_service_.emplace(*context_, *agent_);
+    market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
+    publish_offer();
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] proto::ServerOffer make_offer() const {
+    const proto::Bid bid = ledger_->get_bid();
+    proto::ServerOffer offer;
+    if (ledger_->is_draining()) {
+      offer.set_state(agent_->is_drained() ? proto::ServerOffer::DRAINED : proto::ServerOffer::DRAINING);
+    }
+    offer.set_advertised_capacity_bytes(store_->get_capacity_bytes());
+    offer.set_advertised_iops(static_cast<uint64_t>(bid.device_iops()));
+    offer.set_granted_capacity_bytes(bid.granted_bytes());
+    offer.set_granted_iops(static_cast<uint64_t>(std::ceil(bid.granted_iops())));
+    offer.set_latency_us(bid.device_latency_us());
+    offer.set_used_bytes(published_used_bytes_);
+    return offer;
+  }
+
+  // Runs after each change of the ledger, and periodically for the values that have no change notification.
+  void publish_offer() {
+    const auto [low_bytes, high_bytes] = std::minmax({store_->get_used_bytes(), published_used_bytes_});
+    if (high_bytes - low_bytes > high_bytes / kUsedBytesResolution) published_used_bytes_ = store_->get_used_bytes();
+    const proto::ServerOffer offer = make_offer();
+    membership_->publish_offer(offer);
+    const uint64_t capacity_bytes = offer.advertised_capacity_bytes();
+    replica_host_->set_standby_capacity(capacity_bytes - std::min(capacity_bytes, offer.granted_capacity_bytes()));
+    agent_->check_device();
+    offer_timer_.start_after(kOfferInterval);
+  }
+
+  Runtime& runtime_;
+  ServerOptions options_;
+  Incarnation incarnation_;
+  proto::ServerRef ref_;
+  uint64_t published_used_bytes_ = 0;
+  std::unique_ptr<shaper::Shaper> shaper_;
+  std::unique_ptr<store::Store> store_;
+  std::unique_ptr<rpc::Endpoint> endpoint_;
+  std::unique_ptr<replication::ReplicaHost> replica_host_;
+  std::optional<market::Ledger> ledger_;
+  std::unique_ptr<membership::Membership> membership_;
+  std::unique_ptr<consensus::PeerMonitor> monitor_;
+  std::unique_ptr<consensus::GroupHost> group_host_;
+  std::unique_ptr<directory::DirectoryService> directory_service_;
+  std::optional<DirectoryAdapter> directory_;
+  std::optional<market::Auction> auction_;
+  std::optional<pool::ServerContext> context_;
+  std::optional<pool::MemberAgent> agent_;
+  std::optional<pool::PoolService> pool_service_;
+  std::vector<rpc::Registration> market_registrations_;
+  Timer offer_timer_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Server>>> start_server(Runtime& runtime, Device& device, ServerOptions options) {
+  auto server = std::make_unique<StorageServer>(runtime, std::move(options));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await server->start(device));
+  co_return std::move(server);
+}
+
+}  // namespace fedpool::server

@@ -33,3 +33,7 @@ if(cluster_test_sources)
                  PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${shard_count} GTEST_SHARD_INDEX=${shard_index})
   endforeach()
 endif()
+
+file(GLOB seeded_sources CONFIGURE_DEPENDS seeded/*.cc)
+add_executable(fedpool_simulate ${seeded_sources})
+target_link_libraries(fedpool_simulate PRIVATE fedpool_simulated_cluster fedpool_history)

@@ -44,7 +44,9 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     for (const proto::RackSummary& rack : membership.get_rack_summaries()) up_count += rack.up_count();
     return up_count == server_count;
   });
-  check_setup_step("cluster initialization", run_task(admin_->initialize_cluster()).status());
+  const Result<directory::InitResult> initialization = run_task(admin_->initialize_cluster());
+  check_setup_step("cluster initialization", initialization.status());
+  directory_group_id_ = consensus::GroupId{initialization->cluster.cluster_id()};
   wait_for_servers([](const auto& membership) { return membership.get_cluster_record().cluster_id() != 0; });
   while (gateways_.size() < options_.gateway_count) add_gateway();
 }
@@ -108,17 +110,22 @@ PoolId SimulatedCluster::create_pool(const PoolOptions& options) {
   return pool_id;
 }
 
-SimulatedServer* SimulatedCluster::find_manager(PoolId pool_id) {
-  SimulatedServer* manager = nullptr;
+SimulatedServer* SimulatedCluster::find_server(const std::string& name) {
+  const auto position = server_by_name_.find(name);
+  return position == server_by_name_.end() ? nullptr : position->second;
+}
+
+SimulatedServer* SimulatedCluster::find_leader(consensus::GroupId group_id) {
+  SimulatedServer* leader = nullptr;
   uint64_t highest_term = 0;
   for (SimulatedServer& server : servers_) {
     if (!server.is_serving()) continue;
-    const auto* group = server.get_instance()->get_group_host().find_group(consensus::GroupId{to_number(pool_id)});
+    const consensus::Group* group = server.find_group(group_id);
     if (group == nullptr || !group->is_leader() || group->get_term() < highest_term) continue;
-    manager = &server;
+    leader = &server;
     highest_term = group->get_term();
   }
-  return manager;
+  return leader;
 }
 
 proto::PoolStatus SimulatedCluster::get_pool_status(PoolId pool_id) {

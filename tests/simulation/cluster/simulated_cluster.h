@@ -64,14 +64,17 @@ class SimulatedCluster {
 
   std::deque<SimulatedServer>& get_servers() { return servers_; }
   SimulatedServer& get_server(const std::string& name) { return *server_by_name_.at(name); }
+  SimulatedServer* find_server(const std::string& name);
   std::deque<SimulatedGateway>& get_gateways() { return gateways_; }
   std::vector<SimulatedServer*> list_rack_servers(std::string_view rack);
   PartitionId isolate_rack(std::string_view rack);
 
   // Creates a pool and its volume, and waits until it is healthy. Aborts on failure.
   PoolId create_pool(const PoolOptions& options = {});
-  // Returns the serving server that leads the pool in the highest term, or nullptr.
-  SimulatedServer* find_manager(PoolId pool_id);
+  [[nodiscard]] consensus::GroupId get_directory_group_id() const { return directory_group_id_; }
+  // Both return the serving server that leads in the highest term, or nullptr.
+  SimulatedServer* find_leader(consensus::GroupId group_id);
+  SimulatedServer* find_manager(PoolId pool_id) { return find_leader(consensus::GroupId{to_number(pool_id)}); }
   // Returns the status on find_manager(); without a manager, an empty one with the state POOL_STATE_UNAVAILABLE.
   proto::PoolStatus get_pool_status(PoolId pool_id);
   // Returns the newest committed layout on any started voter; an empty one if there is none.
@@ -91,8 +94,9 @@ class SimulatedCluster {
   rpc::ClusterSecret secret_;
   std::vector<Address> join_addresses_;
   std::deque<SimulatedServer> servers_;
-  std::map<std::string, SimulatedServer*> server_by_name_;
+  absl::flat_hash_map<std::string, SimulatedServer*> server_by_name_;
   std::deque<SimulatedGateway> gateways_;
+  consensus::GroupId directory_group_id_{};
   std::map<PoolId, std::string> pool_names_;
   SimulatedProcess& admin_process_;
   std::unique_ptr<rpc::Endpoint> admin_endpoint_;

@@ -14,6 +14,12 @@ void SimulatedGateway::start() {
   endpoint_ = rpc::create_endpoint(process_, {.secret = secret_}).value();
   directory_.emplace(process_, *endpoint_, join_addresses_);
   catalog_ = client::make_volume_catalog(process_, *endpoint_, *directory_);
+  if (start_callback_) start_callback_();
+}
+
+void SimulatedGateway::run_at_each_start(std::function<void()> callback) {
+  start_callback_ = std::move(callback);
+  start_callback_();
 }
 
 void SimulatedGateway::crash(CrashKind kind) {

@@ -22,6 +22,8 @@ class SimulatedGateway {
                    std::vector<Address> join_addresses);
 
   void start();
+  // Calls `callback` now, and after each later start().
+  void run_at_each_start(std::function<void()> callback);
   // Cancels get_tasks() and closes the volumes. No other request may be in flight.
   void crash(CrashKind kind = CrashKind::kKill);
 
@@ -29,6 +31,7 @@ class SimulatedGateway {
   Task<Result<client::Volume*>> open_volume(std::string pool_name, std::string volume_name);
 
   // These open the volume on first use.
+  Task<Result<client::Volume*>> get_open_volume(std::string pool_name, std::string volume_name);
   Task<Result<Buffer>> read(std::string pool_name, std::string volume_name, uint64_t offset, uint64_t length);
   Task<Status> write(std::string pool_name, std::string volume_name, uint64_t offset, Buffer data);
 
@@ -38,11 +41,10 @@ class SimulatedGateway {
   TaskScope& get_tasks() { return tasks_; }
 
  private:
-  Task<Result<client::Volume*>> get_open_volume(std::string pool_name, std::string volume_name);
-
   SimulatedProcess& process_;
   rpc::ClusterSecret secret_;
   std::vector<Address> join_addresses_;
+  std::function<void()> start_callback_;
   TenantConnection connection_;
   std::unique_ptr<rpc::Endpoint> endpoint_;
   std::optional<directory::DirectoryClient> directory_;

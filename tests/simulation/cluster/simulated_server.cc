@@ -17,16 +17,16 @@ SimulatedServer::SimulatedServer(Simulation& simulation, server::ServerOptions o
 }
 
 void SimulatedServer::start() {
-  FEDPOOL_CHECK(!instance_ && startup_.is_empty(), "server {} is already running", get_name());
+  FEDPOOL_CHECK(!instance_ && tasks_.is_empty(), "server {} is already running", get_name());
   if (process_.is_crashed()) process_.restart();
   exit_status_ = absl::OkStatus();
-  startup_.spawn(run_startup());
+  tasks_.spawn(run_startup());
 }
 
 void SimulatedServer::crash(CrashKind kind) {
   process_.crash(kind);
   exit_timer_.cancel();
-  startup_.cancel_all();
+  tasks_.cancel_all();
   instance_.reset();
 }
 

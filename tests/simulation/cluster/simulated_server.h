@@ -26,6 +26,10 @@ class SimulatedServer {
 
   // nullptr while the server is stopped or opening its store.
   [[nodiscard]] server::Server* get_instance() const { return instance_.get(); }
+  // nullptr unless the server has started and has a replica of the group.
+  [[nodiscard]] consensus::Group* find_group(consensus::GroupId group_id) const {
+    return instance_ ? instance_->get_group_host().find_group(group_id) : nullptr;
+  }
   // Whether the server has started and is not paused.
   [[nodiscard]] bool is_serving() const { return instance_ && process_.is_running(); }
   // Returns the error with which the latest run stopped by itself, or OK.
@@ -36,6 +40,8 @@ class SimulatedServer {
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
   server::ServerOptions& get_options() { return options_; }
   SimulatedDevice& get_device() { return device_; }
+  // For test code that uses get_instance(). A crash cancels them.
+  TaskScope& get_tasks() { return tasks_; }
 
  private:
   Task<> run_startup();
@@ -48,7 +54,7 @@ class SimulatedServer {
   Status exit_status_;
   Timer exit_timer_;
   std::unique_ptr<server::Server> instance_;
-  TaskScope startup_;
+  TaskScope tasks_;
 };
 
 }  // namespace fedpool::simulation

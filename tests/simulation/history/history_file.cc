@@ -10,14 +10,14 @@ namespace {
 
 Status parse_operation(const std::string& line, HistoryByVolume& histories) try {
   using Kind = HistoryOperation::Kind;
-  static const std::map<std::string, Kind> kKindByName{
-      {"read", Kind::kRead}, {"write", Kind::kWrite}, {"indeterminate_write", Kind::kIndeterminateWrite}};
+  constexpr auto& kNames = HistoryOperation::kKindNames;
   const auto record = nlohmann::json::parse(line);
   const std::string kind_name = record.at("kind");
-  if (!kKindByName.contains(kind_name)) {
+  const size_t kind_index = std::ranges::find(kNames, kind_name) - kNames.begin();
+  if (kind_index == kNames.size()) {
     return absl::InvalidArgumentError(fmt::format("kind={:?} is not read, write or indeterminate_write", kind_name));
   }
-  HistoryOperation operation{.kind = kKindByName.at(kind_name),
+  HistoryOperation operation{.kind = static_cast<Kind>(kind_index),
                              .first_sector = record.at("first_sector"),
                              .values = record.at("values"),
                              .start_time = record.at("start_time"),

@@ -43,11 +43,10 @@ int64_t find_violation_time(const BlockHistory& accesses) {
 }
 
 std::string format_access(const BlockAccess& access) {
-  constexpr std::array kKindNames{"read", "write", "indeterminate write"};
   const HistoryOperation& operation = *access.operation;
   return fmt::format("\n  [{}, {}] {} {} sectors [{}, {}): {}", operation.start_time,
                      operation.end_time == kNoEndTime ? "unbounded" : std::to_string(operation.end_time),
-                     operation.client, kKindNames.at(static_cast<size_t>(operation.kind)), access.begin, access.end,
+                     operation.client, operation.get_kind_name(), access.begin, access.end,
                      fmt::join(access.values.begin() + access.begin, access.values.begin() + access.end, " "));
 }
 

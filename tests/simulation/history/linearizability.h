@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -20,6 +21,8 @@ struct HistoryOperation {
     kIndeterminateWrite,  // Not acknowledged: in each block it takes effect by end_time, or never.
   };
 
+  static constexpr std::array<std::string_view, 3> kKindNames{"read", "write", "indeterminate_write"};
+
   Kind kind = Kind::kRead;
   uint64_t first_sector = 0;
   // Identifies the contents of each sector. 0 stands for zeros, the initial contents.
@@ -28,6 +31,8 @@ struct HistoryOperation {
   int64_t start_time = 0;
   int64_t end_time = kNoEndTime;
   std::string client;
+
+  [[nodiscard]] std::string_view get_kind_name() const { return kKindNames.at(static_cast<size_t>(kind)); }
 };
 
 // Checks that every block of one volume behaves as a linearizable register whose sectors are read and written together

@@ -1,8 +1,19 @@
 #include "simulation/runtime/network.h"
 
+#include <absl/strings/str_join.h>
+
+#include "base/log.h"
 #include "simulation/runtime/simulation.h"
 
 namespace fedpool::simulation {
+namespace {
+
+std::string list_names(const ProcessList& processes) {
+  return absl::StrJoin(processes, ",",
+                       [](std::string* text, const SimulatedProcess* process) { *text += process->get_name(); });
+}
+
+}  // namespace
 
 void SimulatedNetwork::Partition::assign_side(const ProcessList& processes, Side side) {
   for (const SimulatedProcess* process : processes) {
@@ -29,6 +40,9 @@ PartitionId SimulatedNetwork::add_partition(const ProcessList& first, const Proc
   partition.assign_side(second, Side::kSecond);
   partition.assign_side(first, Side::kFirst);
   const PartitionId partition_id{++partition_count_};
+  constexpr std::array kArrows{"<->", "->", "<-"};
+  log_info("partition drops {} {} {}", list_names(first), kArrows.at(static_cast<size_t>(direction)),
+           default_side == Side::kSecond ? "others" : list_names(second));
   partitions_.emplace(partition_id, std::move(partition));
   return partition_id;
 }

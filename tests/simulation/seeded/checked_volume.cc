@@ -1,0 +1,140 @@
+#include "simulation/seeded/checked_volume.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "replication/epoch.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using Kind = HistoryOperation::Kind;
+
+int64_t to_history_time(TimePoint time) { return time.time_since_epoch().count(); }
+
+bool has_sector_value(const StoredWrite& write, uint64_t block, uint64_t sector_in_block, uint64_t value) {
+  if (!write.blocks.overlaps({block, block + 1})) return false;
+  if (write.sector_values.empty()) return value == 0;
+  return write.sector_values[(block - write.blocks.begin) * kSectorsPerBlock + sector_in_block] == value;
+}
+
+}  // namespace
+
+CheckedVolume::CheckedVolume(RunContext& context, PoolId pool_id)
+    : context_(context),
+      pool_id_(pool_id),
+      layout_(context.control_plane.get_layouts().at(pool_id).volumes(0)),
+      map_(client::VolumeMap::create(layout_).value()) {}
+
+Task<Status> CheckedVolume::run_request(SimulatedGateway& gateway, TenantRequest request) {
+  const auto volume = co_await gateway.get_open_volume(context_.pools.at(pool_id_).name, kDefaultVolumeName);
+  if (!volume.ok()) co_return volume.status();
+  HistoryOperation operation{
+      .first_sector = request.first_sector,
+      .values = std::vector(request.sector_count, request.type == TenantRequest::Type::kWrite ? ++last_value_ : 0),
+      .start_time = to_history_time(context_.simulation.get_time()),
+      .client = gateway.get_process().get_name()};
+  if (request.is_write()) co_return co_await run_write(**volume, std::move(operation));
+  if (request.type == TenantRequest::Type::kRead) co_return co_await run_read(**volume, std::move(operation));
+  co_return co_await run_allocation_query(**volume, std::move(operation));
+}
+
+void CheckedVolume::check_history() const {
+  const Status status = check_linearizability(history_);
+  FEDPOOL_CHECK(status.ok(), "not linearizable: {}, {}", context_.pools.at(pool_id_).name, get_message(status));
+}
+
+Task<Status> CheckedVolume::run_read(client::Volume& volume, HistoryOperation operation) {
+  const uint64_t offset = context_.codec.get_offset(operation.first_sector);
+  const Result<Buffer> data = co_await volume.read(offset, get_length(operation));
+  if (!data.ok()) co_return data.status();
+  FEDPOOL_CHECK(context_.codec.decode_sectors(operation.first_sector, *data, operation.values),
+                "malformed data: {} read bytes at offset={} that no request wrote", operation.client, offset);
+  FEDPOOL_COVER("workload.read");
+  record_operation(std::move(operation));
+  co_return absl::OkStatus();
+}
+
+// A zero extent counts as a read of zeros.
+Task<Status> CheckedVolume::run_allocation_query(client::Volume& volume, HistoryOperation operation) {
+  uint64_t offset = context_.codec.get_offset(operation.first_sector);
+  const auto extents = co_await volume.get_allocation(offset, get_length(operation));
+  if (!extents.ok()) co_return extents.status();
+  for (const client::AllocationExtent& extent : *extents) {
+    offset += extent.length;
+    operation.values.clear();
+    while (context_.codec.get_offset(operation.first_sector + operation.values.size()) < offset) {
+      operation.values.push_back(0);
+    }
+    if (extent.is_zero) record_operation(operation);
+    operation.first_sector += operation.values.size();
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation operation) {
+  operation.kind = Kind::kIndeterminateWrite;
+  const absl::Cleanup record_on_exit = [&] { record_operation(std::move(operation)); };
+  const uint64_t offset = context_.codec.get_offset(operation.first_sector);
+  Task<Status> write =
+      operation.values.front() == 0
+          ? volume.write_zeroes(offset, get_length(operation), connection_)
+          : volume.write(offset, context_.codec.encode_sectors(operation.first_sector, operation.values), connection_);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write);
+  FEDPOOL_COVER("workload.acknowledged_write");
+  operation.kind = Kind::kWrite;
+  for (uint64_t sector = operation.first_sector; sector < operation.first_sector + operation.values.size();
+       sector = round_up(sector + 1, kSectorsPerBlock)) {
+    FEDPOOL_CHECK(is_replicated(operation, sector), "under-replicated write: {} acknowledged value={} of sector={}",
+                  operation.client, operation.values.front(), sector);
+  }
+  co_return absl::OkStatus();
+}
+
+void CheckedVolume::record_operation(HistoryOperation operation) {
+  if (operation.kind == Kind::kIndeterminateWrite) FEDPOOL_COVER("workload.indeterminate_write");
+  // A request that starts after a write has failed belongs to a later epoch.
+  if (operation.kind != Kind::kIndeterminateWrite || context_.scenario.is_single_failure) {
+    operation.end_time = to_history_time(context_.simulation.get_time());
+  }
+  const uint64_t first_block = operation.first_sector / kSectorsPerBlock;
+  const client::ShardRange location = map_block(first_block);
+  log_debug("{} {} {}: start_time={} first_block={} (shard {} block {}) sector_count={} first_value={}",
+            operation.client, context_.pools.at(pool_id_).name, operation.get_kind_name(), operation.start_time,
+            first_block, location.shard_index, location.blocks.begin, operation.values.size(), operation.values[0]);
+  history_.push_back(std::move(operation));
+}
+
+uint64_t CheckedVolume::get_length(const HistoryOperation& operation) const {
+  return context_.codec.get_offset(operation.first_sector + operation.values.size()) -
+         context_.codec.get_offset(operation.first_sector);
+}
+
+// Looks for one version with the written value on enough members of its config. A leaving replica does not count.
+bool CheckedVolume::is_replicated(const HistoryOperation& write, uint64_t sector) const {
+  const auto [shard_index, blocks] = map_block(sector / kSectorsPerBlock);
+  std::map<Version, std::set<std::string_view>> racks_by_version;
+  for (const SimulatedServer& server : context_.cluster.get_servers()) {
+    const std::vector<StoredWrite>& writes = context_.durability.get_writes(server.get_name());
+    for (auto stored = writes.rbegin(); stored != writes.rend(); ++stored) {
+      if (to_history_time(stored->completion_time) < write.start_time) break;
+      if (stored->object_id.volume_id != VolumeId{layout_.volume_id()} ||
+          !has_sector_value(*stored, blocks.begin, sector % kSectorsPerBlock, write.values.front())) {
+        continue;
+      }
+      const replication::ShardQuorum* quorum = context_.control_plane.find_config(
+          pool_id_, shard_index, replication::get_config_number(stored->version.epoch));
+      const auto index = quorum == nullptr ? std::nullopt : quorum->find_member(stored->object_id.grant_id);
+      if (!index || !(quorum->get_next_replicas() | quorum->get_standbys())[*index]) continue;
+      std::set<std::string_view>& racks = racks_by_version[stored->version];
+      racks.insert(server.get_rack());
+      const proto::ShardConfig& config = quorum->get_config();
+      if (racks.size() >= (config.next_replicas().empty() ? config.copies() : config.next_replicas_size())) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace fedpool::simulation

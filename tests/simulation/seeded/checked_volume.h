@@ -1,0 +1,53 @@
+#pragma once
+
+#include "client/volume_map.h"
+#include "simulation/seeded/run_context.h"
+
+namespace fedpool::simulation {
+
+struct TenantRequest {
+  enum class Type { kRead, kGetAllocation, kWrite, kWriteZeroes };
+
+  Type type = Type::kRead;
+  uint64_t first_sector = 0;
+  uint64_t sector_count = 0;
+
+  static TenantRequest cover_blocks(Type type, BlockRange blocks) {
+    return {type, blocks.begin * kSectorsPerBlock, blocks.size() * kSectorsPerBlock};
+  }
+  [[nodiscard]] bool is_write() const { return type == Type::kWrite || type == Type::kWriteZeroes; }
+};
+
+// Sends requests to the default volume of a pool, and records their history. Checks at once that a read returns
+// well-formed data, and that an acknowledged write is durable in as many racks as its shard has copies.
+class CheckedVolume {
+ public:
+  CheckedVolume(RunContext& context, PoolId pool_id);
+
+  // May be cancelled.
+  Task<Status> run_request(SimulatedGateway& gateway, TenantRequest request);
+  void check_history() const;
+
+  [[nodiscard]] PoolId get_pool_id() const { return pool_id_; }
+  // The size at construction.
+  [[nodiscard]] uint64_t get_block_count() const { return map_.get_size_bytes() / kBlockBytes; }
+  [[nodiscard]] client::ShardRange map_block(uint64_t block) const { return map_.map_stripe({block, block + 1}); }
+
+ private:
+  Task<Status> run_read(client::Volume& volume, HistoryOperation operation);
+  Task<Status> run_allocation_query(client::Volume& volume, HistoryOperation operation);
+  Task<Status> run_write(client::Volume& volume, HistoryOperation operation);
+  void record_operation(HistoryOperation operation);
+  [[nodiscard]] uint64_t get_length(const HistoryOperation& operation) const;
+  [[nodiscard]] bool is_replicated(const HistoryOperation& write, uint64_t sector) const;
+
+  RunContext& context_;
+  PoolId pool_id_;
+  proto::VolumeLayout layout_;
+  client::VolumeMap map_;
+  TenantConnection connection_;
+  uint64_t last_value_ = 0;
+  std::vector<HistoryOperation> history_;
+};
+
+}  // namespace fedpool::simulation

@@ -1,0 +1,120 @@
+#include "simulation/seeded/control_plane_monitor.h"
+
+#include <set>
+
+#include "base/log.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using MemberField = google::protobuf::RepeatedPtrField<proto::ShardMember>;
+
+void check_ledger(SimulatedServer& server, const proto::Bid& first_bid) {
+  constexpr double kRoundingTolerance = 1e-6;
+  uint64_t granted_bytes = 0;
+  double granted_iops = 0;
+  for (const auto& [grant_id, grant] : server.get_instance()->get_ledger().get_grants()) {
+    if (grant.is_standby()) continue;
+    granted_bytes += grant.capacity_bytes();
+    granted_iops += grant.iops();
+  }
+  const uint64_t limit_bytes =
+      std::min(first_bid.sellable_bytes(), server.get_instance()->get_store().get_capacity_bytes());
+  const double limit_iops = std::min(first_bid.sellable_iops(), server.get_options().profile.iops);
+  FEDPOOL_CHECK(granted_bytes <= limit_bytes && granted_iops <= limit_iops + kRoundingTolerance,
+                "overcommit: {} has granted {} of {} bytes and {} of {} IOPS", server.get_name(), granted_bytes,
+                limit_bytes, granted_iops, limit_iops);
+}
+
+bool has_distinct_racks(const MemberField& members) {
+  std::set<std::string_view> racks;
+  for (const proto::ShardMember& member : members) racks.insert(member.server().rack());
+  return std::ssize(racks) == members.size();
+}
+
+std::string describe_members(const MemberField& members) {
+  std::string text;
+  for (const proto::ShardMember& member : members) {
+    text += fmt::format("{}{}@{}", text.empty() ? "" : ",", member.server().name(), member.joined_number());
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string describe_config(const proto::ShardConfig& config) {
+  return fmt::format("pool_id={:016x} shard_index={} number={} converged_number={} replicas={} next={} standbys={}",
+                     config.pool_id(), config.shard_index(), config.number(), config.converged_number(),
+                     describe_members(config.replicas()), describe_members(config.next_replicas()),
+                     describe_members(config.standbys()));
+}
+
+ControlPlaneMonitor::ControlPlaneMonitor(SimulatedCluster& cluster)
+    : cluster_(cluster), config_committed_(cluster.get_simulation()) {
+  cluster.get_simulation().set_step_observer([this](SimulatedProcess& process) {
+    SimulatedServer* server = cluster_.find_server(process.get_name());
+    if (server != nullptr && server->is_serving()) check_server(*server);
+  });
+}
+
+ControlPlaneMonitor::~ControlPlaneMonitor() { cluster_.get_simulation().set_step_observer({}); }
+
+void ControlPlaneMonitor::add_pool(PoolId pool_id) { record_layout(cluster_.get_pool_layout(pool_id)); }
+
+const replication::ShardQuorum* ControlPlaneMonitor::find_config(PoolId pool_id, uint32_t shard_index,
+                                                                 uint64_t number) const {
+  const auto position = configs_.find({pool_id, shard_index, number});
+  return position == configs_.end() ? nullptr : &position->second;
+}
+
+const replication::ShardQuorum& ControlPlaneMonitor::get_latest_config(PoolId pool_id, uint32_t shard_index) const {
+  return std::prev(configs_.upper_bound({pool_id, shard_index, UINT64_MAX}))->second;
+}
+
+void ControlPlaneMonitor::check_server(SimulatedServer& server) {
+  server::Server& instance = *server.get_instance();
+  ServerView& view = view_by_process_[server.get_process().get_index()];
+  if (view.incarnation != instance.get_incarnation()) {
+    view = {.incarnation = instance.get_incarnation(), .first_bid = instance.get_ledger().get_bid()};
+  }
+  check_ledger(server, view.first_bid);
+  if (const auto* group = server.find_group(cluster_.get_directory_group_id())) check_leadership(*group, server);
+  for (const auto& [pool_id, newest_layout] : layouts_) {
+    const consensus::Group* group = server.find_group(consensus::GroupId{to_number(pool_id)});
+    if (group == nullptr) continue;
+    check_leadership(*group, server);
+    const uint64_t applied_index = group->get_applied_index();
+    if (std::exchange(view.applied_indices[pool_id], applied_index) == applied_index) continue;
+    if (std::optional<proto::PoolLayout> layout = instance.get_pool_layout(pool_id)) record_layout(*std::move(layout));
+  }
+}
+
+void ControlPlaneMonitor::check_leadership(const consensus::Group& group, const SimulatedServer& server) {
+  if (!group.is_leader()) return;
+  const auto* leader = leader_by_term_.try_emplace({group.get_id(), group.get_term()}, &server).first->second;
+  FEDPOOL_CHECK(leader == &server, "two leaders: {} and {} in term={}", leader->get_name(), server.get_name(),
+                group.get_term());
+}
+
+void ControlPlaneMonitor::record_layout(proto::PoolLayout layout) {
+  for (const proto::ShardConfig& config : layout.shards()) record_config(config);
+  proto::PoolLayout& newest = layouts_[PoolId{layout.pool_id()}];
+  if (layout.revision() > newest.revision()) newest = std::move(layout);
+}
+
+void ControlPlaneMonitor::record_config(const proto::ShardConfig& config) {
+  const auto [position, is_new] =
+      configs_.try_emplace({PoolId{config.pool_id()}, config.shard_index(), config.number()}, config);
+  if (is_new) {
+    log_info("committed {}", describe_config(config));
+    FEDPOOL_CHECK(has_distinct_racks(config.replicas()) && has_distinct_racks(config.next_replicas()),
+                  "replicas share a rack: {}", describe_config(config));
+    config_committed_.notify_all();
+  } else {
+    const proto::ShardConfig& known = position->second.get_config();
+    FEDPOOL_CHECK(known.SerializeAsString() == config.SerializeAsString(), "diverging configs: {} and {}",
+                  describe_config(known), describe_config(config));
+  }
+}
+
+}  // namespace fedpool::simulation

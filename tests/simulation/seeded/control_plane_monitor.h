@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "replication/quorum.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace fedpool::simulation {
+
+// Follows the committed state of the tested pools, and checks after every step of every server that
+// - its ledger has granted no more than it may sell;
+// - it does not lead a term that another server has led;
+// - its shard configs equal those with the same numbers on other servers, and have replicas in distinct racks.
+class ControlPlaneMonitor {
+ public:
+  explicit ControlPlaneMonitor(SimulatedCluster& cluster);
+  ~ControlPlaneMonitor();
+
+  void add_pool(PoolId pool_id);
+
+  // The newest layout of each added pool that any server has applied.
+  [[nodiscard]] const std::map<PoolId, proto::PoolLayout>& get_layouts() const { return layouts_; }
+  // Returns nullptr for a config that was replaced within the step that committed it.
+  [[nodiscard]] const replication::ShardQuorum* find_config(PoolId pool_id, uint32_t shard_index,
+                                                            uint64_t number) const;
+  [[nodiscard]] const replication::ShardQuorum& get_latest_config(PoolId pool_id, uint32_t shard_index) const;
+  // Notified when a new config is committed.
+  Condition& get_config_condition() { return config_committed_; }
+
+ private:
+  struct ServerView {
+    Incarnation incarnation{};
+    proto::Bid first_bid;
+    std::map<PoolId, uint64_t> applied_indices;
+  };
+
+  void check_server(SimulatedServer& server);
+  void check_leadership(const consensus::Group& group, const SimulatedServer& server);
+  void record_layout(proto::PoolLayout layout);
+  void record_config(const proto::ShardConfig& config);
+
+  SimulatedCluster& cluster_;
+  std::map<size_t, ServerView> view_by_process_;
+  std::map<PoolId, proto::PoolLayout> layouts_;
+  std::map<std::tuple<PoolId, uint32_t, uint64_t>, replication::ShardQuorum> configs_;
+  std::map<std::pair<consensus::GroupId, uint64_t>, const SimulatedServer*> leader_by_term_;
+  Condition config_committed_;
+};
+
+std::string describe_config(const proto::ShardConfig& config);
+
+}  // namespace fedpool::simulation

@@ -1,0 +1,161 @@
+#include "simulation/seeded/convergence.h"
+
+#include <fmt/format.h>
+
+#include "replication/config_transitions.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using consensus::GroupId;
+
+template <typename... Arguments>
+Status make_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return absl::UnavailableError(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+std::vector<GroupId> list_groups(const RunContext& context) {
+  std::vector<GroupId> group_ids{context.cluster.get_directory_group_id()};
+  for (const auto& [pool_id, pool] : context.pools) group_ids.push_back(GroupId{to_number(pool_id)});
+  return group_ids;
+}
+
+Status check_group(RunContext& context, GroupId group_id) {
+  const SimulatedServer* leader = context.cluster.find_leader(group_id);
+  if (leader == nullptr) return make_error("no leader: group_id={:x}", to_number(group_id));
+  const consensus::Group& leader_group = *leader->find_group(group_id);
+  for (const proto::ServerRef& voter : leader_group.get_voters()) {
+    const SimulatedServer& server = context.cluster.get_server(voter.name());
+    const consensus::Group* group = server.find_group(group_id);
+    if (group == nullptr || server.get_instance()->get_ref().server_id() != voter.server_id() || !group->get_leader() ||
+        group->get_term() != leader_group.get_term() ||
+        group->get_applied_index() != leader_group.get_applied_index()) {
+      return make_error("lagging voter: {} in group_id={:x}", voter.name(), to_number(group_id));
+    }
+  }
+  return absl::OkStatus();
+}
+
+Status check_shard(RunContext& context, const proto::ShardConfig& config) {
+  if (replication::is_sync_pending(config) || std::cmp_not_equal(config.replicas_size(), config.copies())) {
+    return make_error("unconverged shard: {}", describe_config(config));
+  }
+  for (const auto* members : {&config.replicas(), &config.standbys()}) {
+    for (const proto::ShardMember& member : *members) {
+      const std::optional<replication::ReplicaStatus> status = find_member_status(context, member);
+      if (!status || status->config_number != config.number() || !status->is_current || status->needs_sync) {
+        return make_error("stale member: {} of {}", member.server().name(), describe_config(config));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+Status check_pool_health(RunContext& context, PoolId pool_id, const PoolOptions& pool) {
+  const proto::PoolStatus status = context.cluster.get_pool_status(pool_id);
+  if (status.target().SerializeAsString() != pool.to_target().SerializeAsString()) {
+    return make_error("stale target: {}", pool.name);
+  }
+  if (status.state() != proto::POOL_STATE_HEALTHY) {
+    return make_error("unhealthy pool: {}: {}", pool.name, fmt::join(status.reasons(), "; "));
+  }
+  uint64_t granted_bytes = 0;
+  for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
+    if (config.copies() != pool.copy_count) return make_error("wrong copy count: {}", describe_config(config));
+    for (const proto::ShardMember& replica : config.replicas()) {
+      const auto& grants =
+          context.cluster.get_server(replica.server().name()).get_instance()->get_ledger().get_grants();
+      const auto grant = grants.find(GrantId{replica.grant_id()});
+      if (grant == grants.end()) return make_error("replica without a grant: {}", describe_config(config));
+      granted_bytes += grant->second.capacity_bytes();
+    }
+  }
+  if (granted_bytes >= pool.capacity_bytes * pool.copy_count) return absl::OkStatus();
+  return make_error("insufficient grants: {} has granted_bytes={}", pool.name, granted_bytes);
+}
+
+// Returns the layout of the tested pool that has `grant` in the latest config of its shard.
+const proto::PoolLayout* find_grant_user(const RunContext& context, const proto::Grant& grant) {
+  const PoolId pool_id{grant.pool_id()};
+  if (!context.pools.contains(pool_id)) return nullptr;
+  const proto::PoolLayout& layout = context.control_plane.get_layouts().at(pool_id);
+  for (const proto::ShardConfig& config : layout.shards()) {
+    const replication::ShardQuorum& quorum = context.control_plane.get_latest_config(pool_id, config.shard_index());
+    if (quorum.find_member(GrantId{grant.grant_id()})) return &layout;
+  }
+  return nullptr;
+}
+
+Status check_storage_leaks(const RunContext& context, const SimulatedServer& server) {
+  const store::Store& store = server.get_instance()->get_store();
+  uint64_t used_bytes = 0;
+  for (const auto& [grant_id, grant] : server.get_instance()->get_ledger().get_grants()) {
+    const proto::PoolLayout* layout = find_grant_user(context, grant);
+    if (layout == nullptr) {
+      return make_error("leaked grant: {} has grant_id={:016x} of pool_id={:016x} shard_index={}", server.get_name(),
+                        grant.grant_id(), grant.pool_id(), grant.shard_index());
+    }
+    for (const VolumeId volume_id : store.list_volumes(grant_id)) {
+      if (std::none_of(layout->volumes().begin(), layout->volumes().end(),
+                       [&](const auto& volume) { return VolumeId{volume.volume_id()} == volume_id; })) {
+        return make_error("leaked volume: {} has volume_id={}", server.get_name(), to_number(volume_id));
+      }
+    }
+    used_bytes += store.get_used_bytes(grant_id);
+  }
+  for (const GrantId grant_id : store.list_grants()) {
+    if (server.get_instance()->get_ledger().get_grants().contains(grant_id)) continue;
+    return make_error("leaked object: {} has grant_id={:016x}", server.get_name(), to_number(grant_id));
+  }
+  if (store.get_used_bytes() == used_bytes) return absl::OkStatus();
+  return make_error("leaked blocks: {} uses {} bytes instead of {}", server.get_name(), store.get_used_bytes(),
+                    used_bytes);
+}
+
+Status check_group_leaks(RunContext& context, const SimulatedServer& server) {
+  size_t expected_count = 0;
+  for (const GroupId group_id : list_groups(context)) {
+    const auto voters = context.cluster.find_leader(group_id)->find_group(group_id)->get_voters();
+    expected_count += std::ranges::count(voters, server.get_name(), &proto::ServerRef::name);
+  }
+  const size_t group_count = server.get_instance()->get_group_host().get_group_count();
+  if (group_count == expected_count) return absl::OkStatus();
+  return make_error("leaked group: {} has {} groups and votes in {}", server.get_name(), group_count, expected_count);
+}
+
+}  // namespace
+
+std::optional<replication::ReplicaStatus> find_member_status(RunContext& context, const proto::ShardMember& member) {
+  const SimulatedServer& server = context.cluster.get_server(member.server().name());
+  if (!server.is_serving() || server.get_instance()->get_incarnation() != Incarnation{member.incarnation()}) {
+    return std::nullopt;
+  }
+  return server.get_instance()->get_replica_host().get_status(GrantId{member.grant_id()});
+}
+
+Status check_recovery(RunContext& context) {
+  for (SimulatedServer* server : context.list_servers()) {
+    if (!server->is_serving() || server->get_device().get_options().fails_reads) {
+      return make_error("failed server: {}", server->get_name());
+    }
+  }
+  for (const GroupId group_id : list_groups(context)) FEDPOOL_RETURN_IF_ERROR(check_group(context, group_id));
+  for (const auto& [pool_id, pool] : context.pools) {
+    for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
+      FEDPOOL_RETURN_IF_ERROR(check_shard(context, config));
+    }
+  }
+  return absl::OkStatus();
+}
+
+Status check_final_state(RunContext& context) {
+  FEDPOOL_RETURN_IF_ERROR(check_recovery(context));
+  for (const auto& [pool_id, pool] : context.pools) FEDPOOL_RETURN_IF_ERROR(check_pool_health(context, pool_id, pool));
+  for (const SimulatedServer* server : context.list_servers()) {
+    FEDPOOL_RETURN_IF_ERROR(check_storage_leaks(context, *server));
+    FEDPOOL_RETURN_IF_ERROR(check_group_leaks(context, *server));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace fedpool::simulation

@@ -1,0 +1,148 @@
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "simulation/seeded/convergence.h"
+#include "simulation/seeded/fault.h"
+#include "simulation/seeded/random_choices.h"
+#include "store/geometry.h"
+
+namespace fedpool::simulation {
+namespace {
+
+// Returns whether the fault model lets `server` lose data now, and if so records that it does.
+bool try_damage_disk(RunContext& context, SimulatedServer& server) {
+  if (context.scenario.allows_single_copy) return false;
+  if (context.damaged_server != nullptr && context.damaged_server != &server &&
+      (context.has_latent_corruption || !check_recovery(context).ok())) {
+    return false;
+  }
+  log_info("damaging the disk of {}", server.get_name());
+  context.damaged_server = &server;
+  context.durability.record_disk_damage(server.get_name());
+  return true;
+}
+
+Task<> replace_disk(Fault fault, DiskImage image) {
+  fault.server.crash(CrashKind::kPowerLoss);
+  fault.server.get_device().restore_image(std::move(image));
+  co_await fault.wait_for_end();
+  restart_server(fault.server);
+}
+
+Task<> install_empty_disk(Fault fault) {
+  if (!try_damage_disk(fault.context, fault.server)) co_return;
+  FEDPOOL_COVER("disk.erased");
+  fault.context.has_latent_corruption = false;
+  co_await replace_disk(fault, {});
+}
+
+Task<> install_old_disk(Fault fault) {
+  RunContext& context = fault.context;
+  DiskImage snapshot = fault.server.get_device().get_image();
+  const bool is_snapshot_corrupt = context.has_latent_corruption && context.damaged_server == &fault.server;
+  co_await sleep_for(context.simulation, draw_log_uniform(context.random, 5ms, context.scenario.max_fault_duration));
+  if (!try_damage_disk(context, fault.server)) co_return;
+  FEDPOOL_COVER("disk.rolled_back");
+  context.has_latent_corruption = is_snapshot_corrupt;
+  co_await replace_disk(fault, std::move(snapshot));
+}
+
+Task<> corrupt_disk(Fault fault) {
+  if (!try_damage_disk(fault.context, fault.server)) co_return;
+  FEDPOOL_COVER("disk.corrupted");
+  fault.context.has_latent_corruption = true;
+  Random& random = fault.context.random;
+  SimulatedDevice& device = fault.server.get_device();
+  const uint64_t first_block =
+      random.draw_bool(0.7) ? store::compute_geometry(device.get_size_bytes()).data.address : 0;
+  const double probability = draw_value(random, {0.02, 0.3, 1.0});
+  for (const uint64_t block : device.get_image().list_nonzero_blocks()) {
+    if (block >= first_block && random.draw_bool(probability)) device.corrupt_bytes(block * kBlockBytes, kBlockBytes);
+  }
+}
+
+template <bool DeviceOptions::* kFlag>
+Task<> fail_operations(Fault fault) {
+  fault.server.get_device().get_options().*kFlag = true;
+  co_await fault.wait_for_end();
+  fault.server.get_device().get_options().*kFlag = false;
+}
+
+Task<> fail_reads(Fault fault) {
+  if (try_damage_disk(fault.context, fault.server)) co_await fail_operations<&DeviceOptions::fails_reads>(fault);
+}
+
+Task<> stall_disk(Fault fault) {
+  fault.server.get_device().set_stalled(true);
+  co_await fault.wait_for_end();
+  fault.server.get_device().set_stalled(false);
+}
+
+Task<> slow_down_disk(Fault fault) {
+  Duration& max_latency = fault.server.get_device().get_options().max_latency;
+  max_latency = draw_log_uniform(fault.context.random, 2ms, 500ms);
+  co_await fault.wait_for_end();
+  max_latency = fault.server.get_options().profile.latency;
+}
+
+// Occupies the free space with blocks of a grant that does not exist. After a crash, the server must delete them.
+Task<> occupy_free_space(Fault fault) {
+  constexpr store::ObjectId kFiller{GrantId{1}, VolumeId{1}};
+  store::Store& store = fault.server.get_instance()->get_store();
+  const Buffer zeros = Buffer::allocate_zeroed(store::kMaxTransferBlocks * kBlockBytes);
+  const uint32_t checksum = compute_crc32c(zeros.get_slice(0, kBlockBytes));
+  for (uint64_t first_block = 0, block_count = store::kMaxTransferBlocks; block_count > 0;) {
+    const Status status = co_await store.write_blocks({.object_id = kFiller,
+                                                       .blocks = {first_block, first_block + block_count},
+                                                       .version = {1, 1},
+                                                       .data = zeros.get_slice(0, block_count * kBlockBytes),
+                                                       .checksums = BlockChecksums(block_count, checksum)});
+    first_block += block_count;
+    if (!status.ok()) block_count /= 2;
+  }
+  fault.context.fault_changed.notify_all();
+  co_await sleep_for(fault.server.get_process(), fault.duration);
+  (co_await store.discard_blocks(kFiller, kMaxVersion)).IgnoreError();
+}
+
+Task<> fill_disk(Fault fault) {
+  if (!fault.server.is_serving() || !fault.server.get_tasks().is_empty()) co_return;
+  fault.server.get_tasks().spawn(occupy_free_space(fault));
+  while (!fault.server.get_tasks().is_empty()) co_await sleep_for(fault.context.simulation, 100ms);
+}
+
+}  // namespace
+
+Task<> supervise_servers(RunContext& context) {
+  while (true) {
+    co_await sleep_for(context.simulation, context.random.add_jitter(500ms));
+    for (SimulatedServer* server : context.list_servers()) {
+      const Status& status = server->get_exit_status();
+      if (status.ok() || !server->get_process().is_crashed()) continue;
+      if (get_message(status).find("simulated device") == std::string::npos) {
+        FEDPOOL_CHECK(server == context.damaged_server, "unexpected exit: {}: {}", server->get_name(),
+                      status.ToString());
+        FEDPOOL_COVER("disk.replaced_after_corruption");
+        server->get_device().restore_image({});
+        context.has_latent_corruption = false;
+      }
+      server->start();
+    }
+  }
+}
+
+std::vector<FaultKind> list_disk_faults() {
+  using enum FaultScope;
+  return {
+      {"empty_disk", kOneServer, install_empty_disk},
+      {"old_disk", kOneServer, install_old_disk},
+      {"corruption", kOneServer, corrupt_disk},
+      {"failed_reads", kOneServer, fail_reads},
+      {"failed_writes", kOneServer, fail_operations<&DeviceOptions::fails_writes>},
+      {"failed_syncs", kOneServer, fail_operations<&DeviceOptions::fails_syncs>},
+      {"stalled_disk", kOneServer, stall_disk},
+      {"slow_disk", kOneServer, slow_down_disk},
+      {"full_disk", kOneServer, fill_disk},
+  };
+}
+
+}  // namespace fedpool::simulation

@@ -1,0 +1,85 @@
+#include "simulation/seeded/durability_monitor.h"
+
+#include "replication/replica_service.h"
+
+namespace fedpool::simulation {
+
+using store::ObjectId;
+
+class DurabilityMonitor::RecordingStore final : public store::BlockStore {
+ public:
+  RecordingStore(const Simulation& simulation, const SectorCodec& codec, Disk& disk, store::BlockStore& store)
+      : simulation_(simulation), codec_(codec), disk_(disk), store_(store) {}
+
+  Task<Status> write_blocks(store::BlockWrite write) override {
+    StoredWrite record{write.object_id, write.blocks, write.version};
+    for (uint64_t sector = 0; codec_.get_offset(sector) < write.data.size(); ++sector) {
+      record.sector_values.push_back(SectorCodec::peek_value(write.data.data() + codec_.get_offset(sector)));
+    }
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await store_.write_blocks(std::move(write)));
+    record.completion_time = simulation_.get_time();
+    disk_.writes.push_back(std::move(record));
+    co_return absl::OkStatus();
+  }
+
+  Task<Result<store::BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) override {
+    Result<store::BlockData> data = co_await store_.read_blocks(object_id, blocks);
+    FEDPOOL_CHECK(disk_.is_damaged || !absl::IsDataLoss(data.status()), "corrupt block: on the intact disk of {}: {}",
+                  disk_.server_name, get_message(data.status()));
+    co_return data;
+  }
+
+  Task<Status> discard_blocks(ObjectId object_id, Version through) override {
+    Version& discarded_version = disk_.discarded_versions[object_id];
+    discarded_version = std::max(discarded_version, through);
+    return store_.discard_blocks(object_id, through);
+  }
+
+  ExtentList list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
+                          size_t max_count) const override {
+    return store_.list_extents(object_id, blocks, versions, max_count);
+  }
+  uint64_t get_digest(ObjectId object_id, BlockRange blocks) const override {
+    return store_.get_digest(object_id, blocks);
+  }
+  Version get_watermark(ObjectId object_id) const override { return store_.get_watermark(object_id); }
+  std::vector<GrantId> list_grants() const override { return store_.list_grants(); }
+  std::vector<VolumeId> list_volumes(GrantId grant_id) const override { return store_.list_volumes(grant_id); }
+  uint64_t get_capacity_bytes() const override { return store_.get_capacity_bytes(); }
+  uint64_t get_used_bytes() const override { return store_.get_used_bytes(); }
+  uint64_t get_used_bytes(GrantId grant_id) const override { return store_.get_used_bytes(grant_id); }
+
+ private:
+  const Simulation& simulation_;
+  const SectorCodec& codec_;
+  Disk& disk_;
+  store::BlockStore& store_;
+};
+
+void DurabilityMonitor::attach_server(server::ServerOptions& options) {
+  Disk& disk = disks_[options.name];
+  disk.server_name = options.name;
+  options.factories.make_replica_host = [this, &disk](Runtime& runtime, rpc::Endpoint& endpoint,
+                                                      store::BlockStore& store, auto&&... arguments) {
+    if (!disk.is_damaged) check_recovered_store(disk, store);
+    const Simulation& simulation = static_cast<SimulatedProcess&>(runtime).get_simulation();
+    disk.recording_store = std::make_unique<RecordingStore>(simulation, codec_, disk, store);
+    return replication::make_replica_host(runtime, endpoint, *disk.recording_store, arguments...);
+  };
+}
+
+void DurabilityMonitor::record_disk_damage(const std::string& server_name) { disks_.at(server_name).is_damaged = true; }
+
+void DurabilityMonitor::check_recovered_store(Disk& disk, const store::BlockStore& store) {
+  for (const StoredWrite& write : disk.writes) {
+    if (write.version <= disk.discarded_versions[write.object_id]) continue;
+    uint64_t block_count = 0;
+    for (const Extent& extent : store.list_extents(write.object_id, write.blocks, {}, SIZE_MAX)) {
+      if (extent.version >= write.version) block_count += extent.blocks.size();
+    }
+    FEDPOOL_CHECK(block_count == write.blocks.size(), "lost durable write: {} lacks version {:x}.{} of blocks [{}, {})",
+                  disk.server_name, write.version.epoch, write.version.sequence, write.blocks.begin, write.blocks.end);
+  }
+}
+
+}  // namespace fedpool::simulation

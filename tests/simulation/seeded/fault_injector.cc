@@ -1,0 +1,125 @@
+#include "simulation/seeded/fault_injector.h"
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "simulation/seeded/convergence.h"
+#include "simulation/seeded/random_choices.h"
+
+namespace fedpool::simulation {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+std::vector<FaultKind> list_fault_kinds() {
+  std::vector<FaultKind> kinds;
+  for (const auto list_kinds : {list_process_faults, list_network_faults, list_disk_faults, list_operator_actions}) {
+    std::ranges::copy(list_kinds(), std::back_inserter(kinds));
+  }
+  return kinds;
+}
+
+uint64_t& get_fault_counter(const FaultKind& kind) {
+  return test_hooks::get_coverage_counts()[fmt::format("fault.{}", kind.name)];
+}
+
+class FaultInjector {
+ public:
+  explicit FaultInjector(RunContext& context)
+      : context_(context),
+        scenario_(context.scenario),
+        simulation_(context.simulation),
+        random_(context.random),
+        end_time_(simulation_.get_time() + scenario_.fault_phase_duration) {}
+
+  Task<> run() {
+    using enum FaultScope;
+    const Duration interval = scenario_.mean_fault_interval;
+    tasks_.spawn(
+        run_schedule(draw_kinds({kOneServer, scenario_.is_single_failure ? kOneServer : kManyServers}), interval));
+    if (random_.draw_bool(0.7)) tasks_.spawn(run_schedule(draw_kinds({kGateway}), interval));
+    if (random_.draw_bool(0.7)) tasks_.spawn(run_schedule(draw_kinds({kOperator}), 3 * interval));
+    while (!tasks_.is_empty()) co_await sleep_for(simulation_, kPollInterval);
+  }
+
+ private:
+  // A run with few kinds combines them more often than a run with all kinds does (swarm testing).
+  std::vector<FaultKind> draw_kinds(const std::set<FaultScope>& scopes) {
+    std::vector<FaultKind> kinds = list_fault_kinds();
+    std::erase_if(kinds, [&](const FaultKind& kind) { return !scopes.contains(kind.scope); });
+    std::ranges::shuffle(kinds, random_);
+    kinds.resize(std::min<size_t>(kinds.size(), draw_value(random_, {1, 2, 3, 3, 5, 8, 100})));
+    return kinds;
+  }
+
+  Task<> run_schedule(std::vector<FaultKind> kinds, Duration mean_interval) {
+    while (co_await wait_for_next_fault(mean_interval)) {
+      const FaultKind kind = draw_element(random_, kinds);
+      if (kind.scope == FaultScope::kOneServer && scenario_.is_single_failure) {
+        co_await run_fault(kind);
+        while (simulation_.get_time() < end_time_ && !check_recovery(context_).ok()) {
+          co_await sleep_for(simulation_, kPollInterval);
+        }
+      } else if (kind.scope == FaultScope::kGateway) {
+        co_await run_fault(kind);
+      } else {
+        tasks_.spawn(run_fault(kind));
+      }
+    }
+  }
+
+  // Many faults closely follow a config change or another fault. Returns false at the end of the fault phase.
+  Task<bool> wait_for_next_fault(Duration mean_interval) {
+    const TimePoint time =
+        std::min(end_time_, simulation_.get_time() + simulation_.draw_duration(0s, 3 * mean_interval));
+    Condition no_trigger(simulation_);
+    Condition* const config_change = &context_.control_plane.get_config_condition();
+    co_await draw_value(random_, {&no_trigger, &no_trigger, config_change, &context_.fault_changed})->wait_until(time);
+    co_return simulation_.get_time() < end_time_;
+  }
+
+  Task<> run_fault(FaultKind kind) {
+    context_.fault_changed.notify_all();
+    co_await sleep_for(simulation_, draw_log_uniform(random_, 100us, 10ms));
+    const Fault fault{context_, draw_server(kind), draw_element(random_, context_.cluster.get_gateways()),
+                      draw_log_uniform(random_, draw_value(random_, {1ms, 300ms}), scenario_.max_fault_duration)};
+    log_info("fault {} starts: {} {} duration={} s", kind.name, fault.server.get_name(),
+             fault.gateway.get_process().get_name(), to_seconds(fault.duration));
+    ++get_fault_counter(kind);
+    TimePoint& gateway_fault_end_time = context_.gateway_fault_end_times[fault.gateway.get_process().get_index()];
+    if (kind.scope == FaultScope::kGateway) gateway_fault_end_time = TimePoint::max();
+    co_await kind.run(fault);
+    if (kind.scope == FaultScope::kGateway) gateway_fault_end_time = simulation_.get_time();
+    log_info("fault {} ends: {} {}", kind.name, fault.server.get_name(), fault.gateway.get_process().get_name());
+    context_.fault_changed.notify_all();
+  }
+
+  // Favors managers, replicas and the previous target.
+  SimulatedServer& draw_server(const FaultKind& kind) {
+    if (kind.scope == FaultScope::kOneServer && scenario_.is_single_failure && context_.has_latent_corruption) {
+      return *context_.damaged_server;
+    }
+    const auto& [pool_id, layout] = draw_element(random_, context_.control_plane.get_layouts());
+    const proto::ShardMember& replica = draw_element(random_, draw_element(random_, layout.shards()).replicas());
+    SimulatedServer* const replica_server = &context_.cluster.get_server(replica.server().name());
+    previous_server_ = draw_value<SimulatedServer*>(random_, {context_.cluster.find_manager(pool_id), replica_server,
+                                                              replica_server, previous_server_, nullptr, nullptr});
+    if (previous_server_ == nullptr) previous_server_ = &draw_element(random_, context_.cluster.get_servers());
+    return *previous_server_;
+  }
+
+  RunContext& context_;
+  const Scenario& scenario_;
+  Simulation& simulation_;
+  Random& random_;
+  TimePoint end_time_;
+  SimulatedServer* previous_server_ = nullptr;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<> inject_faults(RunContext& context) { co_await FaultInjector(context).run(); }
+
+void register_fault_counters() { std::ranges::for_each(list_fault_kinds(), get_fault_counter); }
+
+}  // namespace fedpool::simulation

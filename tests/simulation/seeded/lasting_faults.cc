@@ -1,0 +1,107 @@
+#include "simulation/seeded/lasting_faults.h"
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "simulation/seeded/convergence.h"
+#include "simulation/seeded/fault.h"
+#include "simulation/seeded/random_choices.h"
+
+namespace fedpool::simulation {
+namespace {
+
+std::vector<SimulatedServer*> draw_servers(RunContext& context, size_t max_count) {
+  std::vector<SimulatedServer*> servers = context.list_servers();
+  std::ranges::shuffle(servers, context.random);
+  servers.resize(draw_between(context.random, 1, max_count));
+  return servers;
+}
+
+void silence_server(RunContext& context, SimulatedServer& server) {
+  log_info("silencing {}", server.get_name());
+  if (context.random.draw_bool(0.5)) {
+    server.crash(draw_value(context.random, {CrashKind::kKill, CrashKind::kPowerLoss}));
+  } else if (context.random.draw_bool(0.5)) {
+    server.pause();
+  } else {
+    context.cluster.get_network().isolate({&server.get_process()});
+  }
+}
+
+bool has_majority(RunContext& context, const SimulatedGateway& gateway, const proto::ShardConfig& config) {
+  const auto count_members = [&](const auto& members, bool must_be_current) {
+    return std::count_if(members.begin(), members.end(), [&](const proto::ShardMember& member) {
+      const auto status = find_member_status(context, member);
+      const SimulatedProcess& process = context.cluster.get_server(member.server().name()).get_process();
+      return status && (status->is_current || !must_be_current) &&
+             context.cluster.get_network().is_reachable(gateway.get_process(), process);
+    });
+  };
+  auto voters = config.replicas();
+  if (voters.size() % 2 == 0 && config.is_standby_voter()) *voters.Add() = config.standbys(0);
+  return 2 * count_members(voters, true) > voters.size() &&
+         (config.next_replicas().empty() ||
+          2 * count_members(config.next_replicas(), false) > config.next_replicas_size());
+}
+
+void check_majority_read(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {
+  const auto get_config = [&] {
+    return context.control_plane.get_latest_config(volume.get_pool_id(), volume.map_block(block).shard_index)
+        .get_config();
+  };
+  if (!has_majority(context, gateway, get_config())) return;
+  FEDPOOL_COVER("lasting.majority_read");
+  if (context.cluster.find_manager(volume.get_pool_id()) == nullptr) FEDPOOL_COVER("lasting.read_without_manager");
+  const Status status = context.cluster.run_task(
+      volume.run_request(gateway, TenantRequest::cover_blocks(TenantRequest::Type::kRead, {block, block + 1})));
+  FEDPOOL_CHECK(status.ok(), "unreadable with a majority: {} on {}: {}", status.ToString(),
+                gateway.get_process().get_name(), describe_config(get_config()));
+}
+
+}  // namespace
+
+void check_majority_reads(RunContext& context, std::list<Workload>& workloads) {
+  const std::vector<SimulatedServer*> servers = draw_servers(context, context.list_servers().size() * 2 / 3);
+  for (SimulatedServer* server : servers) silence_server(context, *server);
+  context.cluster.advance_time(draw_log_uniform(context.random, 100ms, 5s));
+  SimulatedGateway& gateway = context.random.draw_bool(0.5)
+                                  ? context.cluster.add_gateway()
+                                  : draw_element(context.random, context.cluster.get_gateways());
+  for (Workload& workload : workloads) {
+    for (const BlockRange range : workload.get_hot_ranges()) {
+      for (uint64_t block = range.begin; block < range.end; ++block) {
+        check_majority_read(context, gateway, workload.get_volume(), block);
+      }
+    }
+  }
+  log_info("restoring the silenced servers");
+  context.cluster.get_network().heal_all();
+  for (SimulatedServer* server : servers) {
+    server->resume();
+    restart_server(*server);
+  }
+}
+
+void replace_lost_servers(RunContext& context) {
+  constexpr Duration kRemovalTimeout = 120s;
+  size_t min_copy_count = replication::kMaxCopies;
+  for (const auto& [pool_id, pool] : context.pools) min_copy_count = std::min<size_t>(min_copy_count, pool.copy_count);
+  if (min_copy_count == 1 || context.has_latent_corruption) return;
+  const std::vector<SimulatedServer*> servers = draw_servers(context, min_copy_count - 1);
+  for (SimulatedServer* server : servers) {
+    log_info("destroying {}", server->get_name());
+    server->crash(CrashKind::kPowerLoss);
+    context.removed_server_names.insert(server->get_name());
+  }
+  for (const SimulatedServer* server : servers) {
+    FEDPOOL_COVER("lasting.server_removed");
+    context.cluster.add_server(server->get_rack());
+    const TimePoint deadline = context.simulation.get_time() + kRemovalTimeout;
+    for (Status status = absl::UnavailableError(""); !status.ok();) {
+      FEDPOOL_CHECK(context.simulation.get_time() < deadline, "failed removal: {}", status.ToString());
+      context.cluster.advance_time(context.random.add_jitter(1s));
+      status = context.cluster.run_task(context.cluster.get_admin().remove_server(server->get_name()));
+    }
+  }
+}
+
+}  // namespace fedpool::simulation

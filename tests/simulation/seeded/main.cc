@@ -1,0 +1,86 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "base/test_hooks.h"
+#include "simulation/seeded/fault_injector.h"
+#include "simulation/seeded/seed_run.h"
+#include "simulation/seeded/seed_runner.h"
+
+namespace fedpool::simulation {
+namespace {
+
+bool simulate_seeds(const RunnerOptions& options) {
+  const RunTotals totals = run_seeds(options, [](uint64_t seed, std::string_view output) {
+    fmt::print("seed {} failed ({}): {}", seed, describe_scenario(draw_scenario(seed)), output);
+    return true;
+  });
+  size_t covered_count = 0;
+  for (const auto& [name, count] : totals.coverage_counts) {
+    fmt::print("{:>14} {}\n", count, name);
+    if (count > 0) ++covered_count;
+  }
+  if (totals.failure_count > 0) fmt::print("replay a seed with: FEDPOOL_LOG=debug fedpool_simulate --replay SEED\n");
+  fmt::print(
+      "seeds={} failed={} replayed={} covered={}/{} events={} simulated_hours={:.1f} cpu_seconds_per_seed={:.3f}\n",
+      totals.seed_count, totals.failure_count, totals.replay_count, covered_count, totals.coverage_counts.size(),
+      totals.event_count, totals.simulated_seconds / 3600, totals.cpu_seconds / totals.seed_count);
+  return totals.failure_count == 0;
+}
+
+// Enables one bug at a time, and runs seeds until one fails.
+bool find_planted_bugs(const RunnerOptions& options) {
+  size_t caught_count = 0;
+  for (auto& [name, is_enabled] : test_hooks::get_planted_bugs()) {
+    std::map<uint64_t, std::string> messages;
+    is_enabled = true;
+    run_seeds(options, [&](uint64_t seed, std::string_view output) {
+      messages[seed] = output.substr(0, output.find('\n'));
+      return false;
+    });
+    is_enabled = false;
+    if (messages.empty()) {
+      fmt::print("{}: not caught in {} seeds\n", name, options.seed_count);
+    } else {
+      fmt::print("{}: caught by seed {}: {}\n", name, messages.begin()->first, messages.begin()->second);
+      ++caught_count;
+    }
+  }
+  fmt::print("planted_bugs={} caught={}\n", test_hooks::get_planted_bugs().size(), caught_count);
+  return caught_count == test_hooks::get_planted_bugs().size();
+}
+
+}  // namespace
+}  // namespace fedpool::simulation
+
+int main(int argument_count, char** arguments) {
+  using namespace fedpool;
+  simulation::RunnerOptions options{.seed_count = 1000, .job_count = std::thread::hardware_concurrency()};
+  std::optional<uint64_t> replay_seed;
+  std::string planted_bug;
+  bool should_find_bugs = false;
+
+  CLI::App app("Runs fedpool clusters under seeded faults in simulated time. Exits with 1 if a check fails.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--first-seed", options.first_seed, "The first seed")->check(CLI::NonNegativeNumber);
+  app.add_option("--seed-count", options.seed_count, "The number of consecutive seeds")->check(CLI::PositiveNumber);
+  app.add_option("--jobs", options.job_count, "The number of seeds to run at a time")->check(CLI::PositiveNumber);
+  app.add_option("--replay-interval", options.replay_interval, "Check the determinism of every Nth seed")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--replay", replay_seed, "Run one seed in this process; FEDPOOL_LOG=debug or info prints its log");
+  app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));
+  app.add_flag("--find-planted-bugs", should_find_bugs, "Require that each planted bug fails one of the seeds");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  simulation::register_fault_counters();
+  if (!planted_bug.empty()) test_hooks::get_planted_bugs().at(planted_bug) = true;
+  if (replay_seed) {
+    const simulation::SeedResult result = simulation::run_seed(*replay_seed);
+    fmt::print("seed {} passed: trace_hash={:016x} events={}\n", *replay_seed, result.trace_hash, result.event_count);
+    return EXIT_SUCCESS;
+  }
+  const bool has_passed =
+      should_find_bugs ? simulation::find_planted_bugs(options) : simulation::simulate_seeds(options);
+  return has_passed ? EXIT_SUCCESS : EXIT_FAILURE;
+}

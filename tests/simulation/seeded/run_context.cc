@@ -1,0 +1,40 @@
+#include "simulation/seeded/run_context.h"
+
+#include "base/log.h"
+
+namespace fedpool::simulation {
+namespace {
+
+ClusterOptions attach_monitor(ClusterOptions options, DurabilityMonitor& monitor) {
+  options.configure_server = [&monitor, configure = options.configure_server](
+                                 size_t index, server::ServerOptions& server_options, ServerHardware& hardware) {
+    configure(index, server_options, hardware);
+    monitor.attach_server(server_options);
+  };
+  return options;
+}
+
+}  // namespace
+
+RunContext::RunContext(uint64_t seed)
+    : scenario(draw_scenario(seed)),
+      random(std::rotl(seed, 32)),
+      cluster(attach_monitor(scenario.cluster, durability)) {
+  log_info("scenario: {}", describe_scenario(scenario));
+  for (const PoolOptions& pool : scenario.pools) {
+    const PoolId pool_id = cluster.create_pool(pool);
+    pools[pool_id] = pool;
+    control_plane.add_pool(pool_id);
+  }
+  cluster.get_network().get_conditions() = scenario.network;
+}
+
+std::vector<SimulatedServer*> RunContext::list_servers() {
+  std::vector<SimulatedServer*> servers;
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (!removed_server_names.contains(server.get_name())) servers.push_back(&server);
+  }
+  return servers;
+}
+
+}  // namespace fedpool::simulation

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <set>
+
+#include "simulation/seeded/control_plane_monitor.h"
+#include "simulation/seeded/durability_monitor.h"
+#include "simulation/seeded/scenario.h"
+
+namespace fedpool::simulation {
+
+// The monitored cluster of one seed, and what its workloads, faults and checks need to know of each other.
+struct RunContext {
+  // Starts the cluster and creates the pools of the scenario.
+  explicit RunContext(uint64_t seed);
+
+  // Returns the servers that are not removed.
+  std::vector<SimulatedServer*> list_servers();
+
+  const Scenario scenario;
+  Random random;
+  const SectorCodec codec{random};
+  DurabilityMonitor durability{codec};
+  SimulatedCluster cluster;
+  Simulation& simulation = cluster.get_simulation();
+  ControlPlaneMonitor control_plane{cluster};
+
+  // The tested pools, each with the feasible target that it must reach in the end.
+  std::map<PoolId, PoolOptions> pools;
+  // The server that has lost data and may not have recovered yet. No other may lose data meanwhile.
+  SimulatedServer* damaged_server = nullptr;
+  // Corruption stays undetected for an unknown time, so damaged_server recovers from it only with a new disk.
+  bool has_latent_corruption = false;
+  std::set<std::string> removed_server_names;
+  // By process index: when the latest fault of a gateway ended.
+  std::map<size_t, TimePoint> gateway_fault_end_times;
+  // Notified shortly before a fault starts, and when it ends.
+  Condition fault_changed{simulation};
+};
+
+}  // namespace fedpool::simulation

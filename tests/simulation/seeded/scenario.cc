@@ -1,0 +1,63 @@
+#include "simulation/seeded/scenario.h"
+
+#include "simulation/seeded/random_choices.h"
+
+namespace fedpool::simulation {
+namespace {
+
+ServerHardware draw_hardware(Random& random) {
+  return {.device_bytes = draw_value(random, {16, 24, 32}) * kMiB,
+          .profile = {.iops = draw_value(random, {5e3, 1e4, 4e4}),
+                      .bandwidth_bytes_per_second = 800 * kMiB,
+                      .latency = draw_log_uniform(random, 50us, 1ms)},
+          .emulates_device = random.draw_bool(0.2)};
+}
+
+PoolOptions draw_pool(Random& random, size_t pool_index) {
+  PoolOptions pool{.name = fmt::format("pool-{}", pool_index),
+                   .capacity_bytes = draw_between(random, 128, 768) * kBlockBytes,
+                   .iops = draw_between(random, 100, 1200),
+                   .p99 = draw_value(random, {10ms, 20ms, 100ms}),
+                   .copy_count = draw_value<uint32_t>(random, {1, 2, 2, 3, 3, 3, 3, 3, 4, 5})};
+  pool.volume_bytes = round_up(pool.capacity_bytes / draw_between(random, 1, 2), kBlockBytes);
+  return pool;
+}
+
+}  // namespace
+
+Scenario draw_scenario(uint64_t seed) {
+  Random random(~seed);
+  Scenario scenario{.cluster = {.seed = seed,
+                                .rack_count = draw_between(random, 3, 5),
+                                .servers_per_rack = draw_between(random, 1, 2),
+                                .gateway_count = draw_between(random, 1, 3)},
+                    .network = {.min_latency = 20us,
+                                .max_latency = draw_log_uniform(random, 50us, 1ms),
+                                .delay_probability = draw_value(random, {0.0, 0.001, 0.02}),
+                                .max_extra_delay = draw_log_uniform(random, 1ms, 20ms),
+                                .fragmentation_probability = draw_value(random, {0.0, 0.0, 0.1})},
+                    .is_single_failure = random.draw_bool(0.35),
+                    .allows_single_copy = random.draw_bool(0.1),
+                    .fault_phase_duration = draw_log_uniform(random, 5s, 30s),
+                    .max_fault_duration = draw_value(random, {1s, 5s, 5s, 15s, 15s, 40s})};
+  scenario.mean_fault_interval = scenario.fault_phase_duration / draw_between(random, 4, 30);
+  for (size_t pool_count = draw_value(random, {1, 1, 1, 2}); scenario.pools.size() < pool_count;) {
+    const PoolOptions& pool = scenario.pools.emplace_back(draw_pool(random, scenario.pools.size()));
+    scenario.allows_single_copy |= pool.copy_count == 1;
+    scenario.cluster.rack_count = std::max(scenario.cluster.rack_count, pool.copy_count + random.draw_below(2));
+  }
+  scenario.cluster.configure_server = [random](size_t, server::ServerOptions&, ServerHardware& hardware) mutable {
+    hardware = draw_hardware(random);
+  };
+  return scenario;
+}
+
+std::string describe_scenario(const Scenario& scenario) {
+  std::string text = fmt::format("rack_count={} servers_per_rack={} gateway_count={} is_single_failure={}",
+                                 scenario.cluster.rack_count, scenario.cluster.servers_per_rack,
+                                 scenario.cluster.gateway_count, scenario.is_single_failure);
+  for (const PoolOptions& pool : scenario.pools) text += fmt::format(" {}.copy_count={}", pool.name, pool.copy_count);
+  return text;
+}
+
+}  // namespace fedpool::simulation

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/buffer.h"
+#include "base/random.h"
+#include "simulation/history/linearizability.h"
+
+namespace fedpool::simulation {
+
+// Converts between the values of a history and volume contents. Each block is cut into kSectorsPerBlock sectors, in
+// some runs of unequal lengths, so that requests have any alignment.
+class SectorCodec {
+ public:
+  explicit SectorCodec(Random& random);
+
+  [[nodiscard]] uint64_t get_offset(uint64_t sector) const {
+    return sector / kSectorsPerBlock * kBlockBytes + offsets_in_block_[sector % kSectorsPerBlock];
+  }
+
+  [[nodiscard]] Buffer encode_sectors(uint64_t first_sector, std::span<const uint64_t> values) const;
+  // Returns false if a sector of `data` is not the encoding of any value for its position.
+  [[nodiscard]] bool decode_sectors(uint64_t first_sector, ByteSpan data, std::span<uint64_t> values) const;
+  // Returns the value of the sector that starts at `bytes`, without verifying the rest of it.
+  static uint32_t peek_value(const uint8_t* bytes);
+
+ private:
+  std::array<uint64_t, kSectorsPerBlock> offsets_in_block_{};
+};
+
+}  // namespace fedpool::simulation

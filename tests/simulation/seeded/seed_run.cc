@@ -1,0 +1,99 @@
+#include "simulation/seeded/seed_run.h"
+
+#include "base/log.h"
+#include "simulation/seeded/convergence.h"
+#include "simulation/seeded/fault_injector.h"
+#include "simulation/seeded/lasting_faults.h"
+#include "simulation/seeded/random_choices.h"
+
+namespace fedpool::simulation {
+namespace {
+
+constexpr Duration kConvergenceTimeout = 10min;
+
+class SeedRun {
+ public:
+  explicit SeedRun(uint64_t seed) : context_(seed) {
+    for (const auto& [pool_id, pool] : context_.pools) workloads_.emplace_back(context_, pool_id);
+    for (SimulatedGateway& gateway : cluster_.get_gateways()) {
+      gateway.run_at_each_start([this, &gateway] {
+        for (Workload& workload : workloads_) workload.start_tenants(gateway);
+      });
+    }
+    tasks_.spawn(supervise_servers(context_));
+  }
+
+  ~SeedRun() {
+    for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.crash();
+  }
+
+  SeedResult run_phases() {
+    cluster_.run_task(inject_faults(context_));
+    stop_tenants();
+    log_info("the fault phase is over");
+    if (!context_.scenario.is_single_failure && context_.random.draw_bool(0.6)) {
+      cluster_.advance_time(draw_log_uniform(context_.random, 10ms, 5s));
+      check_majority_reads(context_, workloads_);
+    }
+    wait_for_final_state();
+    if (!context_.scenario.is_single_failure && context_.random.draw_bool(0.2)) {
+      replace_lost_servers(context_);
+      wait_for_final_state();
+    }
+    for (Workload& workload : workloads_) check_final_contents(workload);
+    if (context_.random.draw_bool(0.2)) delete_pools();
+    const Simulation& simulation = context_.simulation;
+    return {simulation.get_trace_hash(), simulation.get_event_count(), simulation.get_time().time_since_epoch()};
+  }
+
+ private:
+  void stop_tenants() {
+    for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.get_tasks().cancel_all();
+  }
+
+  void wait_for_final_state() {
+    const TimePoint deadline = context_.simulation.get_time() + kConvergenceTimeout;
+    do {
+      FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "{}", get_message(check_final_state(context_)));
+      cluster_.run_task(undo_operator_actions(context_));
+    } while (!cluster_.wait_until([this] { return check_final_state(context_).ok(); }, 20s, 250ms));
+    log_info("the cluster has converged");
+  }
+
+  void check_final_contents(Workload& workload) {
+    using enum TenantRequest::Type;
+    CheckedVolume& volume = workload.get_volume();
+    const auto run_request = [&](TenantRequest::Type type, BlockRange blocks) {
+      SimulatedGateway& gateway = draw_element(context_.random, cluster_.get_gateways());
+      cluster_.advance_time(1us);
+      const Status status = cluster_.run_task(volume.run_request(gateway, TenantRequest::cover_blocks(type, blocks)));
+      FEDPOOL_CHECK(status.ok(), "failed request in a healthy pool: {} on {}", status.ToString(),
+                    gateway.get_process().get_name());
+    };
+    run_request(kRead, {0, volume.get_block_count()});
+    for (const BlockRange range : workload.get_hot_ranges()) {
+      run_request(kWrite, range);
+      run_request(kRead, range);
+    }
+    volume.check_history();
+  }
+
+  void delete_pools() {
+    for (const auto& [pool_id, pool] : std::exchange(context_.pools, {})) {
+      const Status status = cluster_.run_task(cluster_.get_admin().delete_pool(pool.name));
+      FEDPOOL_CHECK(status.ok(), "failed deletion of a healthy pool: {}", status.ToString());
+    }
+    wait_for_final_state();
+  }
+
+  RunContext context_;
+  SimulatedCluster& cluster_ = context_.cluster;
+  std::list<Workload> workloads_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+SeedResult run_seed(uint64_t seed) { return SeedRun(seed).run_phases(); }
+
+}  // namespace fedpool::simulation

@@ -1,0 +1,130 @@
+#include "simulation/seeded/workload.h"
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "runtime/timeout.h"
+#include "simulation/seeded/random_choices.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using Type = TenantRequest::Type;
+
+constexpr size_t kMaxBurstRequests = 1200;
+// Covers forced takeovers from several silent gateways in a row.
+constexpr Duration kMaxLatencyWithStandby = 10s;
+
+// Whether every shard has a write quorum without any one member.
+bool tolerates_one_failure(const proto::PoolLayout& layout) {
+  return std::all_of(layout.shards().begin(), layout.shards().end(), [&](const proto::ShardConfig& config) {
+    return config.copies() >= 3 && config.copies() == layout.target().copies() && config.standbys_size() == 1 &&
+           std::none_of(config.replicas().begin(), config.replicas().end(), [&](const proto::ShardMember& replica) {
+             return replica.server().rack() == config.standbys(0).server().rack();
+           });
+  });
+}
+
+}  // namespace
+
+Workload::Workload(RunContext& context, PoolId pool_id)
+    : context_(context),
+      random_(context.random),
+      volume_(context, pool_id),
+      write_probability_(draw_value(random_, {0.15, 0.4, 0.7})),
+      partial_probability_(draw_value(random_, {0.0, 0.2, 0.6})),
+      cancel_probability_(draw_value(random_, {0.0, 0.0, 0.01, 0.1})),
+      tenants_per_gateway_(draw_between(random_, 2, 6)),
+      idle_interval_(draw_log_uniform(random_, 500ms, 10s)),
+      remaining_request_count_(kMaxBurstRequests / context.pools.size()),
+      burst_started_(context.simulation) {
+  // Every stripe boundary is a multiple of this.
+  constexpr uint64_t kAlignmentBlocks = 16;
+  for (size_t range_count = draw_between(random_, 1, 3); hot_ranges_.size() < range_count;) {
+    const uint64_t center =
+        kAlignmentBlocks * draw_between(random_, 1, volume_.get_block_count() / kAlignmentBlocks - 1);
+    hot_ranges_.push_back({center - random_.draw_below(4), center + draw_value(random_, {1, 2, 4, 12})});
+  }
+  tasks_.spawn(start_bursts(context.fault_changed, 0.8));
+  tasks_.spawn(start_bursts(context.control_plane.get_config_condition(), 0.3));
+}
+
+void Workload::start_tenants(SimulatedGateway& gateway) {
+  for (size_t index = 0; index < tenants_per_gateway_; ++index) {
+    gateway.get_tasks().spawn(run_tenant(gateway, index == 0));
+  }
+}
+
+Task<> Workload::run_tenant(SimulatedGateway& gateway, bool is_read_only) {
+  size_t& burst_request_count = burst_request_counts_[gateway.get_process().get_name()];
+  while (true) {
+    const TimePoint idle_end_time = context_.simulation.get_time() + random_.add_jitter(idle_interval_);
+    while (burst_request_count == 0 && co_await burst_started_.wait_until(idle_end_time)) {
+    }
+    if (burst_request_count > 0) --burst_request_count;
+    // Also moves the task into the gateway's process, which may be paused.
+    co_await sleep_for(gateway.get_process(), draw_log_uniform(random_, 1us, 2ms));
+    co_await send_request(gateway, draw_request(is_read_only));
+  }
+}
+
+Task<> Workload::send_request(SimulatedGateway& gateway, TenantRequest request) {
+  if (random_.draw_bool(cancel_probability_)) {
+    const Duration timeout = draw_log_uniform(random_, 10us, 5ms);
+    if (!co_await run_with_timeout(gateway.get_process(), timeout, volume_.run_request(gateway, request))) {
+      FEDPOOL_COVER("workload.cancelled_request");
+    }
+    co_return;
+  }
+  const proto::PoolLayout& layout = context_.control_plane.get_layouts().at(volume_.get_pool_id());
+  const bool was_tolerant = context_.scenario.is_single_failure && tolerates_one_failure(layout);
+  const TimePoint start_time = context_.simulation.get_time();
+  const Status status = co_await volume_.run_request(gateway, request);
+  const Duration latency = context_.simulation.get_time() - start_time;
+  if (!status.ok()) log_info("request failed after {} s: {}", to_seconds(latency), status.ToString());
+  if (!was_tolerant || !tolerates_one_failure(layout) ||
+      context_.gateway_fault_end_times[gateway.get_process().get_index()] > start_time) {
+    co_return;
+  }
+  FEDPOOL_COVER("workload.availability_checked");
+  const bool is_deposed = absl::IsAborted(status) && context_.scenario.cluster.gateway_count > 1;
+  FEDPOOL_CHECK((status.ok() || is_deposed) && latency <= kMaxLatencyWithStandby,
+                "unavailable despite a standby: a request from time {} s took {} s: {}",
+                to_seconds(start_time.time_since_epoch()), to_seconds(latency), status.ToString());
+}
+
+Task<> Workload::start_bursts(Condition& trigger, double probability) {
+  while (remaining_request_count_ > 0) {
+    co_await trigger.wait();
+    if (!random_.draw_bool(probability)) continue;
+    do {
+      const size_t request_count = std::min(remaining_request_count_, draw_between(random_, 2, 20));
+      remaining_request_count_ -= request_count;
+      draw_element(random_, burst_request_counts_).second += request_count;
+    } while (random_.draw_bool(0.3));
+    burst_started_.notify_all();
+  }
+}
+
+TenantRequest Workload::draw_request(bool is_read_only) {
+  const bool is_write = !is_read_only && random_.draw_bool(write_probability_);
+  Type type = is_write ? Type::kWrite : Type::kRead;
+  if (random_.draw_bool(0.12)) type = is_write ? Type::kWriteZeroes : Type::kGetAllocation;
+
+  const BlockRange hot_range = draw_element(random_, hot_ranges_);
+  const uint64_t first_block = hot_range.begin + random_.draw_below(hot_range.size());
+  BlockRange blocks = hot_range.intersect({first_block, first_block + draw_value(random_, {1, 1, 1, 2, 3, 6})});
+  if (random_.draw_bool(type == Type::kWriteZeroes ? 0.02 : 0.002)) {
+    blocks.end = std::min(volume_.get_block_count(), blocks.end + random_.draw_below(300));
+  }
+
+  TenantRequest request = TenantRequest::cover_blocks(type, blocks);
+  if (random_.draw_bool(partial_probability_)) {
+    const uint64_t head_count = random_.draw_below(kSectorsPerBlock);
+    request.first_sector += head_count;
+    request.sector_count -= head_count;
+    request.sector_count -= random_.draw_below(std::min(request.sector_count, kSectorsPerBlock));
+  }
+  return request;
+}
+
+}  // namespace fedpool::simulation

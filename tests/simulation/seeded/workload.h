@@ -1,0 +1,41 @@
+#pragma once
+
+#include "simulation/seeded/checked_volume.h"
+
+namespace fedpool::simulation {
+
+// Tenants on every gateway that send overlapping requests to a few blocks of one volume. To keep a seed cheap, they
+// are nearly idle except for bursts around each fault and config change.
+class Workload {
+ public:
+  Workload(RunContext& context, PoolId pool_id);
+
+  // The tenants run in gateway.get_tasks().
+  void start_tenants(SimulatedGateway& gateway);
+
+  CheckedVolume& get_volume() { return volume_; }
+  [[nodiscard]] const std::vector<BlockRange>& get_hot_ranges() const { return hot_ranges_; }
+
+ private:
+  Task<> run_tenant(SimulatedGateway& gateway, bool is_read_only);
+  Task<> send_request(SimulatedGateway& gateway, TenantRequest request);
+  Task<> start_bursts(Condition& trigger, double probability);
+  TenantRequest draw_request(bool is_read_only);
+
+  RunContext& context_;
+  Random& random_;
+  CheckedVolume volume_;
+  std::vector<BlockRange> hot_ranges_;
+  double write_probability_;
+  double partial_probability_;
+  double cancel_probability_;
+  size_t tenants_per_gateway_;
+  Duration idle_interval_;
+  // How many more requests each gateway sends in the present burst, and all of them in later bursts.
+  std::map<std::string, size_t> burst_request_counts_;
+  size_t remaining_request_count_;
+  Condition burst_started_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::simulation

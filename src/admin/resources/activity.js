@@ -1,0 +1,45 @@
+// The moves in progress, and the event log of the selected pool.
+
+import {
+  createBar, createElement, formatDuration, formatPlural, formatSize, getElement, getFraction,
+} from "./elements.js";
+
+const MAX_ENTRY_COUNT = 6;
+
+function createEntry(title, note, ...details) {
+  const heading = createElement("div", "split", createElement("strong", "", title), createElement("small", "", note));
+  return createElement("li", "", heading, ...details);
+}
+
+function createMoveEntry(move) {
+  const timeLeft = move.remaining_ms === null ? "" : `, ${formatDuration(move.remaining_ms)}`;
+  const entry = createEntry(`${move.poolName}, shard ${move.shard_index}`,
+    `${formatSize(move.remaining_bytes)}${timeLeft} left`,
+    createBar(getFraction(move.copied_bytes, move.copied_bytes + move.remaining_bytes)),
+    createElement("small", "", `${move.sources.join(", ") || "none"} → ${move.destinations.join(", ") || "none"}`));
+  entry.title = move.reason;
+  return entry;
+}
+
+export function renderMoves(pools) {
+  const moves = pools.flatMap((pool) => pool.moves.map((move) => ({ poolName: pool.name, ...move })));
+  const moveCount = pools.reduce((sum, pool) => sum + pool.move_count, 0);
+  const remainingBytes = moves.reduce((sum, move) => sum + move.remaining_bytes, 0);
+  moves.sort((left, right) => Math.sign(right.copied_bytes) - Math.sign(left.copied_bytes));
+  getElement("repair-summary").textContent =
+    moveCount > 0 ? `${formatPlural(moveCount, "move")}, ${formatSize(remainingBytes)} to copy` : "No data is moving";
+  getElement("moves").replaceChildren(...moves.slice(0, MAX_ENTRY_COUNT).map(createMoveEntry));
+}
+
+function createEventEntry(event) {
+  const bids = event.bids.map((bid) => `${bid.server} at ${Number(bid.price).toPrecision(3)}${bid.won ? " (won)" : ""}`);
+  return createEntry(event.kind.replaceAll("_", " "), new Date(event.time).toLocaleTimeString(), event.message,
+    createElement("small", "", bids.length > 0 ? `Bids: ${bids.join(", ")}` : ""));
+}
+
+// A null `poolName` hides the log.
+export function renderEvents(poolName, events) {
+  getElement("event-card").hidden = poolName === null;
+  getElement("event-title").textContent = `Events of ${poolName}`;
+  getElement("events").replaceChildren(...events.slice(-MAX_ENTRY_COUNT).reverse().map(createEventEntry));
+}

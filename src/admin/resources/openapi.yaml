@@ -1,0 +1,389 @@
+openapi: 3.0.3
+info:
+  title: fedpool
+  version: "1"
+  description: Administration of a fedpool cluster. Every request may be repeated after a timeout or status 503.
+security:
+  - bearerToken: []
+paths:
+  /api/v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Get the totals, racks and pools.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: initializeCluster
+      summary: Initialize the cluster.
+      responses:
+        "200": {$ref: "#/components/responses/Creation"}
+        "201": {$ref: "#/components/responses/Creation"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/servers:
+    get:
+      operationId: listServers
+      summary: List the servers.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Server"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/servers/{server}:
+    parameters: [{$ref: "#/components/parameters/server"}]
+    delete:
+      operationId: removeServer
+      summary: Declare that a server and its disk are permanently gone. Refuses one that runs and is not drained.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/servers/{server}/drain:
+    parameters: [{$ref: "#/components/parameters/server"}]
+    get:
+      operationId: getDrain
+      summary: Get the progress of a drain.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Drain"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: startDrain
+      summary: Start moving all data off a server.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelDrain
+      summary: Cancel a drain.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools:
+    get:
+      operationId: listPools
+      summary: List the pools.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Pool"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}:
+    parameters: [{$ref: "#/components/parameters/pool"}]
+    get:
+      operationId: getPool
+      summary: Get a pool.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: createPool
+      summary: Create a pool, and return once its grants are held.
+      parameters:
+        - {name: dry_run, in: query, description: Only check whether the target fits., schema: {type: boolean}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewTarget"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Creation"}
+        "201": {$ref: "#/components/responses/Creation"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: setPoolTarget
+      summary: Change some fields of the target.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Target"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Target"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deletePool
+      summary: Delete a pool and its volumes.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/events:
+    parameters: [{$ref: "#/components/parameters/pool"}]
+    get:
+      operationId: listPoolEvents
+      summary: List the recent events, oldest first.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Event"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes:
+    parameters: [{$ref: "#/components/parameters/pool"}]
+    get:
+      operationId: listVolumes
+      summary: List the volumes.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Volume"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}:
+    parameters: [{$ref: "#/components/parameters/pool"}, {$ref: "#/components/parameters/volume"}]
+    put:
+      operationId: createVolume
+      summary: Create a volume.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/VolumeSize"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Creation"}
+        "201": {$ref: "#/components/responses/Creation"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: resizeVolume
+      summary: Grow a volume.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/VolumeSize"}}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteVolume
+      summary: Delete a volume.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/credentials:
+    parameters: [{$ref: "#/components/parameters/pool"}]
+    get:
+      operationId: listCredentials
+      summary: List the labels of the credentials.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Strings"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/credentials/{label}:
+    parameters: [{$ref: "#/components/parameters/pool"}, {$ref: "#/components/parameters/label"}]
+    put:
+      operationId: issueCredential
+      summary: Issue a TLS pre-shared key for NBD, or return the existing one.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Credential"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: revokeCredential
+      summary: Revoke a credential and disconnect its clients.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getClusterMetrics
+      summary: Get the metrics of the racks and pools.
+      responses:
+        "200": {$ref: "#/components/responses/Metrics"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics/servers:
+    get:
+      operationId: getServerMetrics
+      summary: Get the metrics of each server.
+      responses:
+        "200": {$ref: "#/components/responses/Metrics"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    bearerToken:
+      type: http
+      scheme: bearer
+      description: From `fedpool secret token`. The token from `--read-only` permits only GET.
+  parameters:
+    server: {name: server, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    pool: {name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    volume: {name: volume, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    label: {name: label, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+  responses:
+    Creation:
+      description: 201 if the object was created; 200 if it exists with the same parameters, or a dry run found room.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Creation"}}}
+    Metrics:
+      description: Prometheus text exposition.
+      content: {text/plain: {schema: {type: string}}}
+    Error:
+      description: >-
+        400 invalid request, 401 wrong token, 403 read-only token, 404 no such object, 409 conflict or shortfall,
+        503 outcome unknown.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+    Strings: {type: array, items: {type: string}}
+    Counts: {type: object, additionalProperties: {type: integer, format: int64}}
+    Resources:
+      type: object
+      required: [capacity_bytes, iops]
+      properties:
+        capacity_bytes: {type: integer, format: int64}
+        iops: {type: integer, description: "I/O units of up to 16 KiB per second."}
+    Target:
+      type: object
+      properties:
+        capacity_bytes: {type: integer, format: int64}
+        iops: {type: integer}
+        p99_ms: {type: number}
+        copies: {type: integer, description: "1 to 5. The default of a new pool is 3."}
+        write_percent: {type: integer, description: "0 to 100. The default of a new pool is 50."}
+    NewTarget:
+      allOf: [{$ref: "#/components/schemas/Target"}, {required: [capacity_bytes, iops, p99_ms]}]
+    VolumeSize:
+      type: object
+      required: [size_bytes]
+      properties:
+        size_bytes: {type: integer, format: int64, description: "Rounded up to a multiple of 4096."}
+    Volume:
+      type: object
+      required: [name, pool, volume, size_bytes]
+      properties:
+        name: {type: string, description: "POOL/VOLUME, the NBD export name."}
+        pool: {type: string}
+        volume: {type: string}
+        size_bytes: {type: integer, format: int64}
+    Server:
+      type: object
+      required: [name, rack, state, address, id, advertised, granted, used_bytes, latency_ms]
+      properties:
+        name: {type: string}
+        rack: {type: string}
+        state: {type: string, enum: [up, draining, drained, down]}
+        address: {type: string}
+        id: {type: string, description: "Identity of the disk."}
+        advertised: {$ref: "#/components/schemas/Resources"}
+        granted: {$ref: "#/components/schemas/Resources"}
+        used_bytes: {type: integer, format: int64}
+        latency_ms: {type: number}
+    DrainingPool:
+      type: object
+      required: [name, grant_count, used_bytes, blocked_reason]
+      properties:
+        name: {type: string}
+        grant_count: {type: integer}
+        used_bytes: {type: integer, format: int64}
+        blocked_reason: {type: string, nullable: true}
+    Drain:
+      type: object
+      required: [draining, drained, pools, voter_count]
+      properties:
+        draining: {type: boolean}
+        drained: {type: boolean}
+        pools: {type: array, items: {$ref: "#/components/schemas/DrainingPool"}}
+        voter_count: {type: integer, description: "Groups in which the server still votes."}
+    Move:
+      type: object
+      required: [shard_index, sources, destinations, reason, copied_bytes, remaining_bytes, remaining_ms]
+      properties:
+        shard_index: {type: integer}
+        sources: {$ref: "#/components/schemas/Strings"}
+        destinations: {$ref: "#/components/schemas/Strings"}
+        reason: {type: string}
+        copied_bytes: {type: integer, format: int64}
+        remaining_bytes: {type: integer, format: int64}
+        remaining_ms: {type: integer, nullable: true}
+    Delivered:
+      type: object
+      required: [iops, p99_ms]
+      properties:
+        iops: {type: integer}
+        p99_ms: {type: number, description: "0 without traffic."}
+    Pool:
+      type: object
+      required: [name, state, reasons, warnings, manager, members, standbys, voters, target, granted, delivered,
+        used_bytes, volumes, shard_count, min_copy_count, move_count, moves, counters]
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [healthy, degraded, unavailable]}
+        reasons: {$ref: "#/components/schemas/Strings"}
+        warnings: {$ref: "#/components/schemas/Strings"}
+        manager: {type: string, nullable: true, description: "Null during an election."}
+        members: {$ref: "#/components/schemas/Strings"}
+        standbys: {$ref: "#/components/schemas/Strings"}
+        voters: {$ref: "#/components/schemas/Strings"}
+        target: {$ref: "#/components/schemas/Target"}
+        granted: {$ref: "#/components/schemas/Resources"}
+        delivered: {$ref: "#/components/schemas/Delivered"}
+        used_bytes: {type: integer, format: int64, description: "Tenant data, counted once."}
+        volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+        shard_count: {type: integer}
+        min_copy_count: {type: integer, description: "Fewest complete, reachable copies of any shard."}
+        move_count: {type: integer, description: "Moves in progress. The field moves has the first 32."}
+        moves: {type: array, items: {$ref: "#/components/schemas/Move"}}
+        counters: {$ref: "#/components/schemas/Counts"}
+    Rack:
+      type: object
+      required: [name, server_counts, advertised, granted, used_bytes]
+      properties:
+        name: {type: string}
+        server_counts: {$ref: "#/components/schemas/Counts"}
+        advertised: {$ref: "#/components/schemas/Resources"}
+        granted: {$ref: "#/components/schemas/Resources"}
+        used_bytes: {type: integer, format: int64}
+    RackLoss:
+      type: object
+      required: [rack, absorbable, shortfalls]
+      properties:
+        rack: {type: string}
+        absorbable: {type: boolean}
+        shortfalls: {$ref: "#/components/schemas/Strings"}
+    Cluster:
+      type: object
+      required: [server_counts, advertised, granted, used_bytes, pool_counts, largest_rack_loss, racks, pools]
+      properties:
+        server_counts: {$ref: "#/components/schemas/Counts"}
+        advertised: {$ref: "#/components/schemas/Resources"}
+        granted: {$ref: "#/components/schemas/Resources"}
+        used_bytes: {type: integer, format: int64}
+        pool_counts: {$ref: "#/components/schemas/Counts"}
+        largest_rack_loss: {$ref: "#/components/schemas/RackLoss"}
+        racks: {type: array, items: {$ref: "#/components/schemas/Rack"}}
+        pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
+    Bid:
+      type: object
+      required: [server, price, won]
+      properties:
+        server: {type: string}
+        price: {type: number}
+        won: {type: boolean}
+    Event:
+      type: object
+      required: [sequence, time, kind, message, bids]
+      properties:
+        sequence: {type: integer}
+        time: {type: string, format: date-time}
+        kind: {type: string}
+        message: {type: string}
+        bids: {type: array, items: {$ref: "#/components/schemas/Bid"}}
+    Credential:
+      type: object
+      required: [identity, key]
+      properties:
+        identity: {type: string, description: "The TLS user name, POOL+LABEL."}
+        key: {type: string, description: "Hexadecimal."}
+    Creation:
+      type: object
+      required: [outcome]
+      properties:
+        outcome: {type: string, enum: [created, already_exists, would_fit]}
+    ErrorDetails:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, example: resource_exhausted}
+        message: {type: string}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/ErrorDetails"}

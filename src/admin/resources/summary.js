@@ -1,0 +1,48 @@
+// The health badge and the summary cards.
+
+import {
+  createBar, createElement, formatCount, formatPercentage, formatPlural, formatSize, getElement, getFraction,
+} from "./elements.js";
+
+function createCard(title, value, valueClass, ...details) {
+  return createElement("div", "card", createElement("span", "muted", title), createElement("strong", valueClass, value),
+    ...details);
+}
+
+function createStateCard(title, counts) {
+  const [[normalState, normalCount], ...otherStates] = Object.entries(counts);
+  const total = Object.values(counts).reduce((sum, count) => sum + count);
+  const exceptions = otherStates.filter(([, count]) => count).map(([state, count]) => `${formatCount(count)} ${state}`);
+  return createCard(title, `${formatCount(normalCount)} ${normalState}`, "", createBar(getFraction(normalCount, total)),
+    createElement("small", "", exceptions.join(", ") || `of ${formatCount(total)}`));
+}
+
+function createResourceCard(title, granted, advertised, formatAmount) {
+  const fraction = getFraction(granted, advertised);
+  return createCard(title, formatPercentage(fraction), "", createBar(fraction),
+    createElement("small", "", `${formatAmount(granted)} of ${formatAmount(advertised)}`));
+}
+
+function createHeadroomCard({ rack, absorbable, shortfalls }) {
+  const details = absorbable
+    ? `The other racks have room for all copies in ${rack}.`
+    : `Without ${rack}, the fleet is short of ${shortfalls.join(" and ")}.`;
+  return createCard("Headroom for a rack loss", absorbable ? "Sufficient" : "Insufficient",
+    absorbable ? "healthy" : "degraded", createElement("small", "", details));
+}
+
+export function renderSummary(cluster) {
+  const { granted, advertised, pool_counts: poolCounts } = cluster;
+  const worstState = ["unavailable", "degraded"].find((state) => poolCounts[state] > 0);
+  const health = worstState ? `${formatPlural(poolCounts[worstState], "pool")} ${worstState}` : "healthy";
+  getElement("health").className = `badge ${worstState ?? "healthy"}`;
+  getElement("health").textContent = health;
+  document.title = `fedpool: ${health}`;
+  getElement("summary").replaceChildren(
+    createStateCard(`Servers in ${formatPlural(cluster.racks.length, "rack")}`, cluster.server_counts),
+    createStateCard("Pools", poolCounts),
+    createResourceCard("Capacity granted", granted.capacity_bytes, advertised.capacity_bytes, formatSize),
+    createResourceCard("IOPS granted", granted.iops, advertised.iops, formatCount),
+    createHeadroomCard(cluster.largest_rack_loss),
+  );
+}

@@ -5,7 +5,7 @@ CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
 PYTEST_WORKER_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 
-.PHONY: build build-test test lint demo clean
+.PHONY: build build-test test lint demo package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -13,7 +13,8 @@ build:
 	cmake --build build/release
 
 build-test:
-	@scripts/install_packages.sh build test
+	@scripts/install_packages.sh build test package
+	@scripts/extract_prometheus.sh
 	cmake --preset test --log-level=WARNING
 	cmake --build build/test
 
@@ -26,7 +27,11 @@ lint: build-test
 	scripts/lint.sh
 
 demo: build
-	$(PYTHON) tools/run_demo.py build/release/fedpool
+	$(PYTHON) -u tools/run_demo.py build/release/fedpool
+
+package: build
+	@scripts/install_packages.sh package
+	cpack --config build/release/CPackConfig.cmake -B build
 
 clean:
 	rm -rf build

@@ -29,11 +29,13 @@ std::vector<CommandGroup> make_command_groups() {
        {{.name = "man-page",
          .summary = "Print the manual page in roff format",
          .example = "| man -l -",
-         .run = print_document<format_man_page>},
+         .run = print_document<format_man_page>,
+         .reads_config_file = false},
         {.name = "completion",
          .summary = "Print the completion script for Bash",
          .example = "> ~/.local/share/bash-completion/completions/fedpool",
-         .run = print_document<format_bash_completion>}}}};
+         .run = print_document<format_bash_completion>,
+         .reads_config_file = false}}}};
 }
 
 std::vector<Parameter> make_global_parameters() {

@@ -64,7 +64,11 @@ Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::
   co_return *exit_status;
 }
 
-Status run_server(const Arguments& arguments) {
+Status run_server(const Arguments& given_arguments) {
+  Arguments arguments = given_arguments;
+  if (arguments.contains("--instance"))
+    arguments.set_default("--data-dir", {.text = "/var/lib/fedpool/" + arguments.get_text("--instance")});
+  if (!arguments.contains("--data-dir")) return absl::InvalidArgumentError("missing --data-dir");
   const bool is_emulated = arguments.is_enabled("--emulate-device");
   if (arguments.contains("--slowdown-file") && !is_emulated) {
     return absl::InvalidArgumentError("--slowdown-file requires --emulate-device");
@@ -117,8 +121,8 @@ Command make_server_run_command() {
        .help = "Address that peers connect to [default: from --listen]"},
       {.name = "--data-dir",
        .type = ValueType::kPath,
-       .help = "Directory for the data file and the measured profile",
-       .is_required = true,
+       .help = "Directory for the data file and the measured profile; required, but with --instance it defaults to "
+               "/var/lib/fedpool/INSTANCE",
        .value_name = "DIR"},
       {.name = "--device",
        .type = ValueType::kPath,

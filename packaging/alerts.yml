@@ -1,0 +1,41 @@
+# Prometheus alerting rules for one cluster, scraped by the job "fedpool" through any number of gateways.
+groups:
+  - name: fedpool
+    rules:
+      - alert: FedpoolScrapeFailed
+        expr: max(up{job="fedpool"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No gateway can read the state of the cluster."}
+      - alert: FedpoolPoolUnavailable
+        expr: max by (pool) (fedpool_pool_state{state="unavailable"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Pool {{ $labels.pool }} is unavailable."}
+      - alert: FedpoolPoolOnLastCopy
+        expr: max by (pool) (fedpool_pool_min_copies == 1 and fedpool_pool_target_copies > 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A shard of pool {{ $labels.pool }} has one copy left."}
+      - alert: FedpoolPoolDegraded
+        expr: max by (pool) (fedpool_pool_state{state="degraded"}) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Pool {{ $labels.pool }} has been degraded for 15 minutes."}
+      - alert: FedpoolLatencyAboveTarget
+        expr: >-
+          max by (pool) (fedpool_pool_delivered_latency_seconds > fedpool_pool_target_latency_seconds
+          and fedpool_pool_delivered_iops <= fedpool_pool_target_iops)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Pool {{ $labels.pool }} misses its p99 target within its IOPS budget."}
+      - alert: FedpoolServersDown
+        expr: max by (rack) (fedpool_rack_servers{state="down"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Servers down in rack {{ $labels.rack }}: {{ $value }}."}
+      - alert: FedpoolNoRackHeadroom
+        expr: max(fedpool_largest_rack_loss_absorbable) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The fleet could not restore all copies after the loss of its largest rack."}

@@ -42,6 +42,14 @@ class LoadResult:
     last_acknowledged_write_start_s: float
     windows: list[dict[str, int]]
 
+    @property
+    def error_count(self) -> int:
+        return self.read_error_count + self.write_error_count
+
+    @property
+    def is_correct(self) -> bool:
+        return self.is_readable and self.error_count == 0 and self.violation_count == 0
+
 
 def make_nbd_uri(socket_path: Path, export_name: str) -> str:
     return f"nbd+unix:///{export_name}?socket={socket_path}"
@@ -74,6 +82,12 @@ class LoadProcess:
 
     def read_result(self) -> LoadResult:
         return LoadResult(**json.loads(self._read_line("verification")))
+
+    def finish_and_verify(self) -> LoadResult:
+        """Equivalent to the three preceding methods."""
+        self.wait_for_workload()
+        self.start_verification()
+        return self.read_result()
 
     def close(self) -> None:
         self._process.kill()

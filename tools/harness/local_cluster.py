@@ -63,6 +63,12 @@ class LocalCluster:
         self.cli.run("volume", "create", f"{pool_name}/disk", f"--size={size}")
         return make_nbd_uri(self.nbd_socket, f"{pool_name}/disk")
 
+    def get_read_only_token(self) -> str:
+        return self.cli.run("secret", "token", "--read-only").strip()
+
+    def get_dashboard_url(self) -> str:
+        return f"http://{self.http_address}/#token={self.get_read_only_token()}"
+
     def wait_for_healthy_pool(self, pool_name: str, *excluded_servers: str) -> JsonObject:
         """Return the status of the pool once it is healthy and has no replica on excluded_servers."""
 

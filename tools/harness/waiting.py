@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
-from harness.cli import CommandError
+from harness.cli import Cli, CommandError
 
 POLL_INTERVAL_S = 0.2
 
@@ -23,3 +23,7 @@ def wait_until(condition: Callable[[], Value | None], description: str, timeout_
             last_error = error
         time.sleep(POLL_INTERVAL_S)
     raise TimeoutError(f"timeout after {timeout_s} s waiting for {description}") from last_error
+
+
+def wait_for_manager(cli: Cli, pool_name: str) -> str:
+    return wait_until(lambda: str(cli.get_pool(pool_name)["manager"] or ""), f"a manager of pool {pool_name}")

@@ -3,7 +3,7 @@
 import random
 
 from harness.cli import JsonObject
-from harness.waiting import wait_until
+from harness.waiting import wait_for_manager, wait_until
 from scenario.fleet import Fleet
 
 ROLE_FIELDS = {"member_of": "members", "standby_of": "standbys", "voter_of": "voters"}
@@ -29,7 +29,7 @@ class ServerSelector:
         if "label" in selector:
             return self._names_by_label[selector["label"]]
         if "manager_of" in selector:
-            return [wait_until(lambda: str(cli.get_pool(selector["manager_of"])["manager"] or ""), "a manager")]
+            return [wait_for_manager(cli, selector["manager_of"])]
         servers = [server for server in self._fleet.servers.values() if server.is_active]
         names = [server.name for server in servers if selector.get("rack_index") in (None, server.rack_index)]
         for key in ROLE_FIELDS.keys() & selector.keys():

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.cli import Cli
 from harness.local_cluster import LocalCluster, run_local_cluster
 
 REPOSITORY = Path(__file__).parents[2]
@@ -17,6 +18,12 @@ LOG_TAIL_LINE_COUNT = 25
 @pytest.fixture(scope="session")
 def binary() -> Path:
     return Path(os.environ.get("FEDPOOL_BINARY", REPOSITORY / "build/test/fedpool")).resolve()
+
+
+@pytest.fixture
+def cli(binary: Path) -> Cli:
+    """Runs commands that have no cluster."""
+    return Cli(binary)
 
 
 @pytest.fixture(scope="module")

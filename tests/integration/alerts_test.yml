@@ -1,0 +1,28 @@
+# Input for `promtool test rules`.
+rule_files: [../../packaging/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="fedpool", instance="a"}', values: 0x10}
+      - {series: 'up{job="fedpool", instance="b"}', values: 1x3 0x6}
+      - {series: 'fedpool_pool_state{pool="lost", state="unavailable"}', values: 1x10}
+      - {series: 'fedpool_pool_min_copies{pool="lost"}', values: 1x10}
+      - {series: 'fedpool_pool_target_copies{pool="lost"}', values: 3x10}
+      - {series: 'fedpool_pool_min_copies{pool="single"}', values: 1x10}
+      - {series: 'fedpool_pool_target_copies{pool="single"}', values: 1x10}
+      - {series: 'fedpool_pool_delivered_latency_seconds{pool="slow"}', values: 0.02x10}
+      - {series: 'fedpool_pool_target_latency_seconds{pool="slow"}', values: 0.01x10}
+      # Above its budget for the first four samples.
+      - {series: 'fedpool_pool_delivered_iops{pool="slow"}', values: 2000x3 900x6}
+      - {series: 'fedpool_pool_target_iops{pool="slow"}', values: 1000x10}
+    promql_expr_test:
+      - expr: count by (alertname, pool) (ALERTS)
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="FedpoolPoolUnavailable", pool="lost"}', value: 1}
+          - {labels: '{alertname="FedpoolPoolOnLastCopy", pool="lost"}', value: 1}
+      - expr: count by (alertname, pool) (ALERTS{alertstate="firing", pool!="lost"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="FedpoolScrapeFailed"}', value: 1}
+          - {labels: '{alertname="FedpoolLatencyAboveTarget", pool="slow"}', value: 1}

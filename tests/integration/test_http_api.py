@@ -1,0 +1,176 @@
+"""The HTTP API. Each response of a documented operation is validated against the OpenAPI document."""
+
+import http.client
+import json
+import re
+import socket
+from contextlib import ExitStack
+from typing import Any
+
+import jsonschema
+import pytest
+import yaml
+
+from harness.local_cluster import LocalCluster
+
+MIB = 1 << 20
+TARGET = {"capacity_bytes": 64 * MIB, "iops": 300, "p99_ms": 500.5}
+
+
+def convert_nullable_types(schema: dict[str, Any]) -> dict[str, Any]:
+    return schema | {"type": [schema["type"], "null"]} if schema.get("nullable") else schema
+
+
+class ApiClient:
+    def __init__(self, cluster: LocalCluster) -> None:
+        self.token = cluster.cli.run("secret", "token").strip()
+        self.connection = http.client.HTTPConnection(cluster.http_address, timeout=60)
+        self.connection.request("GET", "/openapi.yaml")
+        self.document = json.loads(
+            json.dumps(yaml.safe_load(self.connection.getresponse())), object_hook=convert_nullable_types
+        )
+        self.untested_operations = {
+            (method, path) for path, item in self.document["paths"].items() for method in item.keys() - {"parameters"}
+        }
+
+    def send_request(self, method: str, path: str, body: Any = None, *, expected_status: int = 200) -> Any:
+        path = path if path.startswith("/") else f"/api/v1/{path}"
+        encoded_body = body if body is None or isinstance(body, bytes) else json.dumps(body)
+        self.connection.request(method, path, encoded_body, {"Authorization": f"Bearer {self.token}"})
+        response = self.connection.getresponse()
+        content, media_type = response.read().decode(), response.headers.get_content_type()
+        assert response.status == expected_status, content
+        content = json.loads(content) if media_type == "application/json" else content
+        self._validate_response(method.lower(), path.split("?")[0], response.status, media_type, content)
+        return content
+
+    def _validate_response(self, method: str, path: str, status: int, media_type: str, content: Any) -> None:
+        resolver = jsonschema.RefResolver.from_schema(self.document)
+        for pattern, item in self.document["paths"].items():
+            if method not in item or not re.fullmatch(re.sub(r"\{\w+\}", "[^/]+", pattern), path):
+                continue
+            response = item[method]["responses"][str(status) if status < 300 else "default"]
+            response = resolver.resolve(response["$ref"])[1] if "$ref" in response else response
+            if status != 204:
+                jsonschema.validate(content, response["content"][media_type]["schema"], resolver=resolver)
+            if status < 300:
+                self.untested_operations.discard((method, pattern))
+
+
+@pytest.fixture
+def api(cluster: LocalCluster) -> ApiClient:
+    return ApiClient(cluster)
+
+
+def connect_socket(api: ApiClient) -> socket.socket:
+    return socket.create_connection((api.connection.host, api.connection.port), timeout=60)
+
+
+def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> None:
+    assert api.send_request("PUT", "cluster") == {"outcome": "already_exists"}
+    assert api.send_request("PUT", "pools/db?dry_run=true", TARGET) == {"outcome": "would_fit"}
+    assert api.send_request("PUT", "pools/db", TARGET, expected_status=201) == {"outcome": "created"}
+    assert api.send_request("PUT", "pools/db", TARGET) == {"outcome": "already_exists"}
+    api.send_request("PUT", "pools/db", TARGET | {"iops": 1}, expected_status=409)
+    assert api.send_request("PATCH", "pools/db", {"iops": 400}) == TARGET | {
+        "iops": 400,
+        "copies": 3,
+        "write_percent": 50,
+    }
+    assert api.send_request("GET", "pools/db")["target"] == cluster.cli.get_pool("db")["target"]
+    assert api.send_request("GET", "pools/db/events")[0]["kind"] == "pool_created"
+
+    api.send_request("PUT", "pools/db/volumes/disk", {"size_bytes": MIB}, expected_status=201)
+    api.send_request("PUT", "pools/db/volumes/disk", {"size_bytes": MIB})
+    api.send_request("PATCH", "pools/db/volumes/disk", {"size_bytes": 2 * MIB}, expected_status=204)
+    assert api.send_request("GET", "pools/db/volumes")[0]["size_bytes"] == 2 * MIB
+    api.send_request("DELETE", "pools/db/volumes/disk", expected_status=204)
+
+    assert api.send_request("PUT", "pools/db/credentials/host")["identity"] == "db+host"
+    assert api.send_request("GET", "pools/db/credentials") == ["host"]
+    api.send_request("DELETE", "pools/db/credentials/host", expected_status=204)
+
+    assert len(api.send_request("GET", "cluster")["racks"]) == 4
+    assert 'fedpool_pool_target_iops{pool="db"} 400' in api.send_request("GET", "/metrics")
+    assert 'server="server-7"' in api.send_request("GET", "/metrics/servers")
+    api.send_request("DELETE", "pools/db", expected_status=204)
+    assert api.send_request("GET", "pools") == []
+
+    assert len(api.send_request("GET", "servers")) == 8
+    for method, is_draining in (("PUT", True), ("DELETE", False)):
+        api.send_request(method, "servers/server-7/drain", expected_status=204)
+        assert api.send_request("GET", "servers/server-7/drain")["draining"] == is_draining
+    cluster.kill_processes("server-7")
+    api.send_request("DELETE", "servers/server-7", expected_status=204)
+    assert api.untested_operations == set()
+
+
+def test_every_operation_requires_a_sufficient_token(api: ApiClient, cluster: LocalCluster) -> None:
+    read_only_token = cluster.get_read_only_token()
+    for method, pattern in sorted(api.untested_operations):
+        path = re.sub(r"\{\w+\}", "name", pattern)
+        for api.token in ("", read_only_token[:-1]):
+            api.send_request(method.upper(), path, expected_status=401)
+        api.token = read_only_token
+        if method != "get":
+            api.send_request(method.upper(), path, expected_status=403)
+    api.send_request("GET", "cluster")
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body", "expected_status", "expected_message"),
+    [
+        ("GET", "pools/missing", None, 404, "missing"),
+        ("GET", "nothing", None, 404, "unknown path"),
+        ("POST", "pools", None, 405, "POST"),
+        ("PUT", "pools/a%20b", TARGET, 400, "not a valid name"),
+        ("PUT", "pools/bad?dryrun=true", TARGET, 400, "unknown query parameter 'dryrun'"),
+        ("PUT", "pools/bad", {"iops": 5}, 400, "missing field 'capacity_bytes'"),
+        ("PUT", "pools/bad", TARGET | {"copys": 2}, 400, "unknown field 'copys'"),
+        ("PUT", "pools/bad", TARGET | {"iops": "300"}, 400, "'iops' must be an integer"),
+        ("PUT", "pools/bad", TARGET | {"iops": -1}, 400, "'iops' must be an integer"),
+        ("PUT", "pools/bad", TARGET | {"copies": 2**32 + 3}, 400, "copies"),
+        ("PUT", "pools/bad", TARGET | {"capacity_bytes": 10**12}, 409, "capacity"),
+        ("PUT", "pools/bad", b"{\xff", 400, "not JSON"),
+        pytest.param("PUT", "pools/bad", b"[" * 30000 + b"]" * 30000, 400, "not a JSON object", id="nested"),
+        pytest.param("PUT", "pools/bad", b" " * 100000, 413, "body limit", id="oversized"),
+    ],
+)
+def test_bad_request_names_its_cause(
+    api: ApiClient,
+    cluster: LocalCluster,
+    method: str,
+    path: str,
+    body: Any,
+    expected_status: int,
+    expected_message: str,
+) -> None:
+    assert expected_message in api.send_request(method, path, body, expected_status=expected_status)["error"]["message"]
+    assert "bad" not in cluster.cli.list_pools()
+
+
+@pytest.mark.parametrize(
+    ("request_bytes", "expected_statuses"),
+    [
+        pytest.param(b"\x16\x03\x01 not HTTP\r\n\r\n", [b"400"], id="malformed"),
+        pytest.param(b"GET / HTTP/1.1\r\nX: " + b"x" * 40000 + b"\r\n\r\n", [b"431"], id="oversized_header"),
+        pytest.param(b"HEAD / HTTP/1.1\r\n\r\nGET /metrics HTTP/1.0\r\n\r\n", [b"200", b"401"], id="pipelined"),
+        pytest.param(
+            b"PUT /x HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n",
+            [b"100", b"401"],
+            id="chunked",
+        ),
+    ],
+)
+def test_http_framing(api: ApiClient, request_bytes: bytes, expected_statuses: list[bytes]) -> None:
+    with connect_socket(api) as connection:
+        connection.sendall(request_bytes)
+        connection.shutdown(socket.SHUT_WR)
+        assert re.findall(rb"HTTP/1.1 (\d+)", connection.makefile("rb").read()) == expected_statuses
+
+
+def test_idle_connections_do_not_exclude_a_client(api: ApiClient, cluster: LocalCluster) -> None:
+    with ExitStack() as connections:
+        for _ in range(300):
+            connections.enter_context(connect_socket(api))
+        assert ApiClient(cluster).send_request("GET", "servers")

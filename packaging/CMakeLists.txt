@@ -7,7 +7,6 @@ add_custom_command(
   DEPENDS fedpool)
 add_custom_target(command_documentation ALL DEPENDS ${generated_files})
 
-install(TARGETS fedpool DESTINATION usr/bin)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fedpool.1.gz DESTINATION usr/share/man/man1)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/completion.bash DESTINATION usr/share/bash-completion/completions
         RENAME fedpool)

@@ -5,3 +5,4 @@ target_compile_definitions(fedpool_cli PRIVATE FEDPOOL_VERSION="${PROJECT_VERSIO
 
 add_executable(fedpool main.cc)
 target_link_libraries(fedpool PRIVATE fedpool_cli)
+install(TARGETS fedpool DESTINATION usr/bin)

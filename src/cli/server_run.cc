@@ -66,8 +66,9 @@ Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::
 
 Status run_server(const Arguments& given_arguments) {
   Arguments arguments = given_arguments;
-  if (arguments.contains("--instance"))
+  if (arguments.contains("--instance")) {
     arguments.set_default("--data-dir", {.text = "/var/lib/fedpool/" + arguments.get_text("--instance")});
+  }
   if (!arguments.contains("--data-dir")) return absl::InvalidArgumentError("missing --data-dir");
   const bool is_emulated = arguments.is_enabled("--emulate-device");
   if (arguments.contains("--slowdown-file") && !is_emulated) {

@@ -13,10 +13,11 @@ FrameRouter::~FrameRouter() { endpoint_.set_frame_handler(nullptr); }
 std::shared_ptr<PeerChannel> FrameRouter::get_channel(const Address& address) {
   std::shared_ptr<PeerChannel> channel = channels_[address].lock();
   if (channel) return channel;
-  channel.reset(new PeerChannel(scheduler_, endpoint_, link_index_, address), [this, address](PeerChannel* unused) {
-    channels_.erase(address);
-    delete unused;
-  });
+  channel = std::shared_ptr<PeerChannel>(new PeerChannel(scheduler_, endpoint_, link_index_, address),
+                                         [this, address](PeerChannel* unused) {
+                                           channels_.erase(address);
+                                           delete unused;
+                                         });
   channels_[address] = channel;
   return channel;
 }

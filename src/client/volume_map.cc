@@ -11,7 +11,7 @@
 namespace fedpool::client {
 
 Result<VolumeMap> VolumeMap::create(const proto::VolumeLayout& layout) {
-  const Status invalid = absl::InternalError(
+  Status invalid = absl::InternalError(
       fmt::format("volume '{}' has an invalid layout: size_bytes={} stripe_blocks={} segment_count={}", layout.name(),
                   layout.size_bytes(), layout.stripe_blocks(), layout.segments_size()));
   if (layout.stripe_blocks() == 0 || layout.stripe_blocks() > store::kMaxTransferBlocks) return invalid;

@@ -61,6 +61,14 @@ void SimulatedCluster::wait_for_servers(absl::FunctionRef<bool(const membership:
   }
 }
 
+void SimulatedCluster::refresh_join_addresses() {
+  join_addresses_.resize(std::min(servers_.size(), kMaxJoinAddresses));
+  for (size_t index = 0; index < join_addresses_.size(); ++index) {
+    join_addresses_[index] = servers_[index].get_options().listen_address;
+  }
+  admin_.emplace(admin_process_, *admin_endpoint_, join_addresses_);
+}
+
 SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
   const size_t server_index = servers_.size();
   server::ServerOptions options{.name = make_server_name(server_index),

@@ -58,6 +58,9 @@ class SimulatedCluster {
   SimulatedProcess& get_admin_process() { return admin_process_; }
   rpc::Endpoint& get_admin_endpoint() { return *admin_endpoint_; }
 
+  // Gives the present addresses of the servers to processes that are added later, and to a new get_admin().
+  void refresh_join_addresses();
+
   // Both start the process and return at once.
   SimulatedServer& add_server(const std::string& rack);
   SimulatedGateway& add_gateway();

@@ -36,6 +36,7 @@ class SimulatedGateway {
   Task<Status> write(std::string pool_name, std::string volume_name, uint64_t offset, Buffer data);
 
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
+  [[nodiscard]] const std::vector<Address>& get_join_addresses() const { return join_addresses_; }
   client::VolumeCatalog& get_catalog() { return *catalog_; }
   // For tenant code that runs on this host.
   TaskScope& get_tasks() { return tasks_; }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/log.h"
 #include "replication/config_transitions.h"
 
 namespace fedpool::simulation {
@@ -131,6 +132,31 @@ std::optional<replication::ReplicaStatus> find_member_status(RunContext& context
     return std::nullopt;
   }
   return server.get_instance()->get_replica_host().get_status(GrantId{member.grant_id()});
+}
+
+void log_cluster_state(RunContext& context) {
+  for (const SimulatedServer* server : context.list_servers()) {
+    if (!server->is_serving()) continue;
+    for (const GroupId group_id : list_groups(context)) {
+      const consensus::Group* group = server->find_group(group_id);
+      if (group == nullptr) continue;
+      std::string voters;
+      for (const auto& voter : group->get_voters())
+        voters += fmt::format(" {}/{:x}", voter.name(), voter.server_id() >> 56);
+      log_info("state of {}/{:x}: group_id={:016x} term={} applied_index={} leader={} voters:{}", server->get_name(),
+               server->get_instance()->get_ref().server_id() >> 56, to_number(group_id), group->get_term(),
+               group->get_applied_index(), group->get_leader().value_or(proto::ServerRef()).name(), voters);
+    }
+    for (const auto& [grant_id, grant] : server->get_instance()->get_ledger().get_grants()) {
+      const auto status =
+          server->get_instance()->get_replica_host().get_status(grant_id).value_or(replication::ReplicaStatus());
+      log_info(
+          "state of {}: pool_id={:016x} shard_index={} grant_id={:016x} config_number={} synced_number={} "
+          "is_current={}",
+          server->get_name(), grant.pool_id(), grant.shard_index(), grant.grant_id(), status.config_number,
+          status.synced_number, status.is_current);
+    }
+  }
 }
 
 Status check_recovery(RunContext& context) {

@@ -14,6 +14,9 @@ Status check_recovery(RunContext& context);
 // a block or a group that these pools and the directory do not use.
 Status check_final_state(RunContext& context);
 
+// Logs the state of every group replica and shard member, to explain a failed check.
+void log_cluster_state(RunContext& context);
+
 // Returns the status of `member` if the incarnation that it names is serving.
 std::optional<replication::ReplicaStatus> find_member_status(RunContext& context, const proto::ShardMember& member);
 

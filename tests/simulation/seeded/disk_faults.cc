@@ -8,6 +8,9 @@
 namespace fedpool::simulation {
 namespace {
 
+// Occupies the free space of a full disk. No grant has its identifier.
+constexpr store::ObjectId kFiller{GrantId{1}, VolumeId{1}};
+
 // Returns whether the fault model lets `server` lose data now, and if so records that it does.
 bool try_damage_disk(RunContext& context, SimulatedServer& server) {
   if (context.scenario.allows_single_copy) return false;
@@ -21,6 +24,11 @@ bool try_damage_disk(RunContext& context, SimulatedServer& server) {
   return true;
 }
 
+void record_erasure(RunContext& context, const SimulatedServer& server) {
+  context.erased_server_names.insert(server.get_name());
+  context.has_latent_corruption = false;
+}
+
 Task<> replace_disk(Fault fault, DiskImage image) {
   fault.server.crash(CrashKind::kPowerLoss);
   fault.server.get_device().restore_image(std::move(image));
@@ -31,7 +39,7 @@ Task<> replace_disk(Fault fault, DiskImage image) {
 Task<> install_empty_disk(Fault fault) {
   if (!try_damage_disk(fault.context, fault.server)) co_return;
   FEDPOOL_COVER("disk.erased");
-  fault.context.has_latent_corruption = false;
+  record_erasure(fault.context, fault.server);
   co_await replace_disk(fault, {});
 }
 
@@ -84,9 +92,9 @@ Task<> slow_down_disk(Fault fault) {
   max_latency = fault.server.get_options().profile.latency;
 }
 
-// Occupies the free space with blocks of a grant that does not exist. After a crash, the server must delete them.
+Task<> delete_filler(store::Store& store) { (co_await store.discard_blocks(kFiller, kMaxVersion)).IgnoreError(); }
+
 Task<> occupy_free_space(Fault fault) {
-  constexpr store::ObjectId kFiller{GrantId{1}, VolumeId{1}};
   store::Store& store = fault.server.get_instance()->get_store();
   const Buffer zeros = Buffer::allocate_zeroed(store::kMaxTransferBlocks * kBlockBytes);
   const uint32_t checksum = compute_crc32c(zeros.get_slice(0, kBlockBytes));
@@ -101,7 +109,7 @@ Task<> occupy_free_space(Fault fault) {
   }
   fault.context.fault_changed.notify_all();
   co_await sleep_for(fault.server.get_process(), fault.duration);
-  (co_await store.discard_blocks(kFiller, kMaxVersion)).IgnoreError();
+  co_await delete_filler(store);
 }
 
 Task<> fill_disk(Fault fault) {
@@ -110,12 +118,20 @@ Task<> fill_disk(Fault fault) {
   while (!fault.server.get_tasks().is_empty()) co_await sleep_for(fault.context.simulation, 100ms);
 }
 
+// A crash or an old disk leaves the filler behind.
+void maybe_delete_filler(SimulatedServer& server) {
+  if (!server.is_serving() || !server.get_tasks().is_empty()) return;
+  store::Store& store = server.get_instance()->get_store();
+  if (!store.list_volumes(kFiller.grant_id).empty()) server.get_tasks().spawn(delete_filler(store));
+}
+
 }  // namespace
 
 Task<> supervise_servers(RunContext& context) {
   while (true) {
     co_await sleep_for(context.simulation, context.random.add_jitter(500ms));
     for (SimulatedServer* server : context.list_servers()) {
+      maybe_delete_filler(*server);
       const Status& status = server->get_exit_status();
       if (status.ok() || !server->get_process().is_crashed()) continue;
       if (get_message(status).find("simulated device") == std::string::npos) {
@@ -123,7 +139,7 @@ Task<> supervise_servers(RunContext& context) {
                       status.ToString());
         FEDPOOL_COVER("disk.replaced_after_corruption");
         server->get_device().restore_image({});
-        context.has_latent_corruption = false;
+        record_erasure(context, *server);
       }
       server->start();
     }

@@ -27,13 +27,16 @@ void silence_server(RunContext& context, SimulatedServer& server) {
   }
 }
 
+bool is_reachable(RunContext& context, const SimulatedGateway& gateway, const SimulatedServer& server) {
+  return server.is_serving() && context.cluster.get_network().is_reachable(gateway.get_process(), server.get_process());
+}
+
 bool has_majority(RunContext& context, const SimulatedGateway& gateway, const proto::ShardConfig& config) {
   const auto count_members = [&](const auto& members, bool must_be_current) {
     return std::count_if(members.begin(), members.end(), [&](const proto::ShardMember& member) {
       const auto status = find_member_status(context, member);
-      const SimulatedProcess& process = context.cluster.get_server(member.server().name()).get_process();
       return status && (status->is_current || !must_be_current) &&
-             context.cluster.get_network().is_reachable(gateway.get_process(), process);
+             is_reachable(context, gateway, context.cluster.get_server(member.server().name()));
     });
   };
   auto voters = config.replicas();
@@ -41,6 +44,16 @@ bool has_majority(RunContext& context, const SimulatedGateway& gateway, const pr
   return 2 * count_members(voters, true) > voters.size() &&
          (config.next_replicas().empty() ||
           2 * count_members(config.next_replicas(), false) > config.next_replicas_size());
+}
+
+// Returns a new gateway, or an old one that can reach one of its join addresses.
+SimulatedGateway& choose_gateway(RunContext& context) {
+  SimulatedGateway& gateway = draw_element(context.random, context.cluster.get_gateways());
+  const bool can_join = std::ranges::any_of(context.list_servers(), [&](SimulatedServer* server) {
+    return is_reachable(context, gateway, *server) &&
+           std::ranges::count(gateway.get_join_addresses(), server->get_options().listen_address) > 0;
+  });
+  return can_join && context.random.draw_bool(0.5) ? gateway : context.cluster.add_gateway();
 }
 
 void check_majority_read(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {
@@ -53,6 +66,7 @@ void check_majority_read(RunContext& context, SimulatedGateway& gateway, Checked
   if (context.cluster.find_manager(volume.get_pool_id()) == nullptr) FEDPOOL_COVER("lasting.read_without_manager");
   const Status status = context.cluster.run_task(
       volume.run_request(gateway, TenantRequest::cover_blocks(TenantRequest::Type::kRead, {block, block + 1})));
+  if (!status.ok()) log_cluster_state(context);
   FEDPOOL_CHECK(status.ok(), "unreadable with a majority: {} on {}: {}", status.ToString(),
                 gateway.get_process().get_name(), describe_config(get_config()));
 }
@@ -63,9 +77,7 @@ void check_majority_reads(RunContext& context, std::list<Workload>& workloads) {
   const std::vector<SimulatedServer*> servers = draw_servers(context, context.list_servers().size() * 2 / 3);
   for (SimulatedServer* server : servers) silence_server(context, *server);
   context.cluster.advance_time(draw_log_uniform(context.random, 100ms, 5s));
-  SimulatedGateway& gateway = context.random.draw_bool(0.5)
-                                  ? context.cluster.add_gateway()
-                                  : draw_element(context.random, context.cluster.get_gateways());
+  SimulatedGateway& gateway = choose_gateway(context);
   for (Workload& workload : workloads) {
     for (const BlockRange range : workload.get_hot_ranges()) {
       for (uint64_t block = range.begin; block < range.end; ++block) {

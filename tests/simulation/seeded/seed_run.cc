@@ -1,6 +1,7 @@
 #include "simulation/seeded/seed_run.h"
 
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault_injector.h"
 #include "simulation/seeded/lasting_faults.h"
@@ -30,6 +31,7 @@ class SeedRun {
   SeedResult run_phases() {
     cluster_.run_task(inject_faults(context_));
     stop_tenants();
+    cluster_.refresh_join_addresses();
     log_info("the fault phase is over");
     if (!context_.scenario.is_single_failure && context_.random.draw_bool(0.6)) {
       cluster_.advance_time(draw_log_uniform(context_.random, 10ms, 5s));
@@ -52,12 +54,25 @@ class SeedRun {
   }
 
   void wait_for_final_state() {
-    const TimePoint deadline = context_.simulation.get_time() + kConvergenceTimeout;
+    const TimePoint start_time = context_.simulation.get_time();
+    const TimePoint deadline = start_time + kConvergenceTimeout;
     do {
+      if (context_.simulation.get_time() > start_time && !context_.scenario.is_single_failure) remove_erased_disks();
+      if (context_.simulation.get_time() >= deadline) log_cluster_state(context_);
       FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "{}", get_message(check_final_state(context_)));
       cluster_.run_task(undo_operator_actions(context_));
     } while (!cluster_.wait_until([this] { return check_final_state(context_).ok(); }, 20s, 250ms));
     log_info("the cluster has converged");
+  }
+
+  // A restarted server may have an old disk. If another disk is lost as well, only the operator can end the wait for
+  // it.
+  void remove_erased_disks() {
+    for (const std::string& name : context_.erased_server_names) {
+      const Status status = cluster_.run_task(cluster_.get_admin().remove_server(name));
+      log_info("remove the former identities of {}: {}", name, status.ToString());
+      if (status.ok()) FEDPOOL_COVER("lasting.erased_disk_removed");
+    }
   }
 
   void check_final_contents(Workload& workload) {

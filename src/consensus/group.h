@@ -36,7 +36,7 @@ class StateMachine {
 // other code; its pending tasks then fail with kUnavailable.
 //
 // The leader keeps five responsive voters, in distinct racks as far as racks allow. A voter is replaced when it drains,
-// is removed, or has been silent for three seconds. If removed servers leave the voters without a majority, the others
+// is removed, or has been silent for about four seconds. If removed servers leave the voters without a majority, the others
 // rebuild the group as soon as all of them are reachable.
 class Group {
  public:

@@ -5,19 +5,21 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "consensus/consensus.pb.h"
 #include "consensus/group_replica.h"
 
 namespace fedpool::consensus {
 namespace {
 
+using Tombstone = proto::GroupTombstones::Tombstone;
 using DeliverRequest = proto::DeliverRaftMessageRequest;
 
 constexpr Duration kDeliveryTimeout = 2s;
 constexpr Duration kStorageRetryDelay = 2s;
 constexpr Duration kTransferTimeout = 500ms;
 constexpr Duration kTransferPollInterval = 5ms;
-constexpr int kMaxDestroyedGroupCount = 128;
-constexpr std::string_view kDestroyedGroupsKey = "consensus/destroyed";
+constexpr int kMaxTombstoneCount = 1024;
+constexpr std::string_view kTombstonesKey = "consensus/tombstones";
 
 class Host final : public GroupHost, private ReplicaOwner {
  public:
@@ -27,7 +29,7 @@ class Host final : public GroupHost, private ReplicaOwner {
             [this](DeliverRequest request) { return handle_delivery(std::move(request)); })),
         find_leader_method_(context.endpoint.serve<proto::FindLeaderRequest>(
             [this](const proto::FindLeaderRequest& request) { return describe_leader(GroupId{request.group_id()}); })) {
-    destroyed_groups_.ParseFromString(context.metadata.get_metadata(kDestroyedGroupsKey).value_or(""));
+    tombstones_.ParseFromString(context.metadata.get_metadata(kTombstonesKey).value_or(""));
   }
 
   rpc::Registration register_kind(GroupKind kind, StateMachineFactory factory) override {
@@ -39,7 +41,8 @@ class Host final : public GroupHost, private ReplicaOwner {
 
   Task<Status> create_group(GroupId group_id, GroupKind kind, std::string snapshot,
                             std::vector<proto::ServerRef> preferred_voters) override {
-    if (is_destroyed(group_id) || stopping_groups_.contains(group_id)) {
+    if (stopping_groups_.contains(group_id) ||
+        (!replicas_.contains(group_id) && get_tombstone(group_id).group_id() != 0)) {
       co_return absl::FailedPreconditionError(fmt::format("group {:016x} has left this server", to_number(group_id)));
     }
     if (!replicas_.contains(group_id)) {
@@ -86,7 +89,8 @@ class Host final : public GroupHost, private ReplicaOwner {
   GroupReplica& start_replica(GroupId group_id, GroupKind kind) {
     ReplicaOwner& owner = *this;
     auto& replica = replicas_[group_id];
-    replica = std::make_unique<GroupReplica>(context_, owner, kind, group_id, factories_.at(kind));
+    replica = std::make_unique<GroupReplica>(context_, owner, kind, group_id, factories_.at(kind),
+                                             get_tombstone(group_id).dismissal_position());
     replica->apply_committed_entries();
     return *replica;
   }
@@ -95,19 +99,31 @@ class Host final : public GroupHost, private ReplicaOwner {
     const GroupId group_id = replica.get_id();
     const GroupKind kind = replica.get_kind();
     std::vector<store::MetadataChange> deletion = replica.get_storage().encode_deletion();
+    const proto::RaftPosition dismissal_position = replica.get_node().get_dismissal_position();
     replicas_.extract(group_id);
     stopping_groups_.insert(group_id);
     if (reason == StopReason::kStorageFailed) {
       tasks_.spawn(restart_replica(group_id, kind));
       return;
     }
-    if (reason == StopReason::kDestroyed) {
-      auto& group_ids = *destroyed_groups_.mutable_group_ids();
-      if (group_ids.size() == kMaxDestroyedGroupCount) group_ids.erase(group_ids.begin());
-      group_ids.Add(to_number(group_id));
-      deletion.push_back({std::string(kDestroyedGroupsKey), destroyed_groups_.SerializeAsString()});
+    if (reason == StopReason::kDestroyed ||
+        dismissal_position.index() > get_tombstone(group_id).dismissal_position().index()) {
+      Tombstone& tombstone = add_tombstone(group_id);
+      tombstone.set_is_destroyed(reason == StopReason::kDestroyed);
+      *tombstone.mutable_dismissal_position() = dismissal_position;
+      deletion.push_back({std::string(kTombstonesKey), tombstones_.SerializeAsString()});
     }
     tasks_.spawn(delete_replica_state(group_id, std::move(deletion)));
+  }
+
+  Tombstone& add_tombstone(GroupId group_id) {
+    auto& tombstones = *tombstones_.mutable_tombstones();
+    const auto previous = std::ranges::find(tombstones, to_number(group_id), &Tombstone::group_id);
+    if (previous != tombstones.end()) tombstones.erase(previous);
+    if (tombstones.size() == kMaxTombstoneCount) tombstones.erase(tombstones.begin());
+    Tombstone& tombstone = *tombstones.Add();
+    tombstone.set_group_id(to_number(group_id));
+    return tombstone;
   }
 
   // Resumes from the last durable state, as after a crash.
@@ -132,14 +148,14 @@ class Host final : public GroupHost, private ReplicaOwner {
     request.set_group_id(to_number(replica.get_id()));
     request.set_group_kind(to_number(replica.get_kind()));
     *request.mutable_message() = std::move(message.message);
-    tasks_.spawn(await_delivery(replica.get_id(), get_server_id(message.recipient),
+    tasks_.spawn(await_delivery(replica.get_id(),
                                 context_.endpoint.call(message.recipient.address(), request, kDeliveryTimeout)));
   }
 
-  Task<> await_delivery(GroupId group_id, ServerId recipient_id, Task<Result<DeliverRequest::Response>> call) {
+  Task<> await_delivery(GroupId group_id, Task<Result<DeliverRequest::Response>> call) {
     const auto response = co_await call;
     GroupReplica* replica = find_replica(group_id);
-    if (response.ok() && replica != nullptr) replica->handle_response(recipient_id, *response);
+    if (response.ok() && response->is_destroyed() && replica != nullptr) replica->handle_destruction();
   }
 
   Task<Result<DeliverRequest::Response>> handle_delivery(DeliverRequest request) {
@@ -153,14 +169,11 @@ class Host final : public GroupHost, private ReplicaOwner {
     }
     context_.monitor.report_contact(sender, Incarnation{request.sender_incarnation()});
     DeliverRequest::Response response;
-    if (GroupReplica* replica = find_replica(group_id)) {
-      replica->handle_request(request);
-    } else if (is_destroyed(group_id)) {
-      response.set_is_destroyed(true);
-    } else if (request.message().has_append()) {
-      start_replica(group_id, kind).handle_request(request);
-    } else {
-      response.set_is_absent(true);
+    response.set_is_destroyed(get_tombstone(group_id).is_destroyed());
+    if (!response.is_destroyed()) {
+      // This server may be a voter whose disk is older than the group, so any message starts a replica.
+      GroupReplica* replica = find_replica(group_id);
+      (replica != nullptr ? *replica : start_replica(group_id, kind)).handle_message(request.message());
     }
     co_return response;
   }
@@ -181,9 +194,10 @@ class Host final : public GroupHost, private ReplicaOwner {
     return entry == replicas_.end() ? nullptr : entry->second.get();
   }
 
-  [[nodiscard]] bool is_destroyed(GroupId group_id) const {
-    const auto& group_ids = destroyed_groups_.group_ids();
-    return std::find(group_ids.begin(), group_ids.end(), to_number(group_id)) != group_ids.end();
+  // Returns an empty tombstone if there is none.
+  [[nodiscard]] const Tombstone& get_tombstone(GroupId group_id) const {
+    const auto tombstone = std::ranges::find(tombstones_.tombstones(), to_number(group_id), &Tombstone::group_id);
+    return tombstone == tombstones_.tombstones().end() ? Tombstone::default_instance() : *tombstone;
   }
 
   HostContext context_;
@@ -191,7 +205,7 @@ class Host final : public GroupHost, private ReplicaOwner {
   std::map<GroupId, std::unique_ptr<GroupReplica>> replicas_;
   // No replica of these groups may start, because their stored state is about to be deleted or loaded.
   std::set<GroupId> stopping_groups_;
-  proto::DestroyedGroups destroyed_groups_;
+  proto::GroupTombstones tombstones_;
   rpc::Registration deliver_method_;
   rpc::Registration find_leader_method_;
   TaskScope tasks_;

@@ -3,17 +3,17 @@
 namespace fedpool::consensus {
 
 void GroupPeers::set_watched_servers(const std::vector<proto::ServerRef>& servers) {
-  std::map<ServerId, Peer> previous_peers = std::exchange(peers_, {});
+  auto previous_watches = std::exchange(watches_, {});
   for (const proto::ServerRef& server : servers) {
-    peers_.insert(previous_peers.extract(get_server_id(server)));
-    Peer& peer = peers_[get_server_id(server)];
-    if (!peer.watch) peer.watch = monitor_.watch_peer(server, listener_);
+    watches_.insert(previous_watches.extract(get_server_id(server)));
+    std::unique_ptr<PeerWatch>& watch = watches_[get_server_id(server)];
+    if (!watch) watch = monitor_.watch_peer(server, listener_);
   }
 }
 
 const PeerState* GroupPeers::find_state(ServerId server_id) const {
-  const auto peer = peers_.find(server_id);
-  return peer == peers_.end() ? nullptr : &peer->second.watch->get_state();
+  const auto watch = watches_.find(server_id);
+  return watch == watches_.end() ? nullptr : &watch->second->get_state();
 }
 
 const proto::ServerRef& GroupPeers::get_current_reference(const proto::ServerRef& server) const {
@@ -21,19 +21,9 @@ const proto::ServerRef& GroupPeers::get_current_reference(const proto::ServerRef
   return state == nullptr ? server : state->server;
 }
 
-void GroupPeers::set_absent(ServerId server_id, bool is_absent) {
-  const auto peer = peers_.find(server_id);
-  if (peer != peers_.end() && std::exchange(peer->second.is_absent, is_absent) != is_absent) listener_();
-}
-
-bool GroupPeers::is_absent(ServerId server_id) const {
-  const auto peer = peers_.find(server_id);
-  return peer != peers_.end() && peer->second.is_absent;
-}
-
 bool GroupPeers::is_responsive(ServerId server_id) const {
   const PeerState* state = find_state(server_id);
-  return state == nullptr || (state->is_responsive && !is_absent(server_id));
+  return state == nullptr || state->is_responsive;
 }
 
 }  // namespace fedpool::consensus

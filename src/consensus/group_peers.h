@@ -21,24 +21,15 @@ class GroupPeers final : public FailureDetector {
   [[nodiscard]] const PeerState* find_state(ServerId server_id) const;
   [[nodiscard]] const proto::ServerRef& get_current_reference(const proto::ServerRef& server) const;
 
-  // Records whether a watched server has said that it has no replica of the group.
-  void set_absent(ServerId server_id, bool is_absent);
-  [[nodiscard]] bool is_absent(ServerId server_id) const;
-
   // True for a server that is not watched.
   [[nodiscard]] bool is_responsive(ServerId server_id) const override;
   [[nodiscard]] bool is_removed(ServerId server_id) const override { return membership_.is_forgotten(server_id); }
 
  private:
-  struct Peer {
-    std::unique_ptr<PeerWatch> watch;
-    bool is_absent = false;
-  };
-
   PeerMonitor& monitor_;
   const membership::Membership& membership_;
   std::function<void()> listener_;
-  std::map<ServerId, Peer> peers_;
+  std::map<ServerId, std::unique_ptr<PeerWatch>> watches_;
 };
 
 }  // namespace fedpool::consensus

@@ -12,14 +12,13 @@ using StopReason = ReplicaOwner::StopReason;
 // The log is compacted when it exceeds both this and half the size of the snapshot.
 constexpr uint64_t kMinCompactionBytes = 4 * kKiB;
 constexpr uint64_t kEntryOverheadBytes = 64;
-constexpr Duration kOrphanTimeout = 10s;
 
 Status make_not_leader_error() { return absl::UnavailableError("this server is not the leader of the group"); }
 
 }  // namespace
 
 GroupReplica::GroupReplica(const HostContext& context, ReplicaOwner& owner, GroupKind kind, GroupId group_id,
-                           const StateMachineFactory& factory)
+                           const StateMachineFactory& factory, const proto::RaftPosition& dismissal_position)
     : context_(context),
       owner_(owner),
       kind_(kind),
@@ -32,10 +31,9 @@ GroupReplica::GroupReplica(const HostContext& context, ReplicaOwner& owner, Grou
                iteration_timer_.post();
              }),
       storage_(context.metadata, kind, group_id),
-      node_(context.monitor.get_local_state().server, storage_.load_state(), peers_, context.runtime.get_random(),
-            context.runtime.get_time()),
-      durable_commit_index_(node_.get_commit_index()),
-      leaderless_since_(context.runtime.get_time()) {
+      node_(context.monitor.get_local_state().server, storage_.load_state(dismissal_position), peers_,
+            context.runtime.get_random(), context.runtime.get_time()),
+      durable_commit_index_(node_.get_commit_index()) {
   iteration_timer_.post();
 }
 
@@ -47,20 +45,17 @@ void GroupReplica::bootstrap_group(std::string snapshot, std::vector<proto::Serv
   set_preferred_voters(std::move(preferred_voters));
 }
 
-void GroupReplica::handle_request(const proto::DeliverRaftMessageRequest& request) {
-  const proto::ServerRef& sender = request.message().sender();
+void GroupReplica::handle_message(const proto::RaftMessage& message) {
+  const proto::ServerRef& sender = message.sender();
   const PeerState* state = peers_.find_state(get_server_id(sender));
   // The sender is a clone, or the monitor has yet to confirm its new address.
   if (state != nullptr && state->server.address() != sender.address()) return;
-  peers_.set_absent(get_server_id(sender), false);
-  node_.handle_message(request.message(), context_.runtime.get_time());
+  node_.handle_message(message, context_.runtime.get_time());
   iteration_timer_.post();
 }
 
-void GroupReplica::handle_response(ServerId server_id, const proto::DeliverRaftMessageRequest::Response& response) {
-  peers_.set_absent(server_id, response.is_absent());
-  if (!response.is_destroyed() || stop_reason_) return;
-  stop_reason_ = StopReason::kDestroyed;
+void GroupReplica::handle_destruction() {
+  if (!stop_reason_) stop_reason_ = StopReason::kDestroyed;
   iteration_timer_.post();
 }
 
@@ -147,13 +142,12 @@ void GroupReplica::run_iteration() {
     deadline = std::min(deadline, maintainer_->advance_time(now));
     leadership_->progress.notify_all();
   }
-  if (node_.get_leader()) leaderless_since_ = now;
 
   if (flush_scope_.is_empty() && stop_reason_ != StopReason::kStorageFailed) {
     flush_scope_.spawn(flush_output(node_.take_output()));
   }
   if (iteration_timer_.is_pending()) return;
-  if (flush_scope_.is_empty() && (stop_reason_ || node_.is_dismissed() || is_orphaned())) {
+  if (flush_scope_.is_empty() && (stop_reason_ || node_.is_dismissed())) {
     owner_.stop_replica(*this, stop_reason_.value_or(StopReason::kDismissed));
   } else if (deadline != TimePoint::max()) {
     iteration_timer_.start_at(deadline);
@@ -248,17 +242,6 @@ Task<> GroupReplica::flush_output(RaftOutput output) {
     owner_.send_message(*this, std::move(message));
   }
   if (std::exchange(durable_commit_index_, output.commit_index) < output.commit_index) iteration_timer_.post();
-}
-
-// Whether no leader will ever dismiss this replica, because it is empty or all other voters in its config have left.
-bool GroupReplica::is_orphaned() const {
-  if (context_.runtime.get_time() < leaderless_since_ + kOrphanTimeout) return false;
-  const auto& voters = node_.get_log().get_config().voters();
-  const int64_t absent_count = std::count_if(voters.begin(), voters.end(), [&](const proto::ServerRef& voter) {
-    return peers_.is_absent(get_server_id(voter));
-  });
-  // A single absent voter may only have an old disk.
-  return voters.empty() || absent_count >= std::max(2, voters.size() - 1);
 }
 
 }  // namespace fedpool::consensus

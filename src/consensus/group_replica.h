@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "base/task_scope.h"
-#include "consensus/consensus.pb.h"
 #include "consensus/group_host.h"
 #include "consensus/raft_storage.h"
 #include "consensus/voter_maintainer.h"
@@ -39,20 +38,22 @@ class GroupReplica final : public Group {
  public:
   // Resumes from the stored state, if there is one.
   GroupReplica(const HostContext& context, ReplicaOwner& owner, GroupKind kind, GroupId group_id,
-               const StateMachineFactory& factory);
+               const StateMachineFactory& factory, const proto::RaftPosition& dismissal_position);
   ~GroupReplica() override;
 
   // Creates the state machine, unless the replica is empty, and applies the entries known to be committed.
   void apply_committed_entries();
   void bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters);
-  void handle_request(const proto::DeliverRaftMessageRequest& request);
-  void handle_response(ServerId server_id, const proto::DeliverRaftMessageRequest::Response& response);
+  void handle_message(const proto::RaftMessage& message);
+  // Another server has reported that the end of the group is committed.
+  void handle_destruction();
   // Returns false if this server still leads although another voter could.
   bool transfer_leadership();
 
   [[nodiscard]] bool has_state_machine() const { return state_machine_ != nullptr; }
   [[nodiscard]] GroupKind get_kind() const { return kind_; }
   [[nodiscard]] const RaftStorage& get_storage() const { return storage_; }
+  [[nodiscard]] const RaftNode& get_node() const { return node_; }
 
   [[nodiscard]] GroupId get_id() const override { return group_id_; }
   StateMachine& get_state_machine() override { return *state_machine_; }
@@ -93,7 +94,6 @@ class GroupReplica final : public Group {
   void update_watches();
   void apply_entry(const proto::RaftEntry& entry);
   Task<> flush_output(RaftOutput output);
-  [[nodiscard]] bool is_orphaned() const;
 
   HostContext context_;
   ReplicaOwner& owner_;
@@ -109,7 +109,6 @@ class GroupReplica final : public Group {
   uint64_t applied_index_ = 0;
   uint64_t applied_bytes_ = 0;  // Since the latest snapshot.
   std::string notified_config_;
-  TimePoint leaderless_since_;
   std::optional<ReplicaOwner::StopReason> stop_reason_;
   LeadershipPtr leadership_;
   std::optional<VoterMaintainer> maintainer_;  // Present together with leadership_.

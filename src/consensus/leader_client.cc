@@ -15,6 +15,8 @@ constexpr Duration kMinPollInterval = 20ms;
 constexpr Duration kMaxPollInterval = 250ms;
 // No new leader can be elected sooner.
 constexpr Duration kLeaderCheckDelay = 500ms;
+// Finding the leader again also refreshes the voters.
+constexpr Duration kLeaderCacheDuration = 5s;
 constexpr size_t kMaxKnownVoterCount = 12;
 
 }  // namespace
@@ -30,10 +32,11 @@ void LeaderClient::add_voters(const std::vector<proto::ServerRef>& voters) {
 Task<Status> LeaderClient::run_attempts(const Attempt& attempt, Duration timeout) {
   const TimePoint deadline = runtime_.get_time() + timeout;
   for (Duration delay = kMinPollInterval;; delay = std::min(2 * delay, kMaxPollInterval)) {
-    if (!leader_address_) {
+    if (!leader_address_ || runtime_.get_time() >= leader_expiry_time_) {
       const Result<Address> address = co_await find_leader(deadline, std::nullopt);
       FEDPOOL_CO_RETURN_IF_ERROR(address.status());
       leader_address_ = *address;
+      leader_expiry_time_ = runtime_.get_time() + kLeaderCacheDuration;
     }
     const Address address = *leader_address_;
     const Status status = co_await run_until_leader_changes(attempt, address, deadline);

@@ -49,6 +49,7 @@ class LeaderClient {
   GroupId group_id_;
   std::vector<proto::ServerRef> voters_;
   std::optional<Address> leader_address_;
+  TimePoint leader_expiry_time_;
 };
 
 }  // namespace fedpool::consensus

@@ -7,6 +7,13 @@
 
 namespace fedpool::consensus {
 
+proto::RaftPosition to_message(LogPosition position) {
+  proto::RaftPosition message;
+  message.set_term(position.term);
+  message.set_index(position.index);
+  return message;
+}
+
 RaftLog::RaftLog(proto::RaftSnapshot snapshot, std::vector<proto::RaftEntry> entries) : snapshot_(std::move(snapshot)) {
   for (proto::RaftEntry& entry : entries) append_entry(std::move(entry));
   first_changed_index_.reset();

@@ -17,6 +17,9 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+inline LogPosition to_position(const proto::RaftPosition& position) { return {position.term(), position.index()}; }
+proto::RaftPosition to_message(LogPosition position);
+
 // Brings a stored log up to date: keep its entries above the snapshot and below first_index, then add `entries`.
 struct LogChanges {
   std::optional<proto::RaftSnapshot> snapshot;

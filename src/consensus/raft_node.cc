@@ -36,6 +36,7 @@ RaftNode::RaftNode(proto::ServerRef local_server, DurableRaftState state, const 
       log_(std::move(state.snapshot), std::move(state.entries)) {
   start_session(get_session(hard_state_.sessions(), local_id_));
   election_time_ = now;
+  leader_message_time_ = now;
 }
 
 void RaftNode::bootstrap_group(std::string state) {
@@ -58,6 +59,9 @@ void RaftNode::handle_message(const Message& message, TimePoint now) {
   if (is_current && message.term() > get_term()) {
     set_term(message.term());
     become_follower();
+  }
+  if (is_current && is_voter(log_.get_config(), sender_id)) {
+    peer_dismissal_positions_[sender_id] = message.is_log_empty() ? to_position(message.position()) : LogPosition();
   }
   if (is_current && recovery_) {
     if (!recovery_->has_report(sender_id)) abstention_term_ = std::max(abstention_term_, message.term());
@@ -99,7 +103,7 @@ RaftOutput RaftNode::take_output() {
 void RaftNode::start_session(uint64_t previous_number) {
   raise_session(*hard_state_.mutable_sessions(), local_id_, draw_next_session(previous_number, random_));
   is_hard_state_changed_ = true;
-  recovery_.emplace(local_id_, detector_);
+  recovery_.emplace(local_id_, detector_, now_);
   become_follower();
 }
 
@@ -145,7 +149,8 @@ void RaftNode::forget_session(ServerId server_id) {
 }
 
 void RaftNode::maybe_finish_recovery() {
-  if (!recovery_ || !recovery_->is_log_complete(log_.get_last_position(), log_.get_config())) return;
+  if (!recovery_ || log_.get_last_position() < get_reported_position()) return;
+  if (!recovery_->is_log_complete(log_.get_last_position(), log_.get_config(), now_)) return;
   recovery_.reset();
   if (leader_) send_message(*leader_);
 }
@@ -176,7 +181,7 @@ void RaftNode::dispatch_message(const Message& message) {
       break;
     case Message::kDismiss:
       // A longer log means that the leader has added this server again since it sent the message.
-      is_dismissed_ = log_.get_last_position() <= get_sender_position(message);
+      if (log_.get_last_position() <= to_position(message.position())) dismiss_replica(to_position(message.dismiss()));
       break;
     case Message::kRedirect:
       if (!leader_ && !is_voter(log_.get_config(), get_server_id(message.redirect()))) {
@@ -191,10 +196,28 @@ void RaftNode::dispatch_message(const Message& message) {
 
 void RaftNode::answer_non_voter(const proto::ServerRef& server) {
   if (is_leader()) {
-    if (is_config_stable()) send_message(server).mutable_dismiss();
+    if (is_config_stable()) *send_message(server).mutable_dismiss() = to_message(get_commit_position());
   } else if (leader_) {
     *send_message(server).mutable_redirect() = *leader_;
   }
+}
+
+void RaftNode::dismiss_replica(LogPosition committed_position) {
+  is_dismissed_ = true;
+  if (FEDPOOL_PLANTED_BUG("consensus.forget_dismissal")) return;
+  *hard_state_.mutable_dismissal_position() =
+      to_message(std::max(committed_position, to_position(get_dismissal_position())));
+}
+
+// No leader hears from a replica that is empty, or whose config lists mostly servers that have left the group since.
+void RaftNode::maybe_dismiss_orphan() {
+  if (now_ < leader_message_time_ + kMaxContactTimeout) return;
+  LogPosition committed_position;
+  const bool may_have_quorum = includes_majority(log_.get_config(), [&](ServerId server_id) {
+    committed_position = std::max(committed_position, peer_dismissal_positions_[server_id]);
+    return peer_dismissal_positions_[server_id] <= log_.get_last_position();
+  });
+  if (!may_have_quorum) dismiss_replica(committed_position);
 }
 
 void RaftNode::set_term(uint64_t term) {
@@ -217,6 +240,8 @@ void RaftNode::schedule_election(Duration min_delay) {
 }
 
 void RaftNode::handle_election_timeout() {
+  maybe_dismiss_orphan();
+  if (is_dismissed_) return;
   ++election_attempt_count_;
   // A voter whose removal is not committed may hold the only log that can win.
   const bool is_eligible =
@@ -250,9 +275,9 @@ void RaftNode::handle_vote(const Message& message) {
   const ServerId candidate_id = get_server_id(message.sender());
   const Message::Vote& vote = message.vote();
   if (vote.is_pre_vote() && leader_ && get_server_id(*leader_) == candidate_id) become_follower();
-  const LogPosition position = get_sender_position(message);
-  if (leader_ || position < log_.get_last_position()) return;
-  if (recovery_ && !recovery_->is_log_complete(position, vote.config())) {
+  const LogPosition position = to_position(message.position());
+  if (leader_ || position < get_reported_position()) return;
+  if (recovery_ && !recovery_->is_log_complete(position, vote.config(), now_)) {
     // The candidate's config may name voters that the local one lacks.
     probe_voters(vote.config());
     return;
@@ -287,6 +312,7 @@ void RaftNode::handle_append(const Message& message) {
   if (role_ != Role::kFollower) become_follower();
   leader_ = message.sender();
   leader_message_time_ = now_;
+  peer_dismissal_positions_.clear();
   election_attempt_count_ = 0;
 
   const uint64_t previous_index = append.previous_index();
@@ -335,12 +361,18 @@ Message& RaftNode::send_message(const proto::ServerRef& recipient) {
   Message& message = messages_.emplace_back(OutgoingMessage{.recipient = recipient}).message;
   *message.mutable_sender() = local_server_;
   message.set_term(get_term());
-  message.set_last_index(log_.get_last_index());
-  message.set_last_term(log_.get_last_position().term);
+  *message.mutable_position() = to_message(get_reported_position());
+  message.set_is_log_empty(log_.get_last_index() == 0);
   message.set_is_recovering(is_recovering());
   *message.mutable_sessions() = hard_state_.sessions();
   return message;
 }
+
+LogPosition RaftNode::get_reported_position() const {
+  return std::max(log_.get_last_position(), to_position(get_dismissal_position()));
+}
+
+LogPosition RaftNode::get_commit_position() const { return {log_.get_term(get_commit_index()), get_commit_index()}; }
 
 bool RaftNode::has_lost_majority() const {
   return !includes_majority(log_.get_config(), [&](ServerId server_id) { return !detector_.is_removed(server_id); });

@@ -39,7 +39,7 @@ struct RaftOutput {
 // heartbeats. And stored state is not trusted to be the latest: see session_vector.h and raft_recovery.h.
 class RaftNode {
  public:
-  // Starts a new session. `state` is empty for a replica that a leader is adding. The references must outlive the node.
+  // Starts a new session. `state` has no log for a new replica. The references must outlive the node.
   RaftNode(proto::ServerRef local_server, DurableRaftState state, const FailureDetector& detector, Random& random,
            TimePoint now);
 
@@ -55,8 +55,10 @@ class RaftNode {
 
   [[nodiscard]] bool is_leader() const { return role_ == Role::kLeader; }
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
-  // This server is no longer a voter, and the caller should delete the replica.
+  // The group no longer needs this replica. The caller should delete it, and pass get_dismissal_position() in the hard
+  // state of any later replica of the group on this server.
   [[nodiscard]] bool is_dismissed() const { return is_dismissed_; }
+  [[nodiscard]] const proto::RaftPosition& get_dismissal_position() const { return hard_state_.dismissal_position(); }
   [[nodiscard]] uint64_t get_term() const { return hard_state_.term(); }
   [[nodiscard]] uint64_t get_commit_index() const { return hard_state_.commit_index(); }
   [[nodiscard]] const std::optional<proto::ServerRef>& get_leader() const { return leader_; }
@@ -75,7 +77,7 @@ class RaftNode {
   [[nodiscard]] const std::vector<proto::ServerRef>& get_requested_voters() const { return requested_voters_; }
   // Whether the config is committed and not joint, and an entry of this term is committed.
   [[nodiscard]] bool is_config_stable() const;
-  // Whether the server is responsive and answers this group's messages.
+  // Whether the server is responsive and stores this group's entries.
   [[nodiscard]] bool is_follower_healthy(ServerId server_id) const;
   // Whether a new server among the requested voters is ready to vote.
   [[nodiscard]] bool is_caught_up(ServerId server_id) const;
@@ -94,7 +96,7 @@ class RaftNode {
     uint64_t pending_sequence = 0;  // Of the oldest unanswered append; 0 if there is none.
     bool is_recovering = true;
     TimePoint send_time;  // When the next retry or heartbeat is due.
-    TimePoint reply_time;
+    TimePoint progress_time;
   };
 
   // raft_node.cc: sessions, elections and following.
@@ -104,6 +106,8 @@ class RaftNode {
   void maybe_finish_recovery();
   void dispatch_message(const proto::RaftMessage& message);
   void answer_non_voter(const proto::ServerRef& server);
+  void dismiss_replica(LogPosition committed_position);
+  void maybe_dismiss_orphan();
   void set_term(uint64_t term);
   void become_follower();
   void schedule_election(Duration min_delay);
@@ -115,6 +119,8 @@ class RaftNode {
   void accept_entries(const proto::RaftMessage::Append& append);
   void probe_voters(const proto::RaftConfig& config);
   proto::RaftMessage& send_message(const proto::ServerRef& recipient);
+  [[nodiscard]] LogPosition get_reported_position() const;
+  [[nodiscard]] LogPosition get_commit_position() const;
   [[nodiscard]] bool has_lost_majority() const;
   [[nodiscard]] TimePoint get_contact_deadline(ServerId server_id, TimePoint message_time) const;
 
@@ -145,6 +151,7 @@ class RaftNode {
   std::optional<RaftRecovery> recovery_;
   uint64_t abstention_term_ = 0;  // An earlier session may have voted in the terms up to this one.
   bool is_dismissed_ = false;
+  std::map<ServerId, LogPosition> peer_dismissal_positions_;
 
   Role role_ = Role::kFollower;
   std::optional<proto::ServerRef> leader_;

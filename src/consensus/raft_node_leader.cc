@@ -43,7 +43,7 @@ bool RaftNode::is_config_committed() const {
 bool RaftNode::is_follower_healthy(ServerId server_id) const {
   const auto follower = followers_.find(server_id);
   if (follower == followers_.end()) return detector_.is_responsive(server_id);
-  return now_ < get_contact_deadline(server_id, follower->second.reply_time);
+  return now_ < get_contact_deadline(server_id, follower->second.progress_time);
 }
 
 bool RaftNode::is_caught_up(ServerId server_id) const {
@@ -102,7 +102,7 @@ TimePoint RaftNode::advance_leader() {
     // A retry has no payload, so that a slow follower does not receive a snapshot many times.
     if (now_ >= follower.send_time || (is_idle && is_behind)) send_append(follower, is_idle);
     deadline = std::min(deadline, follower.send_time);
-    if (is_healthy(server_id)) deadline = std::min(deadline, get_contact_deadline(server_id, follower.reply_time));
+    if (is_healthy(server_id)) deadline = std::min(deadline, get_contact_deadline(server_id, follower.progress_time));
   }
   return deadline;
 }
@@ -141,7 +141,7 @@ void RaftNode::advance_voter_change() {
   }
   if (is_config_stable() && !is_voter(log_.get_config(), local_id_)) {
     if (!transfer_leadership()) become_follower();
-    is_dismissed_ = true;
+    dismiss_replica(get_commit_position());
   }
 }
 
@@ -151,7 +151,7 @@ void RaftNode::update_followers() {
   config.mutable_next_voters()->Add(requested_voters_.begin(), requested_voters_.end());
   std::erase_if(followers_, [&](const auto& entry) {
     if (is_voter(config, entry.first)) return false;
-    send_message(entry.second.server).mutable_dismiss();
+    *send_message(entry.second.server).mutable_dismiss() = to_message(get_commit_position());
     return true;
   });
   for (const proto::ServerRef& server : list_voters(config)) {
@@ -163,8 +163,8 @@ void RaftNode::update_followers() {
 void RaftNode::reset_follower(const proto::ServerRef& server) {
   // Starting at the last entry saves a round trip after an election.
   const uint64_t next_index = std::max(log_.get_last_index(), log_.get_snapshot().index() + 1);
-  followers_[get_server_id(server)] = {
-      .server = server, .next_index = next_index, .send_time = now_, .reply_time = now_};
+  Follower& follower = followers_.try_emplace(get_server_id(server), Follower{.progress_time = now_}).first->second;
+  follower = {.server = server, .next_index = next_index, .send_time = now_, .progress_time = follower.progress_time};
 }
 
 void RaftNode::send_append(Follower& follower, bool includes_payload) {
@@ -191,7 +191,11 @@ void RaftNode::handle_append_reply(Follower& follower, const proto::RaftMessage:
   if (reply.sequence() <= follower.acknowledged_sequence || reply.sequence() > sequence_) return;
   if (reply.index() > log_.get_last_index()) return;
   follower.acknowledged_sequence = reply.sequence();
-  follower.reply_time = now_;
+  // A follower that answers only retries, because it cannot store a payload, is not healthy.
+  if (reply.is_accepted() &&
+      (reply.sequence() == follower.pending_sequence || reply.index() == log_.get_last_index())) {
+    follower.progress_time = now_;
+  }
   follower.commit_index = reply.commit_index();
   if (reply.is_accepted()) follower.match_index = std::max(follower.match_index, reply.index());
   follower.next_index = std::max(follower.match_index, reply.index()) + 1;

@@ -4,8 +4,15 @@
 
 namespace fedpool::consensus {
 
+namespace {
+
+// A responsive server may be unable to report, for example if its metadata store is full.
+constexpr Duration kReportTimeout = 5s;
+
+}  // namespace
+
 void RaftRecovery::add_report(const proto::RaftMessage& message) {
-  const Report report{get_sender_position(message), message.is_recovering()};
+  const Report report{to_position(message.position()), message.is_recovering()};
   Report& stored = reports_.try_emplace(get_server_id(message.sender()), report).first->second;
   // Every report is a valid bound. Keeping the lowest lets recovery finish while the log grows.
   if (report.is_recovering == stored.is_recovering ? report.position < stored.position : stored.is_recovering) {
@@ -13,7 +20,7 @@ void RaftRecovery::add_report(const proto::RaftMessage& message) {
   }
 }
 
-bool RaftRecovery::is_log_complete(LogPosition position, const proto::RaftConfig& config) const {
+bool RaftRecovery::is_log_complete(LogPosition position, const proto::RaftConfig& config, TimePoint now) const {
   if (config.voters().empty()) return false;
   if (FEDPOOL_PLANTED_BUG("consensus.skip_recovery")) return true;
   const auto is_covered = [&](ServerId server_id) {
@@ -32,8 +39,10 @@ bool RaftRecovery::is_log_complete(LogPosition position, const proto::RaftConfig
   }
   if (covers_all_except([&](ServerId server_id) { return detector_.is_removed(server_id); })) return true;
   // After a power loss every voter is recovering. Several disks may be old, so no reachable voter is left out.
-  return intersects_every_majority(config, local_id_, is_covered) &&
-         covers_all_except([&](ServerId server_id) { return !detector_.is_responsive(server_id); });
+  return intersects_every_majority(config, local_id_, is_covered) && covers_all_except([&](ServerId server_id) {
+           return !detector_.is_responsive(server_id) ||
+                  (!has_report(server_id) && now >= start_time_ + kReportTimeout);
+         });
 }
 
 }  // namespace fedpool::consensus

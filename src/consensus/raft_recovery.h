@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/units.h"
 #include "consensus/raft_config.h"
 #include "consensus/raft_log.h"
 
@@ -22,7 +23,8 @@ class FailureDetector {
 // what earlier sessions can have helped to commit.
 class RaftRecovery {
  public:
-  RaftRecovery(ServerId local_id, const FailureDetector& detector) : local_id_(local_id), detector_(detector) {}
+  RaftRecovery(ServerId local_id, const FailureDetector& detector, TimePoint now)
+      : local_id_(local_id), detector_(detector), start_time_(now) {}
 
   // `message` must have been sent after its sender had stored the local session number.
   void add_report(const proto::RaftMessage& message);
@@ -30,7 +32,7 @@ class RaftRecovery {
 
   // Whether a log that ends at `position`, with `config` in force, has every entry that was committed with the help of
   // an earlier session.
-  [[nodiscard]] bool is_log_complete(LogPosition position, const proto::RaftConfig& config) const;
+  [[nodiscard]] bool is_log_complete(LogPosition position, const proto::RaftConfig& config, TimePoint now) const;
 
  private:
   struct Report {
@@ -40,11 +42,8 @@ class RaftRecovery {
 
   ServerId local_id_;
   const FailureDetector& detector_;
+  TimePoint start_time_;
   std::map<ServerId, Report> reports_;
 };
-
-inline LogPosition get_sender_position(const proto::RaftMessage& message) {
-  return {message.last_term(), message.last_index()};
-}
 
 }  // namespace fedpool::consensus

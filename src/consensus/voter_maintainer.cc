@@ -15,7 +15,7 @@ constexpr Duration kCatchUpTimeout = 10s;
 // Keeps a server that has failed from becoming a voter again at once.
 constexpr Duration kExclusionDuration = 30s;
 constexpr Duration kReviewInterval = 5s;
-constexpr Duration kShortageReviewInterval = 500ms;
+constexpr Duration kShortReviewInterval = 500ms;
 
 bool are_lists_equivalent(const ServerList& left, const ServerList& right) {
   return std::is_permutation(left.begin(), left.end(), right.begin(), right.end(),
@@ -55,12 +55,15 @@ TimePoint VoterMaintainer::advance_time(TimePoint now) {
     return TimePoint::max();
   }
   const bool is_change_finished = !is_settled_ && node_.get_requested_voters().empty();
-  if (now < review_time_ && !is_change_finished) return review_time_;
+  const bool is_health_known = includes_all_voters(node_.get_log().get_config(), [&](ServerId server_id) {
+    return node_.is_follower_healthy(server_id) != unhealthy_since_.contains(server_id);
+  });
+  if (now < review_time_ && !is_change_finished && is_health_known) return review_time_;
 
   review_time_ = now + kReviewInterval;
   ServerList voters = choose_voters(now);
-  if (voters.size() < kVoterCount) review_time_ = std::min(review_time_, now + kShortageReviewInterval);
   is_settled_ = voters.empty() || are_lists_equivalent(voters, list_voters(node_.get_log().get_config()));
+  if (voters.size() < kVoterCount || !is_settled_) review_time_ = std::min(review_time_, now + kShortReviewInterval);
   if (is_settled_) voters.clear();
   if (!are_lists_equivalent(voters, node_.get_requested_voters())) {
     node_.request_voters(std::move(voters));

@@ -1,0 +1,289 @@
+#include <set>
+
+#include "consensus/raft_config.h"
+#include "unit/consensus/host_fleet.h"
+
+namespace fedpool::consensus {
+namespace {
+
+using simulation::has_error;
+
+constexpr GroupId kGroupId{7};
+
+// Concatenates its commands, and returns the new length.
+class TextMachine final : public StateMachine {
+ public:
+  Result<std::string> apply_command(std::string_view command) override {
+    if (command.empty()) return absl::InvalidArgumentError("empty command");
+    return std::to_string(text_.append(command).size());
+  }
+  [[nodiscard]] std::string save_snapshot() const override { return text_; }
+  void restore_snapshot(std::string_view snapshot) override { text_ = snapshot; }
+  void start_leading(uint64_t /*term*/) override { EXPECT_FALSE(std::exchange(is_leading_, true)); }
+  void stop_leading() override { EXPECT_TRUE(std::exchange(is_leading_, false)); }
+  ~TextMachine() override { EXPECT_FALSE(is_leading_); }
+
+ private:
+  std::string text_;
+  bool is_leading_ = false;
+};
+
+class GroupHostTest : public HostFleetTest {
+ protected:
+  std::shared_ptr<void> start_service(TestServer& server) override {
+    return server.host->register_kind(GroupKind::kPool,
+                                      [](Group& /*group*/) { return std::make_unique<TextMachine>(); });
+  }
+
+  void create_group(size_t server_count, size_t rack_count) {
+    add_servers(server_count, rack_count);
+    ASSERT_OK(simulation.run_task(servers.back().host->create_group(kGroupId, GroupKind::kPool, "", {})));
+    append_text("a");
+  }
+
+  static Group* find_group(TestServer& server) {
+    return server.process.is_running() ? server.host->find_group(kGroupId) : nullptr;
+  }
+
+  TestServer& wait_for_leader() {
+    auto leader = servers.end();
+    const auto has_leader = [&] {
+      leader = std::ranges::find_if(servers,
+                                    [](auto& server) { return find_group(server) && find_group(server)->is_leader(); });
+      return leader != servers.end();
+    };
+    FEDPOOL_CHECK(simulation.wait_until(has_leader, 20s), "no leader was elected");
+    return *leader;
+  }
+
+  Group& get_group() { return *find_group(wait_for_leader()); }
+  TestServer& get_voter(size_t index) { return get_server(get_group().get_voters().at(index)); }
+  bool is_voter(const TestServer& server) {
+    return contains_server(get_group().get_voters(), get_server_id(server.reference));
+  }
+  void append_text(const std::string& text) { ASSERT_OK(simulation.run_task(get_group().propose_command(text))); }
+
+  size_t count_voter_racks() {
+    std::set<std::string> racks;
+    for (const proto::ServerRef& voter : get_group().get_voters()) racks.insert(voter.rack());
+    return racks.size();
+  }
+
+  // Expects that exactly `replica_count` running servers come to store the group, all with `text`.
+  void expect_replicas(size_t replica_count, const std::string& text) {
+    simulation.advance_time(40s);
+    std::vector<std::string> texts;
+    for (TestServer& server : servers) {
+      if (Group* group = find_group(server)) {
+        texts.push_back(group->get_state_machine().save_snapshot());
+      } else if (server.process.is_running()) {
+        EXPECT_THAT(server.metadata.list_metadata("consensus/2/"), testing::IsEmpty());
+      }
+    }
+    EXPECT_EQ(texts, std::vector(replica_count, text));
+  }
+};
+
+TEST_F(GroupHostTest, NewGroupHasFiveVotersInDistinctRacks) {
+  create_group(18, 6);
+  EXPECT_EQ(&wait_for_leader(), &servers.back());
+  EXPECT_EQ(count_voter_racks(), 5);
+  EXPECT_EQ(*simulation.run_task(get_group().propose_command("bc")), "3");
+  EXPECT_THAT(simulation.run_task(get_group().propose_command("")), has_error(absl::StatusCode::kInvalidArgument));
+  EXPECT_THAT(simulation.run_task(find_group(get_voter(1))->propose_command("d")),
+              has_error(absl::StatusCode::kUnavailable));
+  expect_replicas(5, "abc");
+}
+
+TEST_F(GroupHostTest, IdleGroupWritesNothingAndKeepsItsLeader) {
+  create_group(9, 3);
+  simulation.advance_time(1s);
+  const uint64_t term = get_group().get_term();
+  const auto stored_state = get_voter(1).metadata.list_metadata("consensus/");
+  simulation.advance_time(5min);
+  EXPECT_EQ(get_group().get_term(), term);
+  EXPECT_EQ(get_voter(1).metadata.list_metadata("consensus/"), stored_state);
+}
+
+TEST_F(GroupHostTest, VotersSpreadAsServersAndRacksArrive) {
+  create_group(1, 1);
+  add_servers(5, 2);
+  expect_replicas(5, "a");
+  EXPECT_EQ(count_voter_racks(), 2);
+  add_servers(6, 6);
+  expect_replicas(5, "a");
+  EXPECT_EQ(count_voter_racks(), 5);
+}
+
+TEST_F(GroupHostTest, PauseOfAllServersCausesNoElection) {
+  create_group(5, 5);
+  const uint64_t term = get_group().get_term();
+  for (TestServer& server : servers) server.process.pause();
+  simulation.advance_time(5s);
+  for (TestServer& server : servers) server.process.resume();
+  simulation.advance_time(5s);
+  EXPECT_EQ(get_group().get_term(), term);
+}
+
+TEST_F(GroupHostTest, PausedLeaderIsReplacedAndCannotCommit) {
+  create_group(12, 6);
+  TestServer& old_leader = wait_for_leader();
+  old_leader.process.pause();
+  append_text("b");
+  simulation.advance_time(5s);
+  EXPECT_FALSE(is_voter(old_leader));
+  old_leader.process.resume();
+  Task<Status> read = find_group(old_leader)->confirm_leadership();
+  EXPECT_THAT(simulation.run_task(find_group(old_leader)->propose_command("x")),
+              has_error(absl::StatusCode::kUnavailable));
+  EXPECT_THAT(simulation.run_task(std::move(read)), has_error(absl::StatusCode::kUnavailable));
+  expect_replicas(5, "ab");
+}
+
+TEST_F(GroupHostTest, LeaderWithStalledDiskIsReplaced) {
+  create_group(6, 6);
+  TestServer& old_leader = wait_for_leader();
+  old_leader.metadata.set_stalled(true);
+  old_leader.is_disk_stalled = true;
+  EXPECT_THAT(simulation.run_task(get_group().propose_command("x")), has_error(absl::StatusCode::kUnavailable));
+  append_text("b");
+  simulation.advance_time(5s);
+  EXPECT_FALSE(is_voter(old_leader));
+}
+
+TEST_F(GroupHostTest, VoterWithFullMetadataStoreIsReplaced) {
+  create_group(6, 6);
+  TestServer& voter = get_voter(1);
+  voter.metadata.set_capacity_bytes(voter.metadata.get_metadata_used_bytes() + 500);
+  append_text(std::string(2000, 'b'));
+  simulation.advance_time(25s);
+  EXPECT_FALSE(is_voter(voter));
+}
+
+TEST_F(GroupHostTest, RecoversFromPowerLossWithOneDeadVoterAndOneOldDisk) {
+  create_group(5, 5);
+  const auto old_entries = servers[0].metadata.get_entries();
+  std::string expected_text = "a";
+  for (char letter = 'b'; letter <= 'z'; ++letter) {
+    append_text(std::string(500, letter));
+    expected_text.append(500, letter);
+  }
+  for (TestServer& server : servers) server.crash_process();
+  servers[0].metadata.restore_entries(old_entries);
+  for (size_t index = 0; index < 4; ++index) start_server(servers[index]);
+  append_text("!");
+  expect_replicas(4, expected_text + "!");
+}
+
+TEST_F(GroupHostTest, RecoversAfterEveryVoterChangesItsAddress) {
+  create_group(5, 5);
+  for (TestServer& server : servers) server.crash_process();
+  join_addresses = {"server-0:2"};
+  for (TestServer& server : servers) {
+    server.reference.set_address(server.reference.name() + ":2");
+    start_server(server);
+  }
+  append_text("b");
+  expect_replicas(5, "ab");
+  for (const auto& voter : find_group(get_voter(1))->get_voters())
+    EXPECT_THAT(voter.address(), testing::EndsWith(":2"));
+}
+
+TEST_F(GroupHostTest, ClonedLeaderDoesNotForkTheGroup) {
+  create_group(5, 5);
+  TestServer& clone = servers.emplace_back(simulation.add_process("clone"), 0);
+  clone.reference = servers[4].reference;
+  clone.reference.set_address("clone:1");
+  clone.metadata.restore_entries(servers[4].metadata.get_entries());
+  start_server(clone);
+  simulation.advance_time(20s);
+  const uint64_t term = get_group().get_term();
+  append_text("b");
+  simulation.advance_time(60s);
+  EXPECT_EQ(get_group().get_term(), term);
+  clone.crash_process();
+  expect_replicas(5, "ab");
+}
+
+TEST_F(GroupHostTest, ServerWithEmptyDiskReplacesItsOldIdentity) {
+  create_group(3, 3);
+  TestServer& voter = get_voter(1);
+  voter.crash_process();
+  voter.metadata.restore_entries({});
+  voter.reference.set_server_id(99);
+  start_server(voter);
+  expect_replicas(3, "a");
+  EXPECT_EQ(get_group().get_voters().size(), 3);
+}
+
+TEST_F(GroupHostTest, DrainingLeaderLeavesTheGroup) {
+  create_group(6, 6);
+  TestServer& old_leader = wait_for_leader();
+  old_leader.monitor->set_draining(true);
+  expect_replicas(5, "a");
+  EXPECT_EQ(old_leader.host->get_group_count(), 0);
+}
+
+TEST_F(GroupHostTest, MovesToPreferredServers) {
+  create_group(10, 10);
+  std::vector<proto::ServerRef> preferred_servers;
+  for (const TestServer& server : servers) {
+    if (!is_voter(server)) preferred_servers.push_back(server.reference);
+  }
+  get_group().set_preferred_voters(preferred_servers);
+  expect_replicas(5, "a");
+  for (const proto::ServerRef& server : preferred_servers) EXPECT_TRUE(is_voter(get_server(server)));
+}
+
+TEST_F(GroupHostTest, TransfersLeadershipBeforeShutdown) {
+  create_group(5, 5);
+  TestServer& old_leader = wait_for_leader();
+  simulation.run_task(old_leader.host->transfer_leaderships());
+  EXPECT_NE(&wait_for_leader(), &old_leader);
+}
+
+TEST_F(GroupHostTest, UnreachableVotersDeleteDestroyedGroupAfterTheyReturn) {
+  create_group(5, 5);
+  servers[0].crash_process();
+  servers[1].process.pause();
+  ASSERT_OK(simulation.run_task(get_group().destroy_group()));
+  expect_replicas(0, "");
+  start_server(servers[0]);
+  servers[1].process.resume();
+  expect_replicas(0, "");
+}
+
+TEST_F(GroupHostTest, RebuildsOnlyAfterLostMajorityIsRemoved) {
+  create_group(10, 10);
+  simulation.advance_time(1s);
+  const std::vector<proto::ServerRef> voters = get_group().get_voters();
+  TestServer& survivor = get_server(voters[4]);
+  for (size_t index = 0; index < 3; ++index) get_server(voters[index]).crash_process();
+  for (size_t index = 0; index < 3; ++index) {
+    simulation.advance_time(30s);
+    EXPECT_EQ(find_group(survivor)->get_leader(), std::nullopt);
+    survivor.membership->forget_server(get_server_id(voters[index]));
+  }
+  append_text("b");
+  EXPECT_EQ(get_group().get_rebuild_count(), 1);
+  expect_replicas(5, "ab");
+}
+
+TEST_F(GroupHostTest, MonitorReportsSilenceAndNewIncarnation) {
+  add_servers(2, 2);
+  int change_count = 0;
+  const auto watch = servers[0].monitor->watch_peer(servers[1].reference, [&] { ++change_count; });
+  simulation.advance_time(10s);
+  EXPECT_EQ(change_count, 1);
+  servers[1].crash_process();
+  simulation.advance_time(60s);
+  EXPECT_FALSE(watch->get_state().is_responsive);
+  EXPECT_EQ(change_count, 2);
+  start_server(servers[1]);
+  simulation.advance_time(10s);
+  EXPECT_TRUE(watch->get_state().is_responsive);
+  EXPECT_EQ(watch->get_state().incarnation, servers[1].monitor->get_local_state().incarnation);
+}
+
+}  // namespace
+}  // namespace fedpool::consensus

@@ -1,0 +1,161 @@
+#include "directory/cluster_init.h"
+#include "directory/directory_client.h"
+#include "directory/directory_service.h"
+#include "runtime/parallel.h"
+#include "unit/consensus/host_fleet.h"
+
+namespace fedpool::directory {
+namespace {
+
+using absl::StatusCode;
+using consensus::TestServer;
+using simulation::has_error;
+using LayoutRequest = proto::GetPoolLayoutRequest;
+
+class DirectoryTest : public consensus::HostFleetTest {
+ protected:
+  void SetUp() override { add_servers(12, 6); }
+
+  std::shared_ptr<void> start_service(TestServer& server) override {
+    const auto get_layout = [this, &server](LayoutRequest request) -> Task<Result<LayoutRequest::Response>> {
+      const LayoutRequest::Response& answer = answers_by_server[server.reference.name()];
+      if (answer.has_layout() && (request.pool_id() == 0 || request.pool_id() == answer.layout().pool_id()))
+        co_return answer;
+      co_return absl::NotFoundError("unknown pool");
+    };
+    return std::make_shared<std::pair<rpc::Registration, std::unique_ptr<DirectoryService>>>(
+        server.endpoint->serve<LayoutRequest>(get_layout),
+        start_directory_service(server.process, *server.endpoint, *server.membership, *server.host, join_addresses));
+  }
+
+  Task<Result<InitResult>> start_init(std::vector<Address> addresses) {
+    return initialize_cluster(client_process, *client_endpoint, std::move(addresses));
+  }
+
+  proto::ClusterRecord run_init() {
+    const proto::ClusterRecord cluster = simulation.run_task(start_init(join_addresses)).value().cluster;
+    simulation.advance_time(5s);
+    return cluster;
+  }
+
+  Task<Status> register_pool(uint64_t pool_id, const std::string& name, const std::vector<size_t>& voter_indices = {},
+                             uint64_t revision = 1) {
+    proto::PoolRef pool;
+    pool.set_pool_id(pool_id);
+    pool.set_name(name);
+    for (const size_t index : voter_indices) *pool.add_voters() = servers[index].reference;
+    return client.register_pool(pool, revision);
+  }
+
+  void store_layout(const TestServer& server, uint64_t pool_id, uint64_t revision, bool is_manager = false) {
+    LayoutRequest::Response& answer = answers_by_server[server.reference.name()];
+    answer.mutable_layout()->set_pool_id(pool_id);
+    answer.mutable_layout()->set_revision(revision);
+    answer.set_is_from_manager(is_manager);
+  }
+
+  std::map<std::string, LayoutRequest::Response> answers_by_server;
+  DirectoryClient client{client_process, *client_endpoint, join_addresses};
+};
+
+TEST_F(DirectoryTest, ServersDoNotInitializeThemselves) {
+  simulation.advance_time(60s);
+  EXPECT_THAT(simulation.run_task(client.list_pools()), has_error(StatusCode::kFailedPrecondition, "cluster init"));
+}
+
+TEST_F(DirectoryTest, InitSkipsDeadAddressesAndIsIdempotent) {
+  servers[0].crash_process(simulation::CrashKind::kKill);
+  servers[1].process.pause();
+  const InitResult first = simulation.run_task(start_init(join_addresses)).value();
+  const InitResult second = simulation.run_task(start_init({"server-9:1"})).value();
+  EXPECT_TRUE(first.is_new);
+  EXPECT_FALSE(second.is_new);
+  EXPECT_EQ(first.cluster.cluster_id(), second.cluster.cluster_id());
+  EXPECT_EQ(first.cluster.directory_voters_size(), 5);
+  EXPECT_THAT(simulation.run_task(start_init({"server-0:1"})), has_error(StatusCode::kUnavailable, "server-0:1"));
+}
+
+TEST_F(DirectoryTest, ConcurrentInitsThroughDifferentServersCreateOneCluster) {
+  std::vector<InitResult> results;
+  simulation.run_task(run_in_parallel(client_process, servers.size(), servers.size(), [&](size_t index) -> Task<> {
+    std::vector<Address> addresses = {servers[index].reference.address()};
+    results.push_back((co_await start_init(addresses)).value());
+  }));
+  EXPECT_EQ(std::ranges::count_if(results, &InitResult::is_new), 1);
+  simulation.advance_time(10s);
+  for (size_t index = 0; index < servers.size(); ++index) {
+    EXPECT_EQ(results[index].cluster.cluster_id(), results[0].cluster.cluster_id());
+    EXPECT_EQ(servers[index].membership->get_cluster_record().cluster_id(), results[0].cluster.cluster_id());
+  }
+}
+
+TEST_F(DirectoryTest, NameBelongsToOnePoolAndLateRegistrationIsRefused) {
+  run_init();
+  ASSERT_OK(simulation.run_task(register_pool(1, "db", {3}, 5)));
+  ASSERT_OK(simulation.run_task(register_pool(1, "db", {3}, 5)));
+  ASSERT_OK(simulation.run_task(register_pool(1, "db", {4}, 4)));
+  EXPECT_EQ(simulation.run_task(client.find_pool("db")).value().voters(0).name(), "server-3");
+  EXPECT_THAT(simulation.run_task(register_pool(2, "db")), has_error(StatusCode::kAlreadyExists, "'db'"));
+  EXPECT_THAT(simulation.run_task(client.find_pool_by_id(PoolId{2})), has_error(StatusCode::kFailedPrecondition));
+
+  ASSERT_OK(simulation.run_task(client.unregister_pool(PoolId{1})));
+  EXPECT_THAT(simulation.run_task(register_pool(1, "db")), has_error(StatusCode::kNotFound));
+  EXPECT_THAT(simulation.run_task(client.find_pool_by_id(PoolId{1})), has_error(StatusCode::kNotFound));
+  EXPECT_THAT(simulation.run_task(client.fetch_layout("db")), has_error(StatusCode::kNotFound, "'db'"));
+  EXPECT_OK(simulation.run_task(register_pool(2, "db")));
+}
+
+TEST_F(DirectoryTest, KeepsPoolsWhileEveryOriginalVoterFailsInTurn) {
+  const proto::ClusterRecord cluster = run_init();
+  constexpr size_t kPoolCount = 5000;
+  simulation.run_task(run_in_parallel(client_process, kPoolCount, 64, [&](size_t index) -> Task<> {
+    const Status status = co_await register_pool(index + 1, fmt::format("pool-{}", index));
+    EXPECT_OK(status);
+  }));
+  for (const proto::ServerRef& voter : cluster.directory_voters()) {
+    get_server(voter).process.pause();
+    ASSERT_OK(simulation.run_task(register_pool(voter.server_id(), voter.name())));
+    simulation.advance_time(10s);
+  }
+  const std::vector<std::string> names = simulation.run_task(client.list_pool_names()).value();
+  EXPECT_EQ(names.size(), kPoolCount + 5);
+  EXPECT_TRUE(std::ranges::is_sorted(names));
+}
+
+TEST_F(DirectoryTest, FetchesNewestLayoutWhileManagerIsSilent) {
+  run_init();
+  ASSERT_OK(simulation.run_task(register_pool(1, "db", {9, 10, 11})));
+  store_layout(servers[9], 1, 8, true);
+  store_layout(servers[10], 1, 6);
+  store_layout(servers[11], 1, 7);
+  EXPECT_EQ(simulation.run_task(client.fetch_layout("db")).value().revision(), 8);
+  servers[9].process.pause();
+  EXPECT_EQ(simulation.run_task(client.fetch_layout("db")).value().revision(), 7);
+}
+
+TEST_F(DirectoryTest, RecreatedPoolHidesLayoutOfDeletedPool) {
+  run_init();
+  ASSERT_OK(simulation.run_task(register_pool(1, "db", {9})));
+  store_layout(servers[9], 1, 8);
+  ASSERT_OK(simulation.run_task(client.fetch_layout("db")));
+  ASSERT_OK(simulation.run_task(client.unregister_pool(PoolId{1})));
+  ASSERT_OK(simulation.run_task(register_pool(2, "db", {10})));
+  store_layout(servers[10], 2, 1);
+  EXPECT_EQ(simulation.run_task(client.fetch_layout("db")).value().pool_id(), 2);
+}
+
+TEST_F(DirectoryTest, NewClientFindsLayoutOnMemberWithoutDirectory) {
+  const proto::ClusterRecord cluster = run_init();
+  for (const proto::ServerRef& voter : cluster.directory_voters()) get_server(voter).process.pause();
+  std::vector<const TestServer*> running_servers;
+  for (const TestServer& server : servers) {
+    if (server.process.is_running()) running_servers.push_back(&server);
+  }
+  DirectoryClient new_client(client_process, *client_endpoint, {running_servers.front()->reference.address()});
+  EXPECT_THAT(simulation.run_task(new_client.fetch_layout("db")), has_error(StatusCode::kUnavailable, "directory"));
+  store_layout(*running_servers.back(), 1, 3);
+  EXPECT_EQ(simulation.run_task(new_client.fetch_layout("db")).value().revision(), 3);
+}
+
+}  // namespace
+}  // namespace fedpool::directory

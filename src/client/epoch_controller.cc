@@ -53,7 +53,7 @@ Task<> EpochController::run() {
     if (waiting_count_ == 0 && !is_seal_cleanup_due_) {
       if (is_release_requested_) release_epoch();
       failure_count_ = 0;
-      blocking_epoch_ = 0;
+      force_time_ = TimePoint::max();
       co_await state_.changed.wait();
       continue;
     }
@@ -72,14 +72,14 @@ Task<> EpochController::run() {
 
 Task<bool> EpochController::acquire_epoch() {
   ownership_ = std::make_shared<Ownership>(state_);
-  const bool is_forced = blocking_epoch_ != 0 && state_.gateway.runtime.get_time() - blocked_since_ >= kHandoverTimeout;
+  const bool is_forced = state_.gateway.runtime.get_time() >= force_time_;
   const FenceResult fence = co_await fence_members(
       *ownership_, {get_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), is_forced});
-  track_blocking_owner(fence.has_quorum ? 0 : fence.blocking_epoch);
+  update_force_time(fence);
   if (!fence.has_quorum) {
     last_failure_ = absl::UnavailableError(fmt::format(
         "{} of {} members granted the fence, and they are no read quorum", fence.granted.count(), fence.tails.size()));
-    const bool is_contended = fence.blocking_epoch != 0 || state_.highest_epoch >= ownership_->get_epoch();
+    const bool is_contended = fence.is_blocked || state_.highest_epoch >= ownership_->get_epoch();
     if (!is_contended && !ownership_->has_ended()) state_.locator.search_config();
     // Two gateways that each hold a minority would otherwise wait for each other.
     if (is_release_requested_ && !ownership_->has_ended()) release_epoch();
@@ -94,9 +94,13 @@ Task<bool> EpochController::acquire_epoch() {
   co_return last_failure_.ok();
 }
 
-void EpochController::track_blocking_owner(uint64_t blocking_epoch) {
-  if (std::exchange(blocking_epoch_, blocking_epoch) != blocking_epoch) {
-    blocked_since_ = state_.gateway.runtime.get_time();
+// The timeout does not restart when the blocking owner changes: gateways that compete for the members which a dead
+// owner does not hold would otherwise never depose it.
+void EpochController::update_force_time(const FenceResult& fence) {
+  if (fence.has_quorum) {
+    force_time_ = TimePoint::max();
+  } else if (fence.is_blocked) {
+    force_time_ = std::min(force_time_, state_.gateway.runtime.get_time() + kHandoverTimeout);
   }
 }
 

@@ -29,7 +29,7 @@ class EpochController {
   Task<> wait_for_requests();
   void release_epoch();
   bool handle_release_request(uint64_t epoch);
-  void track_blocking_owner(uint64_t blocking_epoch);
+  void update_force_time(const FenceResult& fence);
   [[nodiscard]] bool has_open_epoch() const { return is_serving_ && !ownership_->has_ended(); }
 
   OwnerState state_;
@@ -44,8 +44,7 @@ class EpochController {
   size_t waiting_count_ = 0;
   size_t active_count_ = 0;
   int failure_count_ = 0;
-  uint64_t blocking_epoch_ = 0;
-  TimePoint blocked_since_;
+  TimePoint force_time_ = TimePoint::max();  // From then on, a fence does not wait for a handover.
   Status last_failure_;
   Condition epoch_opened_;
   Condition requests_finished_;

@@ -74,9 +74,7 @@ class FenceRound {
     FEDPOOL_COVER("client.fence_refused");
     state_.highest_epoch = std::max(state_.highest_epoch, response.epoch());
     if (response.epoch() > ownership_.get_epoch()) ownership_.end_epoch();
-    if (response.epoch() < ownership_.get_epoch()) {
-      result_.blocking_epoch = std::max(result_.blocking_epoch, response.epoch());
-    }
+    if (response.epoch() < ownership_.get_epoch()) result_.is_blocked = true;
   }
 
   Ownership& ownership_;

@@ -17,8 +17,8 @@ struct FenceResult {
   std::vector<ExtentList> tails;  // By member index.
   // Whether the tails list every void version, because each member knew every seal.
   bool has_all_void_versions = false;
-  // The highest epoch of an owner that did not hand over; 0 if there is none.
-  uint64_t blocking_epoch = 0;
+  // A member waits for the owner of a lower epoch to hand over.
+  bool is_blocked = false;
 };
 
 // Asks every member once to grant the epoch of `ownership`, and merges their commit states into the owner's.

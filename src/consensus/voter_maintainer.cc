@@ -14,6 +14,7 @@ constexpr Duration kReplacementDelay = 2s;
 constexpr Duration kCatchUpTimeout = 10s;
 // Keeps a server that has failed from becoming a voter again at once.
 constexpr Duration kExclusionDuration = 30s;
+constexpr size_t kMinFaultTolerantVoterCount = 3;
 constexpr Duration kReviewInterval = 5s;
 constexpr Duration kShortReviewInterval = 500ms;
 
@@ -102,6 +103,7 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
 
   // A failed voter stays if there is no replacement, because it may return.
   ServerList voters = select_voters(failed_voters, select_voters(candidates));
+  retain_draining_voters(voters);
   size_t healthy_count = 0;
   for (proto::ServerRef& voter : voters) {
     voter = peers_.get_current_reference(voter);
@@ -133,6 +135,17 @@ ServerList VoterMaintainer::list_retained_voters(TimePoint now, ServerList& fail
     }
   }
   return voters;
+}
+
+// A drain without a replacement must not leave the group's state on a single disk.
+void VoterMaintainer::retain_draining_voters(ServerList& voters) const {
+  for (const proto::ServerRef& voter : node_.get_log().get_config().voters()) {
+    const PeerState* state = peers_.find_state(get_server_id(voter));
+    if (voters.size() < kMinFaultTolerantVoterCount && state != nullptr && state->is_draining && !state->is_removed &&
+        !state->is_replaced) {
+      voters.push_back(voter);
+    }
+  }
 }
 
 // Samples from gossip for as long as that adds a voter or spreads the voters over more racks.

@@ -57,7 +57,7 @@ class SeedRun {
     const TimePoint start_time = context_.simulation.get_time();
     const TimePoint deadline = start_time + kConvergenceTimeout;
     do {
-      if (context_.simulation.get_time() > start_time && !context_.scenario.is_single_failure) remove_erased_disks();
+      if (context_.simulation.get_time() > start_time) remove_erased_disks();
       if (context_.simulation.get_time() >= deadline) log_cluster_state(context_);
       FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "{}", get_message(check_final_state(context_)));
       cluster_.run_task(undo_operator_actions(context_));
@@ -81,7 +81,10 @@ class SeedRun {
     const auto run_request = [&](TenantRequest::Type type, BlockRange blocks) {
       SimulatedGateway& gateway = draw_element(context_.random, cluster_.get_gateways());
       cluster_.advance_time(1us);
-      const Status status = cluster_.run_task(volume.run_request(gateway, TenantRequest::cover_blocks(type, blocks)));
+      const TenantRequest request = TenantRequest::cover_blocks(type, blocks);
+      Status status = cluster_.run_task(volume.run_request(gateway, request));
+      // A deposed gateway may notice that only now. An NBD client then reconnects and sends the request again.
+      if (absl::IsAborted(status)) status = cluster_.run_task(volume.run_request(gateway, request));
       FEDPOOL_CHECK(status.ok(), "failed request in a healthy pool: {} on {}", status.ToString(),
                     gateway.get_process().get_name());
     };

@@ -63,7 +63,7 @@ Status check_free_space(const ReplicatedState& state, uint64_t added_bytes, uint
         format_size(added_bytes), state.get_header().name(), format_size(spare_bytes), format_size(capacity_bytes)));
   }
   if (added_bytes <= held_bytes) return absl::OkStatus();
-  return absl::OutOfRangeError(
+  return absl::ResourceExhaustedError(
       fmt::format("the volume needs {} more, but pool {} holds grants for only {} of its unallocated capacity; `pool "
                   "show` names the shortfall",
                   format_size(added_bytes), state.get_header().name(), format_size(held_bytes)));

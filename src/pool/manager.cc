@@ -31,6 +31,7 @@ constexpr double kMinSkewUnitsPerShard = 50;
 
 Manager::Manager(const ServerContext& server, consensus::Group& group, const ReplicatedState& state)
     : context_{server, group, state} {
+  context_.observations.restart_time = server.restart_time;
   handle_state_change();
   tasks_.spawn(run_reconciler());
   tasks_.spawn(poll_members());
@@ -120,7 +121,6 @@ Task<> Manager::run_reconciler() {
 void Manager::refresh_observations() {
   Observations& observations = context_.observations;
   const TimePoint now = observations.now = context_.get_time();
-  observations.uptime = now - context_.server.start_time;
   std::erase_if(observations.move_requests, [&](const auto& entry) { return now > entry.second.expiry_time; });
   std::erase_if(observations.blocking_grants, [&](const auto& entry) { return now > entry.second; });
   for (const proto::ShardRecord& shard : context_.state.get_shards()) {

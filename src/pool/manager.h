@@ -37,6 +37,7 @@ class Manager {
   // For the requests that make_command() translates.
   template <typename Request>
   ResponseTask<Request> handle_request(Request request) {
+    if constexpr (requires { request.size_bytes(); }) co_await wait_for_capacity();
     FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&] { return make_command(context_.state, request); }));
     co_return typename Request::Response();
   }
@@ -51,6 +52,7 @@ class Manager {
   void update_preferred_voters();
   Task<> poll_members();
   Task<> shift_grants();
+  Task<> wait_for_capacity();
   Task<Status> commit_change(PoolLog::CommandFactory make_command);
   [[nodiscard]] std::vector<uint64_t> find_unknown_grants(const proto::MemberReport& report) const;
 

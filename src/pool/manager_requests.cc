@@ -8,9 +8,21 @@ namespace fedpool::pool {
 namespace {
 
 constexpr size_t kCredentialKeyBytes = 32;
+constexpr Duration kCapacityTimeout = 5s;
 constexpr Duration kMoveRequestLifetime = 3s;
 
 }  // namespace
+
+// A volume that is allocated right after its pool has grown should be striped over the new shards too.
+Task<> Manager::wait_for_capacity() {
+  const TimePoint deadline = context_.get_time() + kCapacityTimeout;
+  const auto lacks_capacity = [&](const proto::ShardRecord& shard) {
+    return get_held_amounts(shard).capacity_bytes < context_.state.get_plan().capacity_bytes(shard.shard_index());
+  };
+  while (std::ranges::any_of(context_.state.get_shards(), lacks_capacity) && context_.get_time() < deadline) {
+    co_await context_.changed.wait_until(deadline);
+  }
+}
 
 Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
   const ReplicatedState& state = context_.state;

@@ -66,8 +66,8 @@ struct MoveRequest {
 
 struct Observations {
   TimePoint now;
-  Duration uptime{};      // Of this server process.
-  size_t rack_count = 0;  // Racks with a server that is up, by gossip.
+  TimePoint restart_time = TimePoint::min();  // See ServerContext.
+  size_t rack_count = 0;                      // Racks with a server that is up, by gossip.
   // Has every server with a grant record.
   std::map<ServerId, MemberView> members;
   std::vector<ShardProgress> shards;

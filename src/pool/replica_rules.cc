@@ -185,13 +185,13 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   Demand& demand = editor.add_demand(vacancies, retained, standbys);
 
   const Vacancy& first = vacancies.front();
-  if (first.replaced_grant_id == GrantId{}) return;
+  // A server that rejected a resize bids too, so that a shortfall names the resource that it lacks.
+  if (first.replaced_grant_id == GrantId{} || first.cause == proto::MOVE_CAUSE_RESIZE) return;
   const proto::GrantRecord& replaced = get_record(shard, first.replaced_grant_id);
   demand.shard.leaving_server = observations.get_member(replaced).peer.server;
   if (first.cause == proto::MOVE_CAUSE_REBALANCE) {
     demand.destination = observations.move_requests.at(first.replaced_grant_id).destination;
   }
-  if (first.cause == proto::MOVE_CAUSE_RESIZE) return;
   // A raised target that does not fit must neither block a repair nor gain the priority of one.
   GrantAmounts amounts = get_lower_amounts(get_amounts(demand.shard.grant), get_amounts(replaced.grant()));
   amounts.capacity_bytes =

@@ -30,7 +30,7 @@ struct ServerContext {
   consensus::GroupHost& group_host;
   market::Auction& auction;
   PoolDirectory& directory;
-  TimePoint start_time;
+  TimePoint restart_time;  // When this process started; TimePoint::min() if its disk was empty then.
 
   [[nodiscard]] const proto::ServerRef& get_local_server() const { return monitor.get_local_state().server; }
 };

@@ -11,7 +11,7 @@ namespace fedpool::pool {
 struct Silence {
   Duration duration{};
   Duration grace_period{};
-  bool may_be_starting = false;  // This process is new, and has never heard from the server.
+  bool may_be_starting = false;  // This server has just restarted, and has not heard from the other since.
 };
 
 // The inputs and the output of one call of reconcile_pool().

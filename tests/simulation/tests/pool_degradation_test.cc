@@ -1,0 +1,149 @@
+#include <set>
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+void remove_servers(LoadedCluster& cluster, const std::set<std::string>& names) {
+  for (const std::string& name : names) cluster.get_server(name).crash();
+  cluster.advance_time(10s);
+  for (const std::string& name : names) EXPECT_OK(cluster.run_task(cluster.get_admin().remove_server(name)));
+}
+
+TEST(Degradation, PoolShortOfRacksServesReadsRefusesWritesAndHeals) {
+  LoadedCluster cluster({.rack_count = 3});
+  const PoolId pool_id = cluster.create_loaded_pool();
+  VerifiedTenant& tenant = cluster.get_tenant(pool_id);
+  tenant.stop_traffic();
+  for (SimulatedServer* server : cluster.list_rack_servers("rack-2")) server->crash();
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "add servers in another rack", 5s));
+  EXPECT_OK(cluster.run_task(tenant.verify_all_blocks(cluster.add_gateway())));
+  EXPECT_FALSE(cluster.write_block(pool_id, 10'000, make_block(1)).ok());
+
+  // The manager neither commits nor sends much while it waits.
+  cluster.advance_time(1min);
+  const SimulatedServer& manager = *cluster.find_manager(pool_id);
+  const auto& group = *manager.get_instance()->get_group_host().find_group(consensus::GroupId{to_number(pool_id)});
+  const uint64_t applied_index = group.get_applied_index();
+  TrafficCounters& traffic = cluster.get_network().get_sent_traffic(manager.get_process()) = {};
+  cluster.advance_time(100s);
+  EXPECT_EQ(group.get_applied_index(), applied_index);
+  EXPECT_LT(traffic.byte_count / 100, 5000);
+
+  cluster.add_server("rack-3");
+  EXPECT_OK(cluster.verify_final_state(10s));
+  EXPECT_OK(cluster.write_block(pool_id, 10'000, make_block(1)));
+}
+
+TEST(Degradation, ShortageRestoresRedundancyBeforeIops) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_loaded_pool({.iops = 34'000, .p99 = 100ms});
+  cluster.get_plain_member(pool_id).crash();
+  cluster.advance_time(1min);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).min_copy_count(), 3);
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "lower --iops", 1s));
+  cluster.add_server("rack-4");
+  EXPECT_OK(cluster.verify_final_state());
+}
+
+class LostQuorum : public testing::Test {
+ protected:
+  // Returns voters of the pool and of the directory, `count` of each at most, that leave each shard `survivor_count`
+  // replicas.
+  std::set<std::string> choose_victims(size_t count, size_t survivor_count) {
+    const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);
+    const proto::ClusterRecord record =
+        cluster_.get_servers().front().get_instance()->get_membership().get_cluster_record();
+    std::set<std::string> victims;
+    const auto is_alive = [&](const proto::ServerRef& server) { return !victims.contains(server.name()); };
+    const auto has_survivors = [&](const proto::ShardConfig& shard) {
+      return std::cmp_greater_equal(std::ranges::count_if(shard.replicas(), is_alive, &proto::ShardMember::server),
+                                    survivor_count);
+    };
+    for (const auto* voters : {&layout.voters(), &record.directory_voters()}) {
+      const auto count_victims = [&]() -> size_t { return voters->size() - std::ranges::count_if(*voters, is_alive); };
+      for (const proto::ServerRef& voter : *voters) {
+        if (count_victims() >= count || !victims.insert(voter.name()).second) continue;
+        if (!std::ranges::all_of(layout.shards(), has_survivors)) victims.erase(voter.name());
+      }
+      EXPECT_GE(count_victims(), voters == &layout.voters() ? count : 3);
+    }
+    return victims;
+  }
+
+  void SetUp() override {
+    cluster_.advance_time(2s);
+    cluster_.get_tenant(pool_id_).stop_traffic();
+  }
+
+  LoadedCluster cluster_{{.rack_count = 8, .servers_per_rack = 4}};
+  PoolId pool_id_ = cluster_.create_loaded_pool({.capacity_bytes = 200 * kMiB, .copy_count = 5}, 4 * kMiB);
+};
+
+TEST_F(LostQuorum, NewGatewayReadsWithoutManagerPoolQuorumOrDirectory) {
+  for (const std::string& name : choose_victims(3, 3)) cluster_.get_server(name).pause();
+  cluster_.advance_time(10s);
+  ASSERT_EQ(cluster_.find_manager(pool_id_), nullptr);
+  EXPECT_OK(cluster_.run_task(cluster_.get_tenant(pool_id_).verify_all_blocks(cluster_.add_gateway())));
+}
+
+TEST_F(LostQuorum, ServerRemoveRebuildsTheGroupFromItsSurvivors) {
+  remove_servers(cluster_, choose_victims(4, 1));
+  EXPECT_OK(cluster_.verify_final_state());
+}
+
+TEST_F(LostQuorum, ServerRemoveRecreatesAGroupThatLostEveryVoter) {
+  remove_servers(cluster_, choose_victims(5, 1));
+  ASSERT_OK(cluster_.verify_final_state());
+  EXPECT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)));
+}
+
+TEST_F(LostQuorum, RebuiltGroupAdoptsWhatItsOnlySurvivorMissed) {
+  std::set<std::string> victims;
+  const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);
+  for (const proto::ServerRef& voter : layout.voters()) victims.insert(voter.name());
+  const bool is_first_manager = *victims.begin() == cluster_.find_manager(pool_id_)->get_name();
+  SimulatedServer& survivor = cluster_.get_server(is_first_manager ? *victims.rbegin() : *victims.begin());
+  victims.erase(survivor.get_name());
+  survivor.crash();
+  ASSERT_OK(set_target(cluster_, {.capacity_bytes = 500 * kMiB, .copy_count = 5}));
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().create_volume("db", "second", 300 * kMiB)));
+  VerifiedTenant tenant(cluster_.add_gateway(), "db", "second", 4 * kMiB);
+  ASSERT_OK(cluster_.run_task(tenant.write_all_blocks()));
+
+  for (const std::string& name : victims) cluster_.get_server(name).pause();
+  survivor.start();
+  remove_servers(cluster_, victims);
+  ASSERT_OK(cluster_.verify_final_state());
+  EXPECT_EQ(cluster_.get_pool_status(pool_id_).volumes_size(), 2);
+  EXPECT_OK(cluster_.run_task(tenant.verify_all_blocks(cluster_.add_gateway())));
+}
+
+TEST(LostMajority, ShardIsCopiedAtOnceAndServesAgainAfterServerRemove) {
+  LoadedCluster cluster({.rack_count = 7, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = kMiB}, kMiB);
+  cluster.get_tenant(pool_id).stop_traffic();
+  const proto::PoolStatus initial = cluster.get_pool_status(pool_id);
+  const std::set<std::string> victims = {initial.members(0), initial.members(1)};
+  for (const std::string& name : victims) cluster.get_server(name).pause();
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool server remove", 5s));
+  cluster.advance_time(10s);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).moves().at(0).copied_bytes(), 2 * kMiB);
+  remove_servers(cluster, victims);
+  EXPECT_OK(cluster.verify_final_state());
+}
+
+TEST(LostMajority, LossOfEveryReplicaIsReportedAndThePoolCanBeDeleted) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 2});
+  const proto::PoolStatus initial = cluster.get_pool_status(pool_id);
+  remove_servers(cluster, {initial.members().begin(), initial.members().end()});
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "lost every replica", 10s));
+  EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());
+  EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
+  EXPECT_OK(cluster.wait_until_settled());
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

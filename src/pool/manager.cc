@@ -73,11 +73,14 @@ void Manager::update_roster() {
 }
 
 void Manager::update_preferred_voters() {
+  const auto& members = context_.observations.members;
+  std::vector<proto::ServerRef> servers;
   // Includes this server, so that a change of the members causes no change of the manager.
-  std::vector<proto::ServerRef> servers = {context_.server.get_local_server()};
-  std::vector<ServerId> server_ids = {get_server_id(servers.front())};
-  for (const auto& [server_id, member] : context_.observations.members) {
-    if (server_id == server_ids.front()) continue;
+  const proto::ServerRef& local_server = context_.server.get_local_server();
+  if (!members.contains(get_server_id(local_server))) servers.push_back(local_server);
+  std::vector<ServerId> server_ids;
+  for (const auto& [server_id, member] : members) {
+    if (member.is_slow) continue;
     servers.push_back(member.peer.server);
     server_ids.push_back(server_id);
   }

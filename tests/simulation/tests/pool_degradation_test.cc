@@ -49,25 +49,27 @@ TEST(Degradation, ShortageRestoresRedundancyBeforeIops) {
 
 class LostQuorum : public testing::Test {
  protected:
-  // Returns voters of the pool and of the directory, `count` of each at most, that leave each shard `survivor_count`
-  // replicas.
-  std::set<std::string> choose_victims(size_t count, size_t survivor_count) {
+  google::protobuf::RepeatedPtrField<proto::ServerRef> get_directory_voters() {
+    return cluster_.get_servers().front().get_instance()->get_membership().get_cluster_record().directory_voters();
+  }
+
+  // Returns `count` voters of the pool, and a majority of the directory's, that leave each shard a replica.
+  std::set<std::string> choose_victims(size_t count) {
     const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);
-    const proto::ClusterRecord record =
-        cluster_.get_servers().front().get_instance()->get_membership().get_cluster_record();
+    const auto directory_voters = get_directory_voters();
     std::set<std::string> victims;
     const auto is_alive = [&](const proto::ServerRef& server) { return !victims.contains(server.name()); };
     const auto has_survivors = [&](const proto::ShardConfig& shard) {
-      return std::cmp_greater_equal(std::ranges::count_if(shard.replicas(), is_alive, &proto::ShardMember::server),
-                                    survivor_count);
+      return std::ranges::any_of(shard.replicas(), is_alive, &proto::ShardMember::server);
     };
-    for (const auto* voters : {&layout.voters(), &record.directory_voters()}) {
+    for (const auto* voters : {&layout.voters(), &directory_voters}) {
       const auto count_victims = [&]() -> size_t { return voters->size() - std::ranges::count_if(*voters, is_alive); };
+      const size_t expected_count = voters == &layout.voters() ? count : 3;
       for (const proto::ServerRef& voter : *voters) {
-        if (count_victims() >= count || !victims.insert(voter.name()).second) continue;
+        if (count_victims() >= expected_count || !victims.insert(voter.name()).second) continue;
         if (!std::ranges::all_of(layout.shards(), has_survivors)) victims.erase(voter.name());
       }
-      EXPECT_GE(count_victims(), voters == &layout.voters() ? count : 3);
+      EXPECT_GE(count_victims(), expected_count);
     }
     return victims;
   }
@@ -82,19 +84,48 @@ class LostQuorum : public testing::Test {
 };
 
 TEST_F(LostQuorum, NewGatewayReadsWithoutManagerPoolQuorumOrDirectory) {
-  for (const std::string& name : choose_victims(3, 3)) cluster_.get_server(name).pause();
+  const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);
+  for (const auto& voters : {layout.voters(), get_directory_voters()}) {
+    ProcessList separated;
+    for (const proto::ServerRef& voter : voters) {
+      const SimulatedProcess* process = &cluster_.get_server(voter.name()).get_process();
+      cluster_.get_network().partition({process}, separated);
+      separated.push_back(process);
+    }
+  }
+  cluster_.get_server(layout.voters(0).name()).pause();
+  cluster_.get_server(layout.voters(1).name()).crash();
   cluster_.advance_time(10s);
   ASSERT_EQ(cluster_.find_manager(pool_id_), nullptr);
   EXPECT_OK(cluster_.run_task(cluster_.get_tenant(pool_id_).verify_all_blocks(cluster_.add_gateway())));
 }
 
+TEST_F(LostQuorum, EveryMemberServesTheWholeLayoutAfterARestartWithoutVoters) {
+  const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);
+  const proto::PoolStatus status = cluster_.get_pool_status(pool_id_);
+  std::set<std::string> members(status.members().begin(), status.members().end());
+  for (const proto::ServerRef& voter : layout.voters()) members.erase(voter.name());
+  for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
+  for (const std::string& name : members) cluster_.get_server(name).start();
+  cluster_.get_network().reset_connections(cluster_.get_admin_process());
+  cluster_.advance_time(3s);
+  proto::GetPoolLayoutRequest request;
+  request.set_name("db");
+  for (const std::string& name : members) {
+    const Address& address = cluster_.get_server(name).get_options().listen_address;
+    const auto response = cluster_.run_task(cluster_.get_admin_endpoint().call(address, request, 1s));
+    ASSERT_OK(response);
+    EXPECT_TRUE(response->layout().SerializeAsString() == layout.SerializeAsString()) << name;
+  }
+}
+
 TEST_F(LostQuorum, ServerRemoveRebuildsTheGroupFromItsSurvivors) {
-  remove_servers(cluster_, choose_victims(4, 1));
+  remove_servers(cluster_, choose_victims(4));
   EXPECT_OK(cluster_.verify_final_state());
 }
 
 TEST_F(LostQuorum, ServerRemoveRecreatesAGroupThatLostEveryVoter) {
-  remove_servers(cluster_, choose_victims(5, 1));
+  remove_servers(cluster_, choose_victims(5));
   ASSERT_OK(cluster_.verify_final_state());
   EXPECT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)));
 }
@@ -108,10 +139,13 @@ TEST_F(LostQuorum, RebuiltGroupAdoptsWhatItsOnlySurvivorMissed) {
   victims.erase(survivor.get_name());
   survivor.crash();
   ASSERT_OK(set_target(cluster_, {.capacity_bytes = 500 * kMiB, .copy_count = 5}));
+  ASSERT_OK(cluster_.wait_until_settled());
   ASSERT_OK(cluster_.run_task(cluster_.get_admin().create_volume("db", "second", 300 * kMiB)));
   VerifiedTenant tenant(cluster_.add_gateway(), "db", "second", 4 * kMiB);
   ASSERT_OK(cluster_.run_task(tenant.write_all_blocks()));
 
+  const proto::PoolLayout later_layout = cluster_.get_pool_layout(pool_id_);
+  for (const proto::ServerRef& voter : later_layout.voters()) victims.insert(voter.name());
   for (const std::string& name : victims) cluster_.get_server(name).pause();
   survivor.start();
   remove_servers(cluster_, victims);

@@ -258,7 +258,8 @@ TEST_P(RepairByCopyCount, DrainEmptiesAWholeRackWithTheManager) {
   for (const SimulatedServer* server : servers) ASSERT_OK(set_drain(cluster, *server));
   cluster.advance_time(10s);
   for (const SimulatedServer* server : servers) {
-    EXPECT_TRUE(cluster.run_task(cluster.get_admin().get_drain_status(server->get_name()))->is_drained());
+    const auto drain = cluster.run_task(cluster.get_admin().get_drain_status(server->get_name()));
+    EXPECT_TRUE(drain->is_drained()) << drain->pools_size() << " pools, " << drain->group_count() << " groups";
   }
   EXPECT_OK(cluster.verify_final_state());
 }

@@ -1,11 +1,14 @@
 # Each target first installs the Debian 12 packages that it lacks (scripts/packages/).
 
+FIRST_SEED ?= 1
+SEED_COUNT ?= 1000
+
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
 PYTEST_WORKER_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 
-.PHONY: build build-test test lint demo package clean
+.PHONY: build build-test test simulate lint demo package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -21,6 +24,9 @@ build-test:
 test: build-test
 	ctest --test-dir build/test --parallel $(CORE_COUNT) --output-on-failure
 	$(PYTHON) -m pytest --quiet --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadfile
+
+simulate: build-test
+	build/test/fedpool_simulate --first-seed $(FIRST_SEED) --seed-count $(SEED_COUNT)
 
 lint: build-test
 	@scripts/install_packages.sh lint

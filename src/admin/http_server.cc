@@ -88,7 +88,8 @@ class HttpServer::Connection final : public StreamHandler {
  private:
   void handle_data(Buffer data) override {
     input_ += to_text(data);
-    if (input_.size() > kMaxBufferedBytes) stream_->set_reading(false);
+    // Also defers the end of stream from a half-closed client until the response is sent.
+ stream_->set_reading(false);
     changed_.notify_all();
   }
 

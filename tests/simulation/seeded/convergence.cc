@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
+#include "consensus/voter_maintainer.h"
 #include "replication/config_transitions.h"
 
 namespace fedpool::simulation {
@@ -113,6 +114,12 @@ Status check_storage_leaks(const RunContext& context, const SimulatedServer& ser
                     used_bytes);
 }
 
+Status check_voter_count(RunContext& context, GroupId group_id) {
+  const size_t voter_count = context.cluster.find_leader(group_id)->find_group(group_id)->get_voters().size();
+  if (voter_count == std::min(consensus::kVoterCount, context.list_servers().size())) return absl::OkStatus();
+  return make_error("wrong voter count: group_id={:x} has {}", to_number(group_id), voter_count);
+}
+
 Status check_group_leaks(RunContext& context, const SimulatedServer& server) {
   size_t expected_count = 0;
   for (const GroupId group_id : list_groups(context)) {
@@ -176,6 +183,7 @@ Status check_recovery(RunContext& context) {
 
 Status check_final_state(RunContext& context) {
   FEDPOOL_RETURN_IF_ERROR(check_recovery(context));
+  for (const GroupId group_id : list_groups(context)) FEDPOOL_RETURN_IF_ERROR(check_voter_count(context, group_id));
   for (const auto& [pool_id, pool] : context.pools) FEDPOOL_RETURN_IF_ERROR(check_pool_health(context, pool_id, pool));
   for (const SimulatedServer* server : context.list_servers()) {
     FEDPOOL_RETURN_IF_ERROR(check_storage_leaks(context, *server));

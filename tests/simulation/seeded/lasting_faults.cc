@@ -27,16 +27,12 @@ void silence_server(RunContext& context, SimulatedServer& server) {
   }
 }
 
-bool is_reachable(RunContext& context, const SimulatedGateway& gateway, const SimulatedServer& server) {
-  return server.is_serving() && context.cluster.get_network().is_reachable(gateway.get_process(), server.get_process());
-}
-
 bool has_majority(RunContext& context, const SimulatedGateway& gateway, const proto::ShardConfig& config) {
   const auto count_members = [&](const auto& members, bool must_be_current) {
     return std::count_if(members.begin(), members.end(), [&](const proto::ShardMember& member) {
       const auto status = find_member_status(context, member);
       return status && (status->is_current || !must_be_current) &&
-             is_reachable(context, gateway, context.cluster.get_server(member.server().name()));
+             context.is_reachable(gateway, context.cluster.get_server(member.server().name()));
     });
   };
   auto voters = config.replicas();
@@ -44,16 +40,6 @@ bool has_majority(RunContext& context, const SimulatedGateway& gateway, const pr
   return 2 * count_members(voters, true) > voters.size() &&
          (config.next_replicas().empty() ||
           2 * count_members(config.next_replicas(), false) > config.next_replicas_size());
-}
-
-// Returns a new gateway, or an old one that can reach one of its join addresses.
-SimulatedGateway& choose_gateway(RunContext& context) {
-  SimulatedGateway& gateway = draw_element(context.random, context.cluster.get_gateways());
-  const bool can_join = std::ranges::any_of(context.list_servers(), [&](SimulatedServer* server) {
-    return is_reachable(context, gateway, *server) &&
-           std::ranges::count(gateway.get_join_addresses(), server->get_options().listen_address) > 0;
-  });
-  return can_join && context.random.draw_bool(0.5) ? gateway : context.cluster.add_gateway();
 }
 
 void check_majority_read(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {
@@ -77,7 +63,7 @@ void check_majority_reads(RunContext& context, std::list<Workload>& workloads) {
   const std::vector<SimulatedServer*> servers = draw_servers(context, context.list_servers().size() * 2 / 3);
   for (SimulatedServer* server : servers) silence_server(context, *server);
   context.cluster.advance_time(draw_log_uniform(context.random, 100ms, 5s));
-  SimulatedGateway& gateway = choose_gateway(context);
+  SimulatedGateway& gateway = context.choose_gateway();
   for (Workload& workload : workloads) {
     for (const BlockRange range : workload.get_hot_ranges()) {
       for (uint64_t block = range.begin; block < range.end; ++block) {

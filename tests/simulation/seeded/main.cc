@@ -29,23 +29,32 @@ bool simulate_seeds(const RunnerOptions& options) {
   return totals.failure_count == 0;
 }
 
-// Enables one bug at a time, and runs seeds until one fails.
-bool find_planted_bugs(const RunnerOptions& options) {
-  size_t caught_count = 0;
-  for (auto& [name, is_enabled] : test_hooks::get_planted_bugs()) {
+// Runs seeds until one fails that passes without the bug. Returns a description of the first such seed.
+std::optional<std::string> find_planted_bug(RunnerOptions options, bool& is_enabled) {
+  while (options.seed_count > 0) {
     std::map<uint64_t, std::string> messages;
     is_enabled = true;
-    run_seeds(options, [&](uint64_t seed, std::string_view output) {
+    const RunTotals totals = run_seeds(options, [&](uint64_t seed, std::string_view output) {
       messages[seed] = output.substr(0, output.find('\n'));
       return false;
     });
     is_enabled = false;
-    if (messages.empty()) {
-      fmt::print("{}: not caught in {} seeds\n", name, options.seed_count);
-    } else {
-      fmt::print("{}: caught by seed {}: {}\n", name, messages.begin()->first, messages.begin()->second);
-      ++caught_count;
+    for (const auto& [seed, message] : messages) {
+      const RunTotals control = run_seeds({.first_seed = seed}, [](uint64_t, std::string_view) { return false; });
+      if (control.failure_count == 0) return fmt::format("caught by seed {}: {}", seed, message);
     }
+    options.first_seed += totals.seed_count;
+    options.seed_count -= totals.seed_count;
+  }
+  return std::nullopt;
+}
+
+bool find_planted_bugs(const RunnerOptions& options) {
+  size_t caught_count = 0;
+  for (auto& [name, is_enabled] : test_hooks::get_planted_bugs()) {
+    const std::optional<std::string> description = find_planted_bug(options, is_enabled);
+    fmt::print("{}: {}\n", name, description.value_or("not caught"));
+    if (description) ++caught_count;
   }
   fmt::print("planted_bugs={} caught={}\n", test_hooks::get_planted_bugs().size(), caught_count);
   return caught_count == test_hooks::get_planted_bugs().size();

@@ -1,6 +1,7 @@
 #include "simulation/seeded/run_context.h"
 
 #include "base/log.h"
+#include "simulation/seeded/random_choices.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -35,6 +36,19 @@ std::vector<SimulatedServer*> RunContext::list_servers() {
     if (!removed_server_names.contains(server.get_name())) servers.push_back(&server);
   }
   return servers;
+}
+
+bool RunContext::is_reachable(const SimulatedGateway& gateway, const SimulatedServer& server) {
+  return server.is_serving() && cluster.get_network().is_reachable(gateway.get_process(), server.get_process());
+}
+
+SimulatedGateway& RunContext::choose_gateway() {
+  SimulatedGateway& gateway = draw_element(random, cluster.get_gateways());
+  const bool can_join = std::ranges::any_of(list_servers(), [&](SimulatedServer* server) {
+    return is_reachable(gateway, *server) &&
+           std::ranges::count(gateway.get_join_addresses(), server->get_options().listen_address) > 0;
+  });
+  return can_join && random.draw_bool(0.6) ? gateway : cluster.add_gateway();
 }
 
 }  // namespace fedpool::simulation

@@ -15,6 +15,9 @@ struct RunContext {
 
   // Returns the servers that are not removed.
   std::vector<SimulatedServer*> list_servers();
+  bool is_reachable(const SimulatedGateway& gateway, const SimulatedServer& server);
+  // Returns a new gateway, or an old one that can reach one of its join addresses.
+  SimulatedGateway& choose_gateway();
 
   const Scenario scenario;
   Random random;

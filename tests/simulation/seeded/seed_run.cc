@@ -78,8 +78,8 @@ class SeedRun {
   void check_final_contents(Workload& workload) {
     using enum TenantRequest::Type;
     CheckedVolume& volume = workload.get_volume();
+    SimulatedGateway& gateway = context_.choose_gateway();
     const auto run_request = [&](TenantRequest::Type type, BlockRange blocks) {
-      SimulatedGateway& gateway = draw_element(context_.random, cluster_.get_gateways());
       cluster_.advance_time(1us);
       const TenantRequest request = TenantRequest::cover_blocks(type, blocks);
       Status status = cluster_.run_task(volume.run_request(gateway, request));

@@ -16,12 +16,15 @@ constexpr Duration kMaxLatencyWithStandby = 10s;
 
 // Whether every shard has a write quorum without any one member.
 bool tolerates_one_failure(const proto::PoolLayout& layout) {
-  return std::all_of(layout.shards().begin(), layout.shards().end(), [&](const proto::ShardConfig& config) {
-    return config.copies() >= 3 && config.copies() == layout.target().copies() && config.standbys_size() == 1 &&
-           std::none_of(config.replicas().begin(), config.replicas().end(), [&](const proto::ShardMember& replica) {
-             return replica.server().rack() == config.standbys(0).server().rack();
-           });
-  });
+  for (const proto::ShardConfig& config : layout.shards()) {
+    if (config.copies() < 3 || config.copies() != layout.target().copies() || config.standbys_size() != 1) return false;
+    for (const auto* replicas : {&config.replicas(), &config.next_replicas()}) {
+      for (const proto::ShardMember& replica : *replicas) {
+        if (replica.server().rack() == config.standbys(0).server().rack()) return false;
+      }
+    }
+  }
+  return true;
 }
 
 }  // namespace

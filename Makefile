@@ -8,7 +8,7 @@ CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
 PYTEST_WORKER_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 
-.PHONY: build build-test test simulate lint demo package clean
+.PHONY: build build-test test simulate lint demo bench package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -34,6 +34,11 @@ lint: build-test
 
 demo: build
 	$(PYTHON) -u tools/run_demo.py build/release/fedpool
+
+bench: build
+	@scripts/install_packages.sh bench
+	PYTHONPATH=tools $(PYTHON) bench/compare_peers.py fedpool=build/release/fedpool \
+	  --peer ceph=bench/ceph_cluster.sh $(BENCH_FLAGS)
 
 package: build
 	@scripts/install_packages.sh package

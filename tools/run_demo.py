@@ -3,6 +3,7 @@
 
 import argparse
 import os
+import shutil
 import signal
 import sys
 import time
@@ -19,6 +20,9 @@ RACK_COUNT = 6
 LOAD_DURATION_S = 40
 FAULT_TIME_S = 8
 REPORT_INTERVAL_S = 2
+# The emulated disks are files. In memory, one real disk does not limit all of them.
+MEMORY_DIRECTORY = "/dev/shm"
+MIN_FREE_MEMORY_BYTES = 4 << 30
 # Of each pool's IOPS target. All processes share the cores of this machine.
 LOAD_FRACTION = min(0.7, len(os.sched_getaffinity(0)) / 20)
 
@@ -125,6 +129,7 @@ def print_results(results: list[LoadResult]) -> None:
 def run_demo(binary: Path) -> bool:
     print_heading(f"Starting {SERVER_COUNT} servers with five generations of emulated disks in {RACK_COUNT} racks")
     with run_local_cluster(binary, SERVER_COUNT, RACK_COUNT) as cluster, ExitStack() as cleanup:
+        print(f"Disks and logs: {cluster.directory}")
         print(f"Dashboard: {cluster.get_dashboard_url()}")
         print_heading("Creating pools; each bids for its own servers")
         create_pools(cluster)
@@ -149,6 +154,8 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the fedpool binary; nbd_load must be in the same directory")
+    if shutil.disk_usage(MEMORY_DIRECTORY).free >= MIN_FREE_MEMORY_BYTES:
+        os.environ.setdefault("TMPDIR", MEMORY_DIRECTORY)
     is_correct = run_demo(parser.parse_args().binary)
     print("\nNo request failed and every block was correct." if is_correct else "\nFAILED: see the counts above.")
     return 0 if is_correct else 1

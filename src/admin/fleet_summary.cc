@@ -70,11 +70,20 @@ RackLossAssessment assess_rack_loss(const ClusterStatus& status) {
     assessment.shortfalls.push_back(fmt::format("{} rack{}", missing_rack_count, missing_rack_count > 1 ? "s" : ""));
   }
 
-  const uint64_t missing_bytes = compute_shortfall(
-      fleet.granted_capacity_bytes(), fleet.advertised_capacity_bytes() - largest.advertised_capacity_bytes());
+  // The grants on servers that are down are missing from the rack sums, but their pools still need them.
+  uint64_t target_bytes = 0;
+  uint64_t target_iops = 0;
+  for (const proto::PoolStatus& pool : status.pools) {
+    const proto::PoolTarget& target = pool.target();
+    target_bytes += target.capacity_bytes() * target.copies();
+    target_iops += target.iops() * (100 - target.write_percent() + target.write_percent() * target.copies()) / 100;
+  }
+  const uint64_t missing_bytes =
+      compute_shortfall(std::max(target_bytes, fleet.granted_capacity_bytes()),
+                        fleet.advertised_capacity_bytes() - largest.advertised_capacity_bytes());
   if (missing_bytes > 0) assessment.shortfalls.push_back(format_size(missing_bytes) + " of capacity");
-  const uint64_t missing_iops =
-      compute_shortfall(fleet.granted_iops(), fleet.advertised_iops() - largest.advertised_iops());
+  const uint64_t missing_iops = compute_shortfall(std::max(target_iops, fleet.granted_iops()),
+                                                  fleet.advertised_iops() - largest.advertised_iops());
   if (missing_iops > 0) assessment.shortfalls.push_back(format_count(missing_iops) + " IOPS");
   return assessment;
 }

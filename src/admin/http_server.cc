@@ -89,7 +89,7 @@ class HttpServer::Connection final : public StreamHandler {
   void handle_data(Buffer data) override {
     input_ += to_text(data);
     // Also defers the end of stream from a half-closed client until the response is sent.
- stream_->set_reading(false);
+    stream_->set_reading(false);
     changed_.notify_all();
   }
 

@@ -83,12 +83,6 @@ class LoadProcess:
     def read_result(self) -> LoadResult:
         return LoadResult(**json.loads(self._read_line("verification")))
 
-    def finish_and_verify(self) -> LoadResult:
-        """Equivalent to the three preceding methods."""
-        self.wait_for_workload()
-        self.start_verification()
-        return self.read_result()
-
     def close(self) -> None:
         self._process.kill()
         self._process.communicate()

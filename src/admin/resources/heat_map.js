@@ -4,10 +4,11 @@ import {
   compareNames, createElement, formatCount, formatPercentage, formatSize, getElement, getFraction,
 } from "./elements.js";
 
-const MIN_RACK_WIDTH = 96;
+const MIN_RACK_WIDTH = 100;
 const MAX_RACK_WIDTH = 200;
 const MIN_CELL_SIZE = 4;
 const MAX_CELL_SIZE = 40;
+const MIN_COLUMN_COUNT = 3;
 const RACK_GAP = 18;
 const COLOR_STEP_COUNT = 20;
 
@@ -34,9 +35,10 @@ function createColorScale(getMetric) {
 function chooseGrid(racks, availableWidth) {
   const maxServerCount = Math.max(...racks.map(([, servers]) => servers.length));
   const rackWidth = clampValue((availableWidth + RACK_GAP) / racks.length - RACK_GAP, MIN_RACK_WIDTH, MAX_RACK_WIDTH);
-  const cellSize = clampValue(Math.round(rackWidth / Math.ceil(Math.sqrt(maxServerCount))), MIN_CELL_SIZE, MAX_CELL_SIZE);
-  const columnCount = Math.max(Math.floor(rackWidth / cellSize), Math.ceil(0.9 * Math.sqrt(maxServerCount)));
-  return { cellSize, columnCount };
+  const sideLength = Math.ceil(Math.sqrt(maxServerCount));
+  const cellSize = clampValue(Math.floor(rackWidth / sideLength), MIN_CELL_SIZE, MAX_CELL_SIZE);
+  if (cellSize < MAX_CELL_SIZE) return { cellSize, columnCount: sideLength };
+  return { cellSize, columnCount: clampValue(maxServerCount, MIN_COLUMN_COUNT, Math.floor(rackWidth / cellSize)) };
 }
 
 function showTooltip(event, server) {

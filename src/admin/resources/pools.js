@@ -6,7 +6,7 @@ import {
 
 const MAX_ROW_COUNT = 25;
 const HISTORY_DURATION_MS = 300e3;
-const CHART_WIDTH = 140;
+const CHART_WIDTH = 170;
 const CHART_HEIGHT = 30;
 const STATE_RANKS = { unavailable: 0, degraded: 1, healthy: 2 };
 

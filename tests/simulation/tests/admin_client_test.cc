@@ -1,0 +1,49 @@
+#include "admin/admin_client.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "runtime/parallel.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/runtime/status_matchers.h"
+
+namespace fedpool::admin {
+namespace {
+
+using simulation::PoolOptions;
+using simulation::SimulatedCluster;
+
+TEST(AdminClient, ConcurrentIdenticalCreationsYieldOnePool) {
+  SimulatedCluster cluster;
+  std::vector<CreateOutcome> outcomes;
+  cluster.run_task(run_in_parallel(cluster.get_admin_process(), 3, 3, [&](size_t) -> Task<> {
+    const auto outcome = co_await cluster.get_admin().create_pool("db", PoolOptions().to_target());
+    EXPECT_OK(outcome.status());
+    if (outcome.ok()) outcomes.push_back(*outcome);
+  }));
+  using enum CreateOutcome;
+  EXPECT_THAT(outcomes, testing::UnorderedElementsAre(kCreated, kAlreadyExists, kAlreadyExists));
+  EXPECT_EQ(cluster.run_task(cluster.get_admin().list_pools())->size(), 1);
+}
+
+class SilentVoters : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SilentVoters, PoolIsListedWithItsTargetWithinTwoSimulatedSeconds) {
+  SimulatedCluster cluster({.seed = GetParam(), .rack_count = 6, .servers_per_rack = 4});
+  const proto::PoolStatus before = cluster.get_pool_status(cluster.create_pool());
+  cluster.advance_time(10s);
+  for (const proto::ServerRef& voter : before.voters()) cluster.get_server(voter.name()).get_process().pause();
+
+  const TimePoint start_time = cluster.get_admin_process().get_time();
+  const auto pools = cluster.run_task(cluster.get_admin().list_pools());
+  ASSERT_OK(pools.status());
+  EXPECT_LE(cluster.get_admin_process().get_time() - start_time, 2s);
+  ASSERT_EQ(pools->size(), 1);
+  EXPECT_EQ(pools->front().state(), proto::POOL_STATE_UNAVAILABLE);
+  EXPECT_EQ(pools->front().target().iops(), before.target().iops());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SilentVoters, testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace fedpool::admin

@@ -1,0 +1,44 @@
+#include "admin/fleet_summary.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace fedpool::admin {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Each server has 100 GiB and 1,000 IOPS. The single pool has three copies and only writes.
+ClusterStatus make_status(const std::vector<uint32_t>& rack_sizes, uint64_t pool_bytes, uint64_t pool_iops) {
+  ClusterStatus status;
+  for (const uint32_t server_count : rack_sizes) {
+    proto::RackSummary& rack = status.racks.emplace_back();
+    rack.set_rack("rack-" + std::to_string(status.racks.size()));
+    rack.set_up_count(server_count);
+    rack.set_advertised_capacity_bytes(server_count * 100 * kGiB);
+    rack.set_advertised_iops(server_count * 1000);
+  }
+  TargetChange fields;
+  fields.set_capacity_bytes(pool_bytes);
+  fields.set_iops(pool_iops);
+  fields.set_write_percent(100);
+  *status.pools.emplace_back().mutable_target() = make_target(fields);
+  return status;
+}
+
+TEST(RackLoss, IsAbsorbedIfTheTargetsFitInTheOtherRacks) {
+  const RackLossAssessment assessment = assess_rack_loss(make_status({1, 5, 1, 1}, 90 * kGiB, 900));
+  EXPECT_EQ(assessment.rack, "rack-2");
+  EXPECT_THAT(assessment.shortfalls, IsEmpty());
+}
+
+TEST(RackLoss, NamesEachShortfall) {
+  EXPECT_THAT(assess_rack_loss(make_status({1, 5, 1, 1}, 100 * kGiB, 1000)).shortfalls,
+              ElementsAre("30 GiB of capacity", "300 IOPS"));
+  EXPECT_THAT(assess_rack_loss(make_status({1, 1, 1, 0}, kGiB, 1)).shortfalls, ElementsAre("1 rack"));
+  EXPECT_THAT(assess_rack_loss(make_status({0}, kGiB, 1)).shortfalls, ElementsAre("running servers"));
+}
+
+}  // namespace
+}  // namespace fedpool::admin

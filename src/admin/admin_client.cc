@@ -2,13 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "base/names.h"
 #include "base/quantity.h"
 #include "consensus/leader_client.h"
 #include "pool/pool_client.h"
 #include "rpc/hedged_call.h"
 #include "runtime/parallel.h"
-#include "runtime/timeout.h"
 
 namespace fedpool::admin {
 namespace {
@@ -19,34 +20,15 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
-constexpr Duration kLastLayoutTimeout = 300ms;
 constexpr size_t kMaxConcurrentPoolQueries = 1024;
 
-std::vector<proto::ServerRef> list_replica_servers(const proto::PoolLayout& layout) {
-  std::vector<proto::ServerRef> servers;
-  for (const proto::ShardConfig& shard : layout.shards()) {
-    for (const proto::ShardMember& replica : shard.replicas()) servers.push_back(replica.server());
-  }
-  return servers;
-}
-
-// `layout` is empty if no member has answered either.
-proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool, const proto::PoolLayout& layout) {
+proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
   proto::PoolStatus status;
   status.set_pool_id(pool.pool_id());
   status.set_name(pool.name());
   status.add_reasons("no voter of the pool answers: restart them, or run 'fedpool server remove' if they are gone");
   *status.mutable_voters() = pool.voters();
-  *status.mutable_target() = layout.target();
-  status.set_shard_count(layout.shards_size());
-  std::set<std::string> members;
-  for (const proto::ServerRef& server : list_replica_servers(layout)) members.insert(server.name());
-  status.mutable_members()->Add(members.begin(), members.end());
-  for (const proto::VolumeLayout& volume : layout.volumes()) {
-    proto::VolumeStatus& entry = *status.add_volumes();
-    entry.set_name(volume.name());
-    entry.set_size_bytes(volume.size_bytes());
-  }
+  *status.mutable_target() = pool.target();
   return status;
 }
 
@@ -114,6 +96,17 @@ Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
   co_return pool;
 }
 
+Task<Status> AdminClient::visit_layouts(std::vector<std::string> pool_names,
+                                        std::function<void(const proto::PoolLayout&)> visit_layout) {
+  Status status;
+  co_await run_in_parallel(runtime_, pool_names.size(), kMaxConcurrentPoolQueries, [&](size_t index) -> Task<> {
+    const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_names[index]);
+    status.Update(layout.status());
+    if (layout.ok()) visit_layout(*layout);
+  });
+  co_return status;
+}
+
 Task<Result<directory::InitResult>> AdminClient::initialize_cluster() {
   return directory::initialize_cluster(runtime_, endpoint_, join_addresses_);
 }
@@ -170,14 +163,16 @@ Task<std::set<ServerId>> AdminClient::find_referenced_identities(std::string ser
   if (const auto record = co_await fleet_.get_cluster_record(); record.ok()) {
     add_matches(record->cluster().directory_voters());
   }
-  const std::vector<std::string> pool_names =
-      (co_await directory_.list_pool_names()).value_or(std::vector<std::string>());
-  co_await run_in_parallel(runtime_, pool_names.size(), kMaxConcurrentPoolQueries, [&](size_t index) -> Task<> {
-    const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_names[index]);
-    if (!layout.ok()) co_return;
-    add_matches(layout->voters());
-    add_matches(list_replica_servers(*layout));
-  });
+  const Result<std::vector<std::string>> pool_names = co_await directory_.list_pool_names();
+  const Status status =
+      co_await visit_layouts(pool_names.value_or(std::vector<std::string>()), [&](const proto::PoolLayout& layout) {
+        add_matches(layout.voters());
+        for (const proto::ShardConfig& shard : layout.shards()) {
+          add_matches(shard.replicas() | std::views::transform(&proto::ShardMember::server));
+        }
+      });
+  // A removal is the remedy for an unavailable pool or directory, so it must not depend on them.
+  status.IgnoreError();
   co_return server_ids;
 }
 
@@ -245,9 +240,7 @@ Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools() {
 
 Task<proto::PoolStatus> AdminClient::fetch_pool_status(proto::PoolRef pool) {
   Result<proto::PoolStatus> status = co_await pool::fetch_pool_status(runtime_, endpoint_, pool);
-  if (status.ok()) co_return *std::move(status);
-  const auto layout = co_await run_with_timeout(runtime_, kLastLayoutTimeout, directory_.fetch_layout(pool.name()));
-  co_return make_silent_pool_status(pool, layout && layout->ok() ? **layout : proto::PoolLayout());
+  co_return std::move(status).value_or(make_silent_pool_status(pool));
 }
 
 Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::string pool_name) {
@@ -298,21 +291,16 @@ Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volum
 }
 
 Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool_name) {
-  Result<std::vector<proto::PoolStatus>> pools;
-  if (pool_name.empty()) {
-    pools = co_await list_pools();
-  } else {
-    const Result<proto::PoolStatus> pool = co_await get_pool(pool_name);
-    if (!pool.ok()) co_return pool.status();
-    pools = std::vector{*pool};
-  }
-  if (!pools.ok()) co_return pools.status();
+  Result<std::vector<std::string>> pool_names = std::vector{pool_name};
+  if (pool_name.empty()) pool_names = co_await directory_.list_pool_names();
+  if (!pool_names.ok()) co_return pool_names.status();
   std::vector<VolumeInfo> volumes;
-  for (const proto::PoolStatus& pool : *pools) {
-    for (const proto::VolumeStatus& volume : pool.volumes()) {
-      volumes.push_back({pool.name(), volume.name(), volume.size_bytes()});
+  const Status status = co_await visit_layouts(*pool_names, [&](const proto::PoolLayout& layout) {
+    for (const proto::VolumeLayout& volume : layout.volumes()) {
+      volumes.push_back({layout.name(), volume.name(), volume.size_bytes()});
     }
-  }
+  });
+  if (!status.ok()) co_return status;
   std::ranges::sort(volumes);
   co_return volumes;
 }

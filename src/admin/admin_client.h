@@ -95,6 +95,9 @@ class AdminClient {
   // Returns the identities with this name that the directory and the pools refer to; gossip may not know them.
   Task<std::set<ServerId>> find_referenced_identities(std::string server_name);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
+  // Visits each layout that is found, and returns the first error.
+  Task<Status> visit_layouts(std::vector<std::string> pool_names,
+                             std::function<void(const proto::PoolLayout&)> visit_layout);
   Task<Status> send_pool_creation(proto::CreatePoolRequest request);
   Task<proto::PoolStatus> fetch_pool_status(proto::PoolRef pool);
 

@@ -117,6 +117,7 @@ proto::PoolRef Lifecycle::make_pool_ref() const {
   pool.set_pool_id(context_.state.get_header().pool_id());
   pool.set_name(context_.state.get_header().name());
   *pool.mutable_voters() = context_.roster.voters();
+  *pool.mutable_target() = context_.state.get_header().target();
   return pool;
 }
 

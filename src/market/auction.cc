@@ -26,8 +26,7 @@ constexpr size_t kMaxSampleSize = 4096;
 constexpr uint32_t kMaxRoundCount = 4;
 // A first plan that fills a server beyond this is compared with bids from all racks.
 constexpr double kAcceptableUtilization = 0.95;
-// A pool stays within this many racks, unless it would take more than kMaxRackFraction of them.
-constexpr size_t kRacksPerPool = 7;
+// A pool gets more than kRacksPerPool racks if it would take more than this fraction of each.
 constexpr double kMaxRackFraction = 0.05;
 
 // The fraction of a mean server, in either dimension, that one replica may take.
@@ -191,7 +190,10 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     const bool may_widen = round + 1 < kMaxRoundCount || sample_size < std::min(grant_count, kMaxSampleSize);
     if ((plan.placement.shortfall.empty() && !may_improve) || !may_widen || request.destination) break;
     sample_size *= 2;
-    collector.add_sample(membership_, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
+    // Weighting finds the last free servers, but sends every manager to the same ones.
+    const auto weighting =
+        round == 0 ? CandidateQuery::Weighting::kUniform : CandidateQuery::Weighting::kSpareResources;
+    collector.add_sample(membership_, {.count = sample_size, .weighting = weighting});
   }
 
   co_await run_per_server(runtime_, plan.evictions,

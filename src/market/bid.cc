@@ -21,6 +21,9 @@ constexpr Duration kPathLatency = 500us;
 constexpr double kUnsteeredReadFraction = 0.25;
 constexpr double kTailProbability = 0.01;
 
+// Weights relative to the scarcity price, which is 1 on a full server.
+constexpr double kStrandingPrice = 1.5;
+constexpr double kCongestionPrice = 3;
 constexpr double kUnusedSpeedPrice = 0.02;
 constexpr double kLatencyRiskPrice = 0.25;
 
@@ -112,14 +115,19 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
   const double iops_weight = grant.iops() / (grant.iops() + capacity_bytes * iops_per_byte);
   const double scarcity = std::lerp(capacity * capacity * capacity, iops * iops * iops, iops_weight);
   // A server that runs out of one resource strands the rest of the other.
-  const auto get_stranding_cost = [](double imbalance) { return std::abs(imbalance) + imbalance * imbalance; };
-  const double stranding =
-      (get_stranding_cost(capacity - iops) - get_stranding_cost(capacity - capacity_step - iops + iops_step)) /
-      (capacity_step + iops_step);
+  const auto get_imbalance = [](double left, double right) {
+    return (left - right) * (left - right) / std::max(1e-12, left + right);
+  };
+  const double stranding = (get_imbalance(capacity, iops) - get_imbalance(capacity - capacity_step, iops - iops_step)) /
+                           (capacity_step + iops_step);
+  // A full disk is harmless, but a saturated one has no time for skew, failover and repair.
+  double queued_iops = get_queued_iops(grant);
+  for (const auto& load : bid.latency_classes()) queued_iops += get_queued_iops(load);
+  const double congestion = std::pow(queued_iops / bid.sellable_iops(), 6);
   // Lax pools leave the fast disks to those that need them.
   const double unused_speed =
       std::log1p(static_cast<double>(grant.p99_us()) / static_cast<double>(bid.device_latency_us() + 1000) / 100);
-  return scarcity + stranding + kUnusedSpeedPrice * unused_speed;
+  return scarcity + kStrandingPrice * stranding + kCongestionPrice * congestion + kUnusedSpeedPrice * unused_speed;
 }
 
 }  // namespace

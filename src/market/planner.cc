@@ -111,7 +111,7 @@ class Planner {
     bidder.rejection = check_admission(bidder.bid, shard_->grant, get_priority(request_.purpose));
     if (bidder.rejection != Rejection::kNone) return;
     bidder.price = compute_price(bidder.bid, shard_->grant, iops_per_byte_);
-    if (request_.purpose == Purpose::kGrowth) return;
+    if (get_priority(request_.purpose) == proto::GRANT_PRIORITY_GROWTH) return;
     const double claimed = get_utilization(bidder.bid, shard_->grant) - bidder.offered_utilization;
     bidder.price += kContentionPrice * claimed / std::max(1e-6, 1 - bidder.offered_utilization);
   }
@@ -127,10 +127,12 @@ class Planner {
   // `get_price` returns infinity for a bidder that is not permitted. Returns nullptr if none is.
   template <typename PriceFunction>
   Bidder* find_cheapest(PriceFunction get_price) {
+    const size_t rack_count = std::ranges::count_if(racks_, [](const auto& entry) { return entry.second.has_member; });
+    const double new_rack_price = rack_count < kRacksPerPool ? 0 : kNewRackPrice;
     ranking_.clear();
     for (Bidder& bidder : bidders_) {
       const double price =
-          get_price(bidder) + (bidder.is_member ? 0 : kNewServerPrice) + (bidder.rack->has_member ? 0 : kNewRackPrice);
+          get_price(bidder) + (bidder.is_member ? 0 : kNewServerPrice) + (bidder.rack->has_member ? 0 : new_rack_price);
       if (std::isfinite(price)) ranking_.emplace_back(price, &bidder);
     }
     const size_t ranked_count = std::min(ranking_.size(), kRankedBidCount);
@@ -156,34 +158,32 @@ class Planner {
     for (const auto& [price, ranked] : ranking_) assignment.bids.push_back({ranked->bid.server().name(), price});
   }
 
-  // Returns the utilization that a destination must stay below.
-  [[nodiscard]] double get_utilization_limit() const {
-    if (request_.purpose != Purpose::kRebalance) return INFINITY;
-    const auto source = std::ranges::find_if(bidders_, [&](const Bidder& bidder) { return is_leaving(bidder); });
-    if (source == bidders_.end() || get_utilization(source->bid) < kMinRebalanceUtilization) return 0;
-    return get_utilization(source->bid) - kRebalanceMargin;
+  // Whether moving the replica from `source` lowers both the utilization and the price clearly.
+  [[nodiscard]] bool is_clear_gain(const Bidder& source, const Bidder& destination) const {
+    const double utilization = get_utilization(source.bid);
+    if (utilization < kMinRebalanceUtilization || source.bid.granted_bytes() < shard_->grant.capacity_bytes())
+      return false;
+    proto::Bid relieved = source.bid;
+    remove_grant(relieved, shard_->grant);
+    return get_utilization(destination.bid, shard_->grant) + kRebalanceMargin < utilization &&
+           destination.price < compute_price(relieved, shard_->grant, iops_per_byte_);
   }
 
   bool place_replica() {
-    const double utilization_limit = get_utilization_limit();
+    const bool is_voluntary = request_.purpose == Purpose::kRebalance;
+    const auto source = std::ranges::find_if(bidders_, [&](const Bidder& bidder) { return is_leaving(bidder); });
+    if (is_voluntary && source == bidders_.end()) return false;
 
     Bidder* winner = find_cheapest([&](const Bidder& bidder) -> double {
       if (bidder.rejection != Rejection::kNone || !may_hold_replica(bidder)) return INFINITY;
-      if (get_utilization(bidder.bid, shard_->grant) >= utilization_limit) return INFINITY;
+      if (is_voluntary && !is_clear_gain(*source, bidder)) return INFINITY;
       // A standby in the winner's rack would have to move to another.
       return bidder.price + (bidder.rack->has_standby ? 2 * kNewRackPrice : 0);
     });
     if (winner == nullptr) return false;
     assign_grant(*winner, shard_->grant);
-    if (request_.purpose == Purpose::kRebalance) discount_leaving_replica();
+    if (is_voluntary) remove_grant(source->bid, shard_->grant);
     return true;
-  }
-
-  void discount_leaving_replica() {
-    for (Bidder& bidder : bidders_) {
-      if (is_leaving(bidder) && bidder.bid.granted_bytes() >= shard_->grant.capacity_bytes())
-        remove_grant(bidder.bid, shard_->grant);
-    }
   }
 
   // Records that `missing_count` replicas of the shard do not fit. Returns whether one was assigned with fewer IOPS.

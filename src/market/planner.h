@@ -7,6 +7,9 @@
 
 namespace fedpool::market {
 
+// Bounds the number of pools that a rack failure touches.
+inline constexpr size_t kRacksPerPool = 7;
+
 using BidList = std::vector<proto::BidRequest::Response>;
 
 struct Plan {

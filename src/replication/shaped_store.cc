@@ -21,7 +21,7 @@ void insert_piece(store::BlockData& whole, BlockRange blocks, const store::Block
 }  // namespace
 
 uint64_t ShapedStore::get_max_piece_blocks(shaper::IoClass io_class) const {
-  return io_class == shaper::IoClass::kRepair || io_class == shaper::IoClass::kScrub ? 8 : 16;
+  return shaper_.get_max_request_bytes(io_class) / kBlockBytes;
 }
 
 Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class, store::ObjectId object_id,

@@ -17,6 +17,8 @@ enum Tier : size_t { kGranted, kAboveGrant, kRepair, kBestEffort, kTierCount };
 
 // How much tenant work may wait in the device, where it can no longer be reordered.
 constexpr Duration kDeviceQueueTime = 2ms;
+constexpr Duration kMaxTenantRequestTime = 3ms;
+constexpr Duration kMaxBackgroundRequestTime = 1500us;
 // A grant's burst absorbs random arrivals. It is small because it delays the requests of other pools.
 constexpr double kGrantBurstUnits = 8;
 constexpr double kGrantBurstSeconds = 0.02;
@@ -124,6 +126,12 @@ class DeadlineShaper final : public Shaper {
     return meter_.get_idle_latency() + from_seconds(to_seconds(backlog) * meter_.get_recent_slowdown());
   }
 
+  [[nodiscard]] uint64_t get_max_request_bytes(IoClass io_class) const override {
+    const Duration limit = io_class == IoClass::kWithinBudget ? kMaxTenantRequestTime : kMaxBackgroundRequestTime;
+    const uint64_t unit_count = limit / std::max<Duration>(1us, profile_.get_service_time(kIoUnitBytes));
+    return std::clamp(unit_count * kIoUnitBytes, kIoUnitBytes, kMiB);
+  }
+
   void set_share(PoolId pool_id, PoolShare share) override {
     std::shared_ptr<Pool>& pool = pools_[pool_id];
     if (!pool) pool = std::make_shared<Pool>();
@@ -153,7 +161,11 @@ class DeadlineShaper final : public Shaper {
 
   Tier classify_request(Pool& pool, IoClass io_class, double units, TimePoint now) {
     if (io_class == IoClass::kRepair) return kRepair;
-    if (io_class != IoClass::kWithinBudget) return kBestEffort;
+    if (io_class == IoClass::kScrub) return kBestEffort;
+    if (io_class == IoClass::kAboveBudget) {
+      // A tenant's whole queue depth may be above its budget, so such requests get the grant that would go unused.
+      if (pool.grant_bucket.get_balance(now) < kGrantBurstUnits) return kBestEffort;
+    }
     return pool.grant_bucket.try_consume(units, now) || spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
   }
 

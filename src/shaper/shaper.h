@@ -56,6 +56,9 @@ class Shaper {
   // Returns the queueing delay plus device latency that a small request within the pool's budget would see now.
   [[nodiscard]] virtual Duration get_expected_latency(PoolId pool_id) const = 0;
 
+  // Returns the size, a multiple of kIoUnitBytes, into which to split an operation: a device cannot be preempted.
+  [[nodiscard]] virtual uint64_t get_max_request_bytes(IoClass io_class) const = 0;
+
   virtual void set_share(PoolId pool_id, PoolShare share) = 0;
   virtual void remove_share(PoolId pool_id) = 0;
 

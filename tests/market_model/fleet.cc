@@ -173,12 +173,20 @@ void Fleet::fail_rack(const std::string& rack) {
   for (auto& [address, server] : servers_) server->is_failed |= server->ledger.get_bid().server().rack() == rack;
 }
 
-void Fleet::publish_offers() {
+std::vector<proto::Bid> Fleet::list_live_bids() const {
   std::vector<proto::Bid> bids;
   for (const auto& [address, server] : servers_) {
     if (!server->is_failed) bids.push_back(server->ledger.get_bid());
   }
-  offers_->replace_offers(std::move(bids));
+  return bids;
+}
+
+void Fleet::publish_offers() { offers_->replace_offers(list_live_bids()); }
+
+double Fleet::get_max_iops_utilization() const {
+  double highest = 0;
+  for (const proto::Bid& bid : list_live_bids()) highest = std::max(highest, bid.granted_iops() / bid.sellable_iops());
+  return highest;
 }
 
 void Fleet::set_sampling_policy(SamplingPolicy policy) { offers_->policy = policy; }
@@ -187,9 +195,7 @@ Ledger& Fleet::get_ledger(const proto::ServerRef& server) { return servers_.at(s
 
 proto::Bid Fleet::get_totals() const {
   proto::Bid totals;
-  for (const auto& [address, server] : servers_) {
-    if (server->is_failed) continue;
-    const proto::Bid bid = server->ledger.get_bid();
+  for (const proto::Bid& bid : list_live_bids()) {
     totals.set_sellable_bytes(totals.sellable_bytes() + bid.sellable_bytes());
     totals.set_sellable_iops(totals.sellable_iops() + bid.sellable_iops());
     totals.set_granted_bytes(totals.granted_bytes() + bid.granted_bytes());

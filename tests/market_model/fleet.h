@@ -37,6 +37,8 @@ class Fleet {
   Ledger& get_ledger(const proto::ServerRef& server);
   // Returns the sums of the sellable and granted amounts of the live servers.
   [[nodiscard]] proto::Bid get_totals() const;
+  // Returns the highest granted fraction of a live server's sellable IOPS.
+  [[nodiscard]] double get_max_iops_utilization() const;
   [[nodiscard]] uint64_t get_call_count() const { return call_count_; }
 
   std::function<void(const proto::Grant&)> on_eviction_request;
@@ -45,6 +47,8 @@ class Fleet {
   class DirectEndpoint;
   class OfferSnapshot;
   struct Server;
+
+  [[nodiscard]] std::vector<proto::Bid> list_live_bids() const;
 
   simulation::Simulation simulation_;
   simulation::SimulatedProcess& process_;

@@ -61,6 +61,7 @@ void run_scenario(const Options& options) {
   const auto targets = is_rack_failure ? build_rack_failure_fleet(fleet) : build_busy_repair_fleet(fleet);
   ModelPools pools(fleet);
   const size_t refused_count = pools.create_pools(targets, 8).size();
+  fmt::print("max_iops_utilization={:.3f} ", fleet.get_max_iops_utilization());
   // Three servers arrive and one drains.
   for (int index = 0; is_rack_failure && index < 2; ++index) fleet.add_server(kRackFailureArrival, "rack-5");
   print_report(refused_count, pools.repair_rack(is_rack_failure ? "rack-2" : "rack-4"));

@@ -40,6 +40,8 @@ class SimulatedServer {
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
   server::ServerOptions& get_options() { return options_; }
   SimulatedDevice& get_device() { return device_; }
+  // Requires ServerHardware::emulates_device.
+  EmulatedDevice& get_emulated_device() { return emulated_device_.value(); }
   // For test code that uses get_instance(). A crash cancels them.
   TaskScope& get_tasks() { return tasks_; }
 

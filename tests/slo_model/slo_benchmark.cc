@@ -1,0 +1,285 @@
+// Runs a scenario file on production servers and gateways with emulated devices, in simulated time. Processor time is
+// not modelled, and the data is not verified.
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "runtime/parallel.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "slo_model/tenant.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using nlohmann::json;
+
+struct Options {
+  std::string scenario_path;
+  uint64_t seed = 1;
+  double iops_scale = 1;
+  double prefill_scale = 1;
+  bool is_verbose = false;
+};
+
+struct PoolGroup {
+  std::vector<PoolId> pool_ids;
+  std::vector<const Tenant*> tenants;
+  double promised_iops = 0;
+  bool is_scored = true;
+};
+
+double get_quantile_ms(std::vector<Duration>& latencies, double quantile) {
+  if (latencies.empty()) return 0;
+  const auto position = latencies.begin() + std::lround(quantile * (latencies.size() - 1));
+  std::ranges::nth_element(latencies, position);
+  return to_seconds(*position) * 1000;
+}
+
+class ScenarioRun {
+ public:
+  explicit ScenarioRun(const Options& options)
+      : is_verbose_(options.is_verbose),
+        scenario_(json::parse(std::ifstream(options.scenario_path))),
+        duration_(from_seconds(scenario_.at("duration_s"))),
+        cluster_(make_cluster_options(options.seed)) {
+    for (json pool : scenario_.at("pools")) {
+      pool["iops"] = std::lround(pool.at("iops").get<double>() * options.iops_scale);
+      pool["prefill_mib"] = std::lround(std::ceil(pool.at("prefill_mib").get<double>() * options.prefill_scale));
+      for (int index = 0; index < pool.at("count").get<int>(); ++index) create_pool(pool, index);
+    }
+  }
+
+  void run_load() {
+    cluster_.run_task(run_in_parallel(cluster_.get_simulation(), tenants_.size(), tenants_.size(),
+                                      [&](size_t index) { return tenants_[index].prefill_volume(); }));
+    cluster_.advance_time(5s);
+    for (Tenant& tenant : tenants_) tenant.start_load(duration_);
+    describe_devices();
+    for (Duration time = 0s; time < duration_; time += 1s) {
+      for (const json& event : scenario_.at("events")) {
+        if (event.at("at_s").get<int>() * 1s == time) apply_event(event);
+      }
+      cluster_.advance_time(1s);
+      if (!has_converged()) converged_time_ = time + 2s;
+      if ((time + 1s) % kWindowTime == 0s) window_descriptions_.push_back(describe_devices());
+    }
+    cluster_.advance_time(5s);
+  }
+
+  void print_report() {
+    std::vector<size_t> missed_counts(tenants_.front().get_results().windows.size());
+    size_t window_count = 0;
+    for (const auto& [prefix, group] : groups_) {
+      print_group(prefix, group, missed_counts);
+      if (group.is_scored) window_count += group.tenants.size() * missed_counts.size();
+    }
+    for (size_t index = 0; index < window_descriptions_.size(); ++index) {
+      fmt::print("window={} missed={} {}\n", index, missed_counts[index], window_descriptions_[index]);
+    }
+    const size_t missed_count = std::reduce(missed_counts.begin(), missed_counts.end());
+    fmt::print("attainment={:.5f} missed={}/{} converged_at_s={}\n",
+               1 - static_cast<double>(missed_count) / window_count, missed_count, window_count,
+               converged_time_ > duration_ ? "never" : std::to_string(converged_time_ / 1s));
+  }
+
+ private:
+  ClusterOptions make_cluster_options(uint64_t seed) {
+    const json& fleet = scenario_.at("fleet");
+    for (const json& generation : fleet.at("generations"))
+      generations_.insert(generations_.end(), generation.at("count").get<size_t>(), generation);
+    const size_t rack_count = fleet.at("racks");
+    FEDPOOL_CHECK(generations_.size() % rack_count == 0, "server_count={} is no multiple of racks={}",
+                  generations_.size(), rack_count);
+    return {
+        .seed = seed,
+        .rack_count = rack_count,
+        .servers_per_rack = generations_.size() / rack_count,
+        .gateway_count = 3,
+        .configure_server = [this](size_t server_index, server::ServerOptions& /*options*/, ServerHardware& hardware) {
+          const json& generation = generations_.at(server_index);
+          hardware = {.device_bytes = generation.at("capacity_mib").get<uint64_t>() * kMiB,
+                      .profile = {generation.at("iops"), generation.at("bandwidth_mib_s").get<double>() * kMiB,
+                                  generation.at("latency_us").get<int>() * 1us},
+                      .emulates_device = true};
+        }};
+  }
+
+  void create_pool(const json& pool, int index) {
+    const std::string prefix = pool.at("prefix");
+    const PoolOptions options{.name = fmt::format("{}-{}", prefix, index),
+                              .capacity_bytes = pool.at("capacity_mib").get<uint64_t>() * kMiB,
+                              .iops = pool.at("iops"),
+                              .p99 = pool.at("p99_ms").get<int>() * 1ms,
+                              .copy_count = pool.at("copies"),
+                              .write_percent = pool.at("write_percent")};
+    PoolGroup& group = groups_[prefix];
+    group.pool_ids.push_back(cluster_.create_pool(options));
+    SimulatedGateway& gateway = cluster_.get_gateways()[tenants_.size() % cluster_.get_gateways().size()];
+    group.tenants.push_back(&tenants_.emplace_back(gateway, options.name, pool));
+    group.promised_iops += static_cast<double>(options.iops);
+    group.is_scored = pool.at("load").at("rate_fraction").get<double>() <= 1 && pool.value("is_scored", true);
+  }
+
+  std::vector<SimulatedServer*> select_servers(const json& selector) {
+    std::vector<SimulatedServer*> servers;
+    for (SimulatedServer& server : cluster_.get_servers()) {
+      const bool is_in_rack = !selector.contains("rack_index") ||
+                              server.get_rack() == fmt::format("rack-{}", selector.value("rack_index", 0));
+      if (is_in_rack && !impaired_servers_.contains(server.get_name())) servers.push_back(&server);
+    }
+    std::ranges::shuffle(servers, cluster_.get_simulation().get_random());
+    servers.resize(std::min(servers.size(), selector.value("random", selector.value("count", servers.size()))));
+    return servers;
+  }
+
+  void apply_event(const json& event) {
+    const std::string action = event.at("action");
+    if (action == "add") {
+      const json generation = *std::ranges::find_if(
+          generations_, [&](const json& other) { return other.at("name") == event.at("generation"); });
+      for (int index = 0; index < event.at("count").get<int>(); ++index) {
+        generations_.push_back(generation);
+        cluster_.add_server(fmt::format("rack-{}", event.value("rack_index", 0)));
+      }
+      return;
+    }
+    for (SimulatedServer* server : select_servers(event.at("select"))) {
+      impaired_servers_.insert(server->get_name());
+      if (action == "kill") {
+        server->crash();
+      } else if (action == "pause") {
+        server->pause();
+      } else if (action == "slow_disk") {
+        const DeviceProfile& declared = server->get_options().profile;
+        const int factor = event.at("factor");
+        server->get_emulated_device().set_profile(
+            {declared.iops / factor, declared.bandwidth_bytes_per_second / factor, declared.latency * factor});
+      } else {
+        FEDPOOL_CHECK(action == "drain", "action={} is not simulated", action);
+        cluster_.run_task(cluster_.get_admin().set_drain(server->get_name(), true)).IgnoreError();
+      }
+    }
+  }
+
+  bool has_converged() {
+    for (const auto& [prefix, group] : groups_) {
+      for (const PoolId pool_id : group.pool_ids) {
+        const proto::PoolStatus status = cluster_.get_pool_status(pool_id);
+        const auto is_impaired = [&](const std::string& name) { return impaired_servers_.contains(name); };
+        if (status.state() == proto::POOL_STATE_HEALTHY &&
+            std::none_of(status.members().begin(), status.members().end(), is_impaired))
+          continue;
+        last_reason_ = fmt::format("{}: {}", status.name(), fmt::join(status.reasons(), "; "));
+        return false;
+      }
+    }
+    last_reason_.clear();
+    return true;
+  }
+
+  // Prints the cumulative device units by class, in seconds of the device's IOPS.
+  void print_server(const SimulatedServer& server) {
+    const shaper::Shaper& shaper = server.get_instance()->get_shaper();
+    const proto::Bid bid = server.get_instance()->get_ledger().get_bid();
+    std::array<double, shaper::kIoClassCount> class_seconds{};
+    for (const auto& [prefix, group] : groups_) {
+      for (const PoolId pool_id : group.pool_ids) {
+        std::ranges::transform(class_seconds, shaper.get_pool_counters(pool_id).delivered_units, class_seconds.begin(),
+                               [&](double sum, double units) { return sum + units / bid.device_iops(); });
+      }
+    }
+    fmt::print(stderr, "{} iops={} granted={:.2f} class_s={:.1f} device_s={:.1f}\n", server.get_name(),
+               bid.device_iops(), bid.granted_iops() / bid.device_iops(), fmt::join(class_seconds, ","),
+               shaper.get_device_counters().io_units / bid.device_iops());
+  }
+
+  // Returns the mean device utilization of each generation since the previous call, and why a pool is degraded.
+  std::string describe_devices() {
+    std::map<std::string, std::vector<double>> utilizations;
+    for (size_t index = 0; index < generations_.size(); ++index) {
+      const SimulatedServer& server = cluster_.get_servers()[index];
+      if (!server.is_serving()) continue;
+      if (is_verbose_) print_server(server);
+      const Duration busy_time = server.get_instance()->get_shaper().get_device_counters().busy_time;
+      utilizations[generations_[index].at("name")].push_back(
+          to_seconds(busy_time - std::exchange(busy_times_[index], busy_time)) / to_seconds(kWindowTime));
+    }
+    std::string description;
+    for (const auto& [name, values] : utilizations)
+      description += fmt::format("{}={:.2f} ", name, std::reduce(values.begin(), values.end()) / values.size());
+    return description + last_reason_;
+  }
+
+  Duration predict_p99(const PoolGroup& group) {
+    Duration highest{};
+    for (const SimulatedServer& server : cluster_.get_servers()) {
+      if (!server.is_serving()) continue;
+      const market::Ledger& ledger = server.get_instance()->get_ledger();
+      for (const proto::Grant& grant : ledger.list_movable_grants()) {
+        if (std::ranges::count(group.pool_ids, PoolId{grant.pool_id()}) == 0) continue;
+        highest = std::max(highest, market::predict_p99(ledger.get_bid(), {}, grant.p99_us()));
+      }
+    }
+    return highest;
+  }
+
+  void print_group(const std::string& prefix, const PoolGroup& group, std::vector<size_t>& missed_counts) {
+    TenantResults total;
+    size_t missed_count = 0;
+    double worst_late_fraction = 0;
+    for (const Tenant* tenant : group.tenants) {
+      const TenantResults& results = tenant->get_results();
+      std::ranges::copy(results.read_latencies, std::back_inserter(total.read_latencies));
+      std::ranges::copy(results.write_latencies, std::back_inserter(total.write_latencies));
+      total.completed_units += results.completed_units;
+      for (size_t index = 0; group.is_scored && index < results.windows.size(); ++index) {
+        const TenantWindow& window = results.windows[index];
+        worst_late_fraction =
+            std::max(worst_late_fraction, 1 - static_cast<double>(window.on_time_count) / window.request_count);
+        if (window.is_met()) continue;
+        ++missed_count;
+        ++missed_counts[index];
+      }
+    }
+    fmt::print(
+        "pools={} missed={} worst_window_late={:.2f}% read_p99_ms={:.1f} write_p99_ms={:.1f} predicted_ms={:.1f} "
+        "max_ms={:.0f} delivered={:.2f}\n",
+        prefix, missed_count, 100 * worst_late_fraction, get_quantile_ms(total.read_latencies, 0.99),
+        get_quantile_ms(total.write_latencies, 0.99), to_seconds(predict_p99(group)) * 1000,
+        std::max(get_quantile_ms(total.read_latencies, 1), get_quantile_ms(total.write_latencies, 1)),
+        total.completed_units / to_seconds(duration_) / group.promised_iops);
+  }
+
+  bool is_verbose_;
+  json scenario_;
+  Duration duration_;
+  std::vector<json> generations_;  // By server index.
+  SimulatedCluster cluster_;
+  std::deque<Tenant> tenants_;
+  std::map<std::string, PoolGroup> groups_;
+  std::set<std::string> impaired_servers_;
+  std::map<size_t, Duration> busy_times_;
+  std::vector<std::string> window_descriptions_;
+  std::string last_reason_;
+  Duration converged_time_{};
+};
+
+}  // namespace
+}  // namespace fedpool::simulation
+
+int main(int argc, char** argv) {
+  fedpool::simulation::Options options;
+  CLI::App app("Measures the SLO attainment of a scenario in simulated time.");
+  app.add_option("scenario", options.scenario_path)->required()->check(CLI::ExistingFile);
+  app.add_option("--seed", options.seed);
+  app.add_option("--iops-scale", options.iops_scale, "Multiplies every pool's IOPS target")->check(CLI::PositiveNumber);
+  app.add_option("--prefill-scale", options.prefill_scale, "Multiplies every pool's working set")
+      ->check(CLI::Range(0.001, 1.0));
+  app.add_flag("--verbose", options.is_verbose, "Prints each server's load after each window");
+  CLI11_PARSE(app, argc, argv);
+  fedpool::simulation::ScenarioRun run(options);
+  run.run_load();
+  run.print_report();
+}

@@ -1,0 +1,94 @@
+#include "slo_model/tenant.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "runtime/parallel.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace fedpool::simulation {
+namespace {
+
+constexpr uint64_t kPrefillRequestBytes = 64 * kKiB;
+constexpr size_t kPrefillDepth = 8;
+// A request beyond this fails.
+constexpr size_t kMaxInFlight = 1024;
+
+}  // namespace
+
+Tenant::Tenant(SimulatedGateway& gateway, std::string pool_name, nlohmann::json specification)
+    : gateway_(gateway),
+      runtime_(gateway.get_process()),
+      pool_name_(std::move(pool_name)),
+      specification_(std::move(specification)),
+      working_set_bytes_(specification_.at("prefill_mib").get<uint64_t>() * kMiB),
+      p99_(specification_.at("p99_ms").get<int>() * 1ms) {}
+
+Task<> Tenant::prefill_volume() {
+  volume_ = (co_await gateway_.open_volume(pool_name_, kDefaultVolumeName)).value();
+  const Buffer data = Buffer::allocate_zeroed(kPrefillRequestBytes);
+  co_await run_in_parallel(runtime_, working_set_bytes_ / data.size(), kPrefillDepth, [&](size_t index) -> Task<> {
+    const Status status = co_await volume_->write(index * data.size(), data, connection_);
+    FEDPOOL_CHECK(status.ok(), "prefill of pool {} failed: {}", pool_name_, status.ToString());
+  });
+}
+
+void Tenant::start_load(Duration duration) {
+  results_.windows.resize(divide_rounding_up(duration.count(), kWindowTime.count()));
+  tasks_.spawn(generate_requests(duration));
+}
+
+Task<> Tenant::generate_requests(Duration duration) {
+  const nlohmann::json& load = specification_.at("load");
+  Random random(runtime_.get_random()());
+  std::vector<uint64_t> blocks_by_rank(std::lround(load.value("hot_fraction", 1.0) * working_set_bytes_ / kBlockBytes));
+  std::iota(blocks_by_rank.begin(), blocks_by_rank.end(), 0);
+  std::shuffle(blocks_by_rank.begin(), blocks_by_rank.end(), random);
+  const double theta = load.at("zipf_theta");
+  std::discrete_distribution<size_t> draw_rank(blocks_by_rank.size(), 0.5, blocks_by_rank.size() + 0.5,
+                                               [&](double rank) { return std::pow(rank, -theta); });
+  const std::vector<std::pair<uint64_t, double>> sizes = load.at("block_sizes");
+  std::discrete_distribution<size_t> draw_size(sizes.size(), 0, sizes.size(),
+                                               [&](size_t index) { return sizes[index].second; });
+  std::exponential_distribution draw_interval(specification_.at("iops").get<double>() *
+                                              load.at("rate_fraction").get<double>());
+  const double read_fraction = load.at("read_percent").get<double>() / 100;
+  const nlohmann::json burst = load.value("burst", nlohmann::json());
+  const double burst_phase = random.draw_fraction();
+
+  const TimePoint start_time = runtime_.get_time();
+  for (Duration time = from_seconds(draw_interval(random)); time < duration;
+       time += from_seconds(draw_interval(random))) {
+    const bool is_idle =
+        !burst.is_null() && std::fmod(to_seconds(time) / burst.at("period_s").get<double>() + burst_phase, 1) >=
+                                burst.at("duty").get<double>();
+    if (is_idle && !random.draw_bool(burst.at("idle_fraction"))) continue;
+    co_await sleep_until(runtime_, start_time + time);
+    const uint64_t length = sizes[draw_size(random)].first;
+    const uint64_t offset = std::min(blocks_by_rank[draw_rank(random)] * kBlockBytes, working_set_bytes_ - length);
+    TenantWindow& window = results_.windows[time / kWindowTime];
+    ++window.request_count;
+    if (in_flight_count_ < kMaxInFlight)
+      tasks_.spawn(run_request(random.draw_bool(read_fraction), offset, length, window));
+  }
+}
+
+Task<> Tenant::run_request(bool is_read, uint64_t offset, uint64_t length, TenantWindow& window) {
+  const TimePoint start_time = runtime_.get_time();
+  ++in_flight_count_;
+  Status status;
+  if (is_read) {
+    status = (co_await volume_->read(offset, length)).status();
+  } else {
+    status = co_await volume_->write(offset, Buffer::allocate_zeroed(length), connection_);
+  }
+  --in_flight_count_;
+  const Duration latency = runtime_.get_time() - start_time;
+  (is_read ? results_.read_latencies : results_.write_latencies).push_back(latency);
+  if (!status.ok()) co_return;
+  ++window.success_count;
+  if (latency <= p99_) ++window.on_time_count;
+  results_.completed_units += count_io_units(length);
+}
+
+}  // namespace fedpool::simulation

@@ -24,11 +24,15 @@ Task<Result<typename Request::Response>> call_any(Scheduler& scheduler, Endpoint
   };
   const TimePoint deadline = scheduler.get_time() + options.timeout;
   Result<typename Request::Response> result = absl::UnavailableError("there is no address to call");
+  const size_t address_count = addresses.size();
   size_t next_index = 0;
   Condition worker_finished(scheduler);
   const auto run_worker = [&]() -> Task<> {
     while (!result.ok() && next_index < addresses.size() && scheduler.get_time() < deadline) {
-      auto response = co_await endpoint.call(addresses[next_index++], request, deadline - scheduler.get_time());
+      const size_t index = next_index++;
+      auto response = co_await endpoint.call(addresses[index], request, deadline - scheduler.get_time());
+      // A link from before the callee's restart fails its first call, so each address gets a second attempt.
+      if (absl::IsUnavailable(response.status()) && index < address_count) addresses.push_back(addresses[index]);
       if (!result.ok() && (response.ok() || !is_refusal(result.status()))) result = std::move(response);
     }
     worker_finished.notify_all();

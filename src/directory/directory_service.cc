@@ -177,6 +177,8 @@ class Service final : public DirectoryService {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await host_.create_group(consensus::GroupId{request.cluster_id()},
                                                              consensus::GroupKind::kDirectory, "", {}));
     }
+    // A server that lost its cluster identifier in a crash could join another cluster.
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_.wait_for_cluster_save());
     proto::CreateDirectoryRequest::Response response;
     *response.mutable_cluster() = membership_.get_cluster_record();
     co_return response;
@@ -184,6 +186,7 @@ class Service final : public DirectoryService {
 
   Reply<proto::AnnounceClusterRequest> accept_announcement(proto::AnnounceClusterRequest request) {
     FEDPOOL_CO_RETURN_IF_ERROR(membership_.publish_cluster_record(request.cluster()));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_.wait_for_cluster_save());
     co_return proto::AnnounceClusterRequest::Response();
   }
 

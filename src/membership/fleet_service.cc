@@ -11,22 +11,18 @@ using proto::GetClusterRecordRequest;
 using proto::GetRacksRequest;
 using proto::ListRackRequest;
 
-template <typename Request>
-void FleetService::serve_method(rpc::Endpoint& endpoint) {
-  registrations_.push_back(
-      endpoint.serve<Request>([this](Request request) { return handle_request(std::move(request)); }));
-}
-
 FleetService::FleetService(Runtime& runtime, rpc::Endpoint& endpoint, FleetView& view, FailureDetector& detector,
-                           const RackMirror& mirror)
-    : runtime_(runtime), view_(view), detector_(detector), mirror_(mirror) {
-  serve_method<GetClusterRecordRequest>(endpoint);
-  serve_method<GetRacksRequest>(endpoint);
-  serve_method<ListRackRequest>(endpoint);
-  serve_method<ForgetServersRequest>(endpoint);
-}
+                           const RackMirror& mirror, ViewStorage& storage)
+    : runtime_(runtime),
+      view_(view),
+      detector_(detector),
+      mirror_(mirror),
+      storage_(storage),
+      registrations_(
+          rpc::serve_methods<GetClusterRecordRequest, GetRacksRequest, ListRackRequest, ForgetServersRequest>(
+              endpoint, [this](auto request) { return handle_request(std::move(request)); })) {}
 
-auto FleetService::handle_request(GetClusterRecordRequest request) -> Reply<GetClusterRecordRequest> {
+auto FleetService::handle_request(GetClusterRecordRequest request) -> rpc::ResponseTask<GetClusterRecordRequest> {
   if (request.requires_initialized() && view_.get_cluster().get_record().cluster_id() == 0) {
     co_return absl::FailedPreconditionError("the cluster is not initialized");
   }
@@ -36,7 +32,7 @@ auto FleetService::handle_request(GetClusterRecordRequest request) -> Reply<GetC
   co_return response;
 }
 
-auto FleetService::handle_request(GetRacksRequest /*request*/) -> Reply<GetRacksRequest> {
+auto FleetService::handle_request(GetRacksRequest /*request*/) -> rpc::ResponseTask<GetRacksRequest> {
   GetRacksRequest::Response response;
   *response.mutable_cluster() = view_.get_cluster().get_record();
   for (const proto::RackSummary& summary : summarize_racks(view_)) {
@@ -49,7 +45,7 @@ auto FleetService::handle_request(GetRacksRequest /*request*/) -> Reply<GetRacks
   co_return response;
 }
 
-auto FleetService::handle_request(ListRackRequest request) -> Reply<ListRackRequest> {
+auto FleetService::handle_request(ListRackRequest request) -> rpc::ResponseTask<ListRackRequest> {
   FEDPOOL_CO_RETURN_IF_ERROR(view_.get_cluster().check_cluster_id(request.cluster_id()));
   if (request.is_current()) {
     if (request.rack() != view_.get_own_rack_name()) {
@@ -75,12 +71,13 @@ auto FleetService::handle_request(ListRackRequest request) -> Reply<ListRackRequ
   co_return response;
 }
 
-auto FleetService::handle_request(ForgetServersRequest request) -> Reply<ForgetServersRequest> {
+auto FleetService::handle_request(ForgetServersRequest request) -> rpc::ResponseTask<ForgetServersRequest> {
   if (std::cmp_greater(request.server_ids_size(), ClusterState::kMaxForgottenCount)) {
     co_return absl::InvalidArgumentError(fmt::format("server_count={} exceeds the limit of {}",
                                                      request.server_ids_size(), ClusterState::kMaxForgottenCount));
   }
   for (const uint64_t server_id : request.server_ids()) view_.forget_server(ServerId{server_id}, view_.get_time());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await storage_.wait_for_cluster_save());
   co_return ForgetServersRequest::Response();
 }
 

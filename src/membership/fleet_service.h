@@ -2,6 +2,8 @@
 
 #include "membership/failure_detector.h"
 #include "membership/rack_mirror.h"
+#include "membership/view_storage.h"
+#include "rpc/method_set.h"
 
 namespace fedpool::membership {
 
@@ -9,24 +11,19 @@ namespace fedpool::membership {
 class FleetService {
  public:
   FleetService(Runtime& runtime, rpc::Endpoint& endpoint, FleetView& view, FailureDetector& detector,
-               const RackMirror& mirror);
+               const RackMirror& mirror, ViewStorage& storage);
 
  private:
-  template <typename Request>
-  using Reply = Task<Result<typename Request::Response>>;
-
-  template <typename Request>
-  void serve_method(rpc::Endpoint& endpoint);
-
-  Reply<proto::GetClusterRecordRequest> handle_request(proto::GetClusterRecordRequest request);
-  Reply<proto::GetRacksRequest> handle_request(proto::GetRacksRequest request);
-  Reply<proto::ListRackRequest> handle_request(proto::ListRackRequest request);
-  Reply<proto::ForgetServersRequest> handle_request(proto::ForgetServersRequest request);
+  rpc::ResponseTask<proto::GetClusterRecordRequest> handle_request(proto::GetClusterRecordRequest request);
+  rpc::ResponseTask<proto::GetRacksRequest> handle_request(proto::GetRacksRequest request);
+  rpc::ResponseTask<proto::ListRackRequest> handle_request(proto::ListRackRequest request);
+  rpc::ResponseTask<proto::ForgetServersRequest> handle_request(proto::ForgetServersRequest request);
 
   Runtime& runtime_;
   FleetView& view_;
   FailureDetector& detector_;
   const RackMirror& mirror_;
+  ViewStorage& storage_;
   std::vector<rpc::Registration> registrations_;
 };
 

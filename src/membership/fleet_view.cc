@@ -296,7 +296,7 @@ proto::GossipState FleetView::make_header() const {
   return state;
 }
 
-void FleetView::write_racks(proto::GossipState& state, size_t sample_limit) const {
+void FleetView::write_racks(proto::GossipState& state, size_t sample_limit, std::string_view whole_rack) const {
   *state.add_summaries() = get_own_summary();
   for (const auto& [name, rack] : racks_) {
     if (rack.records.empty()) continue;
@@ -304,7 +304,7 @@ void FleetView::write_racks(proto::GossipState& state, size_t sample_limit) cons
     // A receiver in another rack keeps the first records, so the order must not favor any server.
     RecordPointers records = list_records(rack);
     std::shuffle(records.begin(), records.end(), runtime_.get_random());
-    if (&rack != &own_rack_ && records.size() > sample_limit) records.resize(sample_limit);
+    if (name != whole_rack && records.size() > sample_limit) records.resize(sample_limit);
     for (const ServerRecord* record : records) *state.add_records() = *record;
   }
 }

@@ -87,8 +87,8 @@ class FleetView {
   std::vector<const Rack*> check_heartbeats(Duration max_age);
 
   [[nodiscard]] proto::GossipState make_header() const;
-  // Adds the whole own rack, and the summary and up to `sample_limit` records of each other rack.
-  void write_racks(proto::GossipState& state, size_t sample_limit) const;
+  // Adds the summary and up to `sample_limit` records of each rack, and all records of `whole_rack`.
+  void write_racks(proto::GossipState& state, size_t sample_limit, std::string_view whole_rack) const;
 
  private:
   [[nodiscard]] bool is_full(const Rack& rack) const;

@@ -34,7 +34,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
         storage_(runtime, metadata, view_),
         synchronizer_(runtime, endpoint, view_),
         mirror_(runtime, endpoint, view_),
-        service_(runtime, endpoint, view_, detector_, mirror_),
+        service_(runtime, endpoint, view_, detector_, mirror_, storage_),
         period_timer_(runtime, [this] { run_period(); }) {}
 
   Status start_gossip(const Address& listen_address) {
@@ -92,6 +92,8 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     view_.merge_cluster_record(record);
     return absl::OkStatus();
   }
+
+  Task<Status> wait_for_cluster_save() override { return storage_.wait_for_cluster_save(); }
 
  private:
   void handle_record_change(const ServerRecord& record, bool is_urgent) override {

@@ -55,6 +55,8 @@ class Membership {
   // Spreads `record` if its version is higher than the present one's. Fails with kFailedPrecondition if this server
   // already has another cluster_id. Servers with different nonzero identifiers ignore each other.
   virtual Status publish_cluster_record(const proto::ClusterRecord& record) = 0;
+  // Returns once the present cluster record and forgotten servers are durable on this server.
+  virtual Task<Status> wait_for_cluster_save() = 0;
 };
 
 struct MembershipOptions {

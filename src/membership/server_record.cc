@@ -69,7 +69,9 @@ RecordPointers select_newest_identities(RecordPointers records) {
 proto::RackSummary summarize_rack(const std::string& rack, RecordPointers records) {
   proto::RackSummary summary;
   summary.set_rack(rack);
-  for (const proto::ServerRecord* record : select_newest_identities(std::move(records))) {
+  const bool are_all_alive = std::ranges::all_of(records, [](const auto* record) { return is_alive(*record); });
+  if (!are_all_alive) records = select_newest_identities(std::move(records));
+  for (const proto::ServerRecord* record : records) {
     if (is_alive(*record)) {
       add_to_summary(record->offer(), summary);
     } else {

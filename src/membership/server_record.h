@@ -27,7 +27,7 @@ bool is_newer_identity(const proto::ServerRecord& left, const proto::ServerRecor
 // Returns the newest identity of each name, sorted by name.
 RecordPointers select_newest_identities(RecordPointers records);
 
-// Counts each name once. A suspected server counts as down.
+// Omits a silent server whose name has a newer identity. A suspected server counts as down.
 proto::RackSummary summarize_rack(const std::string& rack, RecordPointers records);
 uint64_t count_live_servers(const proto::RackSummary& summary);
 uint64_t count_servers(const proto::RackSummary& summary);

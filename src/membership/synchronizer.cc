@@ -29,19 +29,29 @@ void Synchronizer::compare_header(const proto::GossipState& peer) {
   if (cluster_sync_.is_empty() && view_.get_cluster().is_behind(peer)) {
     cluster_sync_.spawn(sync_cluster_state(server.address()));
   }
-  if (server.rack() != view_.get_own_rack_name()) return;
-  if (peer.rack_checksum() == view_.get_rack_checksum() && peer.live_rack_count() <= view_.get_racks().size() - 1) {
+  if (server.rack() != view_.get_own_rack_name()) {
+    if (sample_sync_.is_empty() && is_sample_stale(server.rack()))
+      sample_sync_.spawn(sync_racks(server.address(), SyncMembershipRequest::SAMPLES));
+  } else if (peer.rack_checksum() == view_.get_rack_checksum() &&
+             peer.live_rack_count() <= view_.get_racks().size() - 1) {
     mismatch_start_.reset();
   } else if (!mismatch_start_) {
     mismatch_start_ = runtime_.get_time();
   } else if (rack_sync_.is_empty() && runtime_.get_time() >= *mismatch_start_ + kMinMismatchDuration) {
     mismatch_start_.reset();
-    rack_sync_.spawn(sync_racks(server.address()));
+    rack_sync_.spawn(sync_racks(server.address(), SyncMembershipRequest::RACK));
   }
 }
 
+bool Synchronizer::is_sample_stale(const std::string& rack_name) const {
+  const Rack* rack = view_.find_rack(rack_name);
+  if (rack == nullptr || rack->is_sampled()) return false;
+  const auto live_count = std::ranges::count_if(rack->records, [](const auto& item) { return is_alive(item.second); });
+  return std::cmp_not_equal(live_count, count_live_servers(rack->summary));
+}
+
 void Synchronizer::run_period() {
-  if (!rack_sync_.is_empty()) return;
+  if (!sample_sync_.is_empty()) return;
   std::vector<const Rack*> incomplete_racks;
   for (const auto& [name, rack] : view_.get_racks()) {
     const size_t expected_count = std::min<uint64_t>(count_live_servers(rack.summary), view_.get_sample_limit());
@@ -53,14 +63,15 @@ void Synchronizer::run_period() {
   if (rack->records.empty())
     rack = &std::next(view_.get_racks().begin(), random.draw_below(view_.get_racks().size()))->second;
   if (const proto::ServerRecord* peer = rack->draw_live_record(random, view_.get_own_id())) {
-    rack_sync_.spawn(sync_racks(peer->server().address()));
+    sample_sync_.spawn(sync_racks(peer->server().address(), SyncMembershipRequest::SAMPLES));
   }
 }
 
-proto::GossipState Synchronizer::make_state(bool omits_racks) const {
+proto::GossipState Synchronizer::make_state(Scope scope) const {
   proto::GossipState state = view_.make_header();
   view_.get_cluster().write_content(state);
-  if (!omits_racks) view_.write_racks(state, view_.get_sample_limit());
+  if (scope == SyncMembershipRequest::RACK) view_.write_racks(state, 1, view_.get_own_rack_name());
+  if (scope == SyncMembershipRequest::SAMPLES) view_.write_racks(state, view_.get_sample_limit(), "");
   return state;
 }
 
@@ -70,10 +81,11 @@ size_t Synchronizer::count_records() const {
   return record_count;
 }
 
-Task<> Synchronizer::exchange_state(Address address, bool omits_racks) {
+Task<> Synchronizer::exchange_state(Address address, Scope scope) {
   SyncMembershipRequest request;
-  *request.mutable_state() = make_state(omits_racks);
-  request.set_omits_racks(omits_racks);
+  *request.mutable_state() =
+      make_state(scope == SyncMembershipRequest::SAMPLES ? SyncMembershipRequest::CLUSTER : scope);
+  request.set_scope(scope);
   auto pending_call = endpoint_.call(address, request, kCallTimeout);
   request.clear_state();  // Frees the copy of the view before the response arrives.
   const auto response = co_await pending_call;
@@ -83,13 +95,13 @@ Task<> Synchronizer::exchange_state(Address address, bool omits_racks) {
 }
 
 Task<> Synchronizer::sync_cluster_state(Address address) {
-  co_await exchange_state(std::move(address), true);
+  co_await exchange_state(std::move(address), SyncMembershipRequest::CLUSTER);
   co_await sleep_for(runtime_, kMinSyncInterval);
 }
 
-Task<> Synchronizer::sync_racks(Address address) {
+Task<> Synchronizer::sync_racks(Address address, Scope scope) {
   const size_t previous_count = count_records();
-  co_await exchange_state(std::move(address), false);
+  co_await exchange_state(std::move(address), scope);
   rack_sync_interval_ =
       count_records() > previous_count ? kMinSyncInterval : std::min(2 * rack_sync_interval_, kMaxSyncInterval);
   co_await sleep_for(runtime_, runtime_.get_random().add_jitter(rack_sync_interval_));
@@ -99,7 +111,7 @@ Task<Result<SyncMembershipRequest::Response>> Synchronizer::handle_sync(SyncMemb
   FEDPOOL_CO_RETURN_IF_ERROR(view_.merge_state(request.state(), FleetView::Rotation::kKeepSample));
   request.clear_state();
   SyncMembershipRequest::Response response;
-  *response.mutable_state() = make_state(request.omits_racks());
+  *response.mutable_state() = make_state(request.scope());
   co_return response;
 }
 

@@ -6,7 +6,7 @@
 
 namespace fedpool::membership {
 
-// Anti-entropy: exchanges whole views by RPC when datagrams show a lasting difference. A converged fleet makes no
+// Anti-entropy: exchanges state by RPC when datagrams show a lasting difference. A converged fleet makes no
 // calls.
 class Synchronizer {
  public:
@@ -18,11 +18,15 @@ class Synchronizer {
   void run_period();
 
  private:
-  [[nodiscard]] proto::GossipState make_state(bool omits_racks) const;
+  using Scope = proto::SyncMembershipRequest::Scope;
+
+  [[nodiscard]] proto::GossipState make_state(Scope scope) const;
   [[nodiscard]] size_t count_records() const;
-  Task<> exchange_state(Address address, bool omits_racks);
+  // Whether the view holds all servers of the rack, but disagrees with its summary on how many are alive.
+  [[nodiscard]] bool is_sample_stale(const std::string& rack_name) const;
+  Task<> exchange_state(Address address, Scope scope);
   Task<> sync_cluster_state(Address address);
-  Task<> sync_racks(Address address);
+  Task<> sync_racks(Address address, Scope scope);
   Task<Result<proto::SyncMembershipRequest::Response>> handle_sync(proto::SyncMembershipRequest request);
 
   Runtime& runtime_;
@@ -35,6 +39,7 @@ class Synchronizer {
   // Each runs at most one task, which includes the pause after its call.
   TaskScope cluster_sync_;
   TaskScope rack_sync_;
+  TaskScope sample_sync_;
 };
 
 }  // namespace fedpool::membership

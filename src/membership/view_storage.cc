@@ -1,12 +1,13 @@
 #include "membership/view_storage.h"
 
 #include "base/log.h"
-#include "runtime/condition.h"
 
 namespace fedpool::membership {
 namespace {
 
 constexpr size_t kSavedSampleSize = 256;  // Over all other racks.
+constexpr int kMaxDelayCount = 10;
+constexpr Duration kSaveTimeout = 3s;
 constexpr Duration kRetryInterval = 30s;
 
 }  // namespace
@@ -35,7 +36,10 @@ void ViewStorage::schedule_save(Entry& entry) {
 
 Task<> ViewStorage::save_entry(Entry& entry) {
   while (entry.is_dirty) {
-    co_await sleep_for(runtime_, entry.delay);
+    for (int delay_count = 0; entry.is_dirty && delay_count < kMaxDelayCount; ++delay_count) {
+      entry.is_dirty = false;
+      co_await sleep_for(runtime_, entry.delay);
+    }
     entry.is_dirty = false;
     std::vector<store::MetadataChange> changes = {{entry.key, encode_entry(entry)}};
     const Status status = co_await metadata_.commit_metadata(std::move(changes));
@@ -44,6 +48,16 @@ Task<> ViewStorage::save_entry(Entry& entry) {
     entry.is_dirty = true;
     co_await sleep_for(runtime_, kRetryInterval);
   }
+  saved_.notify_all();
+}
+
+Task<Status> ViewStorage::wait_for_cluster_save() {
+  const TimePoint deadline = runtime_.get_time() + kSaveTimeout;
+  while (!cluster_.writer.is_empty()) {
+    if (!co_await saved_.wait_until(deadline))
+      co_return absl::DeadlineExceededError("the server cannot save the cluster state");
+  }
+  co_return absl::OkStatus();
 }
 
 std::string ViewStorage::encode_entry(const Entry& entry) const {
@@ -52,7 +66,7 @@ std::string ViewStorage::encode_entry(const Entry& entry) const {
   if (&entry == &cluster_) {
     view_.get_cluster().write_content(state);
   } else {
-    view_.write_racks(state, divide_rounding_up(kSavedSampleSize, view_.get_racks().size()));
+    view_.write_racks(state, divide_rounding_up(kSavedSampleSize, view_.get_racks().size()), view_.get_own_rack_name());
   }
   return state.SerializeAsString();
 }

@@ -2,6 +2,7 @@
 
 #include "base/task_scope.h"
 #include "membership/fleet_view.h"
+#include "runtime/condition.h"
 #include "store/metadata_store.h"
 
 namespace fedpool::membership {
@@ -16,11 +17,12 @@ class ViewStorage {
   Status load_view();
   void schedule_cluster_save() { schedule_save(cluster_); }
   void schedule_racks_save() { schedule_save(racks_); }
+  Task<Status> wait_for_cluster_save();
 
  private:
   struct Entry {
     const char* key;
-    Duration delay;  // From a change to its commit.
+    Duration delay;  // From the last of a series of changes to its commit.
     bool is_dirty = false;
     TaskScope writer;
   };
@@ -32,6 +34,7 @@ class ViewStorage {
   Runtime& runtime_;
   store::MetadataStore& metadata_;
   FleetView& view_;
+  Condition saved_{runtime_};
   Entry cluster_{.key = "membership/cluster", .delay = 0s};
   Entry racks_{.key = "membership/racks", .delay = 1s};
 };

@@ -129,6 +129,7 @@ class Fleet::OfferSnapshot final : public membership::Membership {
   [[nodiscard]] const proto::ClusterRecord& get_cluster_record() const override {
     return proto::ClusterRecord::default_instance();
   }
+  Task<Status> wait_for_cluster_save() override { co_return absl::OkStatus(); }
   Status publish_cluster_record(const proto::ClusterRecord& /*record*/) override { return absl::OkStatus(); }
 
   Random random_{1};

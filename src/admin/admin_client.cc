@@ -20,7 +20,7 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
-constexpr size_t kMaxConcurrentPoolQueries = 1024;
+constexpr size_t kMaxConcurrentPoolQueries = 256;
 
 proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
   proto::PoolStatus status;

@@ -9,6 +9,7 @@ namespace fedpool::pool {
 namespace {
 
 constexpr Duration kStatusTimeout = 900ms;
+constexpr Duration kHedgeDelay = 400ms;
 
 }  // namespace
 
@@ -29,6 +30,11 @@ Task<Result<proto::PoolStatus>> fetch_pool_status(Runtime& runtime, rpc::Endpoin
   };
   std::set<Address> called_addresses;
   TaskScope calls;
+  // Asking the presumed manager alone saves four of five connections in a listing.
+  if (!pool.voters().empty()) {
+    calls.spawn(call_voter(*called_addresses.insert(pool.voters(0).address()).first));
+    if (!calls.is_empty()) co_await call_finished.wait_for(kHedgeDelay);
+  }
   while (!is_from_manager) {
     for (int index = 0; index < pool.voters_size(); ++index) {
       const Address& address = pool.voters(index).address();

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "runtime/condition.h"
+
 namespace fedpool::shaper {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr double kMaxSlowdown = 100;
 constexpr double kSlowRatio = 3;
 constexpr Duration kLatencyTolerance = 300us;
 constexpr int kSlowPeriodLimit = 50;
+constexpr Duration kProbeInterval = 500ms;
 
 }  // namespace
 
@@ -61,7 +64,10 @@ MeteredDevice::MeteredDevice(Scheduler& scheduler, Device& device, const DeviceP
       profile_(profile),
       on_completion_(std::move(on_completion)),
       period_start_(scheduler.get_time()),
-      period_min_slowdown_(kMaxSlowdown) {}
+      period_min_slowdown_(kMaxSlowdown),
+      probe_timer_(scheduler, [this] {
+        if (probes_.is_empty()) probes_.spawn(probe_while_slow());
+      }) {}
 
 Task<Result<Buffer>> MeteredDevice::read(uint64_t offset, size_t length) {
   const Operation operation(*this, length);
@@ -94,6 +100,13 @@ void MeteredDevice::record_latency(Duration latency, Duration service_time, Dura
       std::min(period_min_slowdown_, to_seconds(latency) / to_seconds(declared_latency + kLatencyTolerance));
 }
 
+Task<> MeteredDevice::probe_while_slow() {
+  while (is_slow_) {
+    co_await sleep_for(scheduler_, kProbeInterval);
+    (co_await read(0, kBlockBytes)).IgnoreError();
+  }
+}
+
 void MeteredDevice::finish_period(TimePoint now) {
   is_faster_than_declared_ = period_service_time_ > (now - period_start_) * kFasterThroughputRatio;
   slowdown_ = std::lerp(slowdown_, period_min_slowdown_, 1.0 / 16);
@@ -101,6 +114,7 @@ void MeteredDevice::finish_period(TimePoint now) {
       std::clamp(slow_period_count_ + (period_min_slowdown_ > kSlowRatio ? 1 : -1), 0, kSlowPeriodLimit);
   if (slow_period_count_ == kSlowPeriodLimit) is_slow_ = true;
   if (slow_period_count_ == 0) is_slow_ = false;
+  if (is_slow_) probe_timer_.post();
   period_start_ = now;
   period_service_time_ = {};
   period_min_slowdown_ = kMaxSlowdown;

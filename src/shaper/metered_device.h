@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/task_scope.h"
 #include "runtime/device.h"
 #include "runtime/scheduler.h"
 
@@ -52,6 +53,8 @@ class MeteredDevice final : public Device {
 
   void record_latency(Duration latency, Duration service_time, Duration queued_time);
   void finish_period(TimePoint now);
+  // A slow device loses its traffic, so only these reads can show that it has recovered.
+  Task<> probe_while_slow();
 
   Scheduler& scheduler_;
   Device& device_;
@@ -73,6 +76,8 @@ class MeteredDevice final : public Device {
   double slowdown_ = 1;
   int slow_period_count_ = 0;
   bool is_slow_ = false;
+  Timer probe_timer_;
+  TaskScope probes_;
 };
 
 }  // namespace fedpool::shaper

@@ -81,12 +81,13 @@ TEST(Shaper, SaturatingTrafficOfAnyClassKeepsAnotherPoolsLatencyAndFillsTheDevic
   }
 }
 
-TEST(Shaper, SharesIdleTimeEquallyWhateverTheQueueDepth) {
+TEST(Shaper, GivesEachPoolItsGrantAndEqualIdleTimeWhateverTheQueueDepth) {
   ShapedDevice device;
   const Latencies& shallow = device.start_closed_loop(kStrictPool, IoClass::kAboveBudget, 4);
   const Latencies& deep = device.start_closed_loop(kOtherPool, IoClass::kAboveBudget, 400);
   device.simulation.advance_time(kRunTime);
-  EXPECT_NEAR(get_iops(shallow), get_iops(deep), 25);
+  EXPECT_NEAR(get_iops(shallow), 450, 10);
+  EXPECT_NEAR(get_iops(deep), 550, 10);
   EXPECT_NEAR(device.shaper->get_pool_counters(kOtherPool).delivered_units[static_cast<size_t>(IoClass::kAboveBudget)],
               deep.size(), 4);
 }
@@ -108,12 +109,16 @@ TEST(Shaper, UsesADeviceThatIsFasterThanDeclared) {
   }
 }
 
-TEST(Shaper, DetectsASlowDeviceAndKeepsItBusy) {
+TEST(Shaper, KeepsASlowDeviceBusyAndDetectsItsRecoveryWithoutTraffic) {
   ShapedDevice device(0.1);
   const Latencies& latencies = device.start_closed_loop(kOtherPool, IoClass::kWithinBudget, 64);
   device.simulation.advance_time(kRunTime);
   EXPECT_GT(get_iops(latencies), 98);
   EXPECT_TRUE(device.shaper->get_device_health().is_slow);
+  device.tasks.cancel_all();
+  device.emulated.set_profile(kDeclaredProfile);
+  device.simulation.advance_time(1min);
+  EXPECT_FALSE(device.shaper->get_device_health().is_slow);
 }
 
 TEST(Shaper, DetectsAStallAndItsEnd) {

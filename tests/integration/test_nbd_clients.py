@@ -3,7 +3,9 @@
 import errno
 import json
 import random
-from collections.abc import Iterator
+import signal
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nbd
@@ -12,6 +14,7 @@ import pytest
 from harness.load import make_nbd_uri
 from harness.local_cluster import LocalCluster
 from harness.nbd_clients import connect_libnbd, run_client
+from harness.waiting import wait_until
 
 MIB = 1 << 20
 VOLUME_BYTES = 64 * MIB
@@ -135,3 +138,20 @@ def test_invalid_requests_fail_and_change_nothing(uri: str) -> None:
                 method(*arguments)
             assert failure.value.errnum == expected_error
         assert handle.pread(1, 0) + handle.pread(1, VOLUME_BYTES - 1) == bytes(2)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_qemu_reconnects_after_gateway_restart(start_cluster: Callable[..., LocalCluster], signal_number: int) -> None:
+    cluster = start_cluster(4, 4)
+    uri = cluster.create_volume("guest")
+    commands = ["write -P 1 0 1M", "sleep 1000", "write -P 2 1M 1M", "read -P 1 0 1M", "read -P 2 1M 1M"]
+    options = f"driver=nbd,server.type=unix,server.path={cluster.nbd_socket},export=guest/disk,reconnect-delay=60"
+    with ThreadPoolExecutor() as executor:
+        output = executor.submit(
+            run_client, "qemu-io", *(f"--cmd={text}" for text in commands), "--image-opts", options
+        )
+        with connect_libnbd(uri) as handle:
+            wait_until(lambda: handle.pread(1, 0) == b"\1", "the first write")
+        cluster.kill_processes("gateway", signal_number=signal_number)
+        cluster.start_processes()
+        assert "failed" not in output.result()

@@ -27,7 +27,7 @@ Vacancy take_vacancy(std::vector<Vacancy>& vacancies, const proto::ServerRef& se
 }  // namespace
 
 proto::PoolCommand make_intent_command(const ReplicatedState& state, const std::vector<Demand>& demands,
-                                       const std::vector<market::Assignment>& assignments) {
+                                       std::span<const market::Assignment> assignments) {
   std::map<uint32_t, std::vector<Vacancy>> vacancies;
   for (const Demand& demand : demands) vacancies[demand.shard.grant.shard_index()] = demand.vacancies;
   proto::PoolCommand command;
@@ -84,14 +84,26 @@ Task<> AuctionRunner::run_auction(Kind kind, std::vector<Demand> demands) {
       return !context_.state.get_shards()[assignment.grant.shard_index()].has_config();
     });
   }
-  // After a failed commit, the shards have no intents and so count as short.
-  (co_await context_.log.commit_command([&] {
-    return make_intent_command(context_.state, demands, placement.assignments);
-  })).IgnoreError();
+  co_await commit_intents(demands, placement.assignments);
   const Duration first_delay = context_.server.runtime.get_random().add_jitter(kFirstBackoff);
   for (const Demand& demand : demands) record_outcome(demand, placement.shortfall, first_delay);
   running_kinds_.erase(kind);
   context_.notify_change();
+}
+
+// The assignments of a shard are adjacent. After a failed commit, the shards have no intents and so count as short.
+Task<> AuctionRunner::commit_intents(const std::vector<Demand>& demands,
+                                     std::span<const market::Assignment> assignments) {
+  while (!assignments.empty()) {
+    std::set<uint32_t> shard_indices;
+    const auto end = std::ranges::find_if(assignments, [&](const market::Assignment& assignment) {
+      shard_indices.insert(assignment.grant.shard_index());
+      return std::ssize(shard_indices) > kMaxShardsPerCommand;
+    });
+    const auto make_command = [&] { return make_intent_command(context_.state, demands, {assignments.begin(), end}); };
+    if (!(co_await context_.log.commit_command(make_command)).ok()) co_return;
+    assignments = {end, assignments.end()};
+  }
 }
 
 market::PlacementRequest AuctionRunner::make_request(Kind kind, const std::vector<Demand>& demands) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 #include <vector>
 
 #include "base/task_scope.h"
@@ -27,6 +28,7 @@ class AuctionRunner {
   };
 
   Task<> run_auction(Kind kind, std::vector<Demand> demands);
+  Task<> commit_intents(const std::vector<Demand>& demands, std::span<const market::Assignment> assignments);
   [[nodiscard]] market::PlacementRequest make_request(Kind kind, const std::vector<Demand>& demands) const;
   void record_outcome(const Demand& demand, const std::string& shortfall, Duration first_delay);
   [[nodiscard]] ShardProgress& get_progress(const Demand& demand) const;
@@ -38,6 +40,6 @@ class AuctionRunner {
 
 // Returns the command that records `assignments` as intents for `demands`.
 proto::PoolCommand make_intent_command(const ReplicatedState& state, const std::vector<Demand>& demands,
-                                       const std::vector<market::Assignment>& assignments);
+                                       std::span<const market::Assignment> assignments);
 
 }  // namespace fedpool::pool

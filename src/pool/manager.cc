@@ -19,6 +19,7 @@ constexpr Duration kCommitRetryDelay = 1s;
 constexpr Duration kMovePollInterval = 1s;
 constexpr uint64_t kMovePollsPerUsagePoll = 5;
 constexpr Duration kBlockingReportLifetime = 3s;
+constexpr Duration kLatencyCheckInterval = 3s;
 constexpr Duration kReportWaitTime = 300ms;
 
 constexpr Duration kSkewSamplingPeriod = 30s;
@@ -32,9 +33,11 @@ constexpr double kMinSkewUnitsPerShard = 50;
 Manager::Manager(const ServerContext& server, consensus::Group& group, const ReplicatedState& state)
     : context_{server, group, state} {
   context_.observations.restart_time = server.restart_time;
+  if (state.get_header().has_missed_p99()) inherited_miss_end_time_ = context_.get_time() + kLatencyWindow;
   handle_state_change();
   tasks_.spawn(run_reconciler());
   tasks_.spawn(poll_members());
+  tasks_.spawn(record_latency_state());
   tasks_.spawn(shift_grants());
 }
 
@@ -208,6 +211,24 @@ Task<> Manager::poll_members() {
   }
 }
 
+bool Manager::has_inherited_latency_miss() const { return context_.get_time() < inherited_miss_end_time_; }
+
+Task<> Manager::record_latency_state() {
+  const auto make_command = [&] {
+    proto::PoolCommand command;
+    const bool is_missed = has_inherited_latency_miss() || traffic_.get_summary(context_.get_time()).has_missed_p99();
+    if (is_missed == context_.state.get_header().has_missed_p99() || context_.needs_recovery()) return command;
+    *command.mutable_header() = context_.state.get_header();
+    command.mutable_header()->set_has_missed_p99(is_missed);
+    add_event(command, is_missed ? "p99_missed" : "p99_met", is_missed ? "the p99 is missed" : "the p99 is met again");
+    return command;
+  };
+  while (true) {
+    co_await sleep_for(context_.server.runtime, kLatencyCheckInterval);
+    (co_await context_.log.commit_command(make_command)).IgnoreError();
+  }
+}
+
 Task<> Manager::shift_grants() {
   const ReplicatedState& state = context_.state;
   const auto request_shift = [&] {
@@ -262,7 +283,11 @@ void Manager::add_health(proto::PoolStatus& status) const {
   lifecycle_.add_health(status);
   if (context_.needs_recovery() || context_.state.get_phase() != proto::PoolHeader::ACTIVE) return;
   add_shard_health(status, context_.state, context_.observations);
-  add_traffic(status, traffic_.get_summary(context_.get_time()));
+  const TrafficSummary traffic = traffic_.get_summary(context_.get_time());
+  add_traffic(status, traffic);
+  if (has_inherited_latency_miss() && !traffic.has_missed_p99()) {
+    add_reason(status, proto::POOL_STATE_DEGRADED, "the p99 was missed shortly before this manager was elected");
+  }
 }
 
 }  // namespace fedpool::pool

@@ -51,6 +51,8 @@ class Manager {
   void update_roster();
   void update_preferred_voters();
   Task<> poll_members();
+  Task<> record_latency_state();
+  [[nodiscard]] bool has_inherited_latency_miss() const;
   Task<> shift_grants();
   Task<> wait_for_capacity();
   Task<Status> commit_change(PoolLog::CommandFactory make_command);
@@ -58,6 +60,7 @@ class Manager {
 
   ManagerContext context_;
   TrafficMonitor traffic_;
+  TimePoint inherited_miss_end_time_ = TimePoint::min();
   bool has_unpolled_writes_ = false;
   Throttle fleet_check_throttle_{1s};
   uint32_t up_server_count_ = 0;

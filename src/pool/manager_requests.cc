@@ -56,7 +56,7 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
   FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&]() -> Result<proto::PoolCommand> {
     const proto::PoolTarget& target = *response.mutable_target() = merge_target(context_.state.get_target(), request);
     FEDPOOL_RETURN_IF_ERROR(validate_target(target));
-    return make_target_command(context_.state, target, context_.server.auction.choose_shard_count(target));
+    return make_target_command(context_.state, target, context_.server.choose_shard_count(target));
   }));
   for (auto& [server_id, member] : context_.observations.members) member.rejections.clear();
   for (ShardProgress& progress : context_.observations.shards) progress.replica_auctions = {};

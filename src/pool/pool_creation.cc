@@ -56,7 +56,7 @@ ReplicatedState make_initial_state(const ServerContext& server, const proto::Cre
   header.set_next_volume_id(1);
   *header.mutable_target() = request.target();
   *command.mutable_plan() =
-      plan_shards(request.target().capacity_bytes(), server.auction.choose_shard_count(request.target()), {});
+      plan_shards(request.target().capacity_bytes(), server.choose_shard_count(request.target()), {});
   ReplicatedState state;
   state.apply_command(command).IgnoreError();  // The revisions match.
   return state;

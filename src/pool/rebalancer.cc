@@ -7,8 +7,11 @@
 namespace fedpool::pool {
 namespace {
 
-// Lets gossip converge, and lets pending repairs take what they need first.
+constexpr Duration kFirstJoinPollInterval = 1ms;
+constexpr Duration kMaxJoinPollInterval = 100ms;
 constexpr Duration kArrivalDelay = 10s;
+// While servers are down, their repairs get this server's capacity and the fleet's device time first.
+constexpr Duration kRepairDelay = 1min;
 constexpr Duration kFirstProbationTime = 5min;
 constexpr uint32_t kMaxProbationDoublingCount = 8;
 // The managers of all pools report one outage within this time.
@@ -31,11 +34,29 @@ double get_utilization(const proto::ServerRecord& record) {
                   divide(offer.granted_iops(), offer.advertised_iops()));
 }
 
+template <typename Field>
+uint64_t sum_over_racks(const membership::Membership& membership, Field field) {
+  uint64_t sum = 0;
+  for (const proto::RackSummary& rack : membership.get_rack_summaries()) sum += std::invoke(field, rack);
+  return sum;
+}
+
 }  // namespace
 
 void Rebalancer::handle_arrival() {
   task_.cancel_all();
-  task_.spawn(attract_replicas(kArrivalDelay));
+  task_.spawn(run_arrival());
+}
+
+Task<> Rebalancer::run_arrival() {
+  const membership::Membership& membership = context_.server.membership;
+  for (Duration delay = kFirstJoinPollInterval;; delay = std::min(2 * delay, kMaxJoinPollInterval)) {
+    if (sum_over_racks(membership, &proto::RackSummary::granted_capacity_bytes) > 0) break;
+    if (sum_over_racks(membership, &proto::RackSummary::up_count) > 1) co_return;
+    co_await sleep_for(context_.server.runtime, delay);
+  }
+  co_await sleep_for(context_.server.runtime, kArrivalDelay);
+  co_await attract_replicas(sum_over_racks(membership, &proto::RackSummary::down_count) > 0 ? kRepairDelay : 0s);
 }
 
 void Rebalancer::handle_abandonment() {

@@ -11,12 +11,13 @@ class Rebalancer {
  public:
   explicit Rebalancer(const MemberContext& context) : context_(context) {}
 
-  // For a server with an empty disk, or whose drain was cancelled.
+  // For a server with an empty disk, or whose drain was cancelled. Does nothing if the fleet has no grants yet.
   void handle_arrival();
   // For a server that lost replicas while it was silent. It must first stay up for minutes, longer after each outage.
   void handle_abandonment();
 
  private:
+  Task<> run_arrival();
   Task<> attract_replicas(Duration delay);
   // Returns the servers that a move to this one would relieve, the most loaded first.
   [[nodiscard]] std::vector<proto::ServerRecord> find_loaded_servers() const;

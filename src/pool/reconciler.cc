@@ -7,8 +7,6 @@
 namespace fedpool::pool {
 namespace {
 
-// Bounds the size of a log entry. Further changes follow in the next command.
-constexpr int kMaxShardsPerCommand = 128;
 constexpr int kMinVoluntaryMoveLimit = 16;
 constexpr int kShardsPerVoluntaryMove = 8;
 // After a power loss of the whole cluster, the servers do not all start at once.

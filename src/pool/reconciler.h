@@ -15,6 +15,9 @@ namespace fedpool::pool {
 // Each renewal delays the shard's I/O, so hedged writes on a standby are handed off in batches.
 inline constexpr Duration kMinRenewalInterval = 2s;
 
+// Keeps a log entry below about 32 KiB. Further changes follow in the next command.
+inline constexpr int kMaxShardsPerCommand = 24;
+
 // One replica that a shard needs.
 struct Vacancy {
   proto::MoveCause cause = proto::MOVE_CAUSE_NONE;

@@ -10,6 +10,9 @@ namespace fedpool::pool {
 
 using rpc::ResponseTask;
 
+// A shard record takes about 1 KiB. The rest is for the log and for other pools.
+inline constexpr uint64_t kMetadataBytesPerShard = 8 * kKiB;
+
 // The methods of directory::DirectoryClient that pools need. The directory is a higher layer.
 class PoolDirectory {
  public:
@@ -30,9 +33,16 @@ struct ServerContext {
   consensus::GroupHost& group_host;
   market::Auction& auction;
   PoolDirectory& directory;
+  uint64_t metadata_capacity_bytes;
   TimePoint restart_time;  // When this process started; TimePoint::min() if its disk was empty then.
 
   [[nodiscard]] const proto::ServerRef& get_local_server() const { return monitor.get_local_state().server; }
+
+  // Every voter stores the record of every shard, so a small metadata map limits the count.
+  [[nodiscard]] uint32_t choose_shard_count(const proto::PoolTarget& target) const {
+    return std::clamp<uint64_t>(metadata_capacity_bytes / kMetadataBytesPerShard, 1,
+                                auction.choose_shard_count(target));
+  }
 };
 
 inline consensus::GroupId get_group_id(PoolId pool_id) { return consensus::GroupId{to_number(pool_id)}; }

@@ -138,6 +138,7 @@ class StorageServer final : public Server {
     directory_.emplace(runtime_, *endpoint_, options_.advertised_address);
     auction_.emplace(runtime_, *endpoint_, *membership_);
     context_.emplace(runtime_, *endpoint_, *membership_, *monitor_, *group_host_, *auction_, *directory_,
+                     store_->get_metadata_capacity_bytes(),
                      store_->is_newly_formatted() ? TimePoint::min() : runtime_.get_time());
     agent_.emplace(*context_, *ledger_, *replica_host_, *shaper_, *store_);
     FEDPOOL_RETURN_IF_ERROR(agent_->start(store_->is_newly_formatted(), [this] { publish_offer(); }));

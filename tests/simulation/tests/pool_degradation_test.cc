@@ -1,6 +1,7 @@
 #include <set>
 
 #include "simulation/tests/pool_test_support.h"
+#include "store/geometry.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -44,6 +45,51 @@ TEST(Degradation, ShortageRestoresRedundancyBeforeIops) {
   EXPECT_EQ(cluster.get_pool_status(pool_id).min_copy_count(), 3);
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "lower --iops", 1s));
   cluster.add_server("rack-4");
+  EXPECT_OK(cluster.verify_final_state());
+}
+
+TEST(Degradation, MissedP99LastsThirtySecondsEvenUnderANewManager) {
+  LoadedCluster cluster;
+  const PoolId pool_id = cluster.create_loaded_pool();
+  cluster.get_network().get_conditions() = {.min_latency = 8ms, .max_latency = 8ms};
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "the p99 is missed", 5s));
+  cluster.advance_time(5s);
+  cluster.get_network().get_conditions() = {};
+  restart_server(*cluster.find_manager(pool_id));
+  EXPECT_FALSE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 29s));
+  EXPECT_OK(cluster.verify_final_state(10s));
+}
+
+TEST(Degradation, SlowDiskIsEvacuated) {
+  LoadedCluster cluster({.hardware = kSlowHardware});
+  const PoolId pool_id = cluster.create_loaded_pool(kLaxPool);
+  SimulatedServer& server = cluster.get_plain_member(pool_id);
+  server.get_device().get_options().min_latency = server.get_device().get_options().max_latency = 30ms;
+  const auto is_evacuated = [&] { return server.get_instance()->get_ledger().list_movable_grants().empty(); };
+  EXPECT_TRUE(cluster.wait_until(is_evacuated, 2min));
+  EXPECT_OK(cluster.verify_final_state());
+  EXPECT_GT(cluster.get_counters(pool_id).completed_move_count(), 0);
+}
+
+TEST(Scrub, RepairsCorruptionThatNoTenantReads) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = kMiB}, kMiB);
+  cluster.get_tenant(pool_id).stop_traffic();
+  cluster.advance_time(1s);
+  SimulatedServer& server = cluster.get_plain_member(pool_id);
+  const uint64_t first_data_block = store::compute_geometry(server.get_device().get_size_bytes()).data.address;
+  for (const uint64_t block_index : server.get_device().get_image().list_nonzero_blocks()) {
+    if (block_index >= first_data_block && block_index % 8 == 0) {
+      server.get_device().corrupt_bytes(block_index * kBlockBytes, kBlockBytes);
+    }
+  }
+  store::Store& store = server.get_instance()->get_store();
+  const auto read_replica = [&] {
+    return cluster.run_task(store.read_blocks({store.list_grants().front(), VolumeId{1}}, {0, kMiB / kBlockBytes}));
+  };
+  ASSERT_THAT(read_replica(), has_error(absl::StatusCode::kDataLoss));
+  cluster.advance_time(10min);
+  EXPECT_OK(read_replica());
   EXPECT_OK(cluster.verify_final_state());
 }
 

@@ -279,6 +279,17 @@ TEST(Drain, SaysWhyItCannotFinishAndFinishesWhenAServerArrives) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+TEST(Rebalancing, UnevenFleetWithoutArrivalsMovesNothing) {
+  LoadedCluster cluster({.rack_count = 3});
+  SimulatedServer& empty_server = cluster.get_servers().back();
+  cluster.advance_time(500ms);
+  empty_server.crash();
+  const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = 220 * kMiB});
+  empty_server.start();
+  cluster.advance_time(1min);
+  EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0);
+}
+
 TEST(Rebalancing, NewServerRelievesTheLoadedOnesAndThenNothingMoves) {
   LoadedCluster cluster({.rack_count = 5});
   std::vector<PoolId> pool_ids;

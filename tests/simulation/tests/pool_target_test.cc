@@ -108,6 +108,19 @@ TEST(TargetChange, IopsShortageIsNamedAndEndsWithALowerTarget) {
   expect_exact_grants(cluster, {});
 }
 
+TEST(TargetChange, TargetFarBeyondTheFleetLeavesRoomForMetadata) {
+  LoadedCluster cluster({.hardware = {.device_bytes = 16 * kMiB}});
+  const PoolOptions options{.capacity_bytes = 24 * kMiB};
+  const PoolId pool_id = cluster.create_loaded_pool(options);
+  ASSERT_OK(set_target(cluster, {.capacity_bytes = kTiB, .iops = 1'000'000}));
+  cluster.advance_time(30s);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_DEGRADED);
+  ASSERT_OK(set_target(cluster, options));
+  cluster.advance_time(3s);
+  ASSERT_OK(cluster.verify_final_state());
+  expect_exact_grants(cluster, options);
+}
+
 TEST(TargetChange, LastingSkewShiftsIopsGrantsAndKeepsTheirSum) {
   LoadedCluster cluster;
   const PoolOptions options{.iops = 200};

@@ -1,0 +1,187 @@
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "base/random.h"
+#include "pool/catalog_commands.h"
+#include "pool/shard_plan.h"
+#include "pool/validation.h"
+#include "pool/volume_allocation.h"
+#include "replication/config_transitions.h"
+#include "simulation/runtime/status_matchers.h"
+
+namespace fedpool::pool {
+namespace {
+
+using absl::StatusCode;
+using simulation::has_error;
+using testing::Each;
+using testing::ElementsAre;
+
+uint64_t sum_capacity(const proto::ShardPlan& plan) {
+  return std::reduce(plan.capacity_bytes().begin(), plan.capacity_bytes().end());
+}
+
+// A pool with one copy, whose grants always follow its plan.
+class Catalog {
+ public:
+  Catalog(uint64_t capacity_bytes, uint32_t shard_count) {
+    proto::PoolCommand command;
+    command.mutable_header()->set_name("db");
+    command.mutable_header()->set_next_volume_id(1);
+    command.mutable_header()->mutable_target()->set_copies(1);
+    EXPECT_OK(apply_command(command));
+    EXPECT_OK(set_capacity(capacity_bytes, shard_count));
+  }
+
+  Status set_capacity(uint64_t capacity_bytes, uint32_t shard_count) {
+    proto::PoolTarget target = state_.get_target();
+    target.set_capacity_bytes(capacity_bytes);
+    return commit_change(make_target_command(state_, target, shard_count));
+  }
+
+  template <typename Request>
+  Status send_volume_request(const std::string& name, uint64_t size_bytes, uint64_t request_id = 0) {
+    Request request;
+    request.set_name(name);
+    if constexpr (requires { request.size_bytes(); }) request.set_size_bytes(size_bytes);
+    if constexpr (requires { request.request_id(); }) request.set_request_id(request_id);
+    return commit_change(make_command(state_, request));
+  }
+
+  Status create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id = 0) {
+    return send_volume_request<proto::CreateVolumeRequest>(name, size_bytes, request_id);
+  }
+  Status resize_volume(const std::string& name, uint64_t size_bytes) {
+    return send_volume_request<proto::ResizeVolumeRequest>(name, size_bytes);
+  }
+  Status delete_volume(const std::string& name, uint64_t request_id = 0) {
+    return send_volume_request<proto::DeleteVolumeRequest>(name, 0, request_id);
+  }
+
+  [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
+
+ private:
+  Status apply_command(proto::PoolCommand command) {
+    command.set_base_revision(state_.get_snapshot().revision());
+    return state_.apply_command(command);
+  }
+
+  Status commit_change(const Result<proto::PoolCommand>& change) {
+    FEDPOOL_RETURN_IF_ERROR(change.status());
+    FEDPOOL_RETURN_IF_ERROR(apply_command(*change));
+    proto::PoolCommand command;
+    for (int index = 0; index < state_.get_shards().size(); ++index) {
+      proto::ShardRecord& shard = *command.add_shards();
+      shard.set_shard_index(index);
+      *shard.mutable_config() = replication::make_initial_config({}, index, {{}}, {});
+      *shard.add_grants()->mutable_grant() = state_.make_required_grant(index);
+    }
+    return apply_command(command);
+  }
+
+  ReplicatedState state_;
+};
+
+TEST(ShardPlan, DividesAnyCapacityWithoutPadding) {
+  const proto::ShardPlan plan = plan_shards(40'000'000'000'000, 1000, {});
+  EXPECT_EQ(plan.capacity_bytes_size(), 1000);
+  EXPECT_EQ(sum_capacity(plan), 40'000'000'000'000);
+  const auto [smallest, largest] = std::ranges::minmax(plan.capacity_bytes());
+  EXPECT_LE(largest - smallest, kMiB);
+  EXPECT_THAT(plan_shards(5000, 1, {}).capacity_bytes(), ElementsAre(2 * kBlockBytes));
+}
+
+TEST(ShardPlan, RaisesShardsBeforeItAddsAny) {
+  const std::vector<uint64_t> full_shards(2, 8 * kMiB);
+  EXPECT_THAT(plan_shards(32 * kMiB, 4, full_shards).capacity_bytes(), ElementsAre(16 * kMiB, 16 * kMiB));
+  EXPECT_THAT(plan_shards(40 * kMiB, 5, full_shards).capacity_bytes(),
+              testing::AllOf(testing::SizeIs(5), Each(8 * kMiB)));
+}
+
+TEST(ShardPlan, AddsNoShardThatWouldHaveNoCapacity) {
+  EXPECT_THAT(plan_shards(16 * kMiB, 16, {8 * kMiB, 8 * kMiB}).capacity_bytes(), ElementsAre(8 * kMiB, 8 * kMiB));
+}
+
+TEST(ShardPlan, ShrinksOnlyFreeSpaceAndDropsUnplacedShards) {
+  EXPECT_THAT(plan_shards(10 * kMiB, 2, {8 * kMiB, 0, kBlockBytes}).capacity_bytes(),
+              ElementsAre(8 * kMiB, 0, 2 * kMiB));
+}
+
+TEST(VolumeAllocation, OnePercentOfAVolumeSpansEveryShard) {
+  for (const auto& [volume_bytes, shard_count] : {std::pair(512 * kMiB, 32U), std::pair(40 * kTiB, 1024U)}) {
+    Catalog catalog(volume_bytes, shard_count);
+    ASSERT_OK(catalog.create_volume("disk", volume_bytes));
+    const proto::VolumeLayout& volume = *catalog.get_state().find_volume("disk");
+    ASSERT_EQ(volume.segments_size(), 1);
+    EXPECT_EQ(volume.segments(0).shard_indices_size(), shard_count);
+    EXPECT_EQ(volume.stripe_blocks() * kBlockBytes, volume_bytes > kTiB ? kMiB : 64 * kKiB);
+    EXPECT_LE(volume.stripe_blocks() * kBlockBytes * shard_count, volume_bytes / 100);
+  }
+}
+
+TEST(VolumeAllocation, WholeCapacityStaysUsableAfterRandomChanges) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    uint64_t capacity_bytes = (256 + random.draw_below(1 << (8 + seed % 20))) * kBlockBytes;
+    Catalog catalog(capacity_bytes, 1 + random.draw_below(20));
+    const ReplicatedState& state = catalog.get_state();
+    for (int step = 0; step < 40; ++step) {
+      const std::string name = fmt::format("volume-{}", random.draw_below(6));
+      const uint64_t spare_blocks = (capacity_bytes - state.get_volume_bytes()) / kBlockBytes;
+      const uint64_t added_bytes = (spare_blocks >> random.draw_below(8)) * kBlockBytes;
+      const proto::VolumeLayout* volume = state.find_volume(name);
+      if (added_bytes == 0) {
+        capacity_bytes += (1 + random.draw_below(capacity_bytes / kBlockBytes)) * kBlockBytes;
+        ASSERT_OK(catalog.set_capacity(capacity_bytes, 1 + random.draw_below(60)));
+      } else if (volume == nullptr) {
+        ASSERT_OK(catalog.create_volume(name, added_bytes));
+      } else {
+        ASSERT_OK(random.draw_bool(0.5) ? catalog.delete_volume(name)
+                                        : catalog.resize_volume(name, volume->size_bytes() + added_bytes));
+      }
+      ASSERT_THAT(state.get_allocated_bytes(), testing::Pointwise(testing::Le(), state.get_plan().capacity_bytes()));
+      ASSERT_LE(sum_capacity(state.get_plan()), capacity_bytes + state.get_shards().size() * kMiB);
+    }
+  }
+}
+
+TEST(VolumeRequests, RefusalsNameTheCause) {
+  Catalog catalog(8 * kMiB, 2);
+  ASSERT_OK(catalog.create_volume("disk", 6 * kMiB));
+  EXPECT_THAT(catalog.create_volume("disk", kMiB), has_error(StatusCode::kAlreadyExists, "db/disk"));
+  EXPECT_THAT(catalog.create_volume("other", 3 * kMiB), has_error(StatusCode::kResourceExhausted, "has 2 MiB"));
+  EXPECT_THAT(catalog.create_volume("a/b", kMiB), has_error(StatusCode::kInvalidArgument));
+  EXPECT_THAT(catalog.create_volume("other", 0), has_error(StatusCode::kInvalidArgument, "--size"));
+  EXPECT_THAT(catalog.create_volume("other", UINT64_MAX), has_error(StatusCode::kInvalidArgument, "--size"));
+  EXPECT_THAT(catalog.resize_volume("disk", kMiB), has_error(StatusCode::kFailedPrecondition, "cannot shrink"));
+  EXPECT_THAT(catalog.delete_volume("other"), has_error(StatusCode::kNotFound, "db/other"));
+  EXPECT_THAT(catalog.set_capacity(4 * kMiB, 2), has_error(StatusCode::kFailedPrecondition, "delete a volume"));
+}
+
+TEST(VolumeRequests, RetriedDeletionSparesANewVolumeWithTheSameName) {
+  Catalog catalog(8 * kMiB, 2);
+  ASSERT_OK(catalog.create_volume("disk", kMiB, 1));
+  ASSERT_OK(catalog.delete_volume("disk", 2));
+  ASSERT_OK(catalog.create_volume("disk", kMiB, 3));
+  EXPECT_OK(catalog.create_volume("disk", kMiB, 3));
+  EXPECT_OK(catalog.delete_volume("disk", 2));
+  EXPECT_EQ(catalog.get_state().find_volume("disk")->volume_id(), 2);
+}
+
+TEST(TargetValidation, NamesTheFlag) {
+  proto::PoolTarget target;
+  EXPECT_THAT(validate_target(target), has_error(StatusCode::kInvalidArgument, "--capacity"));
+  target.set_capacity_bytes(kGiB);
+  target.set_iops(100);
+  target.set_p99_us(1000);
+  target.set_copies(6);
+  EXPECT_THAT(validate_target(target),
+              has_error(StatusCode::kInvalidArgument, "--copies must be from 1 to 5, but is 6"));
+  target.set_copies(5);
+  EXPECT_OK(validate_target(target));
+}
+
+}  // namespace
+}  // namespace fedpool::pool

@@ -1,0 +1,170 @@
+#include "pool/reconciler.h"
+
+#include <fmt/core.h>
+
+#include "pool/auction_runner.h"
+#include "pool/shard_plan.h"
+#include "simulation/runtime/status_matchers.h"
+
+namespace fedpool::pool {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// One shard with replicas on servers 1 to 3 and a standby on server 4. Server i is in rack i and holds grant i.
+class Reconciler : public testing::Test {
+ protected:
+  void SetUp() override {
+    proto::PoolCommand command;
+    command.mutable_header()->set_phase(proto::PoolHeader::ACTIVE);
+    command.mutable_header()->mutable_target()->set_copies(3);
+    *command.mutable_plan() = plan_shards(kTiB, 1, {});
+    apply_command(command);
+    observations_.shards.resize(1);
+    observations_.rack_count = 6;
+    commit_intents(run_pass().demands, {1, 2, 3}, {4});
+    run_until_stable();
+    ASSERT_EQ(get_config().standbys_size(), 1);
+  }
+
+  void apply_command(proto::PoolCommand command) {
+    command.set_base_revision(state_.get_snapshot().revision());
+    ASSERT_OK(state_.apply_command(command));
+  }
+
+  Steps run_pass() {
+    Steps steps = reconcile_pool(state_, observations_);
+    apply_command(steps.command);
+    return steps;
+  }
+
+  // Lets every ledger step succeed. No replica synchronizes.
+  Steps run_until_stable() {
+    while (true) {
+      Steps steps = run_pass();
+      if (steps.command.shards().empty() && steps.ledger_steps.empty()) return steps;
+      for (auto& [server_id, ledger_steps] : steps.ledger_steps) {
+        auto& reports = observations_.members.at(server_id).grants;
+        for (const proto::Grant& grant : ledger_steps.releases) reports.erase(GrantId{grant.grant_id()});
+        for (const auto& awards : {ledger_steps.repair_awards, ledger_steps.growth_awards}) {
+          for (const proto::Grant& grant : awards) {
+            *reports[GrantId{grant.grant_id()}].mutable_grant() = grant;
+            reports[GrantId{grant.grant_id()}].set_is_current(get_config().number() == 0);
+          }
+        }
+      }
+    }
+  }
+
+  void commit_intents(const std::vector<Demand>& demands, std::vector<uint64_t> replica_numbers,
+                      const std::vector<uint64_t>& standby_numbers = {}) {
+    std::vector<market::Assignment> assignments;
+    replica_numbers.insert(replica_numbers.end(), standby_numbers.begin(), standby_numbers.end());
+    for (const uint64_t number : replica_numbers) {
+      MemberView& member = get_member(number);
+      member.peer.server.set_server_id(number);
+      member.peer.server.set_rack(fmt::format("rack-{}", number));
+      member.peer.incarnation = Incarnation{1};
+      member.has_report = true;
+      proto::Grant grant = demands.at(0).shard.grant;
+      grant.set_grant_id(number);
+      grant.set_is_standby(std::ranges::count(standby_numbers, number) > 0);
+      assignments.push_back({member.peer.server, grant});
+    }
+    apply_command(make_intent_command(state_, demands, assignments));
+  }
+
+  void set_silent(uint64_t number, Duration duration) {
+    get_member(number).peer.is_responsive = false;
+    get_member(number).peer.silent_since = observations_.now - duration;
+  }
+
+  void report_sync(const std::vector<uint64_t>& numbers) {
+    for (const uint64_t number : numbers) get_report(number).set_synced_number(get_config().number());
+  }
+
+  MemberView& get_member(uint64_t number) { return observations_.members[ServerId{number}]; }
+  proto::GrantReport& get_report(uint64_t number) { return get_member(number).grants.at(GrantId{number}); }
+  [[nodiscard]] const proto::ShardConfig& get_config() const { return state_.get_shards()[0].config(); }
+
+  ReplicatedState state_;
+  Observations observations_;
+};
+
+TEST_F(Reconciler, SettledPoolNeedsNoStep) {
+  const Steps steps = run_pass();
+  EXPECT_EQ(steps.command.ByteSizeLong(), 0);
+  EXPECT_THAT(steps.demands, IsEmpty());
+}
+
+TEST_F(Reconciler, GracePeriodGrowsWithTheData) {
+  set_silent(1, 4s);
+  EXPECT_THAT(run_pass().demands, IsEmpty());
+  set_silent(1, 6s);
+  EXPECT_THAT(run_pass().demands, SizeIs(1));
+  get_report(2).set_used_bytes(kTiB);
+  set_silent(1, 2min);
+  EXPECT_THAT(run_pass().demands, IsEmpty());
+  set_silent(1, 3min);
+  EXPECT_THAT(run_pass().demands, SizeIs(1));
+}
+
+TEST_F(Reconciler, ShardWithoutAWriteQuorumGetsNoGracePeriod) {
+  set_silent(1, 0s);
+  set_silent(4, 0s);
+  EXPECT_EQ(run_pass().demands.at(0).shard.replica_count, 1);
+}
+
+TEST_F(Reconciler, GatewayReportSkipsTheGracePeriodOnlyForASilentServer) {
+  observations_.blocking_grants[GrantId{1}] = TimePoint::max();
+  EXPECT_THAT(run_pass().demands, IsEmpty());
+  set_silent(1, 0s);
+  EXPECT_THAT(run_pass().demands, SizeIs(1));
+}
+
+TEST_F(Reconciler, OldGrantIsReleasedOnlyAfterEveryNextReplicaHasSynchronized) {
+  get_member(1).is_draining = true;
+  commit_intents(run_pass().demands, {5});
+  run_until_stable();
+  report_sync({1, 2, 5});
+  run_until_stable();
+  EXPECT_THAT(get_member(1).grants, SizeIs(1));
+  report_sync({3});
+  run_until_stable();
+  EXPECT_THAT(get_member(1).grants, IsEmpty());
+  EXPECT_THAT(state_.get_shards()[0].grants(), SizeIs(4));
+}
+
+TEST_F(Reconciler, IntentIsReleasedIfTheReplicaReturnsBeforeTheMoveStarts) {
+  set_silent(1, 1min);
+  commit_intents(run_pass().demands, {5});
+  get_member(1).peer.is_responsive = true;
+  run_until_stable();
+  EXPECT_THAT(get_config().next_replicas(), IsEmpty());
+  EXPECT_THAT(state_.get_shards()[0].grants(), SizeIs(4));
+}
+
+TEST_F(Reconciler, DrainingStandbyStaysUntilTheReplicasHaveItsWrites) {
+  get_member(4).is_draining = true;
+  set_silent(1, 0s);
+  commit_intents(run_pass().demands, {}, {5});
+  run_until_stable();
+  EXPECT_THAT(get_config().standbys(), SizeIs(2));
+  get_member(1).peer.is_responsive = true;
+  run_until_stable();
+  EXPECT_THAT(get_config().standbys(), SizeIs(2));
+  report_sync({1, 2, 3});
+  run_until_stable();
+  EXPECT_THAT(get_member(4).grants, IsEmpty());
+}
+
+TEST_F(Reconciler, CommandFromAnEarlierRevisionIsRefused) {
+  proto::PoolCommand command;
+  command.mutable_header()->set_phase(proto::PoolHeader::DELETING);
+  EXPECT_THAT(state_.apply_command(command), simulation::has_error(absl::StatusCode::kAborted));
+  EXPECT_EQ(state_.get_phase(), proto::PoolHeader::ACTIVE);
+}
+
+}  // namespace
+}  // namespace fedpool::pool

@@ -1,0 +1,52 @@
+#include "pool/traffic_monitor.h"
+
+#include <gmock/gmock.h>
+
+namespace fedpool::pool {
+namespace {
+
+constexpr TimePoint kStart{};
+
+proto::ReportTrafficRequest make_report(uint64_t gateway_id, uint64_t request_count, uint64_t late_count) {
+  proto::ReportTrafficRequest report;
+  report.set_gateway_id(gateway_id);
+  report.set_interval_us(1'000'000);
+  report.set_read_units(static_cast<double>(request_count));
+  report.set_within_budget_count(request_count);
+  report.set_late_count(late_count);
+  return report;
+}
+
+TEST(TrafficMonitor, FewLateRequestsAreNoMissedP99) {
+  EXPECT_FALSE((TrafficSummary{.within_budget_count = 30, .late_count = 8}).has_missed_p99());
+  EXPECT_FALSE((TrafficSummary{.within_budget_count = 100'000, .late_count = 1050}).has_missed_p99());
+  EXPECT_TRUE((TrafficSummary{.within_budget_count = 100'000, .late_count = 1200}).has_missed_p99());
+}
+
+TEST(TrafficMonitor, SumsGatewaysAndExpiresTheirReports) {
+  TrafficMonitor monitor;
+  monitor.add_report(kStart, make_report(1, 1000, 500), 1);
+  monitor.add_report(kStart, make_report(2, 200, 0), 1);
+  EXPECT_EQ(monitor.get_summary(kStart + 1s).iops, 1200);
+  EXPECT_EQ(monitor.get_summary(kStart + 10s).iops, 0);
+  EXPECT_TRUE(monitor.get_summary(kStart + 29s).has_missed_p99());
+  EXPECT_FALSE(monitor.get_summary(kStart + 31s).has_missed_p99());
+}
+
+TEST(TrafficMonitor, SkewLastsOnlyIfTwoPeriodsAgree) {
+  TrafficMonitor monitor;
+  const auto run_period = [&](uint32_t busy_shard_index, float units) {
+    proto::ReportTrafficRequest report;
+    (*report.mutable_shard_units())[busy_shard_index] = units;
+    (*report.mutable_shard_units())[99] = units;
+    monitor.add_report(kStart, report, 2);
+    return monitor.take_lasting_distribution(100);
+  };
+  EXPECT_FALSE(run_period(0, 500));
+  EXPECT_FALSE(run_period(1, 500));
+  EXPECT_THAT(run_period(1, 500), testing::Optional(testing::ElementsAre(0, 1000)));
+  EXPECT_FALSE(run_period(1, 50));
+}
+
+}  // namespace
+}  // namespace fedpool::pool

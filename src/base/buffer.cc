@@ -5,6 +5,7 @@
 #include <new>
 
 #include "base/check.h"
+#include "base/memory_cache.h"
 #include "base/units.h"
 
 namespace fedpool {
@@ -14,7 +15,7 @@ Buffer Buffer::allocate(size_t size) {
   if (size == 0) return buffer;
   const size_t alignment = size % kBlockBytes == 0 ? kBlockBytes : alignof(Storage);
   size_t capacity = size + alignment - alignof(Storage);
-  buffer.storage_ = new (::operator new(sizeof(Storage) + capacity)) Storage;
+  buffer.storage_ = new (allocate_cached(sizeof(Storage) + capacity)) Storage{sizeof(Storage) + capacity};
   void* start = buffer.storage_.get() + 1;
   buffer.data_ = static_cast<uint8_t*>(std::align(alignment, size, start, capacity));
   buffer.size_ = size;
@@ -53,6 +54,6 @@ bool Buffer::try_append(const Buffer& next) {
   return true;
 }
 
-void Buffer::free_storage(Storage* storage) { ::operator delete(storage); }
+void Buffer::free_storage(Storage* storage) { free_cached(storage, storage->allocated_bytes); }
 
 }  // namespace fedpool

@@ -48,6 +48,7 @@ class Buffer {
 
  private:
   struct Storage {
+    size_t allocated_bytes;
     size_t reference_count = 0;
   };
 

@@ -5,6 +5,8 @@
 #include <optional>
 #include <utility>
 
+#include "base/memory_cache.h"
+
 namespace fedpool {
 namespace internal {
 
@@ -31,7 +33,7 @@ struct TaskResult<void> {
 template <typename Value = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : internal::TaskResult<Value> {
+  struct promise_type : internal::TaskResult<Value>, CacheAllocated {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> handle) noexcept {
         return handle.promise().continuation;

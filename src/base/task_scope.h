@@ -33,7 +33,7 @@ class TaskScope {
 
  private:
   struct Root {
-    struct promise_type : ListHook {
+    struct promise_type : ListHook, CacheAllocated {
       promise_type(TaskScope& scope, Task<>& /*task*/) { scope.roots_.push_back(*this); }
       Root get_return_object() { return {}; }
       std::suspend_never initial_suspend() noexcept { return {}; }

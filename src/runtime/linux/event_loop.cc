@@ -7,6 +7,12 @@
 #include "runtime/condition.h"
 
 namespace fedpool {
+namespace {
+
+// A loop that has waited this long without input counts as idle.
+constexpr Duration kIdleTime = 10ms;
+
+}  // namespace
 
 void DescriptorWatch::set_events(uint32_t events) {
   if (events == events_) return;
@@ -52,6 +58,7 @@ TimePoint EventLoop::wait_for_events() {
   const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(), event_storage_.size(), &timeout, nullptr);
   FEDPOOL_CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2 (Linux 5.11) failed: {}", std::strerror(errno));
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
+  if (event_count == 0 && deadline - now >= kIdleTime) release_memory_cache();
   return event_count == 0 ? deadline : now;
 }
 

@@ -55,6 +55,7 @@ class BatchedFlush : public ListHook {
 class EventLoop : public LinuxRuntime {
  public:
   explicit EventLoop(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
+  ~EventLoop() override { release_memory_cache(); }
 
   [[nodiscard]] TimePoint get_time() const final { return std::chrono::steady_clock::now(); }
   void run(Task<> task) final;

@@ -1,15 +1,20 @@
 #include <csignal>
 #include <future>
+#include <list>
 
 #include "admin/http_api.h"
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/session.h"
 #include "client/cluster_catalog.h"
+#include "nbd/export_router.h"
 #include "nbd/server.h"
+#include "runtime/thread_mailbox.h"
 
 namespace fedpool::cli {
 namespace {
+
+using Mailbox = ThreadMailbox<nbd::TransferredConnection>;
 
 constexpr Duration kShutdownTimeout = 5s;
 
@@ -24,32 +29,75 @@ Task<Status> serve_http(Session session) {
   co_return absl::OkStatus();
 }
 
-// HTTP has its own thread and links, so that a listing of a large fleet does not delay block I/O.
-std::future<Status> start_http_thread(const Arguments& arguments) {
-  return std::async(std::launch::async, [&arguments] {
-    Status status = run_session(arguments, serve_http);
+// Runs `function` with its own event loop and links. Its failure stops the process.
+std::future<Status> start_thread(const Arguments& arguments, std::function<Task<Status>(Session)> function) {
+  return std::async(std::launch::async, [&arguments, function = std::move(function)] {
+    Status status = run_session(arguments, function);
     if (!status.ok()) kill(getpid(), SIGTERM);
     return status;
   });
 }
 
+// The NBD server of one thread. Threads share no state: to the cluster, each is a gateway of its own.
+struct NbdService {
+  NbdService(const Session& session, nbd::ServerOptions options)
+      : directory(session.runtime, session.endpoint, session.arguments.get_items("--join")),
+        catalog(client::make_volume_catalog(session.runtime, session.endpoint, directory)),
+        server(nbd::create_server(session.runtime, *catalog, std::move(options))) {}
+
+  directory::DirectoryClient directory;
+  std::unique_ptr<client::VolumeCatalog> catalog;
+  std::unique_ptr<nbd::Server> server;
+};
+
+Task<Status> serve_transferred_connections(Session session, Mailbox& mailbox) {
+  const NbdService service(session, {});
+  TaskScope adoption;
+  adoption.spawn([&]() -> Task<> {
+    while (true) {
+      for (auto& connection : co_await mailbox.receive_messages(session.runtime)) {
+        service.server->adopt_connection(std::move(connection));
+      }
+    }
+  });
+  co_await session.runtime.wait_for_termination_signal();
+  adoption.cancel_all();
+  co_await service.server->shut_down(kShutdownTimeout);
+  co_return absl::OkStatus();
+}
+
+size_t get_thread_count(const Arguments& arguments) {
+  if (arguments.contains("--threads")) return arguments.get_number("--threads");
+  return std::clamp(std::thread::hardware_concurrency() / 4, 1U, 4U);
+}
+
 Task<Status> serve_volumes(Session session) {
   const Arguments& arguments = session.arguments;
   Task<> termination = session.runtime.wait_for_termination_signal();
-  directory::DirectoryClient directory(session.runtime, session.endpoint, arguments.get_items("--join"));
-  const auto catalog = client::make_volume_catalog(session.runtime, session.endpoint, directory);
-  const std::unique_ptr<nbd::Server> server = nbd::create_server(session.runtime, *catalog);
+  std::vector<Mailbox> mailboxes(get_thread_count(arguments) - 1);
+  std::vector<nbd::TransferFunction> destinations{nullptr};
+  for (Mailbox& mailbox : mailboxes) destinations.emplace_back(std::bind_front(&Mailbox::send_message, &mailbox));
+  const NbdService service(session, {.route_export = nbd::ExportRouter(std::move(destinations))});
   for (const auto& [flag, prefix] : {std::pair("--nbd-listen", ""), std::pair("--nbd-socket", "unix:")}) {
     if (!arguments.contains(flag)) continue;
-    const Result<Address> address = server->listen(prefix + arguments.get_text(flag));
+    const Result<Address> address = service.server->listen(prefix + arguments.get_text(flag));
     if (!address.ok()) co_return address.status();
     log_info("serving NBD at {}", *address);
   }
-  std::future<Status> http_status;
-  if (arguments.contains("--http-listen")) http_status = start_http_thread(arguments);
+
+  std::list<std::future<Status>> threads;
+  for (Mailbox& mailbox : mailboxes) {
+    threads.push_back(
+        start_thread(arguments, [&mailbox](Session own) { return serve_transferred_connections(own, mailbox); }));
+  }
+  // HTTP has its own thread, so that a listing of a large fleet does not delay block I/O.
+  if (arguments.contains("--http-listen")) threads.push_back(start_thread(arguments, serve_http));
+
   co_await termination;
-  co_await server->shut_down(kShutdownTimeout);
-  co_return http_status.valid() ? http_status.get() : absl::OkStatus();
+  co_await service.server->shut_down(kShutdownTimeout);
+  Status status;
+  for (std::future<Status>& thread : threads) status.Update(thread.get());
+  co_return status;
 }
 
 Status run_gateway(const Arguments& arguments) {
@@ -63,23 +111,28 @@ Status run_gateway(const Arguments& arguments) {
 }  // namespace
 
 Command make_gateway_run_command() {
-  return {.name = "run",
-          .summary = "Serve volumes over NBD, and the dashboard over HTTP",
-          .details =
-              "Run one on each host that uses volumes; it keeps no durable state. Stays in the foreground, logs to "
-              "standard error and stops cleanly on SIGTERM.",
-          .example = "--nbd-socket /run/fedpool/nbd.sock --http-listen 127.0.0.1:7080",
-          .parameters = {{.name = "--nbd-socket",
-                          .type = ValueType::kPath,
-                          .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME"},
-                         {.name = "--nbd-listen",
-                          .type = ValueType::kAddress,
-                          .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},
-                         {.name = "--http-listen",
-                          .type = ValueType::kAddress,
-                          .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "
-                                  "token', and is not encrypted"}},
-          .run = run_gateway};
+  return {
+      .name = "run",
+      .summary = "Serve volumes over NBD, and the dashboard over HTTP",
+      .details =
+          "Run one on each host that uses volumes; it keeps no durable state. Stays in the foreground, logs to "
+          "standard error and stops cleanly on SIGTERM.",
+      .example = "--nbd-socket /run/fedpool/nbd.sock --http-listen 127.0.0.1:7080",
+      .parameters = {{.name = "--nbd-socket",
+                      .type = ValueType::kPath,
+                      .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME"},
+                     {.name = "--nbd-listen",
+                      .type = ValueType::kAddress,
+                      .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},
+                     {.name = "--http-listen",
+                      .type = ValueType::kAddress,
+                      .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "
+                              "token', and is not encrypted"},
+                     {.name = "--threads",
+                      .type = ValueType::kCount,
+                      .help = "Threads for NBD; each volume is served by one [default: a quarter of the cores, 1 to 4]",
+                      .max_count = 256}},
+      .run = run_gateway};
 }
 
 }  // namespace fedpool::cli

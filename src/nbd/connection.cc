@@ -29,6 +29,18 @@ Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream, b
   tasks_.spawn(run_connection(requires_tls));
 }
 
+Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream, TransferredConnection transferred,
+                       std::function<void()> destroy)
+    : context_(context),
+      channel_(context.scheduler),
+      credential_(std::move(transferred.credential)),
+      destroy_timer_(context.scheduler, std::move(destroy)) {
+  channel_.attach_stream(std::move(stream));
+  channel_.get_input().push_copy(to_bytes(transferred.unread_input));
+  if (credential_) tasks_.spawn(watch_credential(credential_->identity, credential_->key));
+  tasks_.spawn(run_adopted_connection(std::move(transferred.attachment)));
+}
+
 void Connection::close_now() {
   unlink();
   destroy_timer_.post();
@@ -44,12 +56,42 @@ void Connection::close_when_idle() {
 
 Task<> Connection::run_connection(bool requires_tls) {
   if (std::optional<Attachment> attachment = co_await run_handshake(requires_tls)) {
-    if (!pool_) pool_.emplace(context_, attachment->pool_name);
-    transmission_.emplace(context_.scheduler, channel_, *std::move(attachment), context_.options,
-                          pool_->get_usage().in_flight_bytes);
-    co_await transmission_->serve_requests();
+    const auto& route_export = context_.options.route_export;
+    const TransferFunction transfer = route_export ? route_export(attachment->export_name) : nullptr;
+    co_await (transfer ? transfer_connection(*std::move(attachment), transfer)
+                       : run_transmission(*std::move(attachment)));
   }
   close_now();
+}
+
+Task<> Connection::run_adopted_connection(Attachment attachment) {
+  const size_t connection_count = pool_.emplace(context_, attachment.pool_name).get_usage().connection_count;
+  Result<std::shared_ptr<client::Volume>> volume = absl::ResourceExhaustedError("the pool has too many connections");
+  if (!credential_ || connection_count <= context_.options.max_connections_per_pool) {
+    volume = co_await context_.catalog.open_volume(attachment.pool_name, attachment.volume_name);
+  }
+  if (volume.ok()) {
+    attachment.volume = *std::move(volume);
+    co_await run_transmission(std::move(attachment));
+  } else if (context_.refusal_log.try_acquire(context_.scheduler.get_time())) {
+    log_warning("closing an NBD connection to export={}: {}", attachment.export_name, get_message(volume.status()));
+  }
+  close_now();
+}
+
+Task<> Connection::run_transmission(Attachment attachment) {
+  if (!pool_) pool_.emplace(context_, attachment.pool_name);
+  transmission_.emplace(context_.scheduler, channel_, std::move(attachment), context_.options,
+                        pool_->get_usage().in_flight_bytes);
+  co_await transmission_->serve_requests();
+}
+
+Task<> Connection::transfer_connection(Attachment attachment, TransferFunction transfer) {
+  if (!co_await channel_.flush_output()) co_return;
+  attachment.volume.reset();
+  std::string input(to_text(channel_.get_input().take_bytes(channel_.get_input().size())));
+  DetachedStream stream = channel_.detach_stream()->detach_connection();
+  if (stream) transfer({std::move(stream), std::move(input), std::move(attachment), credential_});
 }
 
 Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
@@ -90,6 +132,7 @@ Task<Result<std::string>> Connection::authenticate_client() {
   FEDPOOL_CO_RETURN_IF_ERROR(accepted.status());
   FEDPOOL_CO_RETURN_IF_ERROR(key.status());
   channel_.attach_stream(std::move(accepted->stream));
+  credential_ = {accepted->identity, *key};
   tasks_.spawn(watch_credential(accepted->identity, *key));
   co_return get_pool_name(accepted->identity);
 }

@@ -28,6 +28,9 @@ class Connection : public ListHook {
  public:
   // `destroy` is called from the event loop when the connection has ended, and must destroy it.
   Connection(ServerContext& context, std::unique_ptr<Stream> stream, bool requires_tls, std::function<void()> destroy);
+  // Starts with transmission. `stream` is the result of `transferred.stream`.
+  Connection(ServerContext& context, std::unique_ptr<Stream> stream, TransferredConnection transferred,
+             std::function<void()> destroy);
 
   // Ends the connection and cancels its requests.
   void close_now();
@@ -36,6 +39,9 @@ class Connection : public ListHook {
 
  private:
   Task<> run_connection(bool requires_tls);
+  Task<> run_adopted_connection(Attachment attachment);
+  Task<> run_transmission(Attachment attachment);
+  Task<> transfer_connection(Attachment attachment, TransferFunction transfer);
   Task<std::optional<Attachment>> run_handshake(bool requires_tls);
   // Returns the pool of the client's credential.
   Task<Result<std::string>> authenticate_client();
@@ -58,6 +64,7 @@ class Connection : public ListHook {
 
   ServerContext& context_;
   Channel channel_;
+  std::optional<Credential> credential_;
   std::optional<PoolReference> pool_;
   std::optional<Transmission> transmission_;
   Timer destroy_timer_;

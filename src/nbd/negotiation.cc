@@ -163,6 +163,7 @@ Task<Result<Attachment>> Negotiation::open_export(std::string export_name) {
     co_return absl::IsNotFound(volume.status()) ? make_missing_export_error(export_name) : volume.status();
   co_return Attachment{.export_name = export_name,
                        .pool_name = pool_name,
+                       .volume_name = volume_name,
                        .volume = *volume,
                        .size_bytes = (*volume)->get_size_bytes(),
                        .has_structured_replies = has_structured_replies_,

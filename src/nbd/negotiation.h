@@ -10,6 +10,7 @@ namespace fedpool::nbd {
 struct Attachment {
   std::string export_name;
   std::string pool_name;
+  std::string volume_name;
   std::shared_ptr<client::Volume> volume;
   uint64_t size_bytes = 0;  // As announced to the client.
   bool has_structured_replies = false;

@@ -21,6 +21,13 @@ class ListeningServer final : public Server {
     return listeners_.emplace_back(*std::move(listener))->get_address();
   }
 
+  void adopt_connection(TransferredConnection connection) override {
+    const uint64_t number = ++accepted_count_;
+    std::unique_ptr<Stream> stream = connection.stream(runtime_);
+    connections_.try_emplace(number, context_, std::move(stream), std::move(connection),
+                             [this, number] { erase_connection(number); });
+  }
+
   Task<> shut_down(Duration timeout) override {
     listeners_.clear();
     for (auto& [number, connection] : connections_) connection.close_when_idle();

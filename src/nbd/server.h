@@ -4,6 +4,7 @@
 #include <string>
 
 #include "client/volume.h"
+#include "nbd/transfer.h"
 #include "runtime/runtime.h"
 
 namespace fedpool::nbd {
@@ -22,6 +23,9 @@ struct ServerOptions {
   size_t max_connections_per_pool = 256;
   // How often the credential of a TLS connection is checked for revocation.
   Duration credential_check_interval = 2s;
+  // Optional. Returns how to reach the server that serves an export, or null for this server. The limits above apply
+  // to each server separately.
+  std::function<TransferFunction(const std::string& export_name)> route_export;
 };
 
 // Exports each volume of a catalog as "POOL/VOLUME". Destruction closes all connections and cancels their requests.
@@ -33,6 +37,9 @@ class Server {
   // a pre-shared key whose identity is "POOL" or "POOL+LABEL", and serves only that pool. The whole identity is passed
   // to VolumeCatalog::get_credential_key.
   virtual Result<Address> listen(const Address& address) = 0;
+  // Serves a connection that another server has negotiated.
+  virtual void adopt_connection(TransferredConnection connection) = 0;
+
   // Stops accepting connections and requests, answers the requests in progress, and closes each connection. Those that
   // are still busy after `timeout` are closed without a reply.
   virtual Task<> shut_down(Duration timeout) = 0;

@@ -36,6 +36,8 @@ class LinuxRuntime : public Runtime {
   // Call it before starting other threads.
   virtual Task<> wait_for_termination_signal() = 0;
 
+  virtual Task<> wait_until_readable(int descriptor) = 0;
+
   // Runs the event loop until `task` completes. Not reentrant.
   virtual void run(Task<> task) = 0;
 

@@ -23,6 +23,12 @@ class StreamHandler {
   virtual void handle_close(Status status) = 0;
 };
 
+class Runtime;
+class Stream;
+
+// Continues a connection on the event loop of the given runtime, on any thread. Call it at most once.
+using DetachedStream = std::function<std::unique_ptr<Stream>(Runtime&)>;
+
 // A connected byte stream. Destruction closes it and discards pending writes.
 class Stream {
  public:
@@ -44,6 +50,9 @@ class Stream {
   [[nodiscard]] virtual Address get_peer_address() const = 0;
   // Returns a value that is equal at both ends of a direct connection, and differs if a proxy lies between them.
   [[nodiscard]] virtual std::string get_channel_binding() const { return {}; }
+  // Takes the connection out of this stream, which must have no pending writes and must be destroyed next.
+  // Returns null if that is not possible.
+  virtual DetachedStream detach_connection() { return nullptr; }
 };
 
 // Accepts connections until it is destroyed.

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/task_scope.h"
 #include "runtime/condition.h"
+#include "runtime/runtime.h"
 #include "runtime/tls_identity.h"
 
 namespace fedpool {
@@ -27,14 +28,16 @@ std::string take_openssl_error() {
 
 class TlsStream final : public Stream, private StreamHandler {
  public:
-  TlsStream(Scheduler& scheduler, std::unique_ptr<Stream> transport, Duration handshake_timeout)
+  using Session = std::shared_ptr<SSL>;
+
+  TlsStream(Scheduler& scheduler, std::unique_ptr<Stream> transport, Duration handshake_timeout,
+            Session session = create_session())
       : transport_(std::move(transport)),
+        session_(std::move(session)),
         handshake_deadline_(scheduler.get_time() + handshake_timeout),
         handshake_event_(scheduler),
         read_timer_(scheduler, [this] { deliver_input(); }),
         write_timer_(scheduler, [this] { encrypt_output(); }) {
-    FEDPOOL_CHECK(session_ && input_bio_ && output_bio_, "cannot create a TLS session: {}", take_openssl_error());
-    SSL_set_bio(session_.get(), input_bio_, output_bio_);
     SSL_set_app_data(session_.get(), this);
     transport_->set_handler(*this);
     transport_->set_reading(true);
@@ -80,6 +83,17 @@ class TlsStream final : public Stream, private StreamHandler {
   [[nodiscard]] bool is_local() const override { return transport_->is_local(); }
   [[nodiscard]] Address get_peer_address() const override { return transport_->get_peer_address(); }
 
+  DetachedStream detach_connection() override {
+    const DetachedStream transport = transport_->detach_connection();
+    if (!transport) return nullptr;
+    const std::string input(to_text(ciphertext_input_.take_bytes(ciphertext_input_.size())));
+    return [transport, input, session = session_](Runtime& runtime) {
+      auto stream = std::make_unique<TlsStream>(runtime, transport(runtime), Duration::zero(), session);
+      stream->ciphertext_input_.push_copy(to_bytes(input));
+      return stream;
+    };
+  }
+
  private:
   static SSL_CTX* create_context() {
     SSL_CTX* context = SSL_CTX_new(TLS_method());
@@ -99,9 +113,12 @@ class TlsStream final : public Stream, private StreamHandler {
     return context;
   }
 
-  static SSL* create_session() {
+  static Session create_session() {
     static SSL_CTX* const context = create_context();
-    return SSL_new(context);
+    Session session(SSL_new(context), SSL_free);
+    FEDPOOL_CHECK(session, "cannot create a TLS session: {}", take_openssl_error());
+    SSL_set_bio(session.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    return session;
   }
 
   static TlsStream& get_stream(SSL* session) { return *static_cast<TlsStream*>(SSL_get_app_data(session)); }
@@ -268,9 +285,9 @@ class TlsStream final : public Stream, private StreamHandler {
   }
 
   std::unique_ptr<Stream> transport_;
-  std::unique_ptr<SSL, decltype(&SSL_free)> session_{create_session(), SSL_free};
-  BIO* input_bio_ = BIO_new(BIO_s_mem());  // Both are owned by session_.
-  BIO* output_bio_ = BIO_new(BIO_s_mem());
+  Session session_;
+  BIO* input_bio_ = SSL_get_rbio(session_.get());
+  BIO* output_bio_ = SSL_get_wbio(session_.get());
   ByteQueue ciphertext_input_;
   ByteQueue plaintext_output_;
 

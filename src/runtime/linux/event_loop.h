@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/file_descriptor.h"
+#include "runtime/linux/receive_arena.h"
 #include "runtime/linux_runtime.h"
 
 namespace fedpool {
@@ -59,7 +60,9 @@ class EventLoop : public LinuxRuntime {
 
   [[nodiscard]] TimePoint get_time() const final { return std::chrono::steady_clock::now(); }
   void run(Task<> task) final;
+  Task<> wait_until_readable(int descriptor) final { return wait_until_ready(descriptor, EPOLLIN); }
   Task<> wait_until_ready(int descriptor, uint32_t events);
+  ReceiveArena& get_receive_arena() { return receive_arena_; }
 
  private:
   friend class BatchedFlush;
@@ -76,6 +79,7 @@ class EventLoop : public LinuxRuntime {
   std::span<epoll_event> ready_events_;
   IntrusiveList<BatchedFlush> device_flushes_;
   IntrusiveList<BatchedFlush> network_flushes_;
+  ReceiveArena receive_arena_;
 };
 
 }  // namespace fedpool

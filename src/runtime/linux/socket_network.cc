@@ -48,9 +48,8 @@ Result<FileDescriptor> open_bound_socket(const Address& address, int type) {
 
 class SocketListener final : public Listener {
  public:
-  SocketListener(EventLoop& loop, ReceiveArena& arena, FileDescriptor socket, Network::AcceptHandler handler)
+  SocketListener(EventLoop& loop, FileDescriptor socket, Network::AcceptHandler handler)
       : loop_(loop),
-        arena_(arena),
         socket_(std::move(socket)),
         address_(SocketAddress::get_local_address(socket_.get())),
         handler_(std::move(handler)),
@@ -69,7 +68,7 @@ class SocketListener final : public Listener {
   void accept_connection() {
     SocketAddress peer;
     FileDescriptor socket(accept4(socket_.get(), peer.get_pointer(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (socket.is_open()) return handler_(std::make_unique<SocketStream>(loop_, arena_, std::move(socket), peer));
+    if (socket.is_open()) return handler_(std::make_unique<SocketStream>(loop_, std::move(socket), peer));
     if (const int error = errno; error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM) {
       log_warning("cannot accept a connection on {}: {}", get_address(), std::strerror(error));
       watch_.set_events(0);
@@ -78,7 +77,6 @@ class SocketListener final : public Listener {
   }
 
   EventLoop& loop_;
-  ReceiveArena& arena_;
   FileDescriptor socket_;
   SocketAddress address_;
   Network::AcceptHandler handler_;
@@ -128,7 +126,7 @@ class UdpSocket final : public DatagramSocket {
 Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address, AcceptHandler handler) {
   Result<FileDescriptor> socket = open_bound_socket(address, SOCK_STREAM);
   if (!socket.ok()) return socket.status();
-  return std::make_unique<SocketListener>(loop_, arena_, *std::move(socket), std::move(handler));
+  return std::make_unique<SocketListener>(loop_, *std::move(socket), std::move(handler));
 }
 
 Result<std::unique_ptr<DatagramSocket>> SocketNetwork::bind_datagram_socket(const Address& address,
@@ -168,7 +166,7 @@ Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_socket(const Soc
     error = ECONNREFUSED;
   }
   if (error != 0) co_return absl::UnavailableError(fmt::format("cannot connect: {}", std::strerror(error)));
-  co_return std::make_unique<SocketStream>(loop_, arena_, std::move(socket), address);
+  co_return std::make_unique<SocketStream>(loop_, std::move(socket), address);
 }
 
 }  // namespace fedpool

@@ -21,7 +21,6 @@ class SocketNetwork final : public Network {
 
   EventLoop& loop_;
   Resolver resolver_;
-  ReceiveArena arena_;
 };
 
 }  // namespace fedpool

@@ -9,8 +9,6 @@
 namespace fedpool {
 namespace {
 
-constexpr size_t kArenaBlockBytes = 256 * kKiB;
-constexpr size_t kMinReceiveBytes = 32 * kKiB;
 constexpr size_t kMaxBuffersPerSend = 512;
 
 void configure_tcp_socket(int socket) {
@@ -24,22 +22,8 @@ void configure_tcp_socket(int socket) {
 
 }  // namespace
 
-std::span<uint8_t> ReceiveArena::reserve_space() {
-  if (!block_.is_shared()) used_bytes_ = 0;
-  if (block_.size() - used_bytes_ < kMinReceiveBytes) {
-    block_ = Buffer::allocate(kArenaBlockBytes);
-    used_bytes_ = 0;
-  }
-  return {block_.data() + used_bytes_, block_.size() - used_bytes_};
-}
-
-Buffer ReceiveArena::commit_bytes(size_t byte_count) {
-  return block_.get_slice(std::exchange(used_bytes_, used_bytes_ + byte_count), byte_count);
-}
-
-SocketStream::SocketStream(EventLoop& loop, ReceiveArena& arena, FileDescriptor socket,
-                           const SocketAddress& peer_address)
-    : arena_(arena),
+SocketStream::SocketStream(EventLoop& loop, FileDescriptor socket, const SocketAddress& peer_address)
+    : arena_(loop.get_receive_arena()),
       socket_(std::move(socket)),
       peer_address_(peer_address),
       watch_(loop, socket_.get(), [this](uint32_t events) { handle_events(events); }),
@@ -81,6 +65,13 @@ std::string SocketStream::get_channel_binding() const {
   const auto [first, second] =
       std::minmax({get_peer_address(), SocketAddress::get_local_address(socket_.get()).to_string()});
   return first + " " + second;
+}
+
+DetachedStream SocketStream::detach_connection() {
+  watch_.set_events(0);
+  return [socket = std::make_shared<FileDescriptor>(std::move(socket_)), peer = peer_address_](Runtime& runtime) {
+    return std::make_unique<SocketStream>(dynamic_cast<EventLoop&>(runtime), std::move(*socket), peer);
+  };
 }
 
 void SocketStream::update_watch() {

@@ -6,23 +6,10 @@
 
 namespace fedpool {
 
-// The memory into which all streams of one event loop receive, so that an idle connection holds none.
-class ReceiveArena {
- public:
-  // Returns the free space for the next receive.
-  std::span<uint8_t> reserve_space();
-  // Returns the first `byte_count` bytes of that space.
-  Buffer commit_bytes(size_t byte_count);
-
- private:
-  Buffer block_;
-  size_t used_bytes_ = 0;
-};
-
 // A connected, non-blocking TCP or Unix socket.
 class SocketStream final : public Stream {
  public:
-  SocketStream(EventLoop& loop, ReceiveArena& arena, FileDescriptor socket, const SocketAddress& peer_address);
+  SocketStream(EventLoop& loop, FileDescriptor socket, const SocketAddress& peer_address);
 
   void set_handler(StreamHandler& handler) override;
   void set_reading(bool is_enabled) override;
@@ -33,6 +20,7 @@ class SocketStream final : public Stream {
   [[nodiscard]] bool is_local() const override;
   [[nodiscard]] Address get_peer_address() const override { return peer_address_.to_string(); }
   [[nodiscard]] std::string get_channel_binding() const override;
+  DetachedStream detach_connection() override;
 
  private:
   void update_watch();

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "nbd/negotiation.h"
+
+namespace fedpool::nbd {
+
+struct Credential {
+  std::string identity;
+  std::string key;
+};
+
+// A connection that has selected its export, on its way to the server of another thread.
+struct TransferredConnection {
+  DetachedStream stream;
+  std::string unread_input;
+  Attachment attachment;                 // Its volume is null.
+  std::optional<Credential> credential;  // Set for a TLS connection.
+};
+
+using TransferFunction = std::function<void(TransferredConnection)>;
+
+}  // namespace fedpool::nbd

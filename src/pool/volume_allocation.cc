@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
-#include "base/trial_setting.h"
 #include "base/units.h"
 
 namespace fedpool::pool {
@@ -39,7 +38,6 @@ std::vector<uint32_t> select_shards(const std::vector<uint64_t>& free_bytes, uin
 }  // namespace
 
 uint64_t choose_stripe_bytes(uint64_t volume_bytes, uint64_t capacity_bytes, size_t shard_count) {
-  if (TRIAL_SETTING("STRIPE", 0)) return TRIAL_SETTING("STRIPE", 0) * kKiB;
   const uint64_t min_bytes =
       std::clamp(capacity_bytes / shard_count / kMinStripesPerShard, kBlockBytes, kMinStripeBytes);
   return std::bit_floor(std::clamp(volume_bytes / shard_count / kPreferredRowCount, min_bytes, kMaxStripeBytes));

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/task_scope.h"
-#include "base/trial_setting.h"
 #include "runtime/condition.h"
 
 namespace fedpool {
@@ -53,23 +52,11 @@ Task<> EventLoop::wait_until_ready(int descriptor, uint32_t events) {
 
 TimePoint EventLoop::wait_for_events() {
   const TimePoint now = get_time();
-  thread_local TimePoint last_input_time;
-  thread_local double mean_gap_ns = 1e6;
-  const bool has_flushes =
-      now < last_input_time + TRIAL_SETTING("POLL", 0) * 1us || !device_flushes_.empty() || !network_flushes_.empty();
+  const bool has_flushes = !device_flushes_.empty() || !network_flushes_.empty();
   const TimePoint deadline = has_flushes ? now : std::max(now, get_next_deadline().value_or(now + 1h));
-  if (const long delay_ns = TRIAL_SETTING("DELAY", 0) * 1000; deadline > now && mean_gap_ns < 3 * delay_ns) {
-    const timespec delay{0, std::min(delay_ns, (deadline - now).count())};
-    nanosleep(&delay, nullptr);
-  }
   const timespec timeout{.tv_sec = (deadline - now) / 1s, .tv_nsec = ((deadline - now) % 1s).count()};
   const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(), event_storage_.size(), &timeout, nullptr);
   FEDPOOL_CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2 (Linux 5.11) failed: {}", std::strerror(errno));
-  if (event_count > 0) {
-    const TimePoint time = get_time();
-    mean_gap_ns = mean_gap_ns * .9 + .1 * std::min<double>(1e7, (time - last_input_time).count());
-    last_input_time = time;
-  }
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
   if (event_count == 0 && deadline - now >= kIdleTime) release_memory_cache();
   return event_count == 0 ? deadline : now;

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/buffer.h"
-#include "base/trial_setting.h"
 #include "base/units.h"
 
 namespace fedpool {
@@ -15,7 +14,7 @@ class ReceiveArena {
   std::span<uint8_t> reserve_space() {
     if (!block_.is_shared()) used_bytes_ = 0;
     if (block_.size() - used_bytes_ < kMinReceiveBytes) {
-      block_ = Buffer::allocate(kArenaBlockBytes * TRIAL_SETTING("ARENA", 1));
+      block_ = Buffer::allocate(kArenaBlockBytes);
       used_bytes_ = 0;
     }
     return {block_.data() + used_bytes_, block_.size() - used_bytes_};

@@ -6,8 +6,6 @@
 
 #include <cstring>
 
-#include "base/trial_setting.h"
-
 namespace fedpool {
 namespace {
 
@@ -30,11 +28,7 @@ SocketStream::SocketStream(EventLoop& loop, FileDescriptor socket, const SocketA
       peer_address_(peer_address),
       watch_(loop, socket_.get(), [this](uint32_t events) { handle_events(events); }),
       flush_(loop, BatchedFlush::Phase::kNetwork, [this] { send_output(); }) {
-  if (peer_address.get_family() != AF_UNIX)
-    configure_tcp_socket(socket_.get());
-  else if (TRIAL_SETTING("SNDBUF", 0))
-    set_socket_option(socket_.get(), SOL_SOCKET, SO_SNDBUF, TRIAL_SETTING("SNDBUF", 0) * kKiB);
-  if (TRIAL_SETTING("RENO", 0)) setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
+  if (peer_address.get_family() != AF_UNIX) configure_tcp_socket(socket_.get());
 }
 
 void SocketStream::set_handler(StreamHandler& handler) {

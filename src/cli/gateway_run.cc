@@ -75,8 +75,9 @@ Task<Status> serve_volumes(Session session) {
   const Arguments& arguments = session.arguments;
   Task<> termination = session.runtime.wait_for_termination_signal();
   std::vector<Mailbox> mailboxes(get_thread_count(arguments) - 1);
-  std::vector<nbd::TransferFunction> destinations{nullptr};
+  std::vector<nbd::TransferFunction> destinations;
   for (Mailbox& mailbox : mailboxes) destinations.emplace_back(std::bind_front(&Mailbox::send_message, &mailbox));
+  destinations.emplace_back(nullptr);  // This thread.
   const NbdService service(session, {.route_export = nbd::ExportRouter(std::move(destinations))});
   for (const auto& [flag, prefix] : {std::pair("--nbd-listen", ""), std::pair("--nbd-socket", "unix:")}) {
     if (!arguments.contains(flag)) continue;

@@ -69,7 +69,7 @@ def gateway_port(cluster: LocalCluster) -> Iterator[int]:
     log_path = cluster.directory / "logs/tcp-gateway.log"
     with (
         reserve_ports(1) as port,
-        run_process(cluster.cli, log_path, "gateway", "run", f"--nbd-listen=127.0.0.1:{port}"),
+        run_process(cluster.cli, log_path, "gateway", "run", f"--nbd-listen=127.0.0.1:{port}", "--threads=2"),
     ):
         wait_for_log_text(log_path, "serving NBD")
         yield port

@@ -117,10 +117,9 @@ proto::PoolRef Lifecycle::make_pool_ref() const {
   pool.set_pool_id(context_.state.get_header().pool_id());
   pool.set_name(context_.state.get_header().name());
   *pool.mutable_voters() = context_.roster.voters();
-  std::stable_partition(pool.mutable_voters()->begin(), pool.mutable_voters()->end(),
-                        [&](const proto::ServerRef& voter) {
-                          return voter.server_id() == context_.server.get_local_server().server_id();
-                        });
+  std::partition(pool.mutable_voters()->begin(), pool.mutable_voters()->end(), [&](const proto::ServerRef& voter) {
+    return voter.server_id() == context_.server.get_local_server().server_id();
+  });
   *pool.mutable_target() = context_.state.get_header().target();
   return pool;
 }

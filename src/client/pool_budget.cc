@@ -6,6 +6,8 @@ namespace fedpool::client {
 namespace {
 
 constexpr double kBurstSeconds = 1;
+// The grants serve a larger burst only at the promised rate, so its requests do not count against the p99.
+constexpr double kTimelyBurstSeconds = 0.1;
 constexpr size_t kMaxAboveBudgetUnits = 2048;
 
 }  // namespace
@@ -32,11 +34,11 @@ Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_writ
 std::optional<PoolBudget::Ticket> PoolBudget::try_admit(double cost) {
   const TimePoint now = scheduler_.get_time();
   spent_units_ = std::max(0.0, spent_units_ - to_seconds(now - std::exchange(refill_time_, now)) * units_per_second_);
+  if (spent_units_ > kTimelyBurstSeconds * units_per_second_) exceeded_time_ = now;
   if (spent_units_ < kBurstSeconds * units_per_second_) {
     spent_units_ += cost;
     return Ticket{};
   }
-  exceeded_time_ = now;
   if (above_budget_units_ >= kMaxAboveBudgetUnits) return std::nullopt;
   return Ticket{true, ScopedIncrement(above_budget_units_, &above_budget_finished_, std::ceil(cost))};
 }

@@ -21,7 +21,8 @@ class PoolBudget {
   void set_target(const proto::PoolTarget& target);
   // Admits requests in FIFO order. A write costs `io_units` for each copy.
   Task<Ticket> admit_request(double io_units, bool is_write);
-  // Whether the tenant has been above its budget at any time since `time`. The latency target does not apply then.
+  // Whether the tenant has been above its promised rate at any time since `time`. The latency target does not apply
+  // then.
   [[nodiscard]] bool was_exceeded_since(TimePoint time) const {
     return above_budget_units_ > 0 || exceeded_time_ >= time;
   }

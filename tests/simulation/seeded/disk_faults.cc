@@ -24,34 +24,28 @@ bool try_damage_disk(RunContext& context, SimulatedServer& server) {
   return true;
 }
 
-void record_erasure(RunContext& context, const SimulatedServer& server) {
+void erase_disk(RunContext& context, SimulatedServer& server) {
+  server.crash(CrashKind::kPowerLoss);
+  server.get_device().restore_image({});
   context.erased_server_names.insert(server.get_name());
   context.has_latent_corruption = false;
-}
-
-Task<> replace_disk(Fault fault, DiskImage image) {
-  fault.server.crash(CrashKind::kPowerLoss);
-  fault.server.get_device().restore_image(std::move(image));
-  co_await fault.wait_for_end();
-  restart_server(fault.server);
 }
 
 Task<> install_empty_disk(Fault fault) {
   if (!try_damage_disk(fault.context, fault.server)) co_return;
   FEDPOOL_COVER("disk.erased");
-  record_erasure(fault.context, fault.server);
-  co_await replace_disk(fault, {});
+  erase_disk(fault.context, fault.server);
+  co_await fault.wait_for_end();
+  restart_server(fault.server);
 }
 
 Task<> install_old_disk(Fault fault) {
   RunContext& context = fault.context;
-  DiskImage snapshot = fault.server.get_device().get_image();
-  const bool is_snapshot_corrupt = context.has_latent_corruption && context.damaged_server == &fault.server;
+  DiskSnapshot snapshot(context, fault.server);
   co_await sleep_for(context.simulation, draw_log_uniform(context.random, 5ms, context.scenario.max_fault_duration));
-  if (!try_damage_disk(context, fault.server)) co_return;
-  FEDPOOL_COVER("disk.rolled_back");
-  context.has_latent_corruption = is_snapshot_corrupt;
-  co_await replace_disk(fault, std::move(snapshot));
+  if (!snapshot.try_restore()) co_return;
+  co_await fault.wait_for_end();
+  restart_server(fault.server);
 }
 
 Task<> corrupt_disk(Fault fault) {
@@ -127,6 +121,21 @@ void maybe_delete_filler(SimulatedServer& server) {
 
 }  // namespace
 
+DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server)
+    : context_(context),
+      server_(server),
+      image_(server.get_device().get_image()),
+      is_corrupt_(context.has_latent_corruption && context.damaged_server == &server) {}
+
+bool DiskSnapshot::try_restore() {
+  if (!try_damage_disk(context_, server_)) return false;
+  FEDPOOL_COVER("disk.rolled_back");
+  context_.has_latent_corruption = is_corrupt_;
+  server_.crash(CrashKind::kPowerLoss);
+  server_.get_device().restore_image(std::move(image_));
+  return true;
+}
+
 Task<> supervise_servers(RunContext& context) {
   while (true) {
     co_await sleep_for(context.simulation, context.random.add_jitter(500ms));
@@ -138,8 +147,7 @@ Task<> supervise_servers(RunContext& context) {
         FEDPOOL_CHECK(server == context.damaged_server, "unexpected exit: {}: {}", server->get_name(),
                       status.ToString());
         FEDPOOL_COVER("disk.replaced_after_corruption");
-        server->get_device().restore_image({});
-        record_erasure(context, *server);
+        erase_disk(context, *server);
       }
       server->start();
     }

@@ -1,16 +1,22 @@
 #pragma once
 
-#include "simulation/seeded/run_context.h"
+#include "simulation/seeded/workload.h"
 
 namespace fedpool::simulation {
 
 // The parameters of one occurrence of a fault.
 struct Fault {
   RunContext& context;
+  Workload& workload;
+  uint32_t shard_index;  // Of a shard that `workload` accesses.
   SimulatedServer& server;
   SimulatedGateway& gateway;
   Duration duration;
 
+  [[nodiscard]] PoolId get_pool_id() const { return workload.get_volume().get_pool_id(); }
+  [[nodiscard]] const replication::ShardQuorum& get_config() const {
+    return context.control_plane.get_latest_config(get_pool_id(), shard_index);
+  }
   [[nodiscard]] Waiter wait_for_end() const { return sleep_for(context.simulation, duration); }
 };
 
@@ -21,12 +27,32 @@ struct FaultKind {
   FaultScope scope;
   // Injects the fault, and undoes it after its duration. Faults may overlap, also on one process.
   Task<> (*run)(Fault fault);
+  size_t weight = 1;
+};
+
+// The durable contents of a disk at the time of construction.
+class DiskSnapshot {
+ public:
+  DiskSnapshot(RunContext& context, SimulatedServer& server);
+
+  // Stops the server and rolls its disk back, unless the fault model forbids it. Call it once.
+  bool try_restore();
+
+ private:
+  RunContext& context_;
+  SimulatedServer& server_;
+  DiskImage image_;
+  bool is_corrupt_;
 };
 
 std::vector<FaultKind> list_process_faults();
 std::vector<FaultKind> list_network_faults();
 std::vector<FaultKind> list_disk_faults();
+std::vector<FaultKind> list_quorum_faults();
 std::vector<FaultKind> list_operator_actions();
+
+// Drains `server` for the duration of the fault.
+Task<> drain_server(Fault fault, const SimulatedServer& server);
 
 // Starts `server` if a fault has stopped it.
 void restart_server(SimulatedServer& server);

@@ -12,7 +12,8 @@ constexpr Duration kPollInterval = 100ms;
 
 std::vector<FaultKind> list_fault_kinds() {
   std::vector<FaultKind> kinds;
-  for (const auto list_kinds : {list_process_faults, list_network_faults, list_disk_faults, list_operator_actions}) {
+  for (const auto list_kinds :
+       {list_process_faults, list_network_faults, list_disk_faults, list_quorum_faults, list_operator_actions}) {
     std::ranges::copy(list_kinds(), std::back_inserter(kinds));
   }
   return kinds;
@@ -24,8 +25,9 @@ uint64_t& get_fault_counter(const FaultKind& kind) {
 
 class FaultInjector {
  public:
-  explicit FaultInjector(RunContext& context)
+  FaultInjector(RunContext& context, std::list<Workload>& workloads)
       : context_(context),
+        workloads_(workloads),
         scenario_(context.scenario),
         simulation_(context.simulation),
         random_(context.random),
@@ -44,8 +46,10 @@ class FaultInjector {
  private:
   // A run with few kinds combines them more often than a run with all kinds does (swarm testing).
   std::vector<FaultKind> draw_kinds(const std::set<FaultScope>& scopes) {
-    std::vector<FaultKind> kinds = list_fault_kinds();
-    std::erase_if(kinds, [&](const FaultKind& kind) { return !scopes.contains(kind.scope); });
+    std::vector<FaultKind> kinds;
+    for (const FaultKind& kind : list_fault_kinds()) {
+      if (scopes.contains(kind.scope)) kinds.insert(kinds.end(), kind.weight, kind);
+    }
     std::ranges::shuffle(kinds, random_);
     kinds.resize(std::min<size_t>(kinds.size(), draw_value(random_, {1, 2, 3, 3, 5, 8, 100})));
     return kinds;
@@ -80,7 +84,14 @@ class FaultInjector {
   Task<> run_fault(FaultKind kind) {
     context_.fault_changed.notify_all();
     co_await sleep_for(simulation_, draw_log_uniform(random_, 100us, 10ms));
-    const Fault fault{context_, draw_server(kind), draw_element(random_, context_.cluster.get_gateways()),
+    Workload& workload = draw_element(random_, workloads_);
+    const CheckedVolume& volume = workload.get_volume();
+    const uint32_t shard_index = volume.map_block(draw_element(random_, workload.get_hot_ranges()).end - 1).shard_index;
+    const Fault fault{context_,
+                      workload,
+                      shard_index,
+                      draw_server(kind, volume.get_pool_id(), shard_index),
+                      draw_element(random_, context_.cluster.get_gateways()),
                       draw_log_uniform(random_, draw_value(random_, {1ms, 300ms}), scenario_.max_fault_duration)};
     log_info("fault {} starts: {} {} duration={} s", kind.name, fault.server.get_name(),
              fault.gateway.get_process().get_name(), to_seconds(fault.duration));
@@ -94,12 +105,12 @@ class FaultInjector {
   }
 
   // Favors managers, replicas and the previous target.
-  SimulatedServer& draw_server(const FaultKind& kind) {
+  SimulatedServer& draw_server(const FaultKind& kind, PoolId pool_id, uint32_t shard_index) {
     if (kind.scope == FaultScope::kOneServer && scenario_.is_single_failure && context_.has_latent_corruption) {
       return *context_.damaged_server;
     }
-    const auto& [pool_id, layout] = draw_element(random_, context_.control_plane.get_layouts());
-    const proto::ShardMember& replica = draw_element(random_, draw_element(random_, layout.shards()).replicas());
+    const proto::ShardConfig& config = context_.control_plane.get_latest_config(pool_id, shard_index).get_config();
+    const proto::ShardMember& replica = draw_element(random_, config.replicas());
     SimulatedServer* const replica_server = &context_.cluster.get_server(replica.server().name());
     previous_server_ = draw_value<SimulatedServer*>(random_, {context_.cluster.find_manager(pool_id), replica_server,
                                                               replica_server, previous_server_, nullptr, nullptr});
@@ -108,6 +119,7 @@ class FaultInjector {
   }
 
   RunContext& context_;
+  std::list<Workload>& workloads_;
   const Scenario& scenario_;
   Simulation& simulation_;
   Random& random_;
@@ -118,7 +130,9 @@ class FaultInjector {
 
 }  // namespace
 
-Task<> inject_faults(RunContext& context) { co_await FaultInjector(context).run(); }
+Task<> inject_faults(RunContext& context, std::list<Workload>& workloads) {
+  co_await FaultInjector(context, workloads).run();
+}
 
 void register_fault_counters() { std::ranges::for_each(list_fault_kinds(), get_fault_counter); }
 

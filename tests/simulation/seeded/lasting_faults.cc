@@ -53,7 +53,7 @@ void check_majority_read(RunContext& context, SimulatedGateway& gateway, Checked
   const Status status = context.cluster.run_task(
       volume.run_request(gateway, TenantRequest::cover_blocks(TenantRequest::Type::kRead, {block, block + 1})));
   if (!status.ok()) log_cluster_state(context);
-  FEDPOOL_CHECK(status.ok(), "unreadable with a majority: {} on {}: {}", status.ToString(),
+  FEDPOOL_CHECK(status.ok(), "liveness: unreadable with a majority: {} on {}: {}", status.ToString(),
                 gateway.get_process().get_name(), describe_config(get_config()));
 }
 
@@ -95,7 +95,7 @@ void replace_lost_servers(RunContext& context) {
     context.cluster.add_server(server->get_rack());
     const TimePoint deadline = context.simulation.get_time() + kRemovalTimeout;
     for (Status status = absl::UnavailableError(""); !status.ok();) {
-      FEDPOOL_CHECK(context.simulation.get_time() < deadline, "failed removal: {}", status.ToString());
+      FEDPOOL_CHECK(context.simulation.get_time() < deadline, "liveness: failed removal: {}", status.ToString());
       context.cluster.advance_time(context.random.add_jitter(1s));
       status = context.cluster.run_task(context.cluster.get_admin().remove_server(server->get_name()));
     }

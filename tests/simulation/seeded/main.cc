@@ -29,12 +29,13 @@ bool simulate_seeds(const RunnerOptions& options) {
   return totals.failure_count == 0;
 }
 
-// Runs seeds until one fails that passes without the bug. Returns a description of the first such seed.
+// Runs seeds until one violates safety and passes without the bug. Returns a description of the first such seed.
 std::optional<std::string> find_planted_bug(RunnerOptions options, bool& is_enabled) {
   while (options.seed_count > 0) {
     std::map<uint64_t, std::string> messages;
     is_enabled = true;
     const RunTotals totals = run_seeds(options, [&](uint64_t seed, std::string_view output) {
+      if (output.find("liveness: ") != std::string_view::npos) return true;
       messages[seed] = output.substr(0, output.find('\n'));
       return false;
     });
@@ -49,15 +50,15 @@ std::optional<std::string> find_planted_bug(RunnerOptions options, bool& is_enab
   return std::nullopt;
 }
 
-bool find_planted_bugs(const RunnerOptions& options) {
+bool find_planted_bugs(const RunnerOptions& options, const std::vector<std::string>& names) {
   size_t caught_count = 0;
-  for (auto& [name, is_enabled] : test_hooks::get_planted_bugs()) {
-    const std::optional<std::string> description = find_planted_bug(options, is_enabled);
+  for (const std::string& name : names) {
+    const std::optional<std::string> description = find_planted_bug(options, test_hooks::get_planted_bugs().at(name));
     fmt::print("{}: {}\n", name, description.value_or("not caught"));
     if (description) ++caught_count;
   }
-  fmt::print("planted_bugs={} caught={}\n", test_hooks::get_planted_bugs().size(), caught_count);
-  return caught_count == test_hooks::get_planted_bugs().size();
+  fmt::print("planted_bugs={} caught={}\n", names.size(), caught_count);
+  return caught_count == names.size();
 }
 
 }  // namespace
@@ -68,7 +69,7 @@ int main(int argument_count, char** arguments) {
   simulation::RunnerOptions options{.seed_count = 1000, .job_count = std::thread::hardware_concurrency()};
   std::optional<uint64_t> replay_seed;
   std::string planted_bug;
-  bool should_find_bugs = false;
+  std::vector<std::string> bugs_to_find;
 
   CLI::App app("Runs fedpool clusters under seeded faults in simulated time. Exits with 1 if a check fails.");
   app.option_defaults()->always_capture_default();
@@ -79,7 +80,9 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--replay", replay_seed, "Run one seed in this process; FEDPOOL_LOG=debug or info prints its log");
   app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));
-  app.add_flag("--find-planted-bugs", should_find_bugs, "Require that each planted bug fails one of the seeds");
+  app.add_option("--find-planted-bugs", bugs_to_find,
+                 "Require that each of these bugs violates safety in one of the seeds")
+      ->check(CLI::IsMember(test_hooks::get_planted_bugs()));
   CLI11_PARSE(app, argument_count, arguments);
 
   simulation::register_fault_counters();
@@ -90,6 +93,6 @@ int main(int argument_count, char** arguments) {
     return EXIT_SUCCESS;
   }
   const bool has_passed =
-      should_find_bugs ? simulation::find_planted_bugs(options) : simulation::simulate_seeds(options);
+      bugs_to_find.empty() ? simulation::simulate_seeds(options) : simulation::find_planted_bugs(options, bugs_to_find);
   return has_passed ? EXIT_SUCCESS : EXIT_FAILURE;
 }

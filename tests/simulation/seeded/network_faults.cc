@@ -12,6 +12,7 @@ Task<> partition_network(Fault fault, ProcessList side, std::optional<ProcessLis
   const PartitionId partition_id =
       other_side ? network.partition(side, *other_side, direction) : network.isolate(side, direction);
   co_await fault.wait_for_end();
+  if (fault.context.random.draw_bool(0.3)) network.reset_connections(fault.server.get_process());
   network.heal(partition_id);
 }
 

@@ -47,13 +47,6 @@ Task<> change_resources(Fault fault) {
   co_await set_target(fault.context, pool);
 }
 
-Task<> drain_server(Fault fault) {
-  admin::AdminClient& admin = fault.context.cluster.get_admin();
-  log_result("drain", co_await admin.set_drain(fault.server.get_name(), true));
-  co_await sleep_for(fault.context.simulation, 500ms + fault.duration);
-  log_result("cancel drain", co_await admin.set_drain(fault.server.get_name(), false));
-}
-
 Task<> add_server(Fault fault) {
   SimulatedCluster& cluster = fault.context.cluster;
   if (cluster.get_servers().size() >= kMaxServerCount) co_return;
@@ -109,6 +102,13 @@ Task<> create_competing_pools(Fault fault) {
 
 }  // namespace
 
+Task<> drain_server(Fault fault, const SimulatedServer& server) {
+  admin::AdminClient& admin = fault.context.cluster.get_admin();
+  log_result("drain " + server.get_name(), co_await admin.set_drain(server.get_name(), true));
+  co_await sleep_for(fault.context.simulation, 500ms + fault.duration);
+  log_result("cancel drain", co_await admin.set_drain(server.get_name(), false));
+}
+
 Task<> undo_operator_actions(RunContext& context) {
   admin::AdminClient& admin = context.cluster.get_admin();
   for (const SimulatedServer* server : context.list_servers()) {
@@ -127,7 +127,7 @@ std::vector<FaultKind> list_operator_actions() {
   return {
       {"copy_count_change", kOperator, change_copy_count},
       {"resource_change", kOperator, change_resources},
-      {"drain", kOperator, drain_server},
+      {"drain", kOperator, [](Fault fault) { return drain_server(fault, fault.server); }},
       {"new_server", kOperator, add_server},
       {"scratch_volume", kOperator, create_and_delete_volume},
       {"scratch_pools", kOperator, create_competing_pools},

@@ -65,22 +65,7 @@ Task<> disturb_clock(Fault fault, SimulatedProcess& process) {
 Task<> crash_gateway(Fault fault) {
   fault.gateway.crash(draw_value(fault.context.random, {CrashKind::kKill, CrashKind::kPowerLoss}));
   co_await fault.wait_for_end();
-  fault.gateway.start();
-}
-
-// Leaves the gateway's last writes on a subset of the members.
-Task<> crash_gateway_while_sending(Fault fault) {
-  RunContext& context = fault.context;
-  ProcessList unreached;
-  for (const SimulatedServer* server : context.list_servers()) {
-    if (server != &fault.server && context.random.draw_bool(0.8)) unreached.push_back(&server->get_process());
-  }
-  const PartitionId partition_id = context.cluster.get_network().partition({&fault.gateway.get_process()}, unreached);
-  co_await sleep_for(context.simulation, draw_log_uniform(context.random, 500us, 10ms));
-  fault.gateway.crash(CrashKind::kPowerLoss);
-  co_await sleep_for(context.simulation, 250ms);
-  context.cluster.get_network().heal(partition_id);
-  co_await crash_gateway(fault);
+  if (fault.gateway.get_process().is_crashed()) fault.gateway.start();
 }
 
 }  // namespace
@@ -103,7 +88,6 @@ std::vector<FaultKind> list_process_faults() {
        [](Fault fault) { return cut_power(fault, fault.context.cluster.list_rack_servers(fault.server.get_rack())); }},
       {"cluster_power_loss", kManyServers, [](Fault fault) { return cut_power(fault, fault.context.list_servers()); }},
       {"gateway_crash", kGateway, crash_gateway},
-      {"gateway_crash_while_sending", kGateway, crash_gateway_while_sending},
       {"gateway_pause", kGateway, [](Fault fault) { return pause_process(fault, fault.gateway.get_process()); }},
       {"gateway_clock_jump", kGateway, [](Fault fault) { return disturb_clock(fault, fault.gateway.get_process()); }},
   };

@@ -29,8 +29,9 @@ class SeedRun {
   }
 
   SeedResult run_phases() {
-    cluster_.run_task(inject_faults(context_));
+    cluster_.run_task(inject_faults(context_, workloads_));
     stop_tenants();
+    for (Workload& workload : workloads_) workload.get_volume().check_history();
     cluster_.refresh_join_addresses();
     log_info("the fault phase is over");
     if (!context_.scenario.is_single_failure && context_.random.draw_bool(0.6)) {
@@ -59,7 +60,8 @@ class SeedRun {
     do {
       if (context_.simulation.get_time() > start_time) remove_erased_disks();
       if (context_.simulation.get_time() >= deadline) log_cluster_state(context_);
-      FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "{}", get_message(check_final_state(context_)));
+      FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "liveness: {}",
+                    get_message(check_final_state(context_)));
       cluster_.run_task(undo_operator_actions(context_));
     } while (!cluster_.wait_until([this] { return check_final_state(context_).ok(); }, 20s, 250ms));
     log_info("the cluster has converged");
@@ -85,7 +87,7 @@ class SeedRun {
       Status status = cluster_.run_task(volume.run_request(gateway, request));
       // A deposed gateway may notice that only now. An NBD client then reconnects and sends the request again.
       if (absl::IsAborted(status)) status = cluster_.run_task(volume.run_request(gateway, request));
-      FEDPOOL_CHECK(status.ok(), "failed request in a healthy pool: {} on {}", status.ToString(),
+      FEDPOOL_CHECK(status.ok(), "liveness: failed request in a healthy pool: {} on {}", status.ToString(),
                     gateway.get_process().get_name());
     };
     run_request(kRead, {0, volume.get_block_count()});
@@ -99,7 +101,7 @@ class SeedRun {
   void delete_pools() {
     for (const auto& [pool_id, pool] : std::exchange(context_.pools, {})) {
       const Status status = cluster_.run_task(cluster_.get_admin().delete_pool(pool.name));
-      FEDPOOL_CHECK(status.ok(), "failed deletion of a healthy pool: {}", status.ToString());
+      FEDPOOL_CHECK(status.ok(), "liveness: failed deletion of a healthy pool: {}", status.ToString());
     }
     wait_for_final_state();
   }

@@ -33,7 +33,7 @@ Workload::Workload(RunContext& context, PoolId pool_id)
     : context_(context),
       random_(context.random),
       volume_(context, pool_id),
-      write_probability_(draw_value(random_, {0.15, 0.4, 0.7})),
+      write_probability_(draw_value(random_, {0.05, 0.2, 0.5, 0.8})),
       partial_probability_(draw_value(random_, {0.0, 0.2, 0.6})),
       cancel_probability_(draw_value(random_, {0.0, 0.0, 0.01, 0.1})),
       tenants_per_gateway_(draw_between(random_, 2, 6)),
@@ -57,16 +57,23 @@ void Workload::start_tenants(SimulatedGateway& gateway) {
   }
 }
 
+void Workload::start_burst(const SimulatedGateway& gateway, size_t request_count, double write_probability) {
+  burst_by_gateway_[gateway.get_process().get_name()] = {request_count, write_probability};
+  burst_started_.notify_all();
+}
+
 Task<> Workload::run_tenant(SimulatedGateway& gateway, bool is_read_only) {
-  size_t& burst_request_count = burst_request_counts_[gateway.get_process().get_name()];
+  Burst& burst = burst_by_gateway_[gateway.get_process().get_name()];
   while (true) {
     const TimePoint idle_end_time = context_.simulation.get_time() + random_.add_jitter(idle_interval_);
-    while (burst_request_count == 0 && co_await burst_started_.wait_until(idle_end_time)) {
+    while (burst.request_count == 0 && co_await burst_started_.wait_until(idle_end_time)) {
     }
-    if (burst_request_count > 0) --burst_request_count;
+    const bool is_write =
+        !is_read_only && random_.draw_bool(burst.request_count > 0 ? burst.write_probability : write_probability_);
+    if (burst.request_count > 0) --burst.request_count;
     // Also moves the task into the gateway's process, which may be paused.
     co_await sleep_for(gateway.get_process(), draw_log_uniform(random_, 1us, 2ms));
-    co_await send_request(gateway, draw_request(is_read_only));
+    co_await send_request(gateway, draw_request(is_write));
   }
 }
 
@@ -91,7 +98,7 @@ Task<> Workload::send_request(SimulatedGateway& gateway, TenantRequest request) 
   FEDPOOL_COVER("workload.availability_checked");
   const bool is_deposed = absl::IsAborted(status) && context_.scenario.cluster.gateway_count > 1;
   FEDPOOL_CHECK((status.ok() || is_deposed) && latency <= kMaxLatencyWithStandby,
-                "unavailable despite a standby: a request from time {} s took {} s: {}",
+                "liveness: unavailable despite a standby: a request from time {} s took {} s: {}",
                 to_seconds(start_time.time_since_epoch()), to_seconds(latency), status.ToString());
 }
 
@@ -102,20 +109,20 @@ Task<> Workload::start_bursts(Condition& trigger, double probability) {
     do {
       const size_t request_count = std::min(remaining_request_count_, draw_between(random_, 2, 20));
       remaining_request_count_ -= request_count;
-      draw_element(random_, burst_request_counts_).second += request_count;
+      start_burst(draw_element(random_, context_.cluster.get_gateways()), request_count,
+                  random_.draw_bool(0.6) ? write_probability_ : 0);
     } while (random_.draw_bool(0.3));
-    burst_started_.notify_all();
   }
 }
 
-TenantRequest Workload::draw_request(bool is_read_only) {
-  const bool is_write = !is_read_only && random_.draw_bool(write_probability_);
+TenantRequest Workload::draw_request(bool is_write) {
   Type type = is_write ? Type::kWrite : Type::kRead;
   if (random_.draw_bool(0.12)) type = is_write ? Type::kWriteZeroes : Type::kGetAllocation;
 
   const BlockRange hot_range = draw_element(random_, hot_ranges_);
   const uint64_t first_block = hot_range.begin + random_.draw_below(hot_range.size());
   BlockRange blocks = hot_range.intersect({first_block, first_block + draw_value(random_, {1, 1, 1, 2, 3, 6})});
+  if (!is_write && random_.draw_bool(0.2)) blocks = hot_range;
   if (random_.draw_bool(type == Type::kWriteZeroes ? 0.02 : 0.002)) {
     blocks.end = std::min(volume_.get_block_count(), blocks.end + random_.draw_below(300));
   }

@@ -12,15 +12,22 @@ class Workload {
 
   // The tenants run in gateway.get_tasks().
   void start_tenants(SimulatedGateway& gateway);
+  // Replaces the present burst of `gateway`.
+  void start_burst(const SimulatedGateway& gateway, size_t request_count, double write_probability);
 
   CheckedVolume& get_volume() { return volume_; }
   [[nodiscard]] const std::vector<BlockRange>& get_hot_ranges() const { return hot_ranges_; }
 
  private:
+  struct Burst {
+    size_t request_count = 0;
+    double write_probability = 0;
+  };
+
   Task<> run_tenant(SimulatedGateway& gateway, bool is_read_only);
   Task<> send_request(SimulatedGateway& gateway, TenantRequest request);
   Task<> start_bursts(Condition& trigger, double probability);
-  TenantRequest draw_request(bool is_read_only);
+  TenantRequest draw_request(bool is_write);
 
   RunContext& context_;
   Random& random_;
@@ -31,9 +38,8 @@ class Workload {
   double cancel_probability_;
   size_t tenants_per_gateway_;
   Duration idle_interval_;
-  // How many more requests each gateway sends in the present burst, and all of them in later bursts.
-  std::map<std::string, size_t> burst_request_counts_;
-  size_t remaining_request_count_;
+  std::map<std::string, Burst> burst_by_gateway_;
+  size_t remaining_request_count_;  // For start_bursts().
   Condition burst_started_;
   TaskScope tasks_;
 };

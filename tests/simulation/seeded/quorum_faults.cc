@@ -1,0 +1,127 @@
+// Sequences of faults that are aimed at the members of one shard or the voters of one group. Independent faults rarely
+// produce these histories, in which each step leaves its effect on a different bare quorum.
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/log.h"
+#include "simulation/seeded/fault.h"
+#include "simulation/seeded/random_choices.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using ServerList = std::vector<SimulatedServer*>;
+
+ServerList list_shard_members(const Fault& fault) {
+  ServerList servers;
+  for (const proto::ShardMember* member : fault.get_config().get_members()) {
+    servers.push_back(&fault.context.cluster.get_server(member->server().name()));
+  }
+  return servers;
+}
+
+ServerList list_voters(const Fault& fault) {
+  ServerList servers;
+  for (const proto::ServerRef& voter : fault.context.control_plane.get_layouts().at(fault.get_pool_id()).voters()) {
+    servers.push_back(&fault.context.cluster.get_server(voter.name()));
+  }
+  return servers;
+}
+
+// Isolates up to `count` of `servers`, other than fault.server, until the result is destroyed. The data in flight is
+// then lost instead of retransmitted.
+auto isolate_some(const Fault& fault, ServerList servers, size_t count) {
+  std::erase(servers, &fault.server);
+  servers.resize(std::min(count, servers.size()));
+  ProcessList processes;
+  for (const SimulatedServer* server : servers) processes.push_back(&server->get_process());
+  SimulatedNetwork& network = fault.context.cluster.get_network();
+  return absl::Cleanup([&network, servers, partition_id = network.isolate(processes)] {
+    for (const SimulatedServer* server : servers) network.reset_connections(server->get_process());
+    network.heal(partition_id);
+  });
+}
+
+Task<> send_burst(const Fault& fault, double write_probability, Duration min_duration, Duration max_duration) {
+  Random& random = fault.context.random;
+  const SimulatedGateway& gateway =
+      random.draw_bool(0.6) ? fault.gateway : draw_element(random, fault.context.cluster.get_gateways());
+  fault.workload.start_burst(gateway, draw_between(random, 4, 12), write_probability);
+  co_await sleep_for(fault.context.simulation, draw_log_uniform(random, min_duration, max_duration));
+}
+
+// Moves the quorum twice, so that fault.server is in each one. In between it restarts, perhaps with an old disk.
+Task<> shift_quorum(Fault fault, ServerList servers, size_t first_isolated_count) {
+  Random& random = fault.context.random;
+  std::ranges::shuffle(servers, random);
+  DiskSnapshot snapshot(fault.context, fault.server);
+  TaskScope operator_actions;
+  {
+    const auto isolation = isolate_some(fault, servers, first_isolated_count);
+    if (random.draw_bool(0.4)) operator_actions.spawn(drain_server(fault, *draw_element(random, servers)));
+    co_await send_burst(fault, 1, 30ms, 4s);
+  }
+  std::ranges::reverse(servers);
+  {
+    const auto isolation =
+        isolate_some(fault, servers, draw_between(random, 1, std::max<size_t>(1, servers.size() / 2)));
+    if (random.draw_bool(0.4)) operator_actions.spawn(drain_server(fault, fault.server));
+    if (random.draw_bool(0.8)) {
+      if (!snapshot.try_restore()) fault.server.crash();
+      restart_server(fault.server);
+    }
+    for (int round = 0; round < 4; ++round) co_await send_burst(fault, 0, 20ms, 3s);
+  }
+  co_await send_burst(fault, 0, 20ms, 1s);
+  while (!operator_actions.is_empty()) co_await sleep_for(fault.context.simulation, 100ms);
+}
+
+// A gateway's last writes reach only fault.server and perhaps a few others.
+Task<> crash_gateway_while_writing(Fault fault) {
+  RunContext& context = fault.context;
+  fault.workload.start_burst(fault.gateway, 6, 0);
+  co_await sleep_for(context.simulation, 20ms);
+  ProcessList unreached;
+  for (const SimulatedServer* server : context.list_servers()) {
+    if (server != &fault.server && context.random.draw_bool(0.9)) unreached.push_back(&server->get_process());
+  }
+  const PartitionId partition_id = context.cluster.get_network().partition({&fault.gateway.get_process()}, unreached);
+  fault.workload.start_burst(fault.gateway, 6, 1);
+  co_await sleep_for(context.simulation, draw_log_uniform(context.random, 1ms, 10ms));
+  fault.gateway.crash(CrashKind::kPowerLoss);
+  context.simulation.schedule_callback(250ms,
+                                       [&context, partition_id] { context.cluster.get_network().heal(partition_id); });
+  fault.gateway.start();
+}
+
+// The next owner cannot see the writes that the crashed gateway left on fault.server.
+Task<> hide_unacknowledged_writes(Fault fault) {
+  co_await crash_gateway_while_writing(fault);
+  SimulatedNetwork& network = fault.context.cluster.get_network();
+  const PartitionId partition_id = network.isolate({&fault.server.get_process()});
+  if (fault.context.random.draw_bool(0.3)) fault.server.crash();
+  co_await send_burst(fault, 0, 500ms, 4s);
+  network.heal(partition_id);
+  restart_server(fault.server);
+  ServerList members = list_shard_members(fault);
+  std::ranges::shuffle(members, fault.context.random);
+  const auto isolation =
+      isolate_some(fault, members, fault.context.scenario.is_single_failure ? 0 : fault.context.random.draw_below(3));
+  for (int round = 0; round < 3; ++round) co_await send_burst(fault, 0, 20ms, 2s);
+}
+
+}  // namespace
+
+std::vector<FaultKind> list_quorum_faults() {
+  using enum FaultScope;
+  return {
+      {"shard_quorum_shift", kManyServers,
+       [](Fault fault) { return shift_quorum(fault, list_shard_members(fault), 1); }, 6},
+      {"voter_quorum_shift", kManyServers,
+       [](Fault fault) { return shift_quorum(fault, list_voters(fault), list_voters(fault).size() == 5 ? 2 : 1); }, 2},
+      {"hidden_unacknowledged_writes", kOneServer, hide_unacknowledged_writes, 3},
+      {"gateway_crash_while_writing", kGateway, crash_gateway_while_writing},
+  };
+}
+
+}  // namespace fedpool::simulation

@@ -11,6 +11,7 @@ constexpr Duration kStallTimeout = 5s;
 // Bounds how long work that the device has already finished delays background requests.
 constexpr Duration kMaxDeclaredBacklog = 10ms;
 constexpr double kFasterThroughputRatio = 1.3;
+constexpr double kUtilizationSeconds = 0.4;
 constexpr double kMaxSlowdown = 100;
 // A period is slow if even its fastest operation took kSlowRatio times the declared latency plus kLatencyTolerance.
 constexpr double kSlowRatio = 3;
@@ -108,7 +109,10 @@ Task<> MeteredDevice::probe_while_slow() {
 }
 
 void MeteredDevice::finish_period(TimePoint now) {
-  is_faster_than_declared_ = period_service_time_ > (now - period_start_) * kFasterThroughputRatio;
+  const double period_seconds = to_seconds(now - period_start_);
+  const double utilization = to_seconds(period_service_time_) / period_seconds;
+  is_faster_than_declared_ = utilization > kFasterThroughputRatio;
+  utilization_ = std::lerp(utilization_, utilization, std::min(1.0, period_seconds / kUtilizationSeconds));
   slowdown_ = std::lerp(slowdown_, period_min_slowdown_, 1.0 / 16);
   slow_period_count_ =
       std::clamp(slow_period_count_ + (period_min_slowdown_ > kSlowRatio ? 1 : -1), 0, kSlowPeriodLimit);

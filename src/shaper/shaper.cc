@@ -19,6 +19,14 @@ enum Tier : size_t { kGranted, kAboveGrant, kRepair, kBestEffort, kTierCount };
 constexpr Duration kDeviceQueueTime = 2ms;
 constexpr Duration kMaxTenantRequestTime = 3ms;
 constexpr Duration kMaxBackgroundRequestTime = 1500us;
+// On a busy device a write waits for others, because the store commits concurrent writes in one device operation.
+constexpr double kMinBatchingUtilization = 0.45;
+constexpr double kFullBatchingUtilization = 0.75;
+constexpr double kBatchDelayFraction = 0.2;  // Of the p99 target.
+constexpr size_t kMaxBatchWrites = 6;
+constexpr size_t kMaxBatchScanCount = 32;
+// Added to the reported latency, so that gateways move reads to servers with no repair work.
+constexpr Duration kRepairBacklogLatency = 1ms;
 // A grant's burst absorbs random arrivals. It is small because it delays the requests of other pools.
 constexpr double kGrantBurstUnits = 8;
 constexpr double kGrantBurstSeconds = 0.02;
@@ -67,6 +75,7 @@ struct QueuedRequest : TimerSetHook {
   Duration tag;
   TimePoint arrival_time;
   Duration service_time;
+  uint64_t write_bytes;  // 0 for a read.
   Condition dispatched;
   Permit permit;
 };
@@ -78,6 +87,8 @@ class DeadlineShaper final : public Shaper {
         profile_(profile),
         meter_(scheduler, device, profile, [this] { schedule_dispatch(); }),
         spare_bucket_(make_grant_bucket(profile.iops)),
+        write_batch_(scheduler),
+        batch_timer_(scheduler, [this] { release_write_batch(); }),
         dispatch_timer_(scheduler, [this] { dispatch_requests(); }) {}
 
   Task<Result<Permit>> acquire_permit(IoRequest request) override {
@@ -87,7 +98,10 @@ class DeadlineShaper final : public Shaper {
     const double units = count_io_units(request.byte_count);
     const Tier tier = classify_request(*pool, request.io_class, units, now);
     double& delivered_units = pool->counters.delivered_units[static_cast<size_t>(request.io_class)];
-    if (find_first_tier() > tier && has_room(tier) && get_paced_time(tier, now) <= now) {
+    const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
+    if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
+      co_await join_write_batch(now + delay);
+    } else if (find_first_tier() > tier && has_room(tier) && get_paced_time(tier, now) <= now) {
       delivered_units += units;
       co_return issue_permit(service_time);
     }
@@ -112,7 +126,7 @@ class DeadlineShaper final : public Shaper {
     };
     count_request(1);
     const absl::Cleanup uncount_request = [&] { count_request(-1); };
-    QueuedRequest queued{{}, tag, now, service_time, Condition(scheduler_), {}};
+    QueuedRequest queued{{}, tag, now, service_time, write_bytes, Condition(scheduler_), {}};
     tier_queue.requests.insert(queued);
     dispatch_timer_.post();
     co_await queued.dispatched.wait();
@@ -121,9 +135,11 @@ class DeadlineShaper final : public Shaper {
   }
 
   [[nodiscard]] Duration get_expected_latency(PoolId pool_id) const override {
-    const Duration backlog =
-        get_pending_time() + tiers_[kGranted].service_time + get_pool(pool_id)->queues[kAboveGrant].service_time;
-    return meter_.get_idle_latency() + from_seconds(to_seconds(backlog) * meter_.get_recent_slowdown());
+    // The declared backlog shows that a device is saturated before its burst allowance is spent.
+    const Duration backlog = std::max(get_pending_time(), meter_.get_declared_idle_time() - scheduler_.get_time()) +
+                             tiers_[kGranted].service_time + get_pool(pool_id)->queues[kAboveGrant].service_time;
+    return meter_.get_idle_latency() + (tiers_[kRepair].requests.empty() ? 0s : kRepairBacklogLatency) +
+           from_seconds(to_seconds(backlog) * meter_.get_recent_slowdown());
   }
 
   [[nodiscard]] uint64_t get_max_request_bytes(IoClass io_class) const override {
@@ -167,6 +183,32 @@ class DeadlineShaper final : public Shaper {
       if (pool.grant_bucket.get_balance(now) < kGrantBurstUnits) return kBestEffort;
     }
     return pool.grant_bucket.try_consume(units, now) || spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
+  }
+
+  [[nodiscard]] Duration get_batch_delay(const Pool& pool, Tier tier, uint64_t write_bytes) const {
+    const double weight = std::min(1.0, (meter_.get_utilization() - kMinBatchingUtilization) /
+                                            (kFullBatchingUtilization - kMinBatchingUtilization));
+    if (weight <= 0 || write_bytes == 0 || write_bytes > kIoUnitBytes || tier >= kRepair ||
+        meter_.is_faster_than_declared())
+      return 0s;
+    return from_seconds(weight *
+                        std::min(kBatchDelayFraction * to_seconds(pool.share.p99), kMaxBatchWrites / profile_.iops));
+  }
+
+  Waiter join_write_batch(TimePoint deadline) {
+    batch_deadline_ = std::min(batch_deadline_, deadline);
+    if (++batch_write_count_ >= kMaxBatchWrites) {
+      batch_timer_.post();
+    } else {
+      batch_timer_.start_at(batch_deadline_);
+    }
+    return write_batch_.wait();
+  }
+
+  void release_write_batch() {
+    batch_write_count_ = 0;
+    batch_deadline_ = TimePoint::max();
+    write_batch_.notify_all();
   }
 
   // Returns kTierCount if no request is queued.
@@ -213,16 +255,39 @@ class DeadlineShaper final : public Shaper {
       for (const Tier background_tier : {kBestEffort, kRepair}) {
         if (is_starved(background_tier, now)) tier = background_tier;
       }
-      dispatch_first_request(tiers_[tier], now);
+      dispatch_first_request(tier, now);
     }
   }
 
-  void dispatch_first_request(TierQueue& queue, TimePoint now) {
+  void dispatch_first_request(Tier tier, TimePoint now) {
+    TierQueue& queue = tiers_[tier];
     QueuedRequest& request = *queue.requests.begin();
-    request.unlink();
     queue.virtual_time = request.tag;
     queue.next_floor_time = now + from_seconds(to_seconds(request.service_time) / kBackgroundFloor);
-    request.permit = issue_permit(request.service_time);
+    dispatch_request(request, request.service_time);
+    if (request.write_bytes > 0) dispatch_further_writes(tier, request.write_bytes);
+  }
+
+  // Adds queued writes to the commit of a write of `batch_bytes` that has just left `tier`.
+  void dispatch_further_writes(Tier tier, uint64_t batch_bytes) {
+    const uint64_t max_bytes = get_max_request_bytes(tier < kRepair ? IoClass::kWithinBudget : IoClass::kRepair) +
+                               (tier < kRepair ? kIoUnitBytes : 0);
+    size_t scan_count = 0;
+    for (size_t source = tier; source <= std::max(tier, kAboveGrant); ++source) {
+      auto& requests = tiers_[source].requests;
+      for (auto next = requests.begin(); next != requests.end() && scan_count++ < kMaxBatchScanCount;) {
+        QueuedRequest& request = *next++;
+        if (request.write_bytes == 0 || batch_bytes + request.write_bytes > max_bytes) continue;
+        batch_bytes += request.write_bytes;
+        dispatch_request(request, profile_.get_service_time(batch_bytes) -
+                                      profile_.get_service_time(batch_bytes - request.write_bytes));
+      }
+    }
+  }
+
+  void dispatch_request(QueuedRequest& request, Duration service_time) {
+    request.unlink();
+    request.permit = issue_permit(service_time);
     request.dispatched.notify_one();
   }
 
@@ -252,6 +317,10 @@ class DeadlineShaper final : public Shaper {
   std::array<TierQueue, kTierCount> tiers_;
   Duration permitted_time_{};
   TimePoint probe_end_time_ = TimePoint::min();
+  Condition write_batch_;
+  size_t batch_write_count_ = 0;
+  TimePoint batch_deadline_ = TimePoint::max();
+  Timer batch_timer_;
   Timer dispatch_timer_;
 };
 

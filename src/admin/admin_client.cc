@@ -20,7 +20,25 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
-constexpr size_t kMaxConcurrentPoolQueries = 256;
+constexpr size_t kQueryWindowSize = 48;
+constexpr Duration kSlowQueryDelay = 100ms;
+
+// Awaits `query(index)` for each index in [0, count). The window keeps queries from timing out while they wait for this
+// process's own CPU. A slow query leaves the window and continues, so that silent servers hardly delay the others.
+Task<> run_queries(Scheduler& scheduler, size_t count, std::function<Task<>(size_t)> query) {
+  Condition any_finished(scheduler);
+  TaskScope queries;
+  co_await run_in_parallel(scheduler, count, kQueryWindowSize, [&](size_t index) -> Task<> {
+    const auto finished = std::make_shared<Condition>(scheduler);
+    queries.spawn([&, index, finished]() -> Task<> {
+      co_await query(index);
+      finished->notify_all();
+      any_finished.notify_all();
+    });
+    co_await finished->wait_for(kSlowQueryDelay);
+  });
+  while (!queries.is_empty()) co_await any_finished.wait();
+}
 
 proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
   proto::PoolStatus status;
@@ -99,7 +117,7 @@ Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
 Task<Status> AdminClient::visit_layouts(std::vector<std::string> pool_names,
                                         std::function<void(const proto::PoolLayout&)> visit_layout) {
   Status status;
-  co_await run_in_parallel(runtime_, pool_names.size(), kMaxConcurrentPoolQueries, [&](size_t index) -> Task<> {
+  co_await run_queries(runtime_, pool_names.size(), [&](size_t index) -> Task<> {
     const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_names[index]);
     status.Update(layout.status());
     if (layout.ok()) visit_layout(*layout);
@@ -232,9 +250,8 @@ Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools() {
   const Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
   if (!pools.ok()) co_return pools.status();
   std::vector<proto::PoolStatus> statuses(pools->size());
-  co_await run_in_parallel(runtime_, pools->size(), kMaxConcurrentPoolQueries, [&](size_t index) -> Task<> {
-    statuses[index] = co_await fetch_pool_status((*pools)[index]);
-  });
+  co_await run_queries(runtime_, pools->size(),
+                       [&](size_t index) -> Task<> { statuses[index] = co_await fetch_pool_status((*pools)[index]); });
   co_return statuses;
 }
 

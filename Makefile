@@ -23,7 +23,7 @@ build-test:
 
 test: build-test
 	ctest --test-dir build/test --parallel $(CORE_COUNT) --output-on-failure
-	$(PYTHON) -m pytest --quiet --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadfile
+	$(PYTHON) -m pytest --quiet --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadgroup
 
 simulate: build-test
 	build/test/fedpool_simulate --first-seed $(FIRST_SEED) --seed-count $(SEED_COUNT)

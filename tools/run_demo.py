@@ -3,14 +3,15 @@
 
 import argparse
 import os
-import shutil
 import signal
 import sys
+import tempfile
 import time
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
 
+from harness.directories import choose_emulation_directory
 from harness.load import LoadProcess, LoadResult, Workload, make_nbd_uri
 from harness.local_cluster import LocalCluster, run_local_cluster
 from harness.waiting import wait_for_manager
@@ -20,9 +21,6 @@ RACK_COUNT = 6
 LOAD_DURATION_S = 40
 FAULT_TIME_S = 8
 REPORT_INTERVAL_S = 2
-# The emulated disks are files. In memory, one real disk does not limit all of them.
-MEMORY_DIRECTORY = "/dev/shm"
-MIN_FREE_MEMORY_BYTES = 4 << 30
 # Of each pool's IOPS target. All processes share the cores of this machine.
 LOAD_FRACTION = min(0.7, len(os.sched_getaffinity(0)) / 20)
 
@@ -154,8 +152,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the fedpool binary; nbd_load must be in the same directory")
-    if shutil.disk_usage(MEMORY_DIRECTORY).free >= MIN_FREE_MEMORY_BYTES:
-        os.environ.setdefault("TMPDIR", MEMORY_DIRECTORY)
+    tempfile.tempdir = choose_emulation_directory()
     is_correct = run_demo(parser.parse_args().binary)
     print("\nNo request failed and every block was correct." if is_correct else "\nFAILED: see the counts above.")
     return 0 if is_correct else 1

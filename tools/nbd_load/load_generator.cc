@@ -95,7 +95,8 @@ void LoadGenerator::run_workload() {
   std::uniform_real_distribution<> draw_fraction;
   const double burst_phase = draw_fraction(random);
   start_time_ = get_time();
-  for (double offset = draw_interval(random); offset < workload_.duration_s; offset += draw_interval(random)) {
+  double offset = 0;
+  while ((offset += draw_interval(random)) < workload_.duration_s) {
     const bool is_idle = std::fmod(offset / workload_.burst_period_s + burst_phase, 1) >= workload_.burst_duty;
     if (is_idle && draw_fraction(random) >= workload_.idle_fraction) continue;
     const double scheduled_time = start_time_ + offset;

@@ -1,0 +1,21 @@
+"""Runs the functional scenarios, whose expectations do not depend on the speed of the machine."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness.directories import choose_emulation_directory
+
+REPOSITORY = Path(__file__).parents[2]
+SCENARIO_PATHS = sorted((REPOSITORY / "tests/scenarios/self_organization").glob("*.json"))
+
+
+@pytest.mark.parametrize("path", SCENARIO_PATHS, ids=lambda path: path.stem)
+def test_scenario_meets_its_expectations(binary: Path, path: Path) -> None:
+    with tempfile.TemporaryDirectory(dir=choose_emulation_directory()) as directory:
+        command = [sys.executable, REPOSITORY / "tools/run_scenario.py", binary, path]
+        assert subprocess.call(command, env=os.environ | {"TMPDIR": directory}) == 0

@@ -1,0 +1,15 @@
+"""Chooses where emulated disks are stored."""
+
+import os
+import shutil
+import tempfile
+
+MEMORY_DIRECTORY = "/dev/shm"
+MIN_FREE_MEMORY_BYTES = 4 << 30
+
+
+def choose_emulation_directory() -> str:
+    """Return TMPDIR, or else a tmpfs if it has room, so that one real disk does not limit all emulated disks."""
+    if "TMPDIR" not in os.environ and shutil.disk_usage(MEMORY_DIRECTORY).free >= MIN_FREE_MEMORY_BYTES:
+        return MEMORY_DIRECTORY
+    return tempfile.gettempdir()

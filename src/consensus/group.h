@@ -36,8 +36,8 @@ class StateMachine {
 // other code; its pending tasks then fail with kUnavailable.
 //
 // The leader keeps five responsive voters, in distinct racks as far as racks allow. A voter is replaced when it drains,
-// is removed, or has been silent for about four seconds. If removed servers leave the voters without a majority, the others
-// rebuild the group as soon as all of them are reachable.
+// is removed, or has been silent for about four seconds. If removed servers leave the voters without a majority, the
+// others rebuild the group as soon as all of them are reachable.
 class Group {
  public:
   virtual ~Group() = default;
@@ -61,7 +61,8 @@ class Group {
   // The following tasks fail with kUnavailable if this server is not the leader or stops being it. The outcome is then
   // unknown.
 
-  // Returns the result of apply_command(). Commands are applied in the order in which the tasks started.
+  // Returns the result of apply_command(). Commands are applied in the order in which the tasks started. Fails with
+  // kResourceExhausted, and has no effect, if the command is too large for the free metadata space.
   virtual Task<Result<std::string>> propose_command(std::string command) = 0;
   // Returns once the state machine includes every command that was committed before the call. Writes nothing.
   virtual Task<Status> confirm_leadership() = 0;

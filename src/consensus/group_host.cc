@@ -56,7 +56,9 @@ class Host final : public GroupHost, private ReplicaOwner {
     return replica != nullptr && replica->has_state_machine() ? replica : nullptr;
   }
 
-  [[nodiscard]] size_t get_group_count() const override { return replicas_.size(); }
+  [[nodiscard]] size_t get_group_count() const override {
+    return std::ranges::count_if(replicas_, [](const auto& entry) { return entry.second->has_state_machine(); });
+  }
 
   Task<> transfer_leaderships() override {
     const TimePoint deadline = context_.runtime.get_time() + kTransferTimeout;
@@ -170,10 +172,12 @@ class Host final : public GroupHost, private ReplicaOwner {
     context_.monitor.report_contact(sender, Incarnation{request.sender_incarnation()});
     DeliverRequest::Response response;
     response.set_is_destroyed(get_tombstone(group_id).is_destroyed());
-    if (!response.is_destroyed()) {
-      // This server may be a voter whose disk is older than the group, so any message starts a replica.
-      GroupReplica* replica = find_replica(group_id);
-      (replica != nullptr ? *replica : start_replica(group_id, kind)).handle_message(request.message());
+    const proto::RaftMessage& message = request.message();
+    if (GroupReplica* replica = find_replica(group_id)) {
+      replica->handle_message(message);
+    } else if (!response.is_destroyed() && (message.has_append() || message.has_vote() || message.has_probe())) {
+      // This server may also be a voter whose disk is older than the group.
+      start_replica(group_id, kind).handle_message(message);
     }
     co_return response;
   }

@@ -9,9 +9,16 @@ namespace {
 
 using StopReason = ReplicaOwner::StopReason;
 
-// The log is compacted when it exceeds both this and half the size of the snapshot.
+// The log is compacted when it exceeds both this and a fraction of the snapshot.
 constexpr uint64_t kMinCompactionBytes = 4 * kKiB;
 constexpr uint64_t kEntryOverheadBytes = 64;
+// A command up to this size may use the last of the metadata space, because it may be the one that frees space.
+constexpr uint64_t kMaxSmallCommandBytes = 2 * kKiB;
+
+uint64_t get_free_bytes(const store::MetadataStore& metadata) {
+  return metadata.get_metadata_capacity_bytes() -
+         std::min(metadata.get_metadata_capacity_bytes(), metadata.get_metadata_used_bytes());
+}
 
 Status make_not_leader_error() { return absl::UnavailableError("this server is not the leader of the group"); }
 
@@ -28,6 +35,7 @@ GroupReplica::GroupReplica(const HostContext& context, ReplicaOwner& owner, Grou
       peers_(context.monitor, context.membership,
              [this] {
                if (maintainer_) maintainer_->request_review();
+               node_.probe_leader();
                iteration_timer_.post();
              }),
       storage_(context.metadata, kind, group_id),
@@ -91,6 +99,12 @@ bool GroupReplica::is_active(const LeadershipPtr& leadership) {
 
 Task<Result<std::string>> GroupReplica::propose_entry(LeadershipPtr leadership, proto::RaftEntry entry) {
   if (!is_active(leadership)) co_return make_not_leader_error();
+  const uint64_t free_bytes = get_free_bytes(leadership->replica->context_.metadata);
+  if (entry.command().size() > std::max(kMaxSmallCommandBytes, free_bytes / 2)) {
+    co_return absl::ResourceExhaustedError(
+        fmt::format("a command of {} bytes exceeds half of the {} bytes of free metadata space", entry.command().size(),
+                    free_bytes));
+  }
   const uint64_t index = leadership->replica->node_.propose_entry(std::move(entry));
   leadership->replica->iteration_timer_.post();
   std::optional<Result<std::string>>& result = leadership->results_by_index[index];
@@ -210,10 +224,15 @@ void GroupReplica::apply_committed_entries() {
     state_machine_->restore_snapshot(log.get_snapshot().state());
   }
   while (applied_index_ < durable_commit_index_ && !stop_reason_) apply_entry(log.get_entry(++applied_index_));
-  if (!stop_reason_ && applied_bytes_ > std::max(kMinCompactionBytes, log.get_snapshot().state().size() / 2)) {
-    node_.compact_log(applied_index_, state_machine_->save_snapshot());
-    applied_bytes_ = 0;
-  }
+  if (!stop_reason_) maybe_compact_log();
+}
+
+void GroupReplica::maybe_compact_log() {
+  const uint64_t snapshot_bytes = node_.get_log().get_snapshot().state().size();
+  const uint64_t free_bytes = get_free_bytes(context_.metadata);
+  if (applied_bytes_ <= std::max(kMinCompactionBytes, std::min(snapshot_bytes, free_bytes / 2) / 2)) return;
+  node_.compact_log(applied_index_, state_machine_->save_snapshot());
+  applied_bytes_ = 0;
 }
 
 void GroupReplica::apply_entry(const proto::RaftEntry& entry) {

@@ -93,6 +93,7 @@ class GroupReplica final : public Group {
   void notify_state_machine();
   void update_watches();
   void apply_entry(const proto::RaftEntry& entry);
+  void maybe_compact_log();
   Task<> flush_output(RaftOutput output);
 
   HostContext context_;

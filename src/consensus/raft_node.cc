@@ -79,6 +79,10 @@ void RaftNode::handle_message(const Message& message, TimePoint now) {
   }
 }
 
+void RaftNode::probe_leader() {
+  if (leader_ && !is_leader()) send_message(*leader_).mutable_probe();
+}
+
 TimePoint RaftNode::advance_time(TimePoint now) {
   now_ = now;
   if (is_dismissed_) return TimePoint::max();
@@ -163,6 +167,10 @@ void RaftNode::dispatch_message(const Message& message) {
   } else if ((message.has_probe() || message.has_vote()) && !is_voter(log_.get_config(), sender_id)) {
     answer_non_voter(message.sender());
   }
+  // A leader sends neither of these two before it has stepped down.
+  if ((message.has_probe() || message.vote().is_pre_vote()) && leader_ && get_server_id(*leader_) == sender_id) {
+    become_follower();
+  }
   switch (message.body_case()) {
     case Message::kProbe:
       send_message(message.sender());
@@ -209,15 +217,16 @@ void RaftNode::dismiss_replica(LogPosition committed_position) {
       to_message(std::max(committed_position, to_position(get_dismissal_position())));
 }
 
-// No leader hears from a replica that is empty, or whose config lists mostly servers that have left the group since.
+// No leader hears from a replica that is empty, or whose config lists mostly servers that have left or failed since.
 void RaftNode::maybe_dismiss_orphan() {
   if (now_ < leader_message_time_ + kMaxContactTimeout) return;
   LogPosition committed_position;
   const bool may_have_quorum = includes_majority(log_.get_config(), [&](ServerId server_id) {
     committed_position = std::max(committed_position, peer_dismissal_positions_[server_id]);
-    return peer_dismissal_positions_[server_id] <= log_.get_last_position();
+    return peer_dismissal_positions_[server_id] <= log_.get_last_position() && detector_.is_responsive(server_id);
   });
-  if (!may_have_quorum) dismiss_replica(committed_position);
+  const bool is_obsolete = log_.get_last_index() == 0 || committed_position > log_.get_last_position();
+  if (is_obsolete && !may_have_quorum) dismiss_replica(committed_position);
 }
 
 void RaftNode::set_term(uint64_t term) {
@@ -274,7 +283,7 @@ void RaftNode::start_campaign(Role role) {
 void RaftNode::handle_vote(const Message& message) {
   const ServerId candidate_id = get_server_id(message.sender());
   const Message::Vote& vote = message.vote();
-  if (vote.is_pre_vote() && leader_ && get_server_id(*leader_) == candidate_id) become_follower();
+
   const LogPosition position = to_position(message.position());
   if (leader_ || position < get_reported_position()) return;
   if (recovery_ && !recovery_->is_log_complete(position, vote.config(), now_)) {

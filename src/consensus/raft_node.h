@@ -47,6 +47,8 @@ class RaftNode {
   void bootstrap_group(std::string state);
 
   void handle_message(const proto::RaftMessage& message, TimePoint now);
+  // Makes a follower check that its leader still has the replica that it was elected with.
+  void probe_leader();
   // Call it after any other mutator, when the failure detector changes, and at the time that it returned.
   TimePoint advance_time(TimePoint now);
   RaftOutput take_output();
@@ -126,6 +128,7 @@ class RaftNode {
 
   // raft_node_leader.cc: replication and voter changes.
   void become_leader();
+  void step_down();
   TimePoint advance_leader();
   void append_config(proto::RaftConfig config);
   void advance_commit_index();

@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kHeartbeatInterval = 5s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kUnresponsiveRetryInterval = 2s;
-constexpr size_t kMaxAppendBytes = 256 * kKiB;
+// Small, so that a follower with little metadata space can compact its log between two appends.
+constexpr size_t kMaxAppendBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -58,7 +59,7 @@ bool RaftNode::transfer_leadership() {
     if (entry->second.is_recovering || entry->second.match_index < log_.get_last_index()) continue;
     FEDPOOL_COVER("consensus.leadership_transferred");
     send_message(voter).mutable_transfer();
-    become_follower();
+    step_down();
     return true;
   }
   return false;
@@ -83,6 +84,11 @@ void RaftNode::become_leader() {
   update_followers();
 }
 
+void RaftNode::step_down() {
+  become_follower();
+  probe_voters(log_.get_config());
+}
+
 // Returns when it must run again.
 TimePoint RaftNode::advance_leader() {
   advance_commit_index();
@@ -90,7 +96,7 @@ TimePoint RaftNode::advance_leader() {
   const auto is_healthy = [&](ServerId server_id) { return is_follower_healthy(server_id); };
   if (is_leader() && !(is_healthy(local_id_) && includes_majority(log_.get_config(), is_healthy))) {
     FEDPOOL_COVER("consensus.leader_lost_quorum");
-    become_follower();
+    step_down();
   }
   if (!is_leader()) return election_time_;
 
@@ -140,7 +146,7 @@ void RaftNode::advance_voter_change() {
     advance_commit_index();
   }
   if (is_config_stable() && !is_voter(log_.get_config(), local_id_)) {
-    if (!transfer_leadership()) become_follower();
+    if (!transfer_leadership()) step_down();
     dismiss_replica(get_commit_position());
   }
 }

@@ -18,13 +18,15 @@ constexpr Duration kConflictTimeout = 15s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxReservedServerCount = 128;
 
-bool has_cluster(const proto::ReserveInitRequest::Response& response) { return response.cluster().cluster_id() != 0; }
+bool has_cluster(const proto::ReserveInitRequest::Response& response) {
+  return response.cluster().cluster_id() != 0 && !response.is_directory_lost();
+}
 
-// Reserves the reachable servers for one cluster identifier, then creates the directory on the first of them.
+// Reserves the reachable servers, then creates the directory on the first of them.
 class InitAttempt {
  public:
   InitAttempt(Runtime& runtime, rpc::Endpoint& endpoint)
-      : runtime_(runtime), endpoint_(endpoint), cluster_id_(runtime.get_random().draw_id<uint64_t>()) {}
+      : runtime_(runtime), endpoint_(endpoint), attempt_id_(runtime.get_random().draw_id<uint64_t>()) {}
 
   // Fails with kAborted if another initialization is in progress.
   Task<Result<InitResult>> run_attempt(const std::vector<Address>& join_addresses) {
@@ -34,7 +36,7 @@ class InitAttempt {
     if (status.ok() && !existing_cluster_) co_return co_await create_directory();
 
     proto::ReserveInitRequest release;
-    release.set_cluster_id(cluster_id_);
+    release.set_attempt_id(attempt_id_);
     release.set_is_release(true);
     co_await notify_reserved_servers(release);
     if (existing_cluster_) co_return InitResult{.cluster = *existing_cluster_};
@@ -44,7 +46,7 @@ class InitAttempt {
  private:
   Task<Status> reserve_servers(std::vector<Address> addresses) {
     proto::ReserveInitRequest request;
-    request.set_cluster_id(cluster_id_);
+    request.set_attempt_id(attempt_id_);
     const auto result =
         co_await rpc::gather_responses(runtime_, endpoint_, addresses, request, kCallOptions, has_cluster);
     if (result.responses.empty()) {
@@ -55,7 +57,7 @@ class InitAttempt {
     reserved_addresses_.clear();
     for (const auto& [address, response] : result.responses) {
       if (has_cluster(response)) existing_cluster_ = response.cluster();
-      if (response.reserved_cluster_id() != cluster_id_) {
+      if (response.reserved_attempt_id() != attempt_id_) {
         status = absl::AbortedError(fmt::format("another initialization is in progress at {}", address));
       }
       reserved_addresses_.push_back(address);
@@ -69,13 +71,13 @@ class InitAttempt {
 
   Task<Result<InitResult>> create_directory() {
     proto::CreateDirectoryRequest request;
-    request.set_cluster_id(cluster_id_);
+    request.set_attempt_id(attempt_id_);
     const auto response = co_await endpoint_.call(reserved_addresses_.front(), request, kCreationTimeout);
     FEDPOOL_CO_RETURN_IF_ERROR(response.status());
     proto::AnnounceClusterRequest announcement;
     *announcement.mutable_cluster() = response->cluster();
     co_await notify_reserved_servers(announcement);
-    co_return InitResult{.cluster = response->cluster(), .is_new = response->cluster().cluster_id() == cluster_id_};
+    co_return InitResult{.cluster = response->cluster(), .is_new = response->is_new()};
   }
 
   template <typename Request>
@@ -86,7 +88,7 @@ class InitAttempt {
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
-  uint64_t cluster_id_;
+  uint64_t attempt_id_;
   std::set<Address> known_addresses_;
   std::vector<Address> reserved_addresses_;
   std::optional<proto::ClusterRecord> existing_cluster_;

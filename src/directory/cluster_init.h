@@ -15,6 +15,7 @@ struct InitResult {
 
 // Creates the directory, unless a server at `join_addresses` or one of their peers already belongs to a cluster.
 // Concurrent calls that reach a common server yield one cluster. Dead and silent addresses are skipped.
+// If every voter of the directory has been removed, it creates an empty one, which the pools fill within seconds.
 Task<Result<InitResult>> initialize_cluster(Runtime& runtime, rpc::Endpoint& endpoint,
                                             std::vector<Address> join_addresses);
 

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "consensus/leader_client.h"
+#include "directory/cluster_record.h"
 #include "directory/directory.pb.h"
 #include "directory/layout_finder.h"
 #include "rpc/hedged_call.h"
@@ -86,7 +87,8 @@ class DirectoryClient::Implementation {
     if (is_location_stale_) FEDPOOL_CO_RETURN_IF_ERROR(co_await locate_directory());
     const TimePoint deadline = runtime_.get_time() + timeout;
     while (true) {
-      auto response = co_await leader_client_->call_leader(request, std::min(kAttemptTimeout, timeout));
+      const std::shared_ptr<consensus::LeaderClient> client = leader_client_;
+      auto response = co_await client->call_leader(request, std::min(kAttemptTimeout, timeout));
       is_location_stale_ = absl::IsUnavailable(response.status());
       if (!is_location_stale_) co_return response;
       if (runtime_.get_time() + kPromptTimeout >= deadline) {
@@ -111,9 +113,10 @@ class DirectoryClient::Implementation {
     const auto response = co_await make_fleet_client().get_cluster_record();
     if (response.ok() && response->cluster().cluster_id() != 0) {
       const auto& voters = response->cluster().directory_voters();
-      if (!leader_client_) {
-        leader_client_.emplace(runtime_, endpoint_, consensus::GroupId{response->cluster().cluster_id()},
-                               std::vector<proto::ServerRef>());
+      if (const consensus::GroupId group_id = get_directory_group_id(response->cluster()); group_id != group_id_) {
+        group_id_ = group_id;
+        leader_client_ =
+            std::make_shared<consensus::LeaderClient>(runtime_, endpoint_, group_id, std::vector<proto::ServerRef>());
       }
       leader_client_->add_voters({voters.begin(), voters.end()});
       is_location_stale_ = false;
@@ -138,7 +141,8 @@ class DirectoryClient::Implementation {
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
   std::vector<Address> join_addresses_;
-  std::optional<consensus::LeaderClient> leader_client_;
+  consensus::GroupId group_id_{};
+  std::shared_ptr<consensus::LeaderClient> leader_client_;
   bool is_location_stale_ = true;
   LayoutFinder finder_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "directory/cluster_record.h"
 #include "directory/directory_state.h"
 
 namespace fedpool::directory {
@@ -13,8 +14,6 @@ constexpr Duration kReservationDuration = 6s;
 // Much shorter, so that the directory exists before the reservations of the other servers end.
 constexpr Duration kMaxCreationDelay = 2s;
 constexpr size_t kReservedPeerCount = 8;
-// The version of a cluster record is the leader's term followed by a counter of this width.
-constexpr int kVersionCounterBits = 20;
 
 class DirectoryReplica final : public consensus::StateMachine {
  public:
@@ -31,8 +30,8 @@ class DirectoryReplica final : public consensus::StateMachine {
   void restore_snapshot(std::string_view bytes) override {
     state_ = DirectoryState(parse_stored_message<proto::DirectorySnapshot>(bytes));
   }
-  void start_leading(uint64_t term) override {
-    version_ = term << kVersionCounterBits;
+  void start_leading(uint64_t /*term*/) override {
+    change_count_ = 0;
     publish_voters();
   }
   void stop_leading() override {}
@@ -52,9 +51,8 @@ class DirectoryReplica final : public consensus::StateMachine {
   }
 
   void publish_voters() {
-    proto::ClusterRecord record;
-    record.set_cluster_id(to_number(group_.get_id()));
-    record.set_version(++version_);
+    proto::ClusterRecord record =
+        make_cluster_record(group_.get_id(), group_.is_leader() ? group_.get_term() : 0, ++change_count_);
     for (const proto::ServerRef& voter : group_.get_voters()) *record.add_directory_voters() = voter;
     if (const Status status = membership_.publish_cluster_record(record); !status.ok()) {
       log_error("this server holds the directory of another cluster: {}", get_message(status));
@@ -64,7 +62,7 @@ class DirectoryReplica final : public consensus::StateMachine {
   consensus::Group& group_;
   membership::Membership& membership_;
   DirectoryState state_;
-  uint64_t version_ = 0;
+  uint16_t change_count_ = 0;
 };
 
 class Service final : public DirectoryService {
@@ -140,7 +138,7 @@ class Service final : public DirectoryService {
   }
 
   Result<consensus::Group*> find_group() {
-    consensus::Group* group = host_.find_group(consensus::GroupId{membership_.get_cluster_record().cluster_id()});
+    consensus::Group* group = host_.find_group(get_directory_group_id(membership_.get_cluster_record()));
     if (group == nullptr) return absl::UnavailableError("this server is not a voter of the directory");
     return group;
   }
@@ -149,16 +147,24 @@ class Service final : public DirectoryService {
     return static_cast<DirectoryReplica&>(group.get_state_machine()).get_state();
   }
 
+  // True before the initialization too.
+  [[nodiscard]] bool needs_directory() const {
+    return std::ranges::all_of(membership_.get_cluster_record().directory_voters(), [&](const proto::ServerRef& voter) {
+      return membership_.is_forgotten(ServerId{voter.server_id()});
+    });
+  }
+
   Reply<proto::ReserveInitRequest> reserve_initialization(proto::ReserveInitRequest request) {
     const TimePoint now = runtime_.get_time();
-    if (!is_creating_ && (reserved_cluster_id_ == 0 || reserved_cluster_id_ == request.cluster_id() ||
+    if (!is_creating_ && (reserved_attempt_id_ == 0 || reserved_attempt_id_ == request.attempt_id() ||
                           now >= reservation_time_ + kReservationDuration)) {
-      reserved_cluster_id_ = request.is_release() ? 0 : request.cluster_id();
+      reserved_attempt_id_ = request.is_release() ? 0 : request.attempt_id();
       reservation_time_ = now;
     }
     proto::ReserveInitRequest::Response response;
     *response.mutable_cluster() = membership_.get_cluster_record();
-    response.set_reserved_cluster_id(reserved_cluster_id_);
+    response.set_is_directory_lost(needs_directory());
+    response.set_reserved_attempt_id(reserved_attempt_id_);
     response.mutable_peer_addresses()->Assign(join_addresses_.begin(), join_addresses_.end());
     for (const proto::ServerRecord& record : membership_.sample_candidates({.count = kReservedPeerCount})) {
       response.add_peer_addresses(record.server().address());
@@ -167,19 +173,20 @@ class Service final : public DirectoryService {
   }
 
   Reply<proto::CreateDirectoryRequest> create_directory(proto::CreateDirectoryRequest request) {
-    if (membership_.get_cluster_record().cluster_id() == 0) {
-      if (is_creating_ || request.cluster_id() == 0 || reserved_cluster_id_ != request.cluster_id() ||
+    proto::CreateDirectoryRequest::Response response;
+    response.set_is_new(needs_directory());
+    if (response.is_new()) {
+      if (is_creating_ || request.attempt_id() == 0 || reserved_attempt_id_ != request.attempt_id() ||
           runtime_.get_time() > reservation_time_ + kMaxCreationDelay) {
         co_return absl::AbortedError("the reservation for this initialization has ended");
       }
       is_creating_ = true;
       const absl::Cleanup finish_creation = [this] { is_creating_ = false; };
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await host_.create_group(consensus::GroupId{request.cluster_id()},
-                                                             consensus::GroupKind::kDirectory, "", {}));
+      const consensus::GroupId group_id = get_next_group_id(membership_.get_cluster_record(), request.attempt_id());
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await host_.create_group(group_id, consensus::GroupKind::kDirectory, "", {}));
     }
     // A server that lost its cluster identifier in a crash could join another cluster.
     FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_.wait_for_cluster_save());
-    proto::CreateDirectoryRequest::Response response;
     *response.mutable_cluster() = membership_.get_cluster_record();
     co_return response;
   }
@@ -194,7 +201,7 @@ class Service final : public DirectoryService {
   membership::Membership& membership_;
   consensus::GroupHost& host_;
   std::vector<Address> join_addresses_;
-  uint64_t reserved_cluster_id_ = 0;
+  uint64_t reserved_attempt_id_ = 0;
   TimePoint reservation_time_;
   bool is_creating_ = false;
   std::vector<rpc::Registration> registrations_;

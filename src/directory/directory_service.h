@@ -8,7 +8,7 @@
 namespace fedpool::directory {
 
 // The part of the directory that runs on every server: it serves cluster initialization, and the directory's methods
-// while this server is one of its voters. The number of its group is the cluster identifier.
+// while this server is one of its voters.
 class DirectoryService {
  public:
   virtual ~DirectoryService() = default;

@@ -160,6 +160,15 @@ TEST_F(GroupHostTest, VoterWithFullMetadataStoreIsReplaced) {
   EXPECT_FALSE(is_voter(voter));
 }
 
+TEST_F(GroupHostTest, RefusesCommandThatWouldFillMetadataStore) {
+  create_group(5, 5);
+  for (TestServer& server : servers) server.metadata.set_capacity_bytes(256 * kKiB);
+  EXPECT_THAT(simulation.run_task(get_group().propose_command(std::string(200 * kKiB, 'x'))),
+              has_error(absl::StatusCode::kResourceExhausted, "metadata"));
+  append_text("b");
+  expect_replicas(5, "ab");
+}
+
 TEST_F(GroupHostTest, RecoversFromPowerLossWithOneDeadVoterAndOneOldDisk) {
   create_group(5, 5);
   const auto old_entries = servers[0].metadata.get_entries();

@@ -122,6 +122,22 @@ TEST_F(DirectoryTest, KeepsPoolsWhileEveryOriginalVoterFailsInTurn) {
   EXPECT_TRUE(std::ranges::is_sorted(names));
 }
 
+TEST_F(DirectoryTest, InitRecreatesDirectoryAfterAllVotersAreRemoved) {
+  const proto::ClusterRecord cluster = run_init();
+  for (const proto::ServerRef& voter : cluster.directory_voters()) get_server(voter).crash_process();
+  TestServer& survivor = *std::ranges::find_if(servers, [](auto& server) { return server.process.is_running(); });
+  DirectoryClient survivor_client(client_process, *client_endpoint, {survivor.reference.address()});
+  EXPECT_THAT(simulation.run_task(survivor_client.list_pools()), has_error(StatusCode::kUnavailable));
+  EXPECT_FALSE(simulation.run_task(start_init({survivor.reference.address()})).value().is_new);
+
+  for (const auto& voter : cluster.directory_voters()) survivor.membership->forget_server(ServerId{voter.server_id()});
+  simulation.advance_time(10s);
+  const InitResult result = simulation.run_task(start_init({survivor.reference.address()})).value();
+  EXPECT_TRUE(result.is_new);
+  EXPECT_EQ(result.cluster.cluster_id(), cluster.cluster_id());
+  EXPECT_OK(simulation.run_task(survivor_client.unregister_pool(PoolId{1})));
+}
+
 TEST_F(DirectoryTest, FetchesNewestLayoutWhileManagerIsSilent) {
   run_init();
   ASSERT_OK(simulation.run_task(register_pool(1, "db", {9, 10, 11})));

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "admin/admin_client.h"
+#include "model_server.h"
+
+namespace fedpool::scale {
+
+inline constexpr uint64_t kTB = 1'000'000'000'000;
+
+struct FleetOptions {
+  uint64_t seed = 1;
+  size_t thread_count = std::thread::hardware_concurrency();
+  size_t server_count = 18'000;
+  size_t rack_size = 400;
+  double sold_fraction = 0.8;
+  bool has_uniform_racks = false;  // One generation per rack.
+};
+
+// A pool as its manager sees it.
+struct PoolView {
+  ModelServer* manager = nullptr;
+  uint64_t term = 0;
+  proto::PoolStatus status;
+};
+
+using PoolViews = std::map<std::string, PoolView>;
+using ServerSet = std::set<size_t>;  // Node indices.
+
+// Servers of five generations, and two pools for every nine servers.
+class Fleet {
+ public:
+  explicit Fleet(const FleetOptions& options);
+
+  // Returns once every server knows the size of the fleet and the directory.
+  void start_servers();
+  // Returns the errors of the pools that were refused.
+  std::vector<std::string> create_pools();
+
+  ModelServer& add_server(size_t rack_index);
+  void start_server(ModelServer& server) { server.start_process(join_addresses_); }
+  void drain_server(const ModelServer& server);
+
+  // Returns false after `timeout` of simulated time.
+  [[nodiscard]] bool wait_until(absl::FunctionRef<bool()> predicate, Duration timeout, Duration poll_interval = 1s);
+  // Omits the pools that have no running manager.
+  PoolViews inspect_pools();
+  // Whether every pool is healthy, at rest, and has no member or voter on a server that is not serving.
+  [[nodiscard]] bool are_pools_settled(const PoolViews& pools) const;
+
+  ParallelSimulation& get_simulation() { return simulation_; }
+  std::deque<ModelServer>& get_servers() { return servers_; }
+  [[nodiscard]] size_t get_pool_count() const { return pool_count_; }
+  [[nodiscard]] size_t get_rack_count() const { return divide_rounding_up(options_.server_count, options_.rack_size); }
+
+ private:
+  std::vector<proto::PoolTarget> draw_targets();
+  // Runs `function` on the first server, which no scenario stops.
+  void run_as_operator(const std::function<Task<>(Runtime&, admin::AdminClient&)>& function);
+
+  FleetOptions options_;
+  ParallelSimulation simulation_;
+  std::deque<ModelServer> servers_;
+  std::vector<Address> join_addresses_;
+  size_t pool_count_ = 0;
+};
+
+// Returns the servers that are a member, standby or voter of the pool.
+ServerSet list_pool_servers(const proto::PoolStatus& status);
+
+}  // namespace fedpool::scale

@@ -1,0 +1,46 @@
+#include <CLI/CLI.hpp>
+#include <cstdio>
+
+#include "base/log.h"
+#include "scenarios.h"
+
+int main(int argc, char** argv) {
+  namespace scale = fedpool::scale;
+  scale::FleetOptions options;
+  int churn_seconds = 0;
+  bool fails_rack = true;
+  bool pauses_manager = false;
+  bool ignores_targets = false;
+  CLI::App app("Runs the production control plane on a simulated fleet, with data modelled by its size");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", options.seed);
+  app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 1024));
+  app.add_option("--servers", options.server_count)->check(CLI::Range(100, 1'000'000));
+  app.add_option("--rack-size", options.rack_size)->check(CLI::Range(1, 4096));
+  app.add_option("--sold", options.sold_fraction, "Sold fraction of capacity and IOPS")->check(CLI::Range(0.01, 0.95));
+  app.add_flag("--uniform-racks", options.has_uniform_racks, "One hardware generation per rack");
+  app.add_flag("!--no-rack-failure", fails_rack);
+  app.add_flag("--manager-pause", pauses_manager, "Pause a manager halfway through a 2 TB move");
+  app.add_option("--churn-seconds", churn_seconds, "Duration of 30 server events an hour")
+      ->check(CLI::NonNegativeNumber);
+  app.add_flag("--no-targets", ignores_targets, "Fail only on a violation, not on a missed target");
+  app.callback([&] {
+    if (options.server_count < 5 * options.rack_size)
+      throw CLI::ValidationError("--servers must fill at least 5 racks of --rack-size");
+  });
+  CLI11_PARSE(app, argc, argv);
+
+  fedpool::set_log_level(fedpool::LogLevel::kOff);
+  const auto start_time = std::chrono::steady_clock::now();
+  scale::Fleet fleet(options);
+  scale::Report report;
+  const size_t copyset_count = scale::run_setup(fleet, report);
+  if (fails_rack) scale::run_rack_failure(fleet, report);
+  if (pauses_manager) scale::run_manager_pause(fleet, report);
+  if (churn_seconds > 0) scale::run_churn(fleet, std::chrono::seconds(churn_seconds), copyset_count, report);
+  report.add_figure("simulated_s", fedpool::to_seconds(fleet.get_simulation().get_time().time_since_epoch()));
+  report.add_figure("wall_s", fedpool::to_seconds(std::chrono::steady_clock::now() - start_time));
+  const bool has_passed = report.print_summary(ignores_targets);
+  std::fflush(stdout);
+  std::_Exit(has_passed ? 0 : 1);  // Destroying a large fleet would take a minute.
+}

@@ -1,0 +1,146 @@
+#include "measurements.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+
+namespace fedpool::scale {
+namespace {
+
+struct GrantedAmounts {
+  double bytes = 0;
+  double iops = 0;
+};
+
+GrantedAmounts sum_replica_grants(const ModelServer& server) {
+  GrantedAmounts sum;
+  for (const auto& [grant_id, grant] : server.instance->get_ledger().get_grants()) {
+    if (grant.is_standby()) continue;
+    sum.bytes += static_cast<double>(grant.capacity_bytes());
+    sum.iops += grant.iops();
+  }
+  return sum;
+}
+
+void report_sold_fractions(Fleet& fleet, Report& report) {
+  GrantedAmounts granted;
+  GrantedAmounts installed;
+  for (const ModelServer& server : fleet.get_servers()) {
+    const GrantedAmounts sum = sum_replica_grants(server);
+    granted = {granted.bytes + sum.bytes, granted.iops + sum.iops};
+    installed.bytes += static_cast<double>(server.generation.capacity_bytes);
+    installed.iops += server.generation.profile.iops;
+  }
+  report.add_figure("sold_capacity_fraction", granted.bytes / installed.bytes);
+  report.add_figure("sold_iops_fraction", granted.iops / installed.iops);
+}
+
+}  // namespace
+
+void Report::add_figure(const std::string& name, double value) {
+  figures_.push_back(fmt::format("{}={:.6g}", name, value));
+  fmt::print(stderr, "measured {}\n", figures_.back());
+}
+
+void Report::add_target(const std::string& name, double value, double limit) {
+  add_figure(name, value);
+  if (value > limit) misses_.push_back(fmt::format("{} exceeds {}", figures_.back(), limit));
+}
+
+void Report::add_violation(const std::string& description) { violations_.push_back(description); }
+
+void Report::add_distribution(const std::string& name, const std::vector<double>& values) {
+  add_figure(name + "_mean", std::reduce(values.begin(), values.end()) / static_cast<double>(values.size()));
+  add_figure(name + "_max", std::ranges::max(values));
+}
+
+bool Report::print_summary(bool ignores_targets) const {
+  for (const std::string& figure : figures_) fmt::print("{}\n", figure);
+  for (const std::string& miss : misses_) fmt::print("MISSED {}\n", miss);
+  for (const std::string& violation : violations_) fmt::print("VIOLATION {}\n", violation);
+  fmt::print("{} missed targets, {} violations\n", misses_.size(), violations_.size());
+  return violations_.empty() && (ignores_targets || misses_.empty());
+}
+
+CostMeter::CostMeter(Fleet& fleet) : fleet_(fleet), start_time_(fleet.get_simulation().get_time()) {
+  for (const ModelServer& server : fleet.get_servers()) {
+    start_counters_.push_back(server.get_counters());
+    if (server.is_serving()) take_peer_count(*server.endpoint);
+  }
+}
+
+void CostMeter::report_costs(const std::string& prefix, Report& report) const {
+  const double seconds = to_seconds(fleet_.get_simulation().get_time() - start_time_);
+  std::map<std::string, std::vector<double>> values_by_name;
+  for (size_t index = 0; index < start_counters_.size(); ++index) {
+    const ModelServer& server = fleet_.get_servers()[index];
+    if (!server.is_serving()) continue;
+    const NodeCounters& end = server.get_counters();
+    const NodeCounters& start = start_counters_[index];
+    values_by_name["messages_per_s"].push_back(static_cast<double>(end.message_count - start.message_count) / seconds);
+    values_by_name["bytes_per_s"].push_back(static_cast<double>(end.byte_count - start.byte_count) / seconds);
+    values_by_name["core_percent"].push_back(100 * to_seconds(end.host_time - start.host_time) / seconds);
+    values_by_name["peers"].push_back(static_cast<double>(take_peer_count(*server.endpoint)));
+    values_by_name["metadata_kib"].push_back(static_cast<double>(server.disk.metadata_bytes) / kKiB);
+  }
+  for (const auto& [name, values] : values_by_name) report.add_distribution(fmt::format("{}_{}", prefix, name), values);
+}
+
+size_t report_placement(Fleet& fleet, const PoolViews& pools, Report& report) {
+  std::set<ServerSet> copysets;
+  std::map<std::string, std::vector<double>> values_by_name;
+  for (const auto& [name, pool] : pools) {
+    const proto::PoolLayout layout = *pool.manager->instance->get_pool_layout(PoolId{pool.status.pool_id()});
+    for (const proto::ShardConfig& shard : layout.shards()) {
+      ServerSet copyset;
+      for (const proto::ShardMember& replica : shard.replicas())
+        copyset.insert(Node::parse_index(replica.server().name()));
+      copysets.insert(std::move(copyset));
+    }
+    const ServerSet servers = list_pool_servers(pool.status);
+    std::set<size_t> racks;
+    for (const size_t index : servers) racks.insert(fleet.get_servers()[index].rack_index);
+    values_by_name["pool_tb"].push_back(static_cast<double>(pool.status.target().capacity_bytes()) / kTB);
+    values_by_name["pool_shards"].push_back(layout.shards_size());
+    values_by_name["pool_servers"].push_back(static_cast<double>(servers.size()));
+    values_by_name["pool_racks"].push_back(static_cast<double>(racks.size()));
+  }
+  report.add_figure("pools", static_cast<double>(pools.size()));
+  report_sold_fractions(fleet, report);
+  for (const auto& [name, values] : values_by_name) report.add_distribution(name, values);
+  report.add_figure("copysets", static_cast<double>(copysets.size()));
+  return copysets.size();
+}
+
+void check_ledgers(Fleet& fleet, Report& report) {
+  std::mutex mutex;
+  fleet.get_simulation().run_on_threads(fleet.get_servers().size(), [&](size_t index) {
+    const ModelServer& server = fleet.get_servers()[index];
+    if (!server.instance) return;
+    const GrantedAmounts sum = sum_replica_grants(server);
+    if (sum.bytes <= static_cast<double>(server.generation.capacity_bytes) &&
+        sum.iops <= server.generation.profile.iops)
+      return;
+    const std::scoped_lock lock(mutex);
+    report.add_violation(server.get_name() + " is overcommitted");
+  });
+}
+
+proto::PoolCounters subtract_counters(const PoolViews& after, const PoolViews& before) {
+  proto::PoolCounters sum;
+  for (const auto& [name, pool] : after) {
+    const proto::PoolCounters& end = pool.status.counters();
+    const auto add_increase = [&, &start = before.at(name).status.counters()](auto field) {
+      return (sum.*field)() + (end.*field)() - (start.*field)();
+    };
+    sum.set_started_move_count(add_increase(&proto::PoolCounters::started_move_count));
+    sum.set_completed_move_count(add_increase(&proto::PoolCounters::completed_move_count));
+    sum.set_moved_bytes(add_increase(&proto::PoolCounters::moved_bytes));
+    sum.set_rejected_award_count(add_increase(&proto::PoolCounters::rejected_award_count));
+    sum.set_unused_grant_count(add_increase(&proto::PoolCounters::unused_grant_count));
+    sum.set_max_repair_grant_ms(std::max(sum.max_repair_grant_ms(), end.max_repair_grant_ms()));
+  }
+  return sum;
+}
+
+}  // namespace fedpool::scale

@@ -1,0 +1,80 @@
+#include "base/check.h"
+#include "model_server.h"
+#include "runtime/condition.h"
+#include "store/geometry.h"
+
+namespace fedpool::scale {
+namespace {
+
+using namespace store;
+
+// Has the metadata map of a store. A commit is durable at once, and returns after one device write.
+class ModelStore final : public Store {
+ public:
+  explicit ModelStore(ModelServer& server)
+      : server_(server), disk_(server.disk), is_newly_formatted_(disk_.server_id == ServerId{}) {
+    if (is_newly_formatted_) disk_.server_id = server.get_random().draw_id<ServerId>();
+  }
+
+  Task<Status> commit_metadata(std::vector<MetadataChange> changes) override {
+    uint64_t written_bytes = 0;
+    for (MetadataChange& change : changes) {
+      if (const auto entry = disk_.metadata.extract(change.key)) {
+        disk_.metadata_bytes -= entry.key().size() + entry.mapped().size();
+      }
+      if (!change.value) continue;
+      written_bytes += change.key.size() + change.value->size();
+      disk_.metadata.emplace(std::move(change.key), *std::move(change.value));
+    }
+    disk_.metadata_bytes += written_bytes;
+    FEDPOOL_CHECK(disk_.metadata_bytes <= get_metadata_capacity_bytes(), "the metadata of {} is full",
+                  server_.get_name());
+    const DeviceProfile& profile = server_.generation.profile;
+    idle_time_ = std::max(idle_time_, server_.get_time()) + profile.get_service_time(written_bytes);
+    co_await sleep_until(server_, idle_time_ + profile.latency);
+    co_return absl::OkStatus();
+  }
+
+  [[nodiscard]] std::optional<std::string> get_metadata(std::string_view key) const override {
+    const auto entry = disk_.metadata.find(key);
+    return entry == disk_.metadata.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  [[nodiscard]] std::vector<std::pair<std::string, std::string>> list_metadata(std::string_view prefix) const override {
+    const auto first = disk_.metadata.lower_bound(prefix);
+    return {first,
+            std::find_if(first, disk_.metadata.end(), [&](auto& entry) { return !entry.first.starts_with(prefix); })};
+  }
+
+  [[nodiscard]] uint64_t get_metadata_capacity_bytes() const override {
+    return compute_geometry(get_capacity_bytes()).metadata_capacity_bytes;
+  }
+  [[nodiscard]] uint64_t get_metadata_used_bytes() const override { return disk_.metadata_bytes; }
+  [[nodiscard]] ServerId get_server_id() const override { return disk_.server_id; }
+  [[nodiscard]] bool is_newly_formatted() const override { return is_newly_formatted_; }
+  [[nodiscard]] uint64_t get_capacity_bytes() const override { return server_.generation.capacity_bytes; }
+  [[nodiscard]] uint64_t get_used_bytes() const override { return 0; }
+
+  // Only the production replica host calls the remaining methods.
+  [[nodiscard]] uint64_t get_used_bytes(GrantId) const override { std::abort(); }
+  Task<Status> write_blocks(BlockWrite) override { std::abort(); }
+  Task<Result<BlockData>> read_blocks(ObjectId, BlockRange) override { std::abort(); }
+  [[nodiscard]] ExtentList list_extents(ObjectId, BlockRange, VersionRange, size_t) const override { std::abort(); }
+  [[nodiscard]] uint64_t get_digest(ObjectId, BlockRange) const override { std::abort(); }
+  [[nodiscard]] Version get_watermark(ObjectId) const override { std::abort(); }
+  Task<Status> discard_blocks(ObjectId, Version) override { std::abort(); }
+  [[nodiscard]] std::vector<GrantId> list_grants() const override { std::abort(); }
+  [[nodiscard]] std::vector<VolumeId> list_volumes(GrantId) const override { std::abort(); }
+
+ private:
+  ModelServer& server_;
+  ModelDisk& disk_;
+  bool is_newly_formatted_;
+  TimePoint idle_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> make_model_store(ModelServer& server) { return std::make_unique<ModelStore>(server); }
+
+}  // namespace fedpool::scale

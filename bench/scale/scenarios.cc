@@ -1,0 +1,261 @@
+#include "scenarios.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+
+namespace fedpool::scale {
+namespace {
+
+constexpr Duration kSettleTimeout = 2h;
+constexpr Duration kProgressInterval = 60s;
+// Covers the longest period of any routine message.
+constexpr Duration kIdleDuration = 30s;
+constexpr Duration kDetectionDuration = 10s;
+constexpr Duration kEventInterval = 2min;
+constexpr double kAnnualFailureRate = 0.02;
+
+double divide_counts(uint64_t dividend, uint64_t divisor) {
+  return static_cast<double>(dividend) / static_cast<double>(std::max<uint64_t>(1, divisor));
+}
+
+double get_seconds_since(Fleet& fleet, TimePoint start_time) {
+  return to_seconds(fleet.get_simulation().get_time() - start_time);
+}
+
+void print_progress(Fleet& fleet, const PoolViews& pools) {
+  uint64_t move_count = 0;
+  std::vector<std::string> problems;
+  for (const auto& [name, pool] : pools) {
+    move_count += pool.status.move_count();
+    if (!pool.status.reasons().empty())
+      problems.push_back(fmt::format("{}: {}", name, fmt::join(pool.status.reasons(), "; ")));
+  }
+  fmt::print(stderr, "time={:.0f}s managers={} moves={} degraded={} {:.300}\n", get_seconds_since(fleet, {}),
+             pools.size(), move_count, problems.size(), problems.empty() ? "" : problems.front());
+}
+
+// Calls `observe_pools` at each poll, and stops only once it returns true.
+PoolViews wait_until_settled(
+    Fleet& fleet, Report& report,
+    absl::FunctionRef<bool(const PoolViews&)> observe_pools = [](const PoolViews&) { return true; }) {
+  PoolViews pools;
+  TimePoint progress_time = fleet.get_simulation().get_time();
+  const auto is_settled = [&] {
+    pools = fleet.inspect_pools();
+    check_ledgers(fleet, report);
+    if (fleet.get_simulation().get_time() >= progress_time) {
+      print_progress(fleet, pools);
+      progress_time += kProgressInterval;
+    }
+    return observe_pools(pools) && fleet.are_pools_settled(pools);
+  };
+  FEDPOOL_CHECK(fleet.wait_until(is_settled, kSettleTimeout, 5s), "the pools have not settled");
+  return pools;
+}
+
+struct Holdings {
+  uint64_t replica_count = 0;
+  uint64_t byte_count = 0;
+};
+
+// A zero `pool_id` selects every pool.
+Holdings sum_holdings(Fleet& fleet, const ServerSet& servers, uint64_t pool_id = 0) {
+  Holdings sum;
+  for (const size_t index : servers) {
+    for (const auto& [grant_id, grant] : fleet.get_servers()[index].instance->get_ledger().get_grants()) {
+      if (grant.is_standby() || (pool_id != 0 && grant.pool_id() != pool_id)) continue;
+      sum = {sum.replica_count + 1, sum.byte_count + grant.capacity_bytes()};
+    }
+  }
+  return sum;
+}
+
+bool uses_any_server(const PoolView& pool, const ServerSet& servers) {
+  return std::ranges::any_of(list_pool_servers(pool.status), [&](size_t index) { return servers.contains(index); });
+}
+
+void report_bystanders(const PoolViews& before, const PoolViews& after, const ServerSet& failed_servers,
+                       Report& report) {
+  double touched_count = 0;
+  double election_count = 0;
+  double move_count = 0;
+  for (const auto& [name, pool] : before) {
+    if (uses_any_server(pool, failed_servers)) {
+      ++touched_count;
+      continue;
+    }
+    election_count += static_cast<double>(after.at(name).term - pool.term);
+    move_count += static_cast<double>(after.at(name).status.counters().started_move_count() -
+                                      pool.status.counters().started_move_count());
+  }
+  report.add_figure("rack_pools_touched", touched_count);
+  report.add_target("rack_bystander_elections", election_count, 0);
+  report.add_target("rack_bystander_moves", move_count, 0);
+}
+
+// Returns the time in which the servers could read and write `byte_count` bytes if all took equal part.
+double compute_repair_bound_seconds(Fleet& fleet, uint64_t byte_count) {
+  double bandwidth = 0;
+  for (const ModelServer& server : fleet.get_servers())
+    bandwidth += server.is_serving() ? server.generation.get_repair_bandwidth() : 0;
+  return 2 * static_cast<double>(byte_count) / bandwidth;
+}
+
+ModelServer& draw_active_server(Fleet& fleet) {
+  while (true) {
+    auto& servers = fleet.get_servers();
+    ModelServer& server = servers[1 + fleet.get_simulation().get_random().draw_below(servers.size() - 1)];
+    if (server.is_serving() && !server.instance->get_ledger().is_draining()) return server;
+  }
+}
+
+}  // namespace
+
+size_t run_setup(Fleet& fleet, Report& report) {
+  report.add_figure("servers", static_cast<double>(fleet.get_servers().size()));
+  fleet.start_servers();
+  report.add_figure("fleet_ready_s", get_seconds_since(fleet, {}));
+
+  const TimePoint start_time = fleet.get_simulation().get_time();
+  const std::vector<std::string> errors = fleet.create_pools();
+  report.add_target(
+      "creation_s_per_4000_pools",
+      get_seconds_since(fleet, start_time) * divide_counts(4000, std::max<size_t>(4000, fleet.get_pool_count())), 60);
+  report.add_target("refused_pools", static_cast<double>(errors.size()), 0);
+  for (const std::string& error : errors) fmt::print(stderr, "refused {}\n", error);
+
+  const size_t copyset_count = report_placement(fleet, wait_until_settled(fleet, report), report);
+  fleet.get_simulation().advance_time(kDetectionDuration);
+  const CostMeter meter(fleet);
+  fleet.get_simulation().advance_time(kIdleDuration);
+  meter.report_costs("idle", report);
+  return copyset_count;
+}
+
+void run_rack_failure(Fleet& fleet, Report& report) {
+  const PoolViews before = wait_until_settled(fleet, report);
+  ServerSet rack;
+  for (const ModelServer& server : fleet.get_servers()) {
+    if (server.rack_index == fleet.get_rack_count() - 1 && server.is_serving()) rack.insert(server.get_index());
+  }
+  const Holdings lost = sum_holdings(fleet, rack);
+  const TimePoint start_time = fleet.get_simulation().get_time();
+  for (const size_t index : rack) fleet.get_servers()[index].cut_power();
+  const CostMeter detection_meter(fleet);
+  fleet.get_simulation().advance_time(kDetectionDuration);
+  detection_meter.report_costs("rack_first_10s", report);
+
+  const CostMeter repair_meter(fleet);
+  std::optional<double> granted_seconds;
+  const PoolViews after = wait_until_settled(fleet, report, [&](const PoolViews& pools) {
+    if (!granted_seconds && subtract_counters(pools, before).started_move_count() >= lost.replica_count) {
+      granted_seconds = get_seconds_since(fleet, start_time);
+    }
+    return true;
+  });
+  repair_meter.report_costs("rack_repair", report);
+  const proto::PoolCounters counters = subtract_counters(after, before);
+  report_bystanders(before, after, rack, report);
+  report.add_figure("rack_lost_replicas", static_cast<double>(lost.replica_count));
+  report.add_figure("rack_lost_tb", divide_counts(lost.byte_count, kTB));
+  report.add_target("rack_decision_to_grant_s", divide_counts(counters.max_repair_grant_ms(), 1000), 5);
+  report.add_target("rack_rejected_awards_per_replica",
+                    divide_counts(counters.rejected_award_count(), lost.replica_count), 0.2);
+  report.add_target("rack_unused_grant_fraction", divide_counts(counters.unused_grant_count(), lost.replica_count),
+                    0.01);
+  report.add_target("rack_moves_per_lost_replica", divide_counts(counters.completed_move_count(), lost.replica_count),
+                    1);
+  report.add_target("rack_moved_per_lost_byte", divide_counts(counters.moved_bytes(), lost.byte_count), 1.1);
+  report.add_figure("rack_fault_to_last_grant_s", granted_seconds.value_or(NAN));
+  report.add_figure("rack_fault_to_redundancy_s", get_seconds_since(fleet, start_time));
+  report.add_figure("rack_idle_device_bound_s", compute_repair_bound_seconds(fleet, lost.byte_count));
+}
+
+void run_manager_pause(Fleet& fleet, Report& report) {
+  const PoolViews before = wait_until_settled(fleet, report);
+  const auto& [name, largest] = *std::ranges::max_element(
+      before, {}, [](const auto& entry) { return entry.second.status.target().capacity_bytes(); });
+  const uint64_t pool_id = largest.status.pool_id();
+  ServerSet drained;
+  for (const std::string& member : largest.status.members()) {
+    const size_t index = Node::parse_index(member);
+    if (index != largest.manager->get_index() && sum_holdings(fleet, drained, pool_id).byte_count < 2 * kTB)
+      drained.insert(index);
+  }
+  const uint64_t move_bytes = sum_holdings(fleet, drained, pool_id).byte_count;
+  const TimePoint start_time = fleet.get_simulation().get_time();
+  for (const size_t index : drained) fleet.drain_server(fleet.get_servers()[index]);
+  const auto is_half_moved = [&] { return 2 * sum_holdings(fleet, drained, pool_id).byte_count <= move_bytes; };
+  FEDPOOL_CHECK(fleet.wait_until(is_half_moved, kSettleTimeout), "the drain makes no progress");
+
+  ModelServer& manager = *fleet.inspect_pools().at(name).manager;
+  const TimePoint pause_time = fleet.get_simulation().get_time();
+  manager.set_state(Node::State::kPaused);
+  FEDPOOL_CHECK(fleet.wait_until([&] { return fleet.inspect_pools().contains(name); }, 1min, 100ms),
+                "no manager was elected");
+  report.add_target("pause_failover_s", get_seconds_since(fleet, pause_time), 2);
+  fleet.get_simulation().advance_time(1min);
+  manager.set_state(Node::State::kRunning);
+
+  const PoolViews after = wait_until_settled(
+      fleet, report, [&](const PoolViews&) { return sum_holdings(fleet, drained).replica_count == 0; });
+  const uint64_t moved_bytes = after.at(name).status.counters().moved_bytes() - largest.status.counters().moved_bytes();
+  report.add_figure("pause_move_tb", divide_counts(move_bytes, kTB));
+  report.add_target("pause_moved_per_drained_byte", divide_counts(moved_bytes, move_bytes), 1);
+  report.add_figure("pause_drain_s", get_seconds_since(fleet, start_time));
+}
+
+void run_churn(Fleet& fleet, Duration duration, size_t copyset_count, Report& report) {
+  enum class Event { kRestart, kPause, kFailure, kDrain, kArrival };
+  using enum Event;
+  constexpr std::array kEvents = {kFailure, kRestart, kPause,   kDrain, kRestart,
+                                  kPause,   kArrival, kRestart, kPause, kRestart};
+  ParallelSimulation& simulation = fleet.get_simulation();
+  const PoolViews before = wait_until_settled(fleet, report);
+  uint64_t lost_bytes = 0;
+  std::map<size_t, TimePoint> failure_times;
+  std::vector<double> repair_seconds;
+  const auto observe_repairs = [&](const PoolViews& pools) {
+    std::erase_if(failure_times, [&](const auto& failure) {
+      if (std::ranges::any_of(pools, [&](const auto& entry) { return uses_any_server(entry.second, {failure.first}); }))
+        return false;
+      repair_seconds.push_back(get_seconds_since(fleet, failure.second));
+      return true;
+    });
+    return failure_times.empty();
+  };
+  for (int64_t event_index = 0; event_index * kEventInterval < duration; ++event_index) {
+    const TimePoint next_event_time = simulation.get_time() + kEventInterval;
+    const Event event = kEvents[event_index % kEvents.size()];
+    ModelServer& server = draw_active_server(fleet);
+    if (event == kFailure || event == kDrain) lost_bytes += sum_holdings(fleet, {server.get_index()}).byte_count;
+    if (event == kFailure) failure_times[server.get_index()] = simulation.get_time();
+    if (event == kFailure || event == kRestart) server.cut_power();
+    if (event == kPause) server.set_state(Node::State::kPaused);
+    if (event == kDrain) fleet.drain_server(server);
+    if (event == kArrival) fleet.start_server(fleet.add_server(server.rack_index));
+    simulation.advance_time(simulation.get_random().add_jitter(event == kRestart ? 40s : 10s));
+    if (event == kRestart) fleet.start_server(server);
+    if (event == kPause) server.set_state(Node::State::kRunning);
+    while (simulation.get_time() < next_event_time) {
+      if (!failure_times.empty()) observe_repairs(fleet.inspect_pools());
+      check_ledgers(fleet, report);
+      simulation.advance_time(std::min<Duration>(10s, next_event_time - simulation.get_time()));
+    }
+    print_progress(fleet, fleet.inspect_pools());
+  }
+  const PoolViews after = wait_until_settled(fleet, report, observe_repairs);
+  uint64_t election_count = 0;
+  for (const auto& [name, pool] : after) election_count += pool.term - before.at(name).term;
+  report.add_figure("churn_elections", static_cast<double>(election_count));
+  report.add_figure("churn_failed_or_drained_tb", divide_counts(lost_bytes, kTB));
+  report.add_figure("churn_moved_tb", divide_counts(subtract_counters(after, before).moved_bytes(), kTB));
+  report.add_distribution("churn_server_repair_s", repair_seconds);
+  // A copyset is lost if one of its three servers fails while both others are under repair.
+  const double repair_probability = kAnnualFailureRate * std::ranges::max(repair_seconds) / to_seconds(8766h);
+  report.add_figure("annual_loss_probability", static_cast<double>(copyset_count) * 3 * kAnnualFailureRate *
+                                                   repair_probability * repair_probability);
+}
+
+}  // namespace fedpool::scale

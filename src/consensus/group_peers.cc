@@ -2,12 +2,13 @@
 
 namespace fedpool::consensus {
 
-void GroupPeers::set_watched_servers(const std::vector<proto::ServerRef>& servers) {
+void GroupPeers::set_watched_servers(const std::vector<proto::ServerRef>& servers, ServerId urgent_id) {
   auto previous_watches = std::exchange(watches_, {});
   for (const proto::ServerRef& server : servers) {
     watches_.insert(previous_watches.extract(get_server_id(server)));
     std::unique_ptr<PeerWatch>& watch = watches_[get_server_id(server)];
     if (!watch) watch = monitor_.watch_peer(server, listener_);
+    watch->set_urgent(get_server_id(server) == urgent_id);
   }
 }
 

@@ -16,7 +16,7 @@ class GroupPeers final : public FailureDetector {
   GroupPeers(PeerMonitor& monitor, const membership::Membership& membership, std::function<void()> listener)
       : monitor_(monitor), membership_(membership), listener_(std::move(listener)) {}
 
-  void set_watched_servers(const std::vector<proto::ServerRef>& servers);
+  void set_watched_servers(const std::vector<proto::ServerRef>& servers, ServerId urgent_id);
   // Returns nullptr if the server is not watched.
   [[nodiscard]] const PeerState* find_state(ServerId server_id) const;
   [[nodiscard]] const proto::ServerRef& get_current_reference(const proto::ServerRef& server) const;

@@ -211,7 +211,7 @@ void GroupReplica::update_watches() {
   }
   add_servers(node_.get_requested_voters());
   if (maintainer_) add_servers(maintainer_->get_preferred_servers());
-  peers_.set_watched_servers(servers);
+  peers_.set_watched_servers(servers, node_.get_leader() ? get_server_id(*node_.get_leader()) : ServerId{});
 }
 
 void GroupReplica::apply_committed_entries() {

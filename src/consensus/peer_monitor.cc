@@ -1,5 +1,6 @@
 #include "consensus/peer_monitor.h"
 
+#include <bit>
 #include <map>
 #include <utility>
 
@@ -19,6 +20,8 @@ constexpr uint32_t kMaxMissedTickCount = 3;
 constexpr uint32_t kLongSilenceTickCount = 25;
 // Also the interval at which a peer whose heartbeats arrive is checked for reachability in the other direction.
 constexpr uint32_t kSlowHeartbeatTickCount = 8;
+constexpr size_t kRoutineHeartbeatsPerTick = 8;
+constexpr uint64_t kMaxRoutineTickCount = 4;
 constexpr Duration kHeartbeatTimeout = 2s;
 constexpr Duration kMaxLocateInterval = 8s;
 
@@ -28,11 +31,14 @@ class Watch final : public PeerWatch, public ListHook {
       : state_(state), timer_(scheduler, listener ? std::move(listener) : [] {}) {}
 
   [[nodiscard]] const PeerState& get_state() const override { return state_; }
+  void set_urgent(bool is_urgent) override { is_urgent_ = is_urgent; }
+  [[nodiscard]] bool is_urgent() const { return is_urgent_; }
   void notify_listener() { timer_.post(); }
 
  private:
   const PeerState& state_;
   Timer timer_;
+  bool is_urgent_ = false;
 };
 
 struct Peer {
@@ -95,7 +101,13 @@ class HeartbeatMonitor final : public PeerMonitor {
   void handle_tick() {
     std::erase_if(peers_, [](const auto& entry) { return entry.second.watches.empty(); });
     const bool is_slow_tick = ++tick_count_ % kSlowHeartbeatTickCount == 0;
+    const bool is_routine_tick =
+        tick_count_ % std::clamp<uint64_t>(std::bit_ceil(divide_rounding_up(peers_.size(), kRoutineHeartbeatsPerTick)),
+                                           1, kMaxRoutineTickCount) ==
+        0;
     for (auto& [server_id, peer] : peers_) {
+      const bool is_settled = peer.has_recent_heartbeat && peer.is_reachable && !peer.is_call_pending;
+      if (is_settled && !is_routine_tick && std::ranges::none_of(peer.watches, &Watch::is_urgent)) continue;
       peer.missed_tick_count = std::exchange(peer.has_recent_heartbeat, false) ? 0 : peer.missed_tick_count + 1;
       update_liveness(peer);
       const bool is_slow =

@@ -29,6 +29,9 @@ class PeerWatch {
   virtual ~PeerWatch() = default;
 
   [[nodiscard]] virtual const PeerState& get_state() const = 0;
+  // A server that watches more than eight peers sends fewer heartbeats to those that are not urgent, and notices their
+  // silence up to 1.2 s later.
+  virtual void set_urgent(bool is_urgent) = 0;
 };
 
 // Exchanges heartbeats with each watched server, once per server pair however many watches exist. It follows a server

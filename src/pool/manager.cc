@@ -14,6 +14,8 @@ constexpr Duration kMinSilenceCheckInterval = 100ms;
 constexpr Duration kIdleCheckInterval = 5s;
 // Lets the reports of several members share one pass and one log entry.
 constexpr Duration kBatchDelay = 2ms;
+// A pass takes about 10 us per shard, during which the server does no I/O. This limits passes to a tenth of its time.
+constexpr Duration kBatchDelayPerShard = 100us;
 constexpr Duration kCommitRetryDelay = 1s;
 
 constexpr Duration kMovePollInterval = 1s;
@@ -120,7 +122,7 @@ Task<> Manager::run_reconciler() {
     if (context_.change_count == seen_change_count) {
       co_await context_.changed.wait_until(get_next_check_time());
     }
-    co_await sleep_for(runtime, kBatchDelay);
+    co_await sleep_for(runtime, std::max(kBatchDelay, kBatchDelayPerShard * context_.state.get_shards().size()));
   }
 }
 

@@ -18,6 +18,22 @@ bool has_active_grant(const proto::ShardRecord& shard, const proto::ServerRef& s
   });
 }
 
+// Byte counts change with every report, and no rule needs to react to them at once.
+std::string encode_without_byte_counts(proto::GrantReport report) {
+  report.clear_used_bytes();
+  report.clear_copied_bytes();
+  return report.SerializeAsString();
+}
+
+bool has_same_state(const MemberView& view, const proto::MemberReport& report) {
+  const auto is_known = [&](const proto::GrantReport& grant) {
+    const auto known = view.grants.find(GrantId{grant.grant().grant_id()});
+    return known != view.grants.end() && encode_without_byte_counts(known->second) == encode_without_byte_counts(grant);
+  };
+  return view.has_report && view.is_draining == report.is_draining() && view.is_slow == report.is_slow() &&
+         std::ssize(view.grants) == report.grants_size() && std::ranges::all_of(report.grants(), is_known);
+}
+
 }  // namespace
 
 MemberSession::MemberSession(ManagerContext& context, const proto::ServerRef& server)
@@ -59,13 +75,13 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   if (incarnation != view_.peer.incarnation || report.sequence() <= delivery_.report_sequence) return;
   delivery_.report_sequence = report.sequence();
   delivery_.reported_catalog_revision = report.catalog_revision();
+  if (!has_same_state(view_, report)) context_.notify_change();
   view_.has_report = true;
   view_.is_draining = report.is_draining();
   view_.is_slow = report.is_slow();
   view_.grants.clear();
   for (const proto::GrantReport& grant : report.grants()) view_.grants[GrantId{grant.grant().grant_id()}] = grant;
   notify_change();
-  context_.notify_change();
 }
 
 void MemberSession::handle_peer_change() {
@@ -162,8 +178,7 @@ Task<bool> MemberSession::send_update(const proto::UpdateMemberRequest& request,
     delivery.reported_catalog_revision = delivery_.reported_catalog_revision;
     delivery_ = std::move(delivery);
     is_abandoned_ &= !request.is_abandoned();
-    view_.is_busy = ledger_steps_.has_value();
-    context_.notify_change();
+    if (std::exchange(view_.is_busy, ledger_steps_.has_value()) != view_.is_busy) context_.notify_change();
   }
   if (response.ok()) apply_report(response->report());
   is_report_due_ |= !is_delivered;

@@ -8,7 +8,7 @@ CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
 PYTEST_WORKER_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 
-.PHONY: build build-test test simulate lint demo bench package clean
+.PHONY: bench-scale build build-test test simulate lint demo bench package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -39,6 +39,10 @@ bench: build
 	@scripts/install_packages.sh bench
 	PYTHONPATH=tools $(PYTHON) bench/compare_peers.py fedpool=build/release/fedpool \
 	  --peer ceph=bench/ceph_cluster.sh $(BENCH_FLAGS)
+
+bench-scale: build
+	cmake --build build/release --target scale_benchmark
+	build/release/scale_benchmark $(SCALE_FLAGS)
 
 package: build
 	@scripts/install_packages.sh package

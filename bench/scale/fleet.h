@@ -34,7 +34,7 @@ class Fleet {
  public:
   explicit Fleet(const FleetOptions& options);
 
-  // Returns once every server knows the size of the fleet and the directory.
+  // Returns once every server knows most of the fleet and the directory.
   void start_servers();
   // Returns the errors of the pools that were refused.
   std::vector<std::string> create_pools();

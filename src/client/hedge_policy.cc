@@ -5,13 +5,14 @@
 namespace fedpool::client {
 namespace {
 
-constexpr double kHedgeDelayShare = 0.4;  // Of the target p99.
+constexpr double kHedgeDelayShare = 0.5;  // Of the target p99.
 constexpr Duration kMinHedgeDelay = 1ms;
 constexpr Duration kMaxHedgeDelay = 50ms;
 constexpr Duration kMaxRetryInterval = 250ms;
 // Hedges need no credit from here on, since a stalled disk would otherwise block the request.
 constexpr Duration kUnconditionalHedgeTime = 1s;
-constexpr double kHedgesPerRequest = 0.1;
+constexpr Duration kCertainSilence = 100ms;
+constexpr double kHedgesPerRequest = 0.05;
 constexpr double kMaxHedgeCredit = 100;
 // A request above the budget may wait in a queue, so only a server that also ignores pings is late.
 constexpr int kAboveBudgetDelayFactor = 8;
@@ -26,9 +27,15 @@ MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet memb
                                          const RequestOptions& options) const {
   if (options.is_above_budget) return members & route.find_unresponsive(kAboveBudgetDelayFactor * hedge_delay_);
   MemberSet late = route.find_unresponsive(hedge_delay_);
-  for (const size_t index : MemberIndices(members)) {
-    if (route.get_channel(index).get_expected_latency() > 2 * hedge_delay_) late.set(index);
+  const size_t member_count = route.get_members().size();
+  Duration latency_sum{};
+  for (size_t index = 0; index < member_count; ++index) latency_sum += route.get_channel(index).get_expected_latency();
+  for (size_t index = 0; index < member_count && latency_sum > 2 * hedge_delay_; ++index) {
+    const Duration latency = route.get_channel(index).get_expected_latency();
+    if (latency > 2 * hedge_delay_ && latency > latency_sum - latency) late.set(index);
   }
+  // If most members seem late, the fleet or this gateway is overloaded, and duplicate requests would prolong that.
+  if (2 * late.count() > member_count) late = route.find_unresponsive(kCertainSilence);
   return members & late;
 }
 

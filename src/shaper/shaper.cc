@@ -25,6 +25,8 @@ constexpr double kFullBatchingUtilization = 0.75;
 constexpr double kBatchDelayFraction = 0.2;  // Of the p99 target.
 constexpr size_t kMaxBatchWrites = 6;
 constexpr size_t kMaxBatchScanCount = 32;
+// A gateway applies a reported latency to all its pools.
+constexpr Duration kMaxReportedOwnBacklog = 5ms;
 // Added to the reported latency, so that gateways move reads to servers with no repair work.
 constexpr Duration kRepairBacklogLatency = 1ms;
 // A grant's burst absorbs random arrivals. It is small because it delays the requests of other pools.
@@ -137,7 +139,8 @@ class DeadlineShaper final : public Shaper {
   [[nodiscard]] Duration get_expected_latency(PoolId pool_id) const override {
     // The declared backlog shows that a device is saturated before its burst allowance is spent.
     const Duration backlog = std::max(get_pending_time(), meter_.get_declared_idle_time() - scheduler_.get_time()) +
-                             tiers_[kGranted].service_time + get_pool(pool_id)->queues[kAboveGrant].service_time;
+                             tiers_[kGranted].service_time +
+                             std::min(kMaxReportedOwnBacklog, get_pool(pool_id)->queues[kAboveGrant].service_time);
     return meter_.get_idle_latency() + (tiers_[kRepair].requests.empty() ? 0s : kRepairBacklogLatency) +
            from_seconds(to_seconds(backlog) * meter_.get_recent_slowdown());
   }

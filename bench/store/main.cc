@@ -20,6 +20,7 @@ int main(int argc, char** argv) {
   units->add_option("--device-iops", options.device_iops)->check(CLI::PositiveNumber);
   units->add_option("--device-latency-us", options.device_latency_us);
   units->add_option("--inline-tails", options.store.uses_inline_tails);
+  units->add_option("--separate-cold-data", options.store.separates_cold_data);
   units->callback([&] { store::measure_io_units(options); });
 
   uint64_t data_gib = 20;

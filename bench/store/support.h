@@ -38,7 +38,7 @@ class CountingDevice final : public Device {
       if (is_all_zeros(ByteSpan(data).subspan(position, 64))) {
         blocks_.erase(offset + position);
       } else {
-        blocks_[offset + position] = data.get_slice(position, kBlockBytes);
+        blocks_[offset + position].assign(data.begin() + position, data.begin() + position + kBlockBytes);
       }
     }
     co_return absl::OkStatus();
@@ -49,7 +49,7 @@ class CountingDevice final : public Device {
 
  private:
   uint64_t size_bytes_;
-  absl::flat_hash_map<uint64_t, Buffer> blocks_;
+  absl::flat_hash_map<uint64_t, std::vector<uint8_t>> blocks_;
 };
 
 // Makes writes with increasing versions. Their data is unaligned, like data from the network.

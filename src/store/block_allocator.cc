@@ -1,106 +1,127 @@
 #include "store/block_allocator.h"
 
-#include "base/check.h"
-#include "store/journal_page.h"
+#include <numeric>
+
+#include "base/test_hooks.h"
 
 namespace fedpool::store {
 namespace {
 
-// Areas of each length are kept, so that small writes use short runs and leave the long runs to large writes.
-struct AreaClass {
-  uint32_t min_blocks;
-  size_t area_count;
-};
-constexpr std::array<AreaClass, 4> kAreaClasses{{{17, 8}, {5, 16}, {3, 14}, {2, 20}}};
-// Bounds what recovery must scan. Holds three writes of 64 KiB.
-constexpr uint32_t kMaxAreaBlocks = 49;
+// No data is cold while at least one in this many free blocks follows another free block.
+constexpr uint64_t kAdjacencyDivisor = 5;
+// A larger write is never scattered on purpose.
+constexpr uint64_t kMaxColdBlocks = 4;
 
-// Returns kAreaClasses.size() for a run that is too short for an area.
-size_t get_area_class(BlockRun run) {
-  const auto is_long_enough = [&](const AreaClass& area_class) { return run.block_count >= area_class.min_blocks; };
-  return std::ranges::find_if(kAreaClasses, is_long_enough) - kAreaClasses.begin();
+// Single blocks become cold first, because scattering a larger write also makes its reads more expensive.
+bool is_cold(uint64_t block_count, uint64_t age, uint64_t cold_age) {
+  return block_count <= kMaxColdBlocks && (block_count == 1 ? age : age * 7 / 10) > cold_age;
 }
 
-}  // namespace
-
-BlockAllocator::BlockAllocator(const Geometry& geometry, FreeSpaceMap free_space)
-    : free_space_(std::move(free_space)),
-      max_area_blocks_(std::clamp(geometry.data.block_count / 1024, kAreaClasses[0].min_blocks, kMaxAreaBlocks)) {}
-
-template <typename Predicate>
-void BlockAllocator::release_areas(Predicate should_release) {
-  std::erase_if(areas_, [&](const TailArea& area) {
-    if (!should_release(area.run) || area.is_pinned) return false;
-    free_space_.mark_free(area.run);
-    return true;
-  });
-}
-
-bool BlockAllocator::prepare_blocks(uint64_t block_count) {
-  const auto is_short = [&] { return free_space_.get_free_block_count() < block_count; };
-  if (is_short()) release_areas([&](BlockRun /*run*/) { return is_short(); });
-  return !is_short();
-}
-
-std::optional<BlockRun> BlockAllocator::allocate_with_tail(uint32_t block_count) {
-  TailArea* best = nullptr;
-  for (TailArea& area : areas_) {
-    if (area.is_pinned || area.run.block_count <= block_count) continue;
-    if (best == nullptr || area.run.block_count < best->run.block_count) best = &area;
-  }
-  if (best == nullptr) return std::nullopt;
-  const BlockRun run{best->run.address, block_count};
-  *best = {{run.address + block_count, best->run.block_count - block_count}, true};
-  return run;
-}
-
-void BlockAllocator::unpin_tail(BlockAddress tail_address) {
-  const auto area = std::ranges::find(areas_, tail_address, [](const TailArea& area) { return area.run.address; });
-  FEDPOOL_CHECK(area != areas_.end() && area->is_pinned, "tail_address={} is not pinned", tail_address);
-  area->is_pinned = false;
-}
-
-BlockRun BlockAllocator::take_prefix(BlockRun run, uint32_t max_blocks) {
-  run.block_count = std::min(run.block_count, max_blocks);
-  FEDPOOL_CHECK(free_space_.mark_used(run), "address={} block_count={} is in use", run.address, run.block_count);
-  return run;
-}
-
-std::optional<BlockRun> BlockAllocator::allocate_run(uint32_t block_count) {
-  const std::optional<BlockRun> run = free_space_.find_shortest_run(block_count);
-  if (!run) return std::nullopt;
-  return take_prefix(*run, block_count);
-}
-
-RunList BlockAllocator::allocate_runs(uint32_t block_count) {
-  RunList runs;
-  while (block_count > 0) {
-    const std::optional<BlockRun> whole = allocate_run(block_count);
-    runs.push_back(whole ? *whole : take_prefix(free_space_.find_longest_run(), block_count));
-    block_count -= runs.back().block_count;
-  }
-  return runs;
-}
-
-void BlockAllocator::renew_tail_areas() {
-  std::array<size_t, kAreaClasses.size()> counts{};
-  release_areas([&](BlockRun run) {
-    const size_t index = get_area_class(run);
-    return index == kAreaClasses.size() || ++counts[index] > kAreaClasses[index].area_count;
-  });
-  for (size_t index = 0; index < kAreaClasses.size(); ++index) {
-    for (; counts[index] < kAreaClasses[index].area_count && areas_.size() < kMaxTailAreas; ++counts[index]) {
-      const std::optional<BlockRun> run = free_space_.find_shortest_run(kAreaClasses[index].min_blocks);
-      if (!run || get_area_class(*run) != index) break;
-      areas_.push_back({take_prefix(*run, max_area_blocks_)});
+// Assigns `runs` in order to the writes that have none.
+void distribute_runs(RunList runs, std::span<WriteRecord* const> writes) {
+  auto* run = runs.begin();
+  for (WriteRecord* write : writes) {
+    for (uint32_t remaining = write->runs.empty() ? write->blocks.size() : 0; remaining > 0;) {
+      const uint32_t block_count = std::min(remaining, run->block_count);
+      write->runs.push_back({run->address, block_count});
+      *run = {run->address + block_count, run->block_count - block_count};
+      if (run->block_count == 0) ++run;
+      remaining -= block_count;
     }
   }
 }
 
-std::vector<BlockRun> BlockAllocator::list_tail_areas() const {
-  std::vector<BlockRun> runs(areas_.size());
-  std::ranges::transform(areas_, runs.begin(), &TailArea::run);
+}  // namespace
+
+BlockAllocator::BlockAllocator(const Geometry& geometry, const BlockIndex& index, FreeSpaceMap free_space,
+                               const StoreOptions& options)
+    : geometry_(geometry),
+      index_(index),
+      options_(options),
+      free_space_(std::move(free_space)),
+      tail_areas_(geometry, free_space_) {}
+
+bool BlockAllocator::prepare_blocks(uint64_t block_count) {
+  tail_areas_.shrink_areas(block_count);
+  return free_space_.get_free_block_count() >= block_count;
+}
+
+BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> writes) {
+  const uint64_t cold_age = compute_cold_age();
+  // Ages are tracked from well before they are needed.
+  if (!ages_ && options_.separates_cold_data && cold_age < 4 * WriteAges::kMaxAge) {
+    ages_.emplace(geometry_.data.get_end());
+  }
+
+  AgeList previous_ages;
+  uint32_t hot_block_count = 0;
+  for (WriteRecord* write : writes) {
+    if (ages_ && is_cold(write->blocks.size(), append_previous_ages(*write, previous_ages), cold_age)) {
+      write->runs = allocate_cold_runs(write->blocks.size());
+    } else {
+      hot_block_count += write->blocks.size();
+    }
+  }
+  RunList hot_runs;
+  const BlockAddress tail_address = allocate_hot_runs(hot_block_count, hot_runs);
+  distribute_runs(std::move(hot_runs), writes);
+  if (ages_) record_ages(writes, previous_ages);
+  if (tail_address == kNoAddress && options_.uses_inline_tails) tail_areas_.renew_areas();
+  return tail_address;
+}
+
+uint64_t BlockAllocator::compute_cold_age() const {
+  return WriteAges::kMaxAge * kAdjacencyDivisor * free_space_.get_adjacent_block_count() /
+         free_space_.get_free_block_count();
+}
+
+uint64_t BlockAllocator::append_previous_ages(const WriteRecord& write, AgeList& ages) const {
+  auto* const first = ages.insert(ages.end(), write.blocks.size(), WriteAges::kMaxAge);
+  index_.get_object(write.object_id).extents.visit_extents(write.blocks, Version{}, [&](const StoredExtent& extent) {
+    for (uint32_t index = 0; index < extent.get_run().block_count; ++index) {
+      first[extent.blocks.begin - write.blocks.begin + index] = ages_->get_age(extent.address + index);
+    }
+    return true;
+  });
+  return std::accumulate(first, ages.end(), uint64_t{0}) / write.blocks.size();
+}
+
+void BlockAllocator::record_ages(std::span<WriteRecord* const> writes, const AgeList& previous_ages) {
+  const auto* age = previous_ages.begin();
+  for (const WriteRecord* write : writes) {
+    for (const BlockRun run : write->runs) {
+      for (uint64_t address = run.address; address < run.get_end(); ++address) ages_->record_write(address, *age++);
+    }
+  }
+}
+
+RunList BlockAllocator::allocate_cold_runs(uint32_t block_count) {
+  RunList runs;
+  for (; block_count > 0; block_count -= runs.back().block_count) {
+    runs.push_back(free_space_.take_prefix(free_space_.find_first_run(), block_count));
+  }
   return runs;
+}
+
+std::optional<BlockRun> BlockAllocator::allocate_inline_run(uint32_t block_count) {
+  if (const std::optional<BlockRun> run = tail_areas_.allocate_run(block_count)) return run;
+  // With a second request in either case, a tail slot is better, because it announces new areas.
+  const uint32_t area_blocks = tail_areas_.get_max_run_blocks();
+  if (area_blocks == 0 || free_space_.find_shortest_run(std::min(block_count, area_blocks + 2))) return std::nullopt;
+  return tail_areas_.allocate_run(area_blocks);
+}
+
+BlockAddress BlockAllocator::allocate_hot_runs(uint32_t block_count, RunList& runs) {
+  if (block_count == 0) return kNoAddress;
+  const std::optional<BlockRun> inline_run = allocate_inline_run(block_count);
+  for (block_count -= inline_run ? inline_run->block_count : 0; block_count > 0;
+       block_count -= runs.back().block_count) {
+    const std::optional<BlockRun> whole = free_space_.find_shortest_run(block_count);
+    runs.push_back(free_space_.take_prefix(whole ? *whole : free_space_.find_longest_run(), block_count));
+  }
+  if (!inline_run) return kNoAddress;
+  runs.push_back(*inline_run);
+  return inline_run->get_end();
 }
 
 }  // namespace fedpool::store

@@ -1,49 +1,55 @@
 #pragma once
 
-#include <optional>
-#include <vector>
+#include <span>
 
-#include "store/free_space_map.h"
+#include "store/block_index.h"
+#include "store/store.h"
+#include "store/tail_areas.h"
+#include "store/write_ages.h"
 
 namespace fedpool::store {
 
-// Places the data of commits. Performs no I/O.
+// Places the data and the journal tails of commits so that they need few device requests. Performs no I/O.
 //
-// It holds some free runs back as tail areas. A commit that fits in one writes its data and the journal tail there in
-// a single request. The next completed commit supersedes that tail, and the data of a later commit overwrites it, so
-// inline tails consume no space.
+// One request needs adjacent free blocks, and random overwrites leave enough of those only where a third of the blocks
+// are free. When they become scarce, rarely overwritten (cold) data fills the free blocks with the lowest addresses,
+// however scattered. That concentrates the free space among the frequently overwritten (hot) data.
 class BlockAllocator {
  public:
-  BlockAllocator(const Geometry& geometry, FreeSpaceMap free_space);
+  BlockAllocator(const Geometry& geometry, const BlockIndex& index, FreeSpaceMap free_space,
+                 const StoreOptions& options);
 
-  // Returns whether `block_count` blocks can be allocated. Gives up tail areas if necessary.
+  // Returns whether a commit can have `block_count` blocks.
   bool prepare_blocks(uint64_t block_count);
+  // Sets the runs of `writes`, after a successful prepare_blocks() for their total size. Returns the address for an
+  // inline tail, or kNoAddress if the commit must write a tail slot with list_tail_areas().
+  BlockAddress allocate_commit(std::span<WriteRecord* const> writes);
 
-  // Allocates `block_count` blocks in a tail area, and pins the block after them for the tail.
-  std::optional<BlockRun> allocate_with_tail(uint32_t block_count);
-  void unpin_tail(BlockAddress tail_address);
-  std::optional<BlockRun> allocate_run(uint32_t block_count);
-  // Allocates as few runs as it can. Requires a successful prepare_blocks().
-  RunList allocate_runs(uint32_t block_count);
   void free_run(BlockRun run) { free_space_.mark_free(run); }
-
-  // Replaces the exhausted tail areas. The current commit must then announce list_tail_areas().
-  void renew_tail_areas();
-  [[nodiscard]] std::vector<BlockRun> list_tail_areas() const;
+  void free_tail(BlockAddress tail_address) { tail_areas_.unpin_tail(tail_address); }
+  [[nodiscard]] std::vector<BlockRun> list_tail_areas() const { return tail_areas_.list_areas(); }
 
  private:
-  struct TailArea {
-    BlockRun run;
-    bool is_pinned = false;  // The first block holds a tail that recovery may need.
-  };
+  using AgeList = absl::InlinedVector<uint8_t, kMaxTransferBlocks>;
 
-  BlockRun take_prefix(BlockRun run, uint32_t max_blocks);
-  template <typename Predicate>
-  void release_areas(Predicate should_release);
+  // Returns the age above which data is cold.
+  [[nodiscard]] uint64_t compute_cold_age() const;
+  // Appends the age of each block that `write` replaces, and returns their mean.
+  uint64_t append_previous_ages(const WriteRecord& write, AgeList& ages) const;
+  void record_ages(std::span<WriteRecord* const> writes, const AgeList& previous_ages);
+  RunList allocate_cold_runs(uint32_t block_count);
+  // Returns the address for an inline tail, or kNoAddress.
+  BlockAddress allocate_hot_runs(uint32_t block_count, RunList& runs);
+  // Allocates the last blocks of `block_count` in a tail area, if that saves a request.
+  std::optional<BlockRun> allocate_inline_run(uint32_t block_count);
 
+  const Geometry& geometry_;
+  const BlockIndex& index_;
+  const StoreOptions& options_;
   FreeSpaceMap free_space_;
-  uint32_t max_area_blocks_;
-  std::vector<TailArea> areas_;
+  TailAreas tail_areas_;
+  // Exists from the time that adjacent free blocks first become scarce.
+  std::optional<WriteAges> ages_;
 };
 
 }  // namespace fedpool::store

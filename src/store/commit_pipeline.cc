@@ -59,7 +59,7 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
       state_(state),
       options_(std::move(options)),
       journal_(geometry, superblock),
-      allocator_(geometry, std::move(free_space)),
+      allocator_(geometry, state.index, std::move(free_space), options_),
       commit_timer_(scheduler, [this] { advance_commits(); }),
       confirmation_timer_(scheduler,
                           [this] {
@@ -172,30 +172,18 @@ void CommitPipeline::reject_change(const Status& status) {
   waiting_changes_.pop_front();
 }
 
-// Prefers one run for the data and the tail, then one run for the data, then one run per write.
-void CommitPipeline::allocate_blocks(Commit& commit) {
-  const uint32_t block_count = commit.growth.data_blocks;
-  if (block_count == 0) return;
-  std::optional<BlockRun> shared_run;
-  if (options_.uses_inline_tails) shared_run = allocator_.allocate_with_tail(block_count);
-  if (shared_run) {
-    commit.inline_tail = shared_run->get_end();
-  } else {
-    shared_run = allocator_.allocate_run(block_count);
-  }
+void CommitPipeline::add_data_writes(Commit& commit) {
+  absl::InlinedVector<WriteRecord*, kMaxCommitBlocks> records;
   for (Change& change : commit.changes) {
-    if (change.data.empty()) continue;
-    auto& write = std::get<WriteRecord>(change.record);
-    const uint32_t write_blocks = write.blocks.size();
-    if (shared_run) {
-      write.runs.push_back({shared_run->address, write_blocks});
-      shared_run->address += write_blocks;
-    } else {
-      write.runs = allocator_.allocate_runs(write_blocks);
-    }
+    if (!change.data.empty()) records.push_back(&std::get<WriteRecord>(change.record));
+  }
+  if (records.empty()) return;
+  commit.inline_tail = allocator_.allocate_commit(records);
+  for (Change& change : commit.changes) {
     const Buffer data = std::exchange(change.data, {});
+    if (data.empty()) continue;
     uint32_t first_block = 0;
-    for (const BlockRun run : write.runs) {
+    for (const BlockRun run : std::get<WriteRecord>(change.record).runs) {
       writes_.push_back({run.address, slice_blocks(data, first_block, run.block_count)});
       first_block += run.block_count;
     }
@@ -203,13 +191,12 @@ void CommitPipeline::allocate_blocks(Commit& commit) {
 }
 
 void CommitPipeline::write_commit(Commit& commit) {
-  allocate_blocks(commit);
+  add_data_writes(commit);
   for (const Change& change : commit.changes) journal_.append_record(change.record);
   commit.confirmed_number = journal_.get_durable_commit().number;
   if (commit.inline_tail != kNoAddress) {
     commit.mark = journal_.commit_inline(commit.inline_tail, writes_);
   } else {
-    if (commit.growth.data_blocks > 0 && options_.uses_inline_tails) allocator_.renew_tail_areas();
     commit.mark = journal_.commit_to_slot(allocator_.list_tail_areas(), writes_);
   }
   commit.needs_confirmation = writes_.size() > 1;
@@ -245,7 +232,7 @@ void CommitPipeline::complete_commit(Commit& commit) {
   if (commit.needs_confirmation || !freed_runs_.empty()) unconfirmed_number_ = commit.mark.number;
   for (const BlockRun run : freed_runs_) deferred_frees_.push_back({commit.mark.number, run});
   freed_runs_.clear();
-  if (durable_inline_tail_ != kNoAddress) allocator_.unpin_tail(durable_inline_tail_);
+  if (durable_inline_tail_ != kNoAddress) allocator_.free_tail(durable_inline_tail_);
   durable_inline_tail_ = commit.inline_tail;
 
   last_completion_time_ = scheduler_.get_time();

@@ -80,7 +80,8 @@ class CommitPipeline {
   std::optional<uint64_t> find_split_point(const JournalRecord& record);
   // Fails the first waiting change, with all its remaining parts.
   void reject_change(const Status& status);
-  void allocate_blocks(Commit& commit);
+  // Allocates blocks for the data of `commit`, and moves the data to writes_.
+  void add_data_writes(Commit& commit);
   void write_commit(Commit& commit);
   void maybe_write_confirmation();
   Task<> run_write(Commit& commit, DeviceWrite write);

@@ -63,6 +63,7 @@ Task<Result<std::vector<Buffer>>> read_runs(Scheduler& scheduler, Device& device
 }
 
 void coalesce_writes(std::vector<DeviceWrite>& writes) {
+  std::ranges::sort(writes, {}, &DeviceWrite::address);
   size_t output_count = 0;
   for (size_t first = 0, last = 0; first < writes.size(); first = last) {
     const BlockAddress address = writes[first].address;

@@ -36,7 +36,7 @@ inline bool is_all_zeros(ByteSpan bytes) {
 // Returns the contents of each run. Runs may overlap; nearby ones share a request if that costs no more I/O units.
 Task<Result<std::vector<Buffer>>> read_runs(Scheduler& scheduler, Device& device, std::span<const BlockRun> runs);
 
-// Joins each sequence of writes that are adjacent both in `writes` and on the device, and aligns every buffer.
+// Joins the writes that are adjacent on the device, and aligns every buffer.
 void coalesce_writes(std::vector<DeviceWrite>& writes);
 
 }  // namespace fedpool::store

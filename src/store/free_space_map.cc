@@ -5,6 +5,11 @@
 #include "base/check.h"
 
 namespace fedpool::store {
+namespace {
+
+int count_runs(uint64_t word) { return std::popcount(word & ~(word << 1)); }
+
+}  // namespace
 
 uint32_t FreeSpaceMap::Group::find_next_bit(uint32_t offset, bool is_free) const {
   for (; offset < kGroupBlocks; offset += 64 - offset % 64) {
@@ -38,6 +43,7 @@ bool FreeSpaceMap::set_blocks(BlockRun run, bool is_free) {
     Group& group = groups_[offset / kGroupBlocks];
     uint64_t& word = group.free_bits[offset % kGroupBlocks / 64];
     if ((word & mask) != (is_free ? 0 : mask)) return false;
+    run_count_ += count_runs(word ^ mask) - count_runs(word);
     word ^= mask;
     if (!std::exchange(group.is_dirty, true)) dirty_groups_.push_back(offset / kGroupBlocks);
     offset += bit_count;
@@ -108,6 +114,23 @@ std::optional<BlockRun> FreeSpaceMap::find_shortest_run(uint32_t min_blocks) {
     }
   } while (add_group());
   return std::nullopt;
+}
+
+BlockRun FreeSpaceMap::take_prefix(BlockRun run, uint32_t max_blocks) {
+  run.block_count = std::min(run.block_count, max_blocks);
+  FEDPOOL_CHECK(mark_used(run), "address={} block_count={} is in use", run.address, run.block_count);
+  return run;
+}
+
+BlockRun FreeSpaceMap::find_first_run() {
+  if (run_count_ == 0) add_group();
+  classify_dirty_groups();
+  uint32_t group_index = UINT32_MAX;
+  for (const absl::btree_set<uint32_t>& groups : groups_by_class_) {
+    if (!groups.empty()) group_index = std::min(group_index, *groups.begin());
+  }
+  const BlockRun run = groups_.at(group_index).find_next_run(0);
+  return {region_.address + group_index * kGroupBlocks + run.address, run.block_count};
 }
 
 BlockRun FreeSpaceMap::find_longest_run() {

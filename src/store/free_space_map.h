@@ -28,8 +28,14 @@ class FreeSpaceMap {
   std::optional<BlockRun> find_shortest_run(uint32_t min_blocks);
   // Returns a maximal free run that is about as long as possible. A block must be free.
   BlockRun find_longest_run();
+  // Returns the maximal free run with the lowest address. A block must be free.
+  BlockRun find_first_run();
+  // Marks the first `max_blocks` at most of the free `run` as used, and returns them.
+  BlockRun take_prefix(BlockRun run, uint32_t max_blocks);
 
   [[nodiscard]] uint64_t get_free_block_count() const { return free_block_count_; }
+  // Returns about how many free blocks directly follow another free block.
+  [[nodiscard]] uint64_t get_adjacent_block_count() const { return free_block_count_ - run_count_; }
 
  private:
   // A run belongs to the last class whose length it reaches.
@@ -55,6 +61,7 @@ class FreeSpaceMap {
 
   BlockRun region_;
   uint64_t free_block_count_;
+  uint64_t run_count_ = 0;  // Counts a run once in each bitmap word.
   std::deque<Group> groups_;
   std::vector<uint32_t> dirty_groups_;
   std::array<absl::btree_set<uint32_t>, kClassLengths.size()> groups_by_class_;

@@ -20,6 +20,9 @@ struct StoreOptions {
   // If false, the journal tail is always a request of its own, which doubles the I/O units of a single small write but
   // leaves recovery no areas to scan. For comparisons only; see journal/store-layout.md.
   bool uses_inline_tails = true;
+  // If false, all data competes for adjacent free blocks, which costs skewed small writes about 40% more I/O units on
+  // a nearly full device. For comparisons only; see journal/store-layout.md.
+  bool separates_cold_data = true;
 };
 
 // The blocks and the metadata map of one device; docs/formats.md describes the format.

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "store/free_space_map.h"
+
+namespace fedpool::store {
+
+// Free runs that are held back from a FreeSpaceMap and announced in a tail slot, so that recovery scans them.
+//
+// A commit writes its data and then the journal tail at the start of an area, in one request. The next completed commit
+// supersedes that tail, and the data of a later commit overwrites it, so inline tails consume no space.
+class TailAreas {
+ public:
+  TailAreas(const Geometry& geometry, FreeSpaceMap& free_space);
+
+  // Allocates `block_count` blocks, and pins the block after them for the tail.
+  std::optional<BlockRun> allocate_run(uint32_t block_count);
+  void unpin_tail(BlockAddress tail_address);
+  // Returns the largest `block_count` for which allocate_run() succeeds, or 0.
+  [[nodiscard]] uint32_t get_max_run_blocks() const;
+
+  // Replaces the exhausted areas. The current commit must then announce list_areas().
+  void renew_areas();
+  // Gives up areas until the free space map has `free_block_count` blocks, if possible.
+  void shrink_areas(uint64_t free_block_count);
+  [[nodiscard]] std::vector<BlockRun> list_areas() const;
+
+ private:
+  struct Area {
+    BlockRun run;
+    bool is_pinned = false;  // The first block holds a tail that recovery may need.
+  };
+
+  template <typename Predicate>
+  void release_areas(Predicate should_release);
+
+  FreeSpaceMap& free_space_;
+  uint32_t max_area_blocks_;
+  std::vector<Area> areas_;
+};
+
+}  // namespace fedpool::store

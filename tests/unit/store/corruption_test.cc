@@ -1,0 +1,130 @@
+#include "store/journal_writer.h"
+#include "unit/store/store_harness.h"
+
+namespace fedpool::store {
+namespace {
+
+using absl::StatusCode;
+using simulation::has_error;
+
+class StoreCorruptionTest : public testing::Test, public StoreHarness {
+ protected:
+  StoreCorruptionTest() : StoreHarness(kMinDeviceBytes) {}
+
+  void expect_refusal(StatusCode code, const std::string& message_part) {
+    device.get_counters() = {};
+    EXPECT_THAT(restart(), has_error(code, message_part));
+    EXPECT_EQ(device.get_counters().write_count, 0);
+  }
+
+  Superblock get_superblock() { return *simulation.run_task(read_superblock(device)).value(); }
+};
+
+TEST_F(StoreCorruptionTest, RefusesForeignData) {
+  for (const uint64_t offset : {uint64_t{510}, 64 * kKiB}) {
+    simulation::DiskImage image;
+    image.write_bytes(offset, to_bytes("signature"));
+    device.restore_image(image);
+    expect_refusal(StatusCode::kFailedPrecondition, "foreign data");
+  }
+}
+
+TEST_F(StoreCorruptionTest, RefusesUnknownFormatVersion) {
+  ASSERT_OK(open());
+  Superblock superblock = get_superblock();
+  superblock.format_version = 99;
+  ASSERT_OK(simulation.run_task(write_superblock(device, superblock)));
+  expect_refusal(StatusCode::kFailedPrecondition, "format_version=99");
+}
+
+TEST_F(StoreCorruptionTest, RefusesResizedDevice) {
+  ASSERT_OK(open());
+  device.get_options().size_bytes *= 2;
+  expect_refusal(StatusCode::kFailedPrecondition, "formatted with size_bytes=4194304");
+}
+
+TEST_F(StoreCorruptionTest, RepairsOneSuperblockAndRefusesTwo) {
+  ASSERT_OK(open());
+  for (const uint64_t offset : {uint64_t{0}, kBlockBytes}) {
+    device.corrupt_bytes(offset + 20, 100);
+    ASSERT_OK(restart());
+  }
+  for (const uint64_t offset : {uint64_t{0}, kBlockBytes}) device.corrupt_bytes(offset + 20, 100);
+  expect_refusal(StatusCode::kDataLoss, "superblock");
+}
+
+TEST_F(StoreCorruptionTest, RefusesDestroyedTailSlot) {
+  ASSERT_OK(open());
+  ASSERT_OK(commit({{"key", "value"}}));
+  for (const uint64_t copy : {0, 1}) device.corrupt_bytes(to_byte_count(kTailSlots.address + copy), 100);
+  expect_refusal(StatusCode::kDataLoss, "slot_index=0");
+}
+
+TEST_F(StoreCorruptionTest, RepairWriteReplacesCorruptBlock) {
+  ASSERT_OK(open());
+  BlockWrite block_write = make_write({0, 1}, {1, 1});
+  ASSERT_OK(write(block_write));
+  device.corrupt_bytes(to_byte_count(device.get_image().list_nonzero_blocks().back()), kBlockBytes);
+  ASSERT_OK(write(block_write));
+  EXPECT_THAT(read({0, 1}), has_error(StatusCode::kDataLoss, "block_index=0"));
+  block_write.is_repair = true;
+  ASSERT_OK(write(block_write));
+  EXPECT_TRUE(has_data({0, 1}, {1, 1}));
+}
+
+TEST_F(StoreCorruptionTest, DamageToAnyBlockIsHarmlessOrReported) {
+  constexpr uint64_t kBlockCount = 20;
+  constexpr uint64_t kRoundCount = 30;
+  ASSERT_OK(open());
+  for (uint64_t round = 1; round <= kRoundCount; ++round) {
+    ASSERT_OK(commit({{"key" + std::to_string(round % 8), std::string(10000 + round, 'v')}}));
+    if (round == kRoundCount - 2) ASSERT_OK(restart());
+    for (uint64_t index = 0; index < kBlockCount; ++index) ASSERT_OK(write(make_write({index, index + 1}, {1, round})));
+  }
+  simulation.advance_time(1s);
+  const auto metadata = store->list_metadata("");
+  ASSERT_GT(get_superblock().checkpoint.byte_count, 0);
+  const simulation::DiskImage image = device.get_image();
+
+  size_t corrupt_read_count = 0;
+  for (const uint64_t address : image.list_nonzero_blocks()) {
+    for (const uint64_t offset : {uint64_t{0}, uint64_t{sizeof(PageHeader)}}) {
+      SCOPED_TRACE(testing::Message() << "address=" << address << " offset=" << offset);
+      device.restore_image(image);
+      device.corrupt_bytes(to_byte_count(address) + offset, 16);
+      if (const Status status = restart(); !status.ok()) {
+        ASSERT_THAT(status, has_error(StatusCode::kDataLoss, "corrupt"));
+        continue;
+      }
+      ASSERT_TRUE(store->list_metadata("") == metadata);
+      ASSERT_EQ(list_extents(), (ExtentList{{{0, kBlockCount}, {1, kRoundCount}}}));
+      if (absl::IsDataLoss(read({0, kBlockCount}).status())) {
+        ++corrupt_read_count;
+      } else {
+        ASSERT_TRUE(has_data({0, kBlockCount}, {1, kRoundCount}));
+      }
+    }
+  }
+  EXPECT_EQ(corrupt_read_count, 2 * kBlockCount);
+}
+
+TEST_F(StoreCorruptionTest, IgnoresDataThatLooksLikeAJournalTail) {
+  ASSERT_OK(open());
+  ASSERT_OK(write(make_write({0, 1}, {1, 1})));
+  Superblock superblock = get_superblock();
+  superblock.journal_key[0] ^= 1;
+  const Geometry geometry = compute_geometry(kMinDeviceBytes);
+  JournalWriter journal(geometry, superblock);
+  journal.append_record(MetadataRecord{{{"key", std::string(1000, 'v')}}});
+  std::vector<DeviceWrite> pages;
+  journal.commit_inline(geometry.data.address, pages);
+  const Buffer tail = pages.at(0).data;
+
+  ASSERT_OK(write({kObject, {1, 2}, {1, 2}, tail, compute_block_checksums(tail)}));
+  ASSERT_OK(restart());
+  EXPECT_EQ(store->get_metadata("key"), std::nullopt);
+  EXPECT_TRUE(to_text(read({1, 2}).value().data) == to_text(tail));
+}
+
+}  // namespace
+}  // namespace fedpool::store

@@ -1,0 +1,242 @@
+#include "runtime/parallel.h"
+#include "store/geometry.h"
+#include "unit/store/store_harness.h"
+
+namespace fedpool::store {
+namespace {
+
+using absl::StatusCode;
+using simulation::has_error;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+TEST(StoreTest, KeepsIdentityAcrossRestarts) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  EXPECT_TRUE(harness.store->is_newly_formatted());
+  const ServerId server_id = harness.store->get_server_id();
+  ASSERT_OK(harness.restart());
+  EXPECT_FALSE(harness.store->is_newly_formatted());
+  EXPECT_EQ(harness.store->get_server_id(), server_id);
+
+  harness.device.restore_image({});
+  ASSERT_OK(harness.restart());
+  EXPECT_NE(harness.store->get_server_id(), server_id);
+}
+
+TEST(StoreTest, FormatsAnySupportedSizeWithTwoBlocks) {
+  for (const uint64_t size_bytes : {kMinDeviceBytes, kGiB, kMaxDeviceBytes}) {
+    StoreHarness harness(size_bytes);
+    ASSERT_OK(harness.open());
+    EXPECT_EQ(harness.device.get_counters().written_bytes, 2 * kBlockBytes);
+    const BlockRange last_blocks{kAllBlocks.end - 3, kAllBlocks.end};
+    ASSERT_OK(harness.write(make_write(last_blocks, {1, 1})));
+    ASSERT_OK(harness.restart());
+    EXPECT_TRUE(harness.has_data(last_blocks, {1, 1}));
+  }
+  for (const uint64_t size_bytes : {kMinDeviceBytes - kBlockBytes, kMaxDeviceBytes + kBlockBytes}) {
+    EXPECT_THAT(StoreHarness(size_bytes).open(), has_error(StatusCode::kInvalidArgument, "size_bytes"));
+  }
+}
+
+TEST(StoreTest, OffersMostOfTheDeviceAsCapacity) {
+  for (uint64_t size_bytes = 320 * kMiB; size_bytes <= kMaxDeviceBytes; size_bytes *= 2) {
+    const Geometry geometry = compute_geometry(size_bytes);
+    EXPECT_GE(to_byte_count(geometry.capacity_blocks), size_bytes / 1000 * 968) << size_bytes;
+    EXPECT_GE(geometry.metadata_capacity_bytes, 2 * kMiB);
+    EXPECT_EQ(to_byte_count(geometry.data.get_end()), size_bytes);
+  }
+}
+
+TEST(StoreTest, RejectsInvalidRequests) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  BlockWrite short_data = make_write({0, 1}, {1, 1});
+  short_data.blocks.end = 2;
+  for (const BlockWrite& write : {short_data, make_write({0, kMaxTransferBlocks + 1}, {1, 1}), make_write({0, 1}, {}),
+                                  make_write({0, 1}, {1, uint64_t{1} << 40}), make_zero_write({5, 5}, {1, 1}),
+                                  make_zero_write({0, kAllBlocks.end + 1}, {1, 1})}) {
+    EXPECT_THAT(harness.write(write), has_error(StatusCode::kInvalidArgument));
+  }
+  EXPECT_THAT(harness.read({0, kMaxTransferBlocks + 1}), has_error(StatusCode::kInvalidArgument));
+  EXPECT_THAT(harness.store->list_grants(), IsEmpty());
+}
+
+TEST(StoreTest, ListsObjectsAndTheirUsage) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  ASSERT_OK(harness.write(make_write({0, 2}, {1, 1})));
+  ASSERT_OK(harness.write(make_write({0, 3}, {1, 1}, {kObject.grant_id, VolumeId{4}})));
+  ASSERT_OK(harness.write(make_zero_write({0, 9}, {1, 1}, {GrantId{2}, VolumeId{1}})));
+  EXPECT_THAT(harness.store->list_grants(), ElementsAre(GrantId{2}, kObject.grant_id));
+  EXPECT_EQ(harness.store->get_used_bytes(kObject.grant_id), 5 * kBlockBytes);
+  ASSERT_OK(harness.discard({1, 1}));
+  EXPECT_THAT(harness.store->list_volumes(kObject.grant_id), ElementsAre(VolumeId{1}, VolumeId{4}));
+  ASSERT_OK(harness.discard(kMaxVersion));
+  EXPECT_THAT(harness.store->list_volumes(kObject.grant_id), ElementsAre(VolumeId{4}));
+}
+
+TEST(StoreTest, WatermarkIgnoresWritesThatChangeNothing) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  BlockWrite write = make_write({0, 1}, {1, 9});
+  for (const uint64_t sequence : {3, 5}) {
+    write.watermark = {1, sequence};
+    ASSERT_OK(harness.write(write));
+  }
+  ASSERT_OK(harness.restart());
+  EXPECT_EQ(harness.store->get_watermark(kObject), (Version{1, 3}));
+}
+
+TEST(StoreTest, FullDeviceAcceptsEverythingButNewData) {
+  StoreHarness harness(kMinDeviceBytes);
+  ASSERT_OK(harness.open());
+  const uint64_t block_count = harness.store->get_capacity_bytes() / kBlockBytes;
+  for (uint64_t index = 0; index < block_count; ++index) {
+    ASSERT_OK(harness.write(make_write({index, index + 1}, {index + 1, 1})));
+  }
+  const BlockWrite new_block = make_write({block_count, block_count + 1}, {1, 1});
+  EXPECT_THAT(harness.write(new_block), has_error(StatusCode::kResourceExhausted, "device is full"));
+  ASSERT_OK(harness.fill_blocks(block_count, {block_count, 2}));
+  EXPECT_TRUE(harness.has_data({0, kMaxTransferBlocks}, {block_count, 2}));
+  ASSERT_OK(harness.commit({{"key", std::string(200 * kKiB, 'v')}}));
+  ASSERT_OK(harness.write(make_zero_write({0, 1}, {block_count, 3})));
+  ASSERT_OK(harness.write(new_block));
+  ASSERT_OK(harness.discard(kMaxVersion));
+  EXPECT_EQ(harness.store->get_used_bytes(), 0);
+}
+
+TEST(StoreTest, FullIndexAndFullMetadataFitInACheckpoint) {
+  StoreHarness harness(kMinDeviceBytes);
+  ASSERT_OK(harness.open());
+  const uint64_t block_count = harness.store->get_capacity_bytes() / kBlockBytes;
+  Status status;
+  for (uint64_t index = 0; status.ok(); ++index) {
+    const BlockRange blocks{index << 20, (index << 20) + 1};
+    const Version version{index + 1, (uint64_t{1} << 40) - 1};
+    status = harness.write(index < block_count ? make_write(blocks, version) : make_zero_write(blocks, version));
+  }
+  EXPECT_THAT(status, has_error(StatusCode::kResourceExhausted, "index is full"));
+  const ExtentList extents = harness.list_extents();
+
+  const size_t value_bytes = harness.store->get_metadata_capacity_bytes() - 20;
+  for (const char letter : {'a', 'b', 'c'}) ASSERT_OK(harness.commit({{"key", std::string(value_bytes, letter)}}));
+  EXPECT_THAT(harness.commit({{"other", ""}}), has_error(StatusCode::kResourceExhausted, "metadata map is full"));
+  ASSERT_OK(harness.restart());
+  EXPECT_EQ(harness.list_extents(), extents);
+  EXPECT_TRUE(harness.store->get_metadata("key") == std::string(value_bytes, 'c'));
+  EXPECT_OK(harness.write(make_zero_write(kAllBlocks, {UINT64_MAX, 1})));
+  EXPECT_OK(harness.commit({{"key", std::nullopt}}));
+  EXPECT_EQ(harness.store->get_metadata_used_bytes(), 0);
+}
+
+TEST(StoreTest, ZeroesAndDiscardsAFragmentedObjectByVersion) {
+  StoreHarness harness(kGiB);
+  ASSERT_OK(harness.open());
+  constexpr uint64_t kExtentCount = 20000;
+  harness.simulation.run_task(run_in_parallel(harness.process, kExtentCount, 100, [&](size_t index) -> Task<> {
+    EXPECT_OK(
+        co_await harness.store->write_blocks(make_zero_write({3 * index, 3 * index + 1}, {1, 1 + index % 2 * 2})));
+  }));
+  ASSERT_OK(harness.write(make_zero_write(kAllBlocks, {1, 2})));
+  EXPECT_EQ(harness.list_extents().size(), kExtentCount + 1);
+  EXPECT_THAT(harness.store->list_extents(kObject, {4, 100}, {.after = {1, 2}}, 2),
+              ElementsAre(Extent{{9, 10}, {1, 3}, true}, Extent{{15, 16}, {1, 3}, true}));
+  EXPECT_THAT(harness.store->list_extents(kObject, {8, 12}, {.through = {1, 2}}, 9),
+              ElementsAre(Extent{{8, 9}, {1, 2}, true}, Extent{{10, 12}, {1, 2}, true}));
+  ASSERT_OK(harness.discard({1, 2}));
+  ASSERT_OK(harness.restart());
+  EXPECT_EQ(harness.list_extents().size(), kExtentCount / 2);
+  ASSERT_OK(harness.discard(kMaxVersion));
+  EXPECT_THAT(harness.store->list_grants(), IsEmpty());
+}
+
+TEST(StoreTest, CancelledMetadataCommitsKeepTheirOrder) {
+  StoreHarness harness(320 * kMiB);
+  ASSERT_OK(harness.open());
+  harness.tasks.spawn([&]() -> Task<> {
+    std::vector<MetadataChange> changes{{"a/1", "old"}, {"a/2", "old"}};
+    (co_await harness.store->commit_metadata(std::move(changes))).IgnoreError();
+  });
+  harness.tasks.cancel_all();
+  ASSERT_OK(harness.commit({{"a/2", "new"}, {"b", std::string(kMiB, 'v')}}));
+  EXPECT_THAT(harness.commit({{"b", std::string(3 * kMiB / 2, 'v')}}),
+              has_error(StatusCode::kResourceExhausted, "commit_bytes"));
+  ASSERT_OK(harness.restart());
+  EXPECT_THAT(harness.store->list_metadata("a/"), ElementsAre(Pair("a/1", "old"), Pair("a/2", "new")));
+}
+
+TEST(StoreTest, SingleWritesAndCommitsCostAboutOneUnitAndOneLatency) {
+  StoreHarness harness;
+  harness.device.get_options().min_latency = harness.device.get_options().max_latency = 1ms;
+  ASSERT_OK(harness.open());
+  constexpr uint64_t kWriteCount = 5000;
+  const TimePoint start_time = harness.simulation.get_time();
+  for (uint64_t sequence = 1; sequence <= kWriteCount; ++sequence) {
+    const uint64_t index = harness.simulation.get_random().draw_below(2000);
+    ASSERT_OK(sequence % 10 == 0 ? harness.commit({{"key", "value"}})
+                                 : harness.write(make_write({index, index + 1 + sequence % 2}, {1, sequence})));
+  }
+  EXPECT_EQ(harness.simulation.get_time() - start_time, kWriteCount * 1ms);
+  EXPECT_LT(harness.device.get_counters().write_units, 1.05 * kWriteCount);
+}
+
+TEST(StoreTest, HotBlocksStayCheapOnANearlyFullDevice) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  const uint64_t block_count = harness.store->get_capacity_bytes() / kBlockBytes * 85 / 100;
+  ASSERT_OK(harness.fill_blocks(block_count, {1, 1}));
+  harness.device.get_counters() = {};
+  Random& random = harness.simulation.get_random();
+  constexpr uint64_t kWriteCount = 100000;
+  for (uint64_t sequence = 1; sequence <= kWriteCount; ++sequence) {
+    const uint64_t index = random.draw_below(random.draw_bool(0.9) ? block_count / 20 : block_count);
+    ASSERT_OK(harness.write(make_write({index, index + 1}, {2, sequence})));
+  }
+  EXPECT_LT(harness.device.get_counters().write_units, 1.2 * kWriteCount);
+}
+
+TEST(StoreTest, ConcurrentWritesShareOneRequest) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  ASSERT_OK(harness.write(make_write({0, 1}, {1, 1})));
+  harness.device.get_counters() = {};
+  harness.simulation.run_task(run_in_parallel(harness.process, 12, 12, [&](size_t index) -> Task<> {
+    EXPECT_OK(co_await harness.store->write_blocks(make_write({7 * index, 7 * index + 1}, {1, 2})));
+  }));
+  EXPECT_EQ(harness.device.get_counters().write_count, 1);
+}
+
+TEST(StoreTest, SlowReadDelaysTheReuseOfItsBlocks) {
+  StoreHarness harness(kMinDeviceBytes);
+  ASSERT_OK(harness.open());
+  const uint64_t block_count = harness.store->get_capacity_bytes() / kBlockBytes;
+  ASSERT_OK(harness.fill_blocks(block_count, {1, 1}));
+  const simulation::DeviceOptions fast_options = harness.device.get_options();
+  harness.device.get_options().min_latency = harness.device.get_options().max_latency = 10s;
+  Result<BlockData> result;
+  harness.tasks.spawn([&]() -> Task<> { result = co_await harness.store->read_blocks(kObject, {0, 8}); });
+  harness.device.get_options() = fast_options;
+  ASSERT_OK(harness.fill_blocks(block_count, {1, 2}));
+  ASSERT_OK(result);
+  EXPECT_TRUE(to_text(result->data) == to_text(make_data(kObject, {0, 8}, {1, 1})));
+}
+
+TEST(StoreTest, FailedSyncStopsAllChanges) {
+  StoreHarness harness;
+  int callback_count = 0;
+  ASSERT_OK(harness.open({.handle_fatal_error = [&](const Status& /*status*/) { ++callback_count; }}));
+  ASSERT_OK(harness.write(make_write({0, 1}, {1, 1})));
+  harness.device.get_options().fails_syncs = true;
+  EXPECT_THAT(harness.write(make_write({1, 2}, {1, 2})), has_error(StatusCode::kUnavailable));
+  harness.device.get_options().fails_syncs = false;
+  EXPECT_THAT(harness.commit({{"key", "value"}}), has_error(StatusCode::kUnavailable));
+  EXPECT_EQ(callback_count, 1);
+  EXPECT_EQ(harness.list_extents().size(), 1);
+  ASSERT_OK(harness.restart());
+  EXPECT_TRUE(harness.has_data({0, 1}, {1, 1}));
+}
+
+}  // namespace
+}  // namespace fedpool::store

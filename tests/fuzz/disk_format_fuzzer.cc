@@ -1,0 +1,114 @@
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "simulation/runtime/device.h"
+#include "store/checkpoint.h"
+#include "store/journal_page.h"
+#include "store/store.h"
+
+// Patches a valid disk image, optionally repairs its checksums, and then opens and uses the store.
+
+namespace fedpool::store {
+namespace {
+
+using simulation::DiskImage;
+
+constexpr ObjectId kObject{GrantId{1}, VolumeId{1}};
+constexpr uint64_t kBlockCount = 12;
+
+struct Server {
+  Result<std::unique_ptr<Store>> open() { return simulation.run_task(open_store(process, device, {})); }
+
+  void run_change(Task<Status> change) {
+    const Status status = simulation.run_task(std::move(change));
+    FEDPOOL_CHECK(status.ok() || absl::IsResourceExhausted(status), "{}", status.ToString());
+  }
+
+  void run_changes(Store& store, uint64_t sequence, size_t value_bytes) {
+    const Buffer data = Buffer::allocate_zeroed(2 * kBlockBytes);
+    const uint64_t begin = sequence * 5 % kBlockCount;
+    run_change(store.write_blocks({kObject, {begin, begin + 2}, {1, sequence}, data, compute_block_checksums(data)}));
+    run_change(store.write_blocks({kObject, {begin + 100, begin + 102}, {sequence, 1}}));
+    run_change(store.discard_blocks(kObject, {1, sequence / 2}));
+    run_change(store.commit_metadata({{"a", std::string(value_bytes, 'v')}, {"a", std::nullopt}, {"b", "value"}}));
+  }
+
+  simulation::Simulation simulation;
+  simulation::SimulatedProcess& process = simulation.add_process("server");
+  simulation::SimulatedDevice device{process, {.size_bytes = kMinDeviceBytes}};
+};
+
+template <typename Value>
+Value read_object(const DiskImage& image, uint64_t address) {
+  Value value;
+  image.read_bytes(to_byte_count(address), {reinterpret_cast<uint8_t*>(&value), sizeof(value)});
+  return value;
+}
+
+// Has a checkpoint, journal pages of two runs, tail slots and inline tails.
+DiskImage make_valid_image() {
+  Server server;
+  for (uint64_t run = 0; run < 2; ++run) {
+    const std::unique_ptr<Store> store = server.open().value();
+    if (run == 0) server.run_changes(*store, 1, 200 * kKiB);
+    for (uint64_t step = 1; step <= 40; ++step) server.run_changes(*store, run * 40 + step, 10);
+    server.simulation.advance_time(100ms);
+  }
+  DiskImage image = server.device.get_image();
+  const CheckpointLocation checkpoint = read_object<Superblock>(image, 0).checkpoint;
+  FEDPOOL_CHECK(checkpoint.byte_count > 0 && checkpoint.byte_count <= kBlockBytes, "byte_count={}",
+                checkpoint.byte_count);
+  const Buffer zeros = Buffer::allocate_zeroed(to_byte_count(checkpoint.start_position / kPagePayloadBytes));
+  image.write_bytes(to_byte_count(compute_geometry(kMinDeviceBytes).journal.address), zeros);
+  return image;
+}
+
+void repair_checksums(DiskImage& image, BlockAddress address) {
+  const Geometry geometry = compute_geometry(kMinDeviceBytes);
+  const auto block = read_object<std::array<uint8_t, kBlockBytes>>(image, address);
+  if (address < kSuperblockCount) {
+    image.write_bytes(to_byte_count(address), encode_superblock(read_object<Superblock>(image, address)));
+  } else if (address >= geometry.checkpoints[0].address && address < geometry.data.address) {
+    auto superblock = read_object<Superblock>(image, 0);
+    superblock.checkpoint.checksum = extend_checkpoint_checksum(0, block);
+    image.write_bytes(0, encode_superblock(superblock));
+  } else {
+    auto header = read_object<PageHeader>(image, address);
+    const size_t payload_bytes = std::min<size_t>(header.payload_bytes, kPagePayloadBytes);
+    Buffer page = Buffer::allocate(kBlockBytes);
+    encode_page(header, ByteSpan(block).subspan(sizeof(header), payload_bytes), page.data());
+    image.write_bytes(to_byte_count(address), page);
+  }
+}
+
+void run_input(FuzzedDataProvider input) {
+  static const DiskImage valid_image = make_valid_image();
+  static const std::vector<uint64_t> addresses = valid_image.list_nonzero_blocks();
+  DiskImage image = valid_image;
+  for (int count = input.ConsumeIntegralInRange(1, 4); count > 0; --count) {
+    const BlockAddress address = addresses[input.ConsumeIntegralInRange<size_t>(0, addresses.size() - 1)];
+    const auto offset = input.ConsumeIntegralInRange<size_t>(0, input.ConsumeBool() ? 127 : kBlockBytes - 16);
+    image.write_bytes(to_byte_count(address) + offset,
+                      input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange(1, 16)));
+    if (!input.ConsumeBool()) repair_checksums(image, address);
+  }
+
+  Server server{simulation::Simulation(2)};  // The image's seed would draw its journal keys again.
+  server.device.restore_image(std::move(image));
+  Result<std::unique_ptr<Store>> store = server.open();
+  if (!store.ok()) return;
+  server.simulation.run_task((*store)->read_blocks(kObject, {0, kBlockCount})).IgnoreError();
+  server.run_changes(**store, 100, 10);
+  const uint64_t digest = (*store)->get_digest(kObject, kAllBlocks);
+  store->reset();
+  store = server.open();
+  FEDPOOL_CHECK(store.ok(), "a store that opened once must open again: {}", store.status().ToString());
+  FEDPOOL_CHECK((*store)->get_digest(kObject, kAllBlocks) == digest, "the blocks changed across a restart");
+}
+
+}  // namespace
+}  // namespace fedpool::store
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  fedpool::store::run_input({data, size});
+  return 0;
+}

@@ -54,17 +54,21 @@ void CheckpointEncoder::encode_next_extents() {
   const BlockRange remainder{object_id == object_id_ ? next_block_index_ : 0, kAllBlocks.end};
 
   ExtentsRecord record{.object_id = object_id, .watermark = object->watermark};
+  std::vector<BlockAddress> addresses;
   const auto has_room = [&] {
-    return record.extents.size() * kEncodedExtentBytes + record.checksums.size() * kEncodedChecksumBytes <
-           kExtentsRecordBytes;
+    return record.extents.size() * kEncodedExtentBytes + addresses.size() * kEncodedChecksumBytes < kExtentsRecordBytes;
   };
   object->extents.visit_extents(remainder, Version{}, [&](const StoredExtent& extent) {
     record.extents.push_back(extent);
     for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address) {
-      record.checksums.push_back(state_.index.get_checksum(address));
+      addresses.push_back(address);
     }
     return has_room();
   });
+  // In a loop of its own, so that the cache misses overlap.
+  record.checksums.resize(addresses.size());
+  std::ranges::transform(addresses, record.checksums.begin(),
+                         [&](BlockAddress address) { return state_.index.get_checksum(address); });
   encode_record(record, pending_);
   object_id_ = object_id;
   next_block_index_ = has_room() ? kAllBlocks.end : record.extents.back().blocks.end;

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kReserveStep = 8;
 // Unused epochs are removed whenever the table grows to a multiple of this, which keeps an index within 8 bits.
 constexpr size_t kEpochCleanupStep = 8;
+constexpr size_t kSearchStride = 16;
 
 template <typename Value>
 uint64_t hash_value(const Value& value) {
@@ -45,8 +46,16 @@ ExtentLeaf::Entry ExtentLeaf::pack_extent(const StoredExtent& extent) {
 }
 
 size_t ExtentLeaf::find_entry(uint64_t block_index) const {
-  const auto ends_before = [&](const Entry& entry) { return entry.get_end() <= block_index; };
-  return std::partition_point(entries_.begin(), entries_.end(), ends_before) - entries_.begin();
+  // The loads of each pass are independent, so their cache misses overlap, unlike those of a binary search.
+  size_t first = 0;
+  for (size_t index = kSearchStride; index < size(); index += kSearchStride) {
+    first += kSearchStride * size_t{entries_[index].begin <= block_index};
+  }
+  size_t upper_bound = first;
+  for (size_t index = first; index < std::min(first + kSearchStride, size()); ++index) {
+    upper_bound += size_t{entries_[index].begin <= block_index};
+  }
+  return upper_bound > 0 && entries_[upper_bound - 1].get_end() > block_index ? upper_bound - 1 : upper_bound;
 }
 
 void ExtentLeaf::replace_range(BlockRange blocks, const StoredExtent* replacement) {

@@ -54,8 +54,9 @@ std::vector<FaultKind> list_operator_actions();
 // Drains `server` for the duration of the fault.
 Task<> drain_server(Fault fault, const SimulatedServer& server);
 
-// Starts `server` if a fault has stopped it.
+// Both start the process if a fault has stopped it.
 void restart_server(SimulatedServer& server);
+void restart_gateway(SimulatedGateway& gateway);
 // Restarts each server that has stopped by itself, with an empty disk if its disk is corrupt. Aborts if a server has
 // stopped for a reason other than an injected fault.
 Task<> supervise_servers(RunContext& context);

@@ -65,13 +65,17 @@ Task<> disturb_clock(Fault fault, SimulatedProcess& process) {
 Task<> crash_gateway(Fault fault) {
   fault.gateway.crash(draw_value(fault.context.random, {CrashKind::kKill, CrashKind::kPowerLoss}));
   co_await fault.wait_for_end();
-  if (fault.gateway.get_process().is_crashed()) fault.gateway.start();
+  restart_gateway(fault.gateway);
 }
 
 }  // namespace
 
 void restart_server(SimulatedServer& server) {
   if (server.get_process().is_crashed() && server.get_exit_status().ok()) server.start();
+}
+
+void restart_gateway(SimulatedGateway& gateway) {
+  if (gateway.get_process().is_crashed()) gateway.start();
 }
 
 std::vector<FaultKind> list_process_faults() {

@@ -89,9 +89,15 @@ Task<> crash_gateway_while_writing(Fault fault) {
   fault.workload.start_burst(fault.gateway, 6, 1);
   co_await sleep_for(context.simulation, draw_log_uniform(context.random, 1ms, 10ms));
   fault.gateway.crash(CrashKind::kPowerLoss);
-  context.simulation.schedule_callback(250ms,
-                                       [&context, partition_id] { context.cluster.get_network().heal(partition_id); });
-  fault.gateway.start();
+  context.simulation.schedule_callback(30ms, [fault, partition_id] {
+    fault.context.cluster.get_network().heal(partition_id);
+    restart_gateway(fault.gateway);
+  });
+}
+
+Task<> leave_unacknowledged_writes(Fault fault) {
+  co_await crash_gateway_while_writing(fault);
+  co_await send_burst(fault, 0, 50ms, 2s);
 }
 
 // The next owner cannot see the writes that the crashed gateway left on fault.server.
@@ -120,7 +126,7 @@ std::vector<FaultKind> list_quorum_faults() {
       {"voter_quorum_shift", kManyServers,
        [](Fault fault) { return shift_quorum(fault, list_voters(fault), list_voters(fault).size() == 5 ? 2 : 1); }, 2},
       {"hidden_unacknowledged_writes", kOneServer, hide_unacknowledged_writes, 3},
-      {"gateway_crash_while_writing", kGateway, crash_gateway_while_writing},
+      {"gateway_crash_while_writing", kGateway, leave_unacknowledged_writes},
   };
 }
 

@@ -7,9 +7,9 @@
 #include "base/names.h"
 #include "base/quantity.h"
 #include "consensus/leader_client.h"
-#include "pool/pool_client.h"
+#include "pool/status_relay.h"
 #include "rpc/hedged_call.h"
-#include "runtime/parallel.h"
+#include "runtime/paced_queries.h"
 
 namespace fedpool::admin {
 namespace {
@@ -20,35 +20,7 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
-constexpr size_t kQueryWindowSize = 48;
-constexpr Duration kSlowQueryDelay = 100ms;
-
-// Awaits `query(index)` for each index in [0, count). The window keeps queries from timing out while they wait for this
-// process's own CPU. A slow query leaves the window and continues, so that silent servers hardly delay the others.
-Task<> run_queries(Scheduler& scheduler, size_t count, std::function<Task<>(size_t)> query) {
-  Condition any_finished(scheduler);
-  TaskScope queries;
-  co_await run_in_parallel(scheduler, count, kQueryWindowSize, [&](size_t index) -> Task<> {
-    const auto finished = std::make_shared<Condition>(scheduler);
-    queries.spawn([&, index, finished]() -> Task<> {
-      co_await query(index);
-      finished->notify_all();
-      any_finished.notify_all();
-    });
-    co_await finished->wait_for(kSlowQueryDelay);
-  });
-  while (!queries.is_empty()) co_await any_finished.wait();
-}
-
-proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
-  proto::PoolStatus status;
-  status.set_pool_id(pool.pool_id());
-  status.set_name(pool.name());
-  status.add_reasons("no voter of the pool answers: restart them, or run 'fedpool server remove' if they are gone");
-  *status.mutable_voters() = pool.voters();
-  *status.mutable_target() = pool.target();
-  return status;
-}
+constexpr size_t kLayoutWindowSize = 32;
 
 std::string make_identity(const std::string& pool_name, const std::string& label) { return pool_name + "+" + label; }
 
@@ -117,7 +89,7 @@ Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
 Task<Status> AdminClient::visit_layouts(std::vector<std::string> pool_names,
                                         std::function<void(const proto::PoolLayout&)> visit_layout) {
   Status status;
-  co_await run_queries(runtime_, pool_names.size(), [&](size_t index) -> Task<> {
+  co_await run_paced_queries(runtime_, pool_names.size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
     const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_names[index]);
     status.Update(layout.status());
     if (layout.ok()) visit_layout(*layout);
@@ -243,21 +215,13 @@ Task<Status> AdminClient::delete_pool(std::string pool_name) {
 Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  co_return co_await fetch_pool_status(*pool);
+  co_return (co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool})).front();
 }
 
 Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools() {
   const Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
   if (!pools.ok()) co_return pools.status();
-  std::vector<proto::PoolStatus> statuses(pools->size());
-  co_await run_queries(runtime_, pools->size(),
-                       [&](size_t index) -> Task<> { statuses[index] = co_await fetch_pool_status((*pools)[index]); });
-  co_return statuses;
-}
-
-Task<proto::PoolStatus> AdminClient::fetch_pool_status(proto::PoolRef pool) {
-  Result<proto::PoolStatus> status = co_await pool::fetch_pool_status(runtime_, endpoint_, pool);
-  co_return std::move(status).value_or(make_silent_pool_status(pool));
+  co_return co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools);
 }
 
 Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::string pool_name) {

@@ -99,7 +99,6 @@ class AdminClient {
   Task<Status> visit_layouts(std::vector<std::string> pool_names,
                              std::function<void(const proto::PoolLayout&)> visit_layout);
   Task<Status> send_pool_creation(proto::CreatePoolRequest request);
-  Task<proto::PoolStatus> fetch_pool_status(proto::PoolRef pool);
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;

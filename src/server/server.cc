@@ -7,6 +7,7 @@
 #include "directory/directory_service.h"
 #include "market/market_service.h"
 #include "pool/pool_service.h"
+#include "pool/status_relay.h"
 #include "replication/replica_service.h"
 
 namespace fedpool::server {
@@ -143,6 +144,7 @@ class StorageServer final : public Server {
     agent_.emplace(*context_, *ledger_, *replica_host_, *shaper_, *store_);
     FEDPOOL_RETURN_IF_ERROR(agent_->start(store_->is_newly_formatted(), [this] { publish_offer(); }));
     pool_service_.emplace(*context_, *agent_);
+    status_relay_ = pool::serve_status_relay(runtime_, *endpoint_);
     market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
     publish_offer();
     return absl::OkStatus();
@@ -195,6 +197,7 @@ class StorageServer final : public Server {
   std::optional<pool::MemberAgent> agent_;
   std::optional<pool::PoolService> pool_service_;
   std::vector<rpc::Registration> market_registrations_;
+  rpc::Registration status_relay_;
   Timer offer_timer_;
 };
 

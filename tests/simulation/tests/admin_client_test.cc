@@ -26,6 +26,27 @@ TEST(AdminClient, ConcurrentIdenticalCreationsYieldOnePool) {
   EXPECT_EQ(cluster.run_task(cluster.get_admin().list_pools())->size(), 1);
 }
 
+TEST(AdminClient, RelayedListingIsCompleteWithinTwoSimulatedSecondsOfARackFailure) {
+  constexpr size_t kPoolCount = 200;
+  SimulatedCluster cluster({.rack_count = 6, .servers_per_rack = 10});
+  for (size_t index = 0; index < kPoolCount; ++index) {
+    const PoolOptions options{.name = fmt::format("pool-{:03}", index), .capacity_bytes = kMiB, .iops = 10};
+    ASSERT_OK(cluster.run_task(cluster.get_admin().create_pool(options.name, options.to_target())).status());
+  }
+  cluster.advance_time(5s);
+  cluster.isolate_rack("rack-0");
+
+  const TimePoint start_time = cluster.get_admin_process().get_time();
+  const auto pools = cluster.run_task(cluster.get_admin().list_pools());
+  ASSERT_OK(pools.status());
+  EXPECT_LE(to_seconds(cluster.get_admin_process().get_time() - start_time), 2);
+  ASSERT_EQ(pools->size(), kPoolCount);
+  for (size_t index = 0; index < kPoolCount; ++index) {
+    EXPECT_EQ((*pools)[index].name(), fmt::format("pool-{:03}", index));
+    EXPECT_GE((*pools)[index].members_size(), 3);
+  }
+}
+
 class SilentVoters : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(SilentVoters, PoolIsListedWithItsTargetWithinTwoSimulatedSeconds) {

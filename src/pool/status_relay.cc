@@ -1,0 +1,96 @@
+#include "pool/status_relay.h"
+
+#include <fmt/core.h>
+
+#include "pool/pool_client.h"
+#include "rpc/hedged_call.h"
+#include "rpc/method_set.h"
+#include "runtime/paced_queries.h"
+
+namespace fedpool::pool {
+namespace {
+
+using proto::RelayPoolStatusRequest;
+using Statuses = std::vector<proto::PoolStatus>;
+
+constexpr size_t kBatchSize = 32;
+// Small on a server, whose event loop also serves block I/O.
+constexpr size_t kRelayWindowSize = 4;
+constexpr size_t kClientWindowSize = 64;
+constexpr rpc::HedgeOptions kRelayOptions = {.delay = 300ms, .timeout = 3s};
+
+proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
+  proto::PoolStatus status;
+  status.set_pool_id(pool.pool_id());
+  status.set_name(pool.name());
+  status.add_reasons("no voter of the pool answers: restart them, or run 'fedpool server remove' if they are gone");
+  *status.mutable_voters() = pool.voters();
+  *status.mutable_target() = pool.target();
+  return status;
+}
+
+Task<Statuses> fetch_from_voters(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools,
+                                 size_t window_size) {
+  Statuses statuses(pools.size());
+  co_await run_paced_queries(runtime, pools.size(), window_size, [&](size_t index) -> Task<> {
+    Result<proto::PoolStatus> status = co_await fetch_pool_status(runtime, endpoint, pools[index]);
+    statuses[index] = status.ok() ? *std::move(status) : make_silent_pool_status(pools[index]);
+  });
+  co_return statuses;
+}
+
+// Returns one voter per rack, so that a silent rack costs one hedge delay.
+std::vector<Address> choose_relays(std::span<const proto::PoolRef> pools) {
+  std::vector<Address> relays;
+  std::set<std::string> racks;
+  for (const proto::PoolRef& pool : pools) {
+    for (const proto::ServerRef& voter : pool.voters()) {
+      if (racks.insert(voter.rack()).second) relays.push_back(voter.address());
+    }
+  }
+  return relays;
+}
+
+Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, std::span<const proto::PoolRef> pools) {
+  RelayPoolStatusRequest request;
+  request.mutable_pools()->Add(pools.begin(), pools.end());
+  const auto response =
+      co_await rpc::call_any(runtime, endpoint, choose_relays(pools), std::move(request), kRelayOptions);
+  if (response.ok() && response->statuses_size() == std::ssize(pools)) {
+    co_return Statuses(response->statuses().begin(), response->statuses().end());
+  }
+  co_return co_await fetch_from_voters(runtime, endpoint, {pools.begin(), pools.end()}, kRelayWindowSize);
+}
+
+}  // namespace
+
+Task<Statuses> fetch_pool_statuses(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools) {
+  if (pools.size() <= 2 * kClientWindowSize) {
+    co_return co_await fetch_from_voters(runtime, endpoint, std::move(pools), kClientWindowSize);
+  }
+  Statuses statuses(pools.size());
+  co_await run_paced_queries(
+      runtime, divide_rounding_up(pools.size(), kBatchSize), kClientWindowSize, [&](size_t batch_index) -> Task<> {
+        const size_t first_index = batch_index * kBatchSize;
+        const auto batch = std::span(pools).subspan(first_index, std::min(kBatchSize, pools.size() - first_index));
+        std::ranges::move(co_await fetch_through_relay(runtime, endpoint, batch), statuses.begin() + first_index);
+      });
+  co_return statuses;
+}
+
+rpc::Registration serve_status_relay(Runtime& runtime, rpc::Endpoint& endpoint) {
+  return endpoint.serve<RelayPoolStatusRequest>(
+      [&](RelayPoolStatusRequest request) -> rpc::ResponseTask<RelayPoolStatusRequest> {
+        if (std::cmp_greater(request.pools_size(), kBatchSize)) {
+          co_return absl::InvalidArgumentError(
+              fmt::format("pool_count={} exceeds {}", request.pools_size(), kBatchSize));
+        }
+        const Statuses statuses = co_await fetch_from_voters(
+            runtime, endpoint, {request.pools().begin(), request.pools().end()}, kRelayWindowSize);
+        RelayPoolStatusRequest::Response response;
+        response.mutable_statuses()->Add(statuses.begin(), statuses.end());
+        co_return response;
+      });
+}
+
+}  // namespace fedpool::pool

@@ -59,16 +59,19 @@ class ScenarioRun:
             loads = self._prefill_volumes(cleanup)
             monitor = Monitor(self._scenario, self._fleet) if self._hosts.is_coordinator else None
             self._run_workloads(loads, monitor)
+            restart_time = time.monotonic()
             self._restart_processes()
             for load in loads.values():
                 load.start_verification()
             results = self._hosts.gather({name: dataclasses.asdict(load.read_result()) for name, load in loads.items()})
+            cold_start_s = round(time.monotonic() - restart_time, 1)
             self._hosts.wait_for_all()
         failures = self._hosts.gather(list(report.check_local_processes(self._fleet)))
         if not monitor:
             return None
         monitor.failures.update(*failures)
-        return self._build_report(monitor, {name: result for share in results for name, result in share.items()})
+        raw_results = {name: result for share in results for name, result in share.items()}
+        return {"cold_start_s": cold_start_s} | self._build_report(monitor, raw_results)
 
     def _log_progress(self, message: str) -> None:
         if self._hosts.is_coordinator:

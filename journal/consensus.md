@@ -1,0 +1,52 @@
+# Raft on disks that may be old or cloned
+
+## Problem
+
+Raft assumes that a voter never forgets a vote or an acknowledged entry. Ours may return with an old disk without
+knowing it, or run twice from a cloned disk. A whole-cluster power loss must still recover unaided, and 4,000 idle
+groups must cost almost nothing.
+
+## Recovery
+
+Options 1 to 3 were rejected on paper.
+
+1. **Ask three of the other four for their term and log position, then vote.** Unsafe: a vote or acknowledgment from
+   before the rollback may still be in flight, and completes a quorum after the recovery has seen nothing of it.
+2. **Also abstain up to the highest term plus one.** That covers votes. To cover acknowledgments the voter must raise
+   its term, so every restart of a follower would depose the manager.
+3. **Invalidate a quorum if one of its members has served a recovery meanwhile.** Safe for rollbacks, but a clone keeps
+   answering new requests.
+4. **Chosen: ordered session numbers, relayed in every message.** A quorum that contains a voter which has seen a new
+   session discards the old one's replies. One mechanism covers rollbacks, clones and re-added voters. It costs 20 bytes
+   per voter in each message, and one metadata write per voter and restart.
+
+Voter changes use joint consensus. With single-server changes, a recovering voter of a four-voter config can miss the
+committed entry that made it five. Joint consensus also replaces several voters of a failed rack in one change.
+
+## What the tests found
+
+| Finding | How | Fix |
+|---|---|---|
+| A voter with an old disk revived an old config, together with ex-voters that had deleted their replicas and so reported empty logs | Randomized test: 92 of 20,000 seeds failed | A deleted replica leaves a tombstone with a committed position, which it reports instead. 0 of 20,000 afterwards. |
+| Followers waited 12 s when the leader's server was alive but had lost or left the group | Cluster tests | A leader that steps down probes the voters; a follower probes its leader when that server changes. 0.1 to 0.2 s (simulated). |
+| A 146 KB command wedged a group on devices with 256 KiB of metadata | Seeded simulator | Large commands are refused above half of the free space; compaction starts earlier as space runs out. |
+| A long-running client lost the directory after all five original voters were replaced | 1 of 60 seeds | The cached leader expires after 5 s, which refreshes the voters. |
+
+Wrong guesses:
+
+- "Deleting a replica is just another old disk." It is, but several ex-voters delete at once, and the recovery rule
+  tolerates one.
+- The planted bug "sessions are not relayed" seemed to be caught by the randomized test. That was the tombstone bug.
+  After its fix 5,000 seeds missed the planted one, so it now has a directed scenario.
+
+## Idle cost
+
+Per-group heartbeats fast enough for a 2 s failover would cost 20 messages a second per group. Instead a follower trusts
+its leader while a per-server-pair heartbeat succeeds, with a per-group message every 5 s as a backstop. Silence is
+counted in the monitor's own ticks, so a pause of the whole host causes no election.
+
+## Creation
+
+A group starts with one voter and grows, instead of being created on five servers. There is then no creation message
+that could arrive late and revive a deleted group. The pool's manager registers the name and frees it again, driven by
+its own log, so the directory needs no garbage collection.

@@ -158,7 +158,9 @@ Task<std::set<ServerId>> AdminClient::find_referenced_identities(std::string ser
       co_await visit_layouts(pool_names.value_or(std::vector<std::string>()), [&](const proto::PoolLayout& layout) {
         add_matches(layout.voters());
         for (const proto::ShardConfig& shard : layout.shards()) {
-          add_matches(shard.replicas() | std::views::transform(&proto::ShardMember::server));
+          for (const auto* members : {&shard.replicas(), &shard.next_replicas(), &shard.standbys()}) {
+            add_matches(*members | std::views::transform(&proto::ShardMember::server));
+          }
         }
       });
   // A removal is the remedy for an unavailable pool or directory, so it must not depend on them.

@@ -11,6 +11,8 @@ namespace fedpool::replication {
 namespace {
 
 constexpr Duration kMaxWait = 10s;
+// Hedged writes leave the rest of the standby space to writes that have no other way to a quorum.
+constexpr double kMaxHedgeUsage = 0.5;
 
 TimePoint get_wait_deadline(const Member& member, uint32_t wait_ms) {
   return member.get_context().runtime.get_time() + std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
@@ -57,8 +59,11 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   const RequestHeader& header = request.header;
   if (compute_block_checksums(request.data) != request.checksums) co_return ReplyStatus::kCorrupt;
   if (member.is_standby()) {
-    if (!request.data.empty() && member.get_context().get_standby_usage() >= 1) co_return ReplyStatus::kOverloaded;
-    if ((header.flags & RequestHeader::kReplicaSkipped) != 0) member.mark_replica_skipped();
+    const bool is_failover = (header.flags & RequestHeader::kReplicaSkipped) != 0;
+    if (!request.data.empty() && member.get_context().get_standby_usage() >= (is_failover ? 1 : kMaxHedgeUsage)) {
+      co_return ReplyStatus::kOverloaded;
+    }
+    if (is_failover) member.mark_replica_skipped();
   }
   const store::BlockWrite write{member.get_object_id(header.volume_id), header.blocks, header.version,
                                 std::move(request.data), std::move(request.checksums)};

@@ -146,9 +146,13 @@ Task<Status> VolumeSync::copy_batch(MergedExtents batch, SyncSources sources) {
   std::vector<size_t> holders;
   for (const size_t index : MemberIndices(get_common_holders(batch))) holders.push_back(index);
   std::ranges::shuffle(holders, member_.get_context().runtime.get_random());
+  // The source that answers fastest has the fewest pending fetches.
+  std::ranges::sort(holders, {}, [&](size_t index) { return pending_fetch_counts_[index]; });
   for (const size_t index : holders) {
+    ++pending_fetch_counts_[index];
     const Result<store::BlockData> data =
         co_await peers_.fetch_blocks(index, object_id_.volume_id, get_batch_blocks(batch));
+    --pending_fetch_counts_[index];
     if (data.ok()) co_return co_await store_batch(batch, *data);
     if (!absl::IsDataLoss(data.status())) co_return data.status();
   }

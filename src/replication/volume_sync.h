@@ -45,6 +45,7 @@ class VolumeSync {
   PeerMembers peers_;
   store::ObjectId object_id_;
   std::set<uint64_t> differing_regions_;
+  std::array<size_t, kMaxMembers> pending_fetch_counts_{};  // By member index.
 };
 
 }  // namespace fedpool::replication

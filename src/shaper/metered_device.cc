@@ -113,6 +113,7 @@ void MeteredDevice::finish_period(TimePoint now) {
   const double utilization = to_seconds(period_service_time_) / period_seconds;
   is_faster_than_declared_ = utilization > kFasterThroughputRatio;
   utilization_ = std::lerp(utilization_, utilization, std::min(1.0, period_seconds / kUtilizationSeconds));
+  sustained_slowdown_ = period_min_slowdown_;
   slowdown_ = std::lerp(slowdown_, period_min_slowdown_, 1.0 / 16);
   slow_period_count_ =
       std::clamp(slow_period_count_ + (period_min_slowdown_ > kSlowRatio ? 1 : -1), 0, kSlowPeriodLimit);

@@ -41,6 +41,8 @@ class MeteredDevice final : public Device {
   [[nodiscard]] Duration get_idle_latency() const { return std::max(profile_.latency, idle_latency_); }
   // Returns the measured over the declared latency of the last few operations.
   [[nodiscard]] double get_recent_slowdown() const { return recent_slowdown_; }
+  // Returns the lowest such ratio of the last measurement period, which a pause of the process does not raise.
+  [[nodiscard]] double get_sustained_slowdown() const { return sustained_slowdown_; }
   // Returns the declared service time per elapsed time, over the last few measurement periods.
   [[nodiscard]] double get_utilization() const { return utilization_; }
   // Whether the device clearly exceeded its declared throughput in the last measurement period.
@@ -75,6 +77,7 @@ class MeteredDevice final : public Device {
   Duration period_service_time_{};
   double period_min_slowdown_;
   bool is_faster_than_declared_ = false;
+  double sustained_slowdown_ = 1;
   double utilization_ = 0;
   double slowdown_ = 1;
   int slow_period_count_ = 0;

@@ -142,7 +142,9 @@ class DeadlineShaper final : public Shaper {
                              tiers_[kGranted].service_time +
                              std::min(kMaxReportedOwnBacklog, get_pool(pool_id)->queues[kAboveGrant].service_time);
     return meter_.get_idle_latency() + (tiers_[kRepair].requests.empty() ? 0s : kRepairBacklogLatency) +
-           from_seconds(to_seconds(backlog) * meter_.get_recent_slowdown());
+           from_seconds(to_seconds(backlog) * (meter_.is_faster_than_declared()
+                                                   ? meter_.get_recent_slowdown()
+                                                   : std::max(1.0, meter_.get_sustained_slowdown())));
   }
 
   [[nodiscard]] uint64_t get_max_request_bytes(IoClass io_class) const override {

@@ -20,6 +20,7 @@ struct Options {
   uint64_t seed = 1;
   double iops_scale = 1;
   double prefill_scale = 1;
+  double stall_fraction = 0;
   bool is_verbose = false;
 };
 
@@ -51,10 +52,14 @@ class ScenarioRun {
     }
   }
 
-  void run_load() {
+  void run_load(double stall_fraction) {
     cluster_.run_task(run_in_parallel(cluster_.get_simulation(), tenants_.size(), tenants_.size(),
                                       [&](size_t index) { return tenants_[index].prefill_volume(); }));
     cluster_.advance_time(5s);
+    for (const SimulatedServer& server : cluster_.get_servers())
+      tasks_.spawn(inject_stalls(server.get_process(), stall_fraction));
+    for (const SimulatedGateway& gateway : cluster_.get_gateways())
+      tasks_.spawn(inject_stalls(gateway.get_process(), stall_fraction));
     for (Tenant& tenant : tenants_) tenant.start_load(duration_);
     describe_devices();
     for (Duration time = 0s; time < duration_; time += 1s) {
@@ -122,6 +127,21 @@ class ScenarioRun {
     group.is_scored = pool.at("load").at("rate_fraction").get<double>() <= 1 && pool.value("is_scored", true);
   }
 
+  Task<> inject_stalls(SimulatedProcess& process, double stall_fraction) {
+    constexpr double kMeanStallSeconds = 0.001;
+    Simulation& simulation = cluster_.get_simulation();
+    const auto draw_duration = [&](double mean_seconds) {
+      return from_seconds(std::exponential_distribution(1 / mean_seconds)(simulation.get_random()));
+    };
+    while (stall_fraction > 0) {
+      co_await sleep_for(simulation, draw_duration(kMeanStallSeconds * (1 / stall_fraction - 1)));
+      if (impaired_servers_.contains(process.get_name())) break;
+      process.pause();
+      co_await sleep_for(simulation, draw_duration(kMeanStallSeconds));
+      if (!impaired_servers_.contains(process.get_name())) process.resume();
+    }
+  }
+
   std::vector<SimulatedServer*> select_servers(const json& selector) {
     std::vector<SimulatedServer*> servers;
     for (SimulatedServer& server : cluster_.get_servers()) {
@@ -147,6 +167,7 @@ class ScenarioRun {
     }
     for (SimulatedServer* server : select_servers(event.at("select"))) {
       impaired_servers_.insert(server->get_name());
+      if (server->get_process().is_paused()) server->resume();
       if (action == "kill") {
         server->crash();
       } else if (action == "pause") {
@@ -264,6 +285,7 @@ class ScenarioRun {
   std::vector<std::string> window_descriptions_;
   std::string last_reason_;
   Duration converged_time_{};
+  TaskScope tasks_;
 };
 
 }  // namespace
@@ -277,9 +299,12 @@ int main(int argc, char** argv) {
   app.add_option("--iops-scale", options.iops_scale, "Multiplies every pool's IOPS target")->check(CLI::PositiveNumber);
   app.add_option("--prefill-scale", options.prefill_scale, "Multiplies every pool's working set")
       ->check(CLI::Range(0.001, 1.0));
+  app.add_option("--stall-fraction", options.stall_fraction,
+                 "Fraction of the time for which each process gets no processor")
+      ->check(CLI::Range(0.0, 0.5));
   app.add_flag("--verbose", options.is_verbose, "Prints each server's load after each window");
   CLI11_PARSE(app, argc, argv);
   fedpool::simulation::ScenarioRun run(options);
-  run.run_load();
+  run.run_load(options.stall_fraction);
   run.print_report();
 }

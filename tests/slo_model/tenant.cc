@@ -69,12 +69,11 @@ Task<> Tenant::generate_requests(Duration duration) {
     TenantWindow& window = results_.windows[time / kWindowTime];
     ++window.request_count;
     if (in_flight_count_ < kMaxInFlight)
-      tasks_.spawn(run_request(random.draw_bool(read_fraction), offset, length, window));
+      tasks_.spawn(run_request(start_time + time, random.draw_bool(read_fraction), offset, length, window));
   }
 }
 
-Task<> Tenant::run_request(bool is_read, uint64_t offset, uint64_t length, TenantWindow& window) {
-  const TimePoint start_time = runtime_.get_time();
+Task<> Tenant::run_request(TimePoint start_time, bool is_read, uint64_t offset, uint64_t length, TenantWindow& window) {
   ++in_flight_count_;
   Status status;
   if (is_read) {

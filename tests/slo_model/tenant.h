@@ -36,7 +36,7 @@ class Tenant {
 
  private:
   Task<> generate_requests(Duration duration);
-  Task<> run_request(bool is_read, uint64_t offset, uint64_t length, TenantWindow& window);
+  Task<> run_request(TimePoint start_time, bool is_read, uint64_t offset, uint64_t length, TenantWindow& window);
 
   SimulatedGateway& gateway_;
   Runtime& runtime_;

@@ -51,7 +51,10 @@ class Pipe {
     if (reader_ != nullptr) reader_->post();
   }
 
-  void stop_retransmission() { can_retransmit_ = false; }
+  void stop_retransmission() {
+    can_retransmit_ = false;
+    if (retransmission_delay_ > kMinRetransmissionDelay) in_flight_.clear();
+  }
 
   [[nodiscard]] bool has_data() const { return !received_.empty(); }
   [[nodiscard]] const std::optional<Status>& get_close_status() const { return close_status_; }

@@ -28,15 +28,20 @@ ServerList list_voters(const Fault& fault) {
   return servers;
 }
 
-// Isolates up to `count` of `servers`, other than fault.server, until the result is destroyed. The data in flight is
-// then lost instead of retransmitted.
+// Cuts the first `count` of `servers`, other than fault.server, off from the remaining ones and the gateways, and
+// sometimes from all processes. When the result is destroyed, the data in flight is lost instead of retransmitted.
 auto isolate_some(const Fault& fault, ServerList servers, size_t count) {
   std::erase(servers, &fault.server);
-  servers.resize(std::min(count, servers.size()));
-  ProcessList processes;
-  for (const SimulatedServer* server : servers) processes.push_back(&server->get_process());
+  ProcessList isolated;
+  ProcessList others{&fault.server.get_process()};
+  for (const SimulatedServer* server : servers)
+    (isolated.size() < count ? isolated : others).push_back(&server->get_process());
+  for (const SimulatedGateway& gateway : fault.context.cluster.get_gateways()) others.push_back(&gateway.get_process());
+  servers.resize(isolated.size());
   SimulatedNetwork& network = fault.context.cluster.get_network();
-  return absl::Cleanup([&network, servers, partition_id = network.isolate(processes)] {
+  const PartitionId partition_id =
+      fault.context.random.draw_bool(0.3) ? network.isolate(isolated) : network.partition(isolated, others);
+  return absl::Cleanup([&network, servers, partition_id] {
     for (const SimulatedServer* server : servers) network.reset_connections(server->get_process());
     network.heal(partition_id);
   });

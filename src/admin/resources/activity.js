@@ -25,7 +25,8 @@ export function renderMoves(pools) {
   const moves = pools.flatMap((pool) => pool.moves.map((move) => ({ poolName: pool.name, ...move })));
   const moveCount = pools.reduce((sum, pool) => sum + pool.move_count, 0);
   const remainingBytes = moves.reduce((sum, move) => sum + move.remaining_bytes, 0);
-  moves.sort((left, right) => Math.sign(right.copied_bytes) - Math.sign(left.copied_bytes));
+  const isCopying = (move) => move.copied_bytes > 0 && move.remaining_bytes > 0;
+  moves.sort((left, right) => isCopying(right) - isCopying(left));
   getElement("repair-summary").textContent =
     moveCount > 0 ? `${formatPlural(moveCount, "move")}, ${formatSize(remainingBytes)} to copy` : "No data is moving";
   getElement("moves").replaceChildren(...moves.slice(0, MAX_ENTRY_COUNT).map(createMoveEntry));

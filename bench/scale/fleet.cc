@@ -114,6 +114,16 @@ void Fleet::drain_server(const ModelServer& server) {
   });
 }
 
+void Fleet::set_copy_speedup(uint32_t factor) {
+  modelled_speedup_start_time_ = get_modelled_time();
+  speedup_start_time_ = simulation_.get_time();
+  for (ModelServer& server : servers_) server.copy_speedup = factor;
+}
+
+TimePoint Fleet::get_modelled_time() const {
+  return modelled_speedup_start_time_ + servers_.front().copy_speedup * (simulation_.get_time() - speedup_start_time_);
+}
+
 bool Fleet::wait_until(absl::FunctionRef<bool()> predicate, Duration timeout, Duration poll_interval) {
   for (const TimePoint deadline = simulation_.get_time() + timeout; !predicate();
        simulation_.advance_time(poll_interval)) {

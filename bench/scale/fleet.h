@@ -43,6 +43,11 @@ class Fleet {
   void start_server(ModelServer& server) { server.start_process(join_addresses_); }
   void drain_server(const ModelServer& server);
 
+  // Makes copying `factor` times as fast, to shorten the hours in which only data moves. The modelled time then
+  // advances `factor` times as fast as the simulated time, which overstates the delays of the control plane.
+  void set_copy_speedup(uint32_t factor);
+  [[nodiscard]] TimePoint get_modelled_time() const;
+
   // Returns false after `timeout` of simulated time.
   [[nodiscard]] bool wait_until(absl::FunctionRef<bool()> predicate, Duration timeout, Duration poll_interval = 1s);
   // Omits the pools that have no running manager.
@@ -65,6 +70,8 @@ class Fleet {
   std::deque<ModelServer> servers_;
   std::vector<Address> join_addresses_;
   size_t pool_count_ = 0;
+  TimePoint speedup_start_time_;
+  TimePoint modelled_speedup_start_time_;
 };
 
 // Returns the servers that are a member, standby or voter of the pool.

@@ -76,7 +76,8 @@ class ModelReplicaHost final : public replication::ReplicaHost {
     while (true) {
       if (sources.empty()) sources.assign(config.replicas().pointer_begin(), config.replicas().pointer_end());
       const proto::ShardMember* source = sources[server_.get_random().draw_below(sources.size())];
-      const uint64_t piece_bytes = std::min(kPieceBytes, replica.capacity_bytes - replica.status.used_bytes);
+      const uint64_t piece_bytes =
+          std::min(kPieceBytes * server_.copy_speedup, replica.capacity_bytes - replica.status.used_bytes);
       if (GrantId{source->grant_id()} == grant_id || !co_await fetch_piece(grant_id, replica, *source, piece_bytes)) {
         std::erase(sources, source);
         continue;
@@ -117,7 +118,7 @@ class ModelReplicaHost final : public replication::ReplicaHost {
   // Returns when the transfer ends.
   TimePoint reserve_device(uint64_t byte_count) {
     const Duration duration = from_seconds(static_cast<double>(byte_count) / server_.generation.get_repair_bandwidth());
-    return device_idle_time_ = std::max(device_idle_time_, server_.get_time()) + duration;
+    return device_idle_time_ = std::max(device_idle_time_, server_.get_time()) + duration / server_.copy_speedup;
   }
 
   ModelServer& server_;

@@ -39,6 +39,7 @@ struct ModelServer final : Node {
 
   size_t rack_index;
   Generation generation;
+  uint32_t copy_speedup = 1;  // See Fleet::set_copy_speedup.
   ModelDisk disk;
   // Both are null while the server is stopped.
   ModelEndpoint* endpoint = nullptr;

@@ -7,8 +7,9 @@
 namespace fedpool::scale {
 namespace {
 
-constexpr Duration kSettleTimeout = 2h;
-constexpr Duration kProgressInterval = 60s;
+constexpr Duration kSettleTimeout = 48h;
+constexpr uint32_t kCopySpeedup = 100;
+constexpr Duration kProgressInterval = 30min;
 // Covers the longest period of any routine message.
 constexpr Duration kIdleDuration = 30s;
 constexpr Duration kDetectionDuration = 10s;
@@ -20,7 +21,7 @@ double divide_counts(uint64_t dividend, uint64_t divisor) {
 }
 
 double get_seconds_since(Fleet& fleet, TimePoint start_time) {
-  return to_seconds(fleet.get_simulation().get_time() - start_time);
+  return to_seconds(fleet.get_modelled_time() - start_time);
 }
 
 void print_progress(Fleet& fleet, const PoolViews& pools) {
@@ -40,17 +41,19 @@ PoolViews wait_until_settled(
     Fleet& fleet, Report& report,
     absl::FunctionRef<bool(const PoolViews&)> observe_pools = [](const PoolViews&) { return true; }) {
   PoolViews pools;
-  TimePoint progress_time = fleet.get_simulation().get_time();
+  TimePoint progress_time = fleet.get_modelled_time();
   const auto is_settled = [&] {
     pools = fleet.inspect_pools();
     check_ledgers(fleet, report);
-    if (fleet.get_simulation().get_time() >= progress_time) {
+    if (fleet.get_modelled_time() >= progress_time) {
       print_progress(fleet, pools);
       progress_time += kProgressInterval;
     }
     return observe_pools(pools) && fleet.are_pools_settled(pools);
   };
-  FEDPOOL_CHECK(fleet.wait_until(is_settled, kSettleTimeout, 5s), "the pools have not settled");
+  fleet.set_copy_speedup(kCopySpeedup);
+  FEDPOOL_CHECK(fleet.wait_until(is_settled, kSettleTimeout / kCopySpeedup, 2s), "the pools have not settled");
+  fleet.set_copy_speedup(1);
   return pools;
 }
 
@@ -117,7 +120,7 @@ size_t run_setup(Fleet& fleet, Report& report) {
   fleet.start_servers();
   report.add_figure("fleet_ready_s", get_seconds_since(fleet, {}));
 
-  const TimePoint start_time = fleet.get_simulation().get_time();
+  const TimePoint start_time = fleet.get_modelled_time();
   const std::vector<std::string> errors = fleet.create_pools();
   report.add_target(
       "creation_s_per_4000_pools",
@@ -140,21 +143,27 @@ void run_rack_failure(Fleet& fleet, Report& report) {
     if (server.rack_index == fleet.get_rack_count() - 1 && server.is_serving()) rack.insert(server.get_index());
   }
   const Holdings lost = sum_holdings(fleet, rack);
-  const TimePoint start_time = fleet.get_simulation().get_time();
+  const TimePoint start_time = fleet.get_modelled_time();
   for (const size_t index : rack) fleet.get_servers()[index].cut_power();
   const CostMeter detection_meter(fleet);
   fleet.get_simulation().advance_time(kDetectionDuration);
   detection_meter.report_costs("rack_first_10s", report);
 
   const CostMeter repair_meter(fleet);
-  std::optional<double> granted_seconds;
+  const auto is_granted = [&] {
+    check_ledgers(fleet, report);
+    return subtract_counters(fleet.inspect_pools(), before).started_move_count() >= lost.replica_count;
+  };
+  if (!fleet.wait_until(is_granted, 15min, 5s)) report.add_violation("some lost replicas have no replacement");
+  report.add_figure("rack_fault_to_last_grant_s", get_seconds_since(fleet, start_time));
+  repair_meter.report_costs("rack_repair", report);
+  std::optional<double> median_seconds;
   const PoolViews after = wait_until_settled(fleet, report, [&](const PoolViews& pools) {
-    if (!granted_seconds && subtract_counters(pools, before).started_move_count() >= lost.replica_count) {
-      granted_seconds = get_seconds_since(fleet, start_time);
+    if (!median_seconds && 2 * subtract_counters(pools, before).completed_move_count() >= lost.replica_count) {
+      median_seconds = get_seconds_since(fleet, start_time);
     }
     return true;
   });
-  repair_meter.report_costs("rack_repair", report);
   const proto::PoolCounters counters = subtract_counters(after, before);
   report_bystanders(before, after, rack, report);
   report.add_figure("rack_lost_replicas", static_cast<double>(lost.replica_count));
@@ -167,7 +176,7 @@ void run_rack_failure(Fleet& fleet, Report& report) {
   report.add_target("rack_moves_per_lost_replica", divide_counts(counters.completed_move_count(), lost.replica_count),
                     1);
   report.add_target("rack_moved_per_lost_byte", divide_counts(counters.moved_bytes(), lost.byte_count), 1.1);
-  report.add_figure("rack_fault_to_last_grant_s", granted_seconds.value_or(NAN));
+  report.add_figure("rack_fault_to_half_repaired_s", median_seconds.value_or(NAN));
   report.add_figure("rack_fault_to_redundancy_s", get_seconds_since(fleet, start_time));
   report.add_figure("rack_idle_device_bound_s", compute_repair_bound_seconds(fleet, lost.byte_count));
 }
@@ -184,13 +193,15 @@ void run_manager_pause(Fleet& fleet, Report& report) {
       drained.insert(index);
   }
   const uint64_t move_bytes = sum_holdings(fleet, drained, pool_id).byte_count;
-  const TimePoint start_time = fleet.get_simulation().get_time();
+  const TimePoint start_time = fleet.get_modelled_time();
   for (const size_t index : drained) fleet.drain_server(fleet.get_servers()[index]);
   const auto is_half_moved = [&] { return 2 * sum_holdings(fleet, drained, pool_id).byte_count <= move_bytes; };
-  FEDPOOL_CHECK(fleet.wait_until(is_half_moved, kSettleTimeout), "the drain makes no progress");
+  fleet.set_copy_speedup(kCopySpeedup);
+  FEDPOOL_CHECK(fleet.wait_until(is_half_moved, kSettleTimeout / kCopySpeedup), "the drain makes no progress");
+  fleet.set_copy_speedup(1);
 
   ModelServer& manager = *fleet.inspect_pools().at(name).manager;
-  const TimePoint pause_time = fleet.get_simulation().get_time();
+  const TimePoint pause_time = fleet.get_modelled_time();
   manager.set_state(Node::State::kPaused);
   FEDPOOL_CHECK(fleet.wait_until([&] { return fleet.inspect_pools().contains(name); }, 1min, 100ms),
                 "no manager was elected");
@@ -230,7 +241,7 @@ void run_churn(Fleet& fleet, Duration duration, size_t copyset_count, Report& re
     const Event event = kEvents[event_index % kEvents.size()];
     ModelServer& server = draw_active_server(fleet);
     if (event == kFailure || event == kDrain) lost_bytes += sum_holdings(fleet, {server.get_index()}).byte_count;
-    if (event == kFailure) failure_times[server.get_index()] = simulation.get_time();
+    if (event == kFailure) failure_times[server.get_index()] = fleet.get_modelled_time();
     if (event == kFailure || event == kRestart) server.cut_power();
     if (event == kPause) server.set_state(Node::State::kPaused);
     if (event == kDrain) fleet.drain_server(server);

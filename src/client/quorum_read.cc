@@ -16,6 +16,8 @@ using replication::MergedExtent;
 using replication::ReplyStatus;
 
 constexpr Duration kStallTime = 50ms;
+// Outlasts a reconnection or retransmission to a healthy member.
+constexpr Duration kVoidVersionTimeout = 3s;
 
 bool is_void_required(const MergedExtent& extent) { return (extent.holders & extent.void_holders).any(); }
 
@@ -37,7 +39,7 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
   const uint32_t shard_index = route_.get_config().shard_index();
   while (!ownership_.has_ended()) {
     const MemberSet late = timer.get_late_members();
-    if (required_.empty()) maybe_resolve_versions(late);
+    if (required_.empty()) maybe_resolve_versions(timer.get_elapsed_time());
     if (!required_.empty()) {
       if (std::optional<BlockContents> contents = assemble_contents()) co_return *std::move(contents);
     }
@@ -79,7 +81,7 @@ void QuorumRead::observe_reply(FrameType request_type, size_t member_index, repl
   with_data_[member_index] = has_data;
 }
 
-void QuorumRead::maybe_resolve_versions(MemberSet late) {
+void QuorumRead::maybe_resolve_versions(Duration elapsed_time) {
   const MemberSet members = reported_ & ~excluded_;
   const bool is_single_reply_enough = FEDPOOL_PLANTED_BUG("single_reply_read") && (members & with_data_).any();
   if (!route_.is_read_quorum(members, current_) && !is_single_reply_enough) return;
@@ -93,9 +95,8 @@ void QuorumRead::maybe_resolve_versions(MemberSet late) {
   }
   required_ = resolve_versions(covered, reports, ownership_.get_state().commit_state, route_, current_);
   // A void version is accepted only if no further member can show what it has overwritten.
-  const MemberSet unheard = ~reported_ & (probes_.get_unsent() | probes_.get_pending());
-  if (std::ranges::any_of(required_, is_void_required) &&
-      (unheard & ~(late & route_.find_unresponsive(kStallTime))).any()) {
+  if (reported_ != route_.get_all() && elapsed_time < kVoidVersionTimeout &&
+      std::ranges::any_of(required_, is_void_required)) {
     needs_all_versions_ = true;
     required_.clear();
   }

@@ -96,7 +96,7 @@ Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation o
 void CheckedVolume::record_operation(HistoryOperation operation) {
   if (operation.kind == Kind::kIndeterminateWrite) FEDPOOL_COVER("workload.indeterminate_write");
   // A request that starts after a write has failed belongs to a later epoch.
-  if (operation.kind != Kind::kIndeterminateWrite || context_.scenario.is_single_failure) {
+  if (operation.kind != Kind::kIndeterminateWrite || context_.scenario.overlap == FaultOverlap::kNone) {
     operation.end_time = to_history_time(context_.simulation.get_time());
   }
   const uint64_t first_block = operation.first_sector / kSectorsPerBlock;

@@ -36,8 +36,10 @@ class FaultInjector {
   Task<> run() {
     using enum FaultScope;
     const Duration interval = scenario_.mean_fault_interval;
-    tasks_.spawn(
-        run_schedule(draw_kinds({kOneServer, scenario_.is_single_failure ? kOneServer : kManyServers}), interval));
+    if (scenario_.overlap == FaultOverlap::kNone)
+      co_return co_await run_schedule(draw_kinds({kOneServer, kGateway, kOperator}), interval / 2);
+    const FaultScope widest_scope = scenario_.is_single_failure() ? kOneServer : kManyServers;
+    tasks_.spawn(run_schedule(draw_kinds({kOneServer, widest_scope}), interval));
     if (random_.draw_bool(0.7)) tasks_.spawn(run_schedule(draw_kinds({kGateway}), interval));
     if (random_.draw_bool(0.7)) tasks_.spawn(run_schedule(draw_kinds({kOperator}), 3 * interval));
     while (!tasks_.is_empty()) co_await sleep_for(simulation_, kPollInterval);
@@ -58,17 +60,34 @@ class FaultInjector {
   Task<> run_schedule(std::vector<FaultKind> kinds, Duration mean_interval) {
     while (co_await wait_for_next_fault(mean_interval)) {
       const FaultKind kind = draw_element(random_, kinds);
-      if (kind.scope == FaultScope::kOneServer && scenario_.is_single_failure) {
+      if (scenario_.overlap == FaultOverlap::kNone ||
+          (kind.scope == FaultScope::kOneServer && scenario_.is_single_failure())) {
+        if (scenario_.overlap == FaultOverlap::kNone && !co_await wait_for_recovery()) break;
         co_await run_fault(kind);
-        while (simulation_.get_time() < end_time_ && !check_recovery(context_).ok()) {
-          co_await sleep_for(simulation_, kPollInterval);
-        }
+        co_await wait_for_recovery();
       } else if (kind.scope == FaultScope::kGateway) {
         co_await run_fault(kind);
       } else {
         tasks_.spawn(run_fault(kind));
       }
     }
+  }
+
+  // Returns false at the end of the fault phase.
+  Task<bool> wait_for_recovery() {
+    while (!check_recovery(context_).ok() || (scenario_.overlap == FaultOverlap::kNone && has_seals())) {
+      if (simulation_.get_time() >= end_time_) co_return false;
+      co_await sleep_for(simulation_, kPollInterval);
+    }
+    co_return true;
+  }
+
+  // A member that missed a fence may have replaced a block with a void version. It has recovered once the seals are
+  // dropped.
+  bool has_seals() {
+    return std::ranges::any_of(context_.list_servers(), [](const SimulatedServer* server) {
+      return !server->get_instance()->get_store().list_metadata("replication/seals/").empty();
+    });
   }
 
   // Many faults closely follow a config change or another fault. Returns false at the end of the fault phase.
@@ -106,7 +125,7 @@ class FaultInjector {
 
   // Favors managers, replicas and the previous target.
   SimulatedServer& draw_server(const FaultKind& kind, PoolId pool_id, uint32_t shard_index) {
-    if (kind.scope == FaultScope::kOneServer && scenario_.is_single_failure && context_.has_latent_corruption) {
+    if (kind.scope == FaultScope::kOneServer && scenario_.is_single_failure() && context_.has_latent_corruption) {
       return *context_.damaged_server;
     }
     const proto::ShardConfig& config = context_.control_plane.get_latest_config(pool_id, shard_index).get_config();

@@ -117,7 +117,7 @@ Task<> hide_unacknowledged_writes(Fault fault) {
   ServerList members = list_shard_members(fault);
   std::ranges::shuffle(members, fault.context.random);
   const auto isolation =
-      isolate_some(fault, members, fault.context.scenario.is_single_failure ? 0 : fault.context.random.draw_below(3));
+      isolate_some(fault, members, fault.context.scenario.is_single_failure() ? 0 : fault.context.random.draw_below(3));
   for (int round = 0; round < 3; ++round) co_await send_burst(fault, 0, 20ms, 2s);
 }
 
@@ -130,7 +130,7 @@ std::vector<FaultKind> list_quorum_faults() {
        [](Fault fault) { return shift_quorum(fault, list_shard_members(fault), 1); }, 6},
       {"voter_quorum_shift", kManyServers,
        [](Fault fault) { return shift_quorum(fault, list_voters(fault), list_voters(fault).size() == 5 ? 2 : 1); }, 2},
-      {"hidden_unacknowledged_writes", kOneServer, hide_unacknowledged_writes, 3},
+      {"hidden_unacknowledged_writes", kOneServer, hide_unacknowledged_writes, 5},
       {"gateway_crash_while_writing", kGateway, leave_unacknowledged_writes},
   };
 }

@@ -26,6 +26,7 @@ PoolOptions draw_pool(Random& random, size_t pool_index) {
 }  // namespace
 
 Scenario draw_scenario(uint64_t seed) {
+  using enum FaultOverlap;
   Random random(~seed);
   Scenario scenario{.cluster = {.seed = seed,
                                 .rack_count = draw_between(random, 3, 5),
@@ -36,7 +37,7 @@ Scenario draw_scenario(uint64_t seed) {
                                 .delay_probability = draw_value(random, {0.0, 0.001, 0.02}),
                                 .max_extra_delay = draw_log_uniform(random, 1ms, 20ms),
                                 .fragmentation_probability = draw_value(random, {0.0, 0.0, 0.1})},
-                    .is_single_failure = random.draw_bool(0.35),
+                    .overlap = draw_value(random, {kNone, kOneServer, kAny, kAny, kAny}),
                     .allows_single_copy = random.draw_bool(0.1),
                     .fault_phase_duration = draw_log_uniform(random, 5s, 30s),
                     .max_fault_duration = draw_value(random, {1s, 5s, 5s, 15s, 15s, 40s})};
@@ -53,9 +54,10 @@ Scenario draw_scenario(uint64_t seed) {
 }
 
 std::string describe_scenario(const Scenario& scenario) {
-  std::string text = fmt::format("rack_count={} servers_per_rack={} gateway_count={} is_single_failure={}",
+  constexpr std::array kOverlapNames{"none", "one_server", "any"};
+  std::string text = fmt::format("rack_count={} servers_per_rack={} gateway_count={} overlap={}",
                                  scenario.cluster.rack_count, scenario.cluster.servers_per_rack,
-                                 scenario.cluster.gateway_count, scenario.is_single_failure);
+                                 scenario.cluster.gateway_count, kOverlapNames.at(to_number(scenario.overlap)));
   for (const PoolOptions& pool : scenario.pools) text += fmt::format(" {}.copy_count={}", pool.name, pool.copy_count);
   return text;
 }

@@ -34,12 +34,12 @@ class SeedRun {
     for (Workload& workload : workloads_) workload.get_volume().check_history();
     cluster_.refresh_join_addresses();
     log_info("the fault phase is over");
-    if (!context_.scenario.is_single_failure && context_.random.draw_bool(0.6)) {
+    if (!context_.scenario.is_single_failure() && context_.random.draw_bool(0.6)) {
       cluster_.advance_time(draw_log_uniform(context_.random, 10ms, 5s));
       check_majority_reads(context_, workloads_);
     }
     wait_for_final_state();
-    if (!context_.scenario.is_single_failure && context_.random.draw_bool(0.2)) {
+    if (!context_.scenario.is_single_failure() && context_.random.draw_bool(0.2)) {
       replace_lost_servers(context_);
       wait_for_final_state();
     }

@@ -86,7 +86,7 @@ Task<> Workload::send_request(SimulatedGateway& gateway, TenantRequest request) 
     co_return;
   }
   const proto::PoolLayout& layout = context_.control_plane.get_layouts().at(volume_.get_pool_id());
-  const bool was_tolerant = context_.scenario.is_single_failure && tolerates_one_failure(layout);
+  const bool was_tolerant = context_.scenario.is_single_failure() && tolerates_one_failure(layout);
   const TimePoint start_time = context_.simulation.get_time();
   const Status status = co_await volume_.run_request(gateway, request);
   const Duration latency = context_.simulation.get_time() - start_time;

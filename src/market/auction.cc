@@ -16,6 +16,7 @@ namespace {
 using membership::CandidateQuery;
 
 constexpr Duration kBidTimeout = 400ms;
+constexpr Duration kMinLateBidWait = 30ms;
 constexpr Duration kAwardTimeout = 3s;
 constexpr Duration kReleaseTimeout = 10s;
 constexpr size_t kMaxConcurrentCalls = 256;
@@ -90,25 +91,40 @@ class BidCollector {
   [[nodiscard]] bool has_candidates() const { return !candidates_.empty(); }
   [[nodiscard]] const BidList& get_bids() const { return bids_; }
 
+  // Asks the new candidates, and returns shortly after half of them have answered. Later bids are still added.
   Task<> collect_bids() {
-    co_await run_in_parallel(scheduler_, candidates_.size(), kMaxConcurrentCalls, [&](size_t index) -> Task<> {
-      const proto::ServerRef& server = candidates_[index];
-      auto response = co_await endpoint_.call(server.address(), request_, kBidTimeout);
-      if (response.ok() && response->bid().server().server_id() == server.server_id() &&
-          is_valid_bid(response->bid())) {
-        bids_.push_back(*std::move(response));
-      }
-    });
-    candidates_.clear();
+    const TimePoint start_time = scheduler_.get_time();
+    const size_t max_pending_count = pending_count_ + candidates_.size() / 2;
+    for (proto::ServerRef& server : std::exchange(candidates_, {})) calls_.spawn(request_bid(std::move(server)));
+    while (pending_count_ > max_pending_count) co_await call_finished_.wait();
+    co_await wait_for_bids(start_time + 3 * (scheduler_.get_time() - start_time) + kMinLateBidWait);
+  }
+
+  Task<> wait_for_bids(TimePoint deadline) {
+    while (pending_count_ > 0 && co_await call_finished_.wait_until(deadline)) {
+    }
   }
 
  private:
+  Task<> request_bid(proto::ServerRef server) {
+    ++pending_count_;
+    auto response = co_await endpoint_.call(server.address(), request_, kBidTimeout);
+    if (response.ok() && response->bid().server().server_id() == server.server_id() && is_valid_bid(response->bid())) {
+      bids_.push_back(*std::move(response));
+    }
+    --pending_count_;
+    call_finished_.notify_all();
+  }
+
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;
   proto::BidRequest request_;
   std::set<ServerId> known_servers_;
   std::vector<proto::ServerRef> candidates_;
   BidList bids_;
+  size_t pending_count_ = 0;
+  Condition call_finished_{scheduler_};
+  TaskScope calls_;
 };
 
 // Awaits `function(server, indices)` once per server, with the indices of its assignments.
@@ -194,6 +210,12 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     const auto weighting =
         round == 0 ? CandidateQuery::Weighting::kUniform : CandidateQuery::Weighting::kSpareResources;
     collector.add_sample(membership_, {.count = sample_size, .weighting = weighting});
+  }
+
+  if (!plan.placement.shortfall.empty() || plan.is_standby_missing) {
+    const size_t bid_count = collector.get_bids().size();
+    co_await collector.wait_for_bids(TimePoint::max());
+    if (collector.get_bids().size() > bid_count) plan = make_plan(request, collector.get_bids(), random);
   }
 
   co_await run_per_server(runtime_, plan.evictions,

@@ -15,6 +15,10 @@ constexpr int kMaxCoveredRacks = 16;
 // Absorbs the rounding errors of sums of IOPS.
 constexpr double kIopsTolerance = 1e-6;
 
+// The part of the IOPS reserve that repairs may take when no sellable IOPS fit.
+constexpr double kRepairReserveFraction = 0.6;
+constexpr double kReservePrice = 100;
+
 // The network, the gateway and NBD.
 constexpr Duration kPathLatency = 500us;
 // Gateways steer reads away from a busy replica, so only this part of the granted reads adds to its queue.
@@ -127,7 +131,8 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
   // Lax pools leave the fast disks to those that need them.
   const double unused_speed =
       std::log1p(static_cast<double>(grant.p99_us()) / static_cast<double>(bid.device_latency_us() + 1000) / 100);
-  return scarcity + kStrandingPrice * stranding + kCongestionPrice * congestion + kUnusedSpeedPrice * unused_speed;
+  return scarcity + kStrandingPrice * stranding + kCongestionPrice * congestion + kUnusedSpeedPrice * unused_speed +
+         (iops > 1 ? kReservePrice : 0);
 }
 
 }  // namespace
@@ -177,13 +182,23 @@ bool is_valid_bid(const proto::Bid& bid) {
 void add_grant(proto::Bid& bid, const proto::Grant& grant) { apply_grant(bid, grant, 1); }
 void remove_grant(proto::Bid& bid, const proto::Grant& grant) { apply_grant(bid, grant, -1); }
 
+double get_iops_limit(const proto::Bid& bid) {
+  return std::floor(std::lerp(bid.sellable_iops(), bid.device_iops(), kRepairReserveFraction));
+}
+
+double get_repair_iops(const proto::Bid& bid) { return std::max(0.0, get_iops_limit(bid) - bid.granted_iops()); }
+
 Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority) {
   if (bid.is_closed()) return Rejection::kClosed;
   if (bid.free_grant_count() <= 0) return Rejection::kGrantCount;
   if (grant.is_standby()) return Rejection::kNone;
   if (bid.granted_bytes() + grant.capacity_bytes() > bid.sellable_bytes()) return Rejection::kCapacity;
-  if (bid.granted_iops() + grant.iops() > bid.sellable_iops() + kIopsTolerance) return Rejection::kIops;
-  if (priority == proto::GRANT_PRIORITY_REPAIR) return Rejection::kNone;
+  const bool is_repair = priority == proto::GRANT_PRIORITY_REPAIR;
+  if (grant.iops() >
+      (is_repair ? get_repair_iops(bid) : std::max(0.0, bid.sellable_iops() - bid.granted_iops())) + kIopsTolerance) {
+    return Rejection::kIops;
+  }
+  if (is_repair) return Rejection::kNone;
   if (bid.is_repair_pending()) return Rejection::kRepairPending;
   return keeps_latency(bid, grant) ? Rejection::kNone : Rejection::kLatency;
 }

@@ -21,6 +21,10 @@ bool is_valid_bid(const proto::Bid& bid);
 void add_grant(proto::Bid& bid, const proto::Grant& grant);
 void remove_grant(proto::Bid& bid, const proto::Grant& grant);
 
+// Returns the limit of the granted IOPS: the sellable ones, and a part of the reserve that only repairs may take.
+double get_iops_limit(const proto::Bid& bid);
+// Returns the IOPS that a repair can still get.
+double get_repair_iops(const proto::Bid& bid);
 Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority);
 
 // Returns the p99 latency that a tenant with a target of `p99_us` would get from this server after it admits `grant`;

@@ -35,7 +35,7 @@ struct LedgerHooks {
 };
 
 // The durable record of what one server has granted, and the only authority on its resources.
-// Invariant: no award raises the sum of the replica grants above the sellable amount, in memory or on disk.
+// Invariant: no award raises the sum of the replica grants above the limits of proto::Bid, in memory or on disk.
 // Invariant: an award that is older than a processed award or release of its pool changes nothing.
 //
 // A ledger restored from an old disk keeps both invariants, but may lack grants or hold released ones. So a manager

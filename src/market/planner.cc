@@ -23,7 +23,8 @@ constexpr double kContentionPrice = 3;
 constexpr double kRebalanceMargin = 0.25;
 constexpr double kMinRebalanceUtilization = 0.6;
 // Gives evictions time to finish before a repair accepts fewer IOPS.
-constexpr uint32_t kMissesBeforeReducedIops = 20;
+constexpr uint32_t kMaxMissesWithEvictions = 20;
+constexpr uint32_t kMaxMissesWithoutEvictions = 5;
 constexpr size_t kMaxEvictionsPerReplica = 4;
 constexpr size_t kMaxEvictionSearches = 8;
 constexpr size_t kRankedBidCount = 3;
@@ -32,8 +33,6 @@ bool has_equal_amounts(const proto::Grant& left, const proto::Grant& right) {
   return left.capacity_bytes() == right.capacity_bytes() && left.iops() == right.iops() &&
          left.write_iops() == right.write_iops() && left.p99_us() == right.p99_us();
 }
-
-double get_spare_iops(const proto::Bid& bid) { return std::max(0.0, bid.sellable_iops() - bid.granted_iops()); }
 
 // What the pool, and the shard that is being planned, have in one rack.
 struct Rack {
@@ -113,7 +112,7 @@ class Planner {
     bidder.price = compute_price(bidder.bid, shard_->grant, iops_per_byte_);
     if (get_priority(request_.purpose) == proto::GRANT_PRIORITY_GROWTH) return;
     const double claimed = get_utilization(bidder.bid, shard_->grant) - bidder.offered_utilization;
-    bidder.price += kContentionPrice * claimed / std::max(1e-6, 1 - bidder.offered_utilization);
+    bidder.price += kContentionPrice * claimed / std::max(claimed + 1e-9, 1 - bidder.offered_utilization);
   }
 
   [[nodiscard]] bool is_leaving(const Bidder& bidder) const {
@@ -190,8 +189,10 @@ class Planner {
   bool handle_shortage(size_t missing_count) {
     if (request_.purpose == Purpose::kRebalance) return false;
     if (shortage_cause_.empty()) shortage_cause_ = describe_shortage(missing_count);
-    const bool is_assigned = request_.purpose == Purpose::kRepair && should_reduce_iops() && place_reduced_replica();
-    if (!is_assigned && eviction_search_count_++ < kMaxEvictionSearches) make_room();
+    const bool is_room_expected =
+        eviction_search_count_++ < kMaxEvictionSearches ? make_room() : !plan_.evictions.empty();
+    const bool is_assigned =
+        request_.purpose == Purpose::kRepair && should_reduce_iops(is_room_expected) && place_reduced_replica();
     const size_t short_count = is_assigned ? 1 : missing_count;
     short_replica_count_ += short_count;
     short_bytes_ += short_count * shard_->grant.capacity_bytes();
@@ -199,34 +200,35 @@ class Planner {
     return is_assigned;
   }
 
-  [[nodiscard]] bool should_reduce_iops() const {
+  [[nodiscard]] bool should_reduce_iops(bool is_room_expected) const {
     double spare_iops = 0;
-    for (const Bidder& bidder : bidders_) spare_iops += bidder.bid.is_closed() ? 0 : get_spare_iops(bidder.bid);
-    const bool can_evictions_help = spare_iops >= shard_->grant.iops();
-    return request_.miss_count >= (can_evictions_help ? kMissesBeforeReducedIops : 1);
+    for (const Bidder& bidder : bidders_) spare_iops += bidder.bid.is_closed() ? 0 : get_repair_iops(bidder.bid);
+    if (spare_iops < shard_->grant.iops()) return request_.miss_count > 0;
+    return request_.miss_count >= (is_room_expected ? kMaxMissesWithEvictions : kMaxMissesWithoutEvictions);
   }
 
   bool place_reduced_replica() {
     proto::Grant grant = shard_->grant;
     Bidder* winner = find_cheapest([&](const Bidder& bidder) -> double {
-      return bidder.rejection == Rejection::kIops && may_hold_replica(bidder) ? -get_spare_iops(bidder.bid) : INFINITY;
+      return bidder.rejection == Rejection::kIops && may_hold_replica(bidder) ? -get_repair_iops(bidder.bid) : INFINITY;
     });
     if (winner == nullptr) return false;
     FEDPOOL_COVER("market.reduced_iops");
-    grant.set_iops(get_spare_iops(winner->bid));
+    grant.set_iops(get_repair_iops(winner->bid));
     grant.set_write_iops(std::min(grant.write_iops(), grant.iops()));
     assign_grant(*winner, std::move(grant));
     return true;
   }
 
-  void make_room() {
+  bool make_room() {
     for (size_t victim_limit = 1; victim_limit <= kMaxEvictionsPerReplica; victim_limit *= 2) {
       for (Bidder& source : bidders_) {
         const bool is_full = source.rejection == Rejection::kCapacity || source.rejection == Rejection::kIops;
-        if (is_full && may_hold_replica(source) && plan_evictions(source, victim_limit)) return;
+        if (is_full && may_hold_replica(source) && plan_evictions(source, victim_limit)) return true;
       }
     }
     eviction_search_count_ = kMaxEvictionSearches;
+    return false;
   }
 
   // Chooses grants that fit elsewhere and whose departure lets the replica fit on `source`. Their managers choose the
@@ -241,7 +243,7 @@ class Planner {
       const size_t remaining_count = victim_limit - moves.size();
       if (source.bid.granted_bytes() + shard_->grant.capacity_bytes() >
               source.bid.sellable_bytes() + remaining_count * victim->capacity_bytes() ||
-          shard_->grant.iops() > get_spare_iops(source.bid) + static_cast<double>(remaining_count) * victim->iops()) {
+          shard_->grant.iops() > get_repair_iops(source.bid) + static_cast<double>(remaining_count) * victim->iops()) {
         continue;
       }
       const auto destination = std::ranges::find_if(

@@ -160,8 +160,11 @@ proto::ServerRef Fleet::add_server(const Generation& generation, const std::stri
   Ledger& ledger = (servers_[options.server.address()] = std::make_unique<Server>(*this, options))->ledger;
   ledger.set_hooks({.on_change =
                         [&ledger] {
-                          const double utilization = get_utilization(ledger.get_bid());
-                          FEDPOOL_CHECK(utilization <= 1, "overcommitted ledger: utilization={}", utilization);
+                          const proto::Bid bid = ledger.get_bid();
+                          FEDPOOL_CHECK(
+                              bid.granted_bytes() <= bid.sellable_bytes() && bid.granted_iops() < bid.device_iops(),
+                              "overcommitted ledger: granted_bytes={} granted_iops={}", bid.granted_bytes(),
+                              bid.granted_iops());
                         },
                     .on_eviction_request =
                         [this](const proto::Grant& grant) {

@@ -107,7 +107,8 @@ class Storm {
   Task<Status> create_pool(PoolOptions pool) {
     admin::AdminClient& admin = cluster_.get_admin();
     FEDPOOL_CO_RETURN_IF_ERROR((co_await admin.create_pool(pool.name, pool.to_target())).status());
-    FEDPOOL_CO_RETURN_IF_ERROR((co_await admin.create_volume(pool.name, kDefaultVolumeName, pool.capacity_bytes)).status());
+    FEDPOOL_CO_RETURN_IF_ERROR(
+        (co_await admin.create_volume(pool.name, kDefaultVolumeName, pool.capacity_bytes)).status());
     const Result<proto::PoolStatus> status = co_await admin.get_pool(pool.name);
     FEDPOOL_CO_RETURN_IF_ERROR(status.status());
     const PoolId pool_id = pool_ids_.emplace_back(PoolId{status->pool_id()});
@@ -118,8 +119,9 @@ class Storm {
     cluster_.advance_time(15s);  // The servers no longer count as new.
     const std::vector<PoolOptions> pools = draw_pools();
     Status status;
-    cluster_.run_task(run_in_parallel(cluster_.get_simulation(), pools.size(), kConcurrentCreationCount,
-                                      [&](size_t index) -> Task<> { status.Update(co_await create_pool(pools[index])); }));
+    cluster_.run_task(
+        run_in_parallel(cluster_.get_simulation(), pools.size(), kConcurrentCreationCount,
+                        [&](size_t index) -> Task<> { status.Update(co_await create_pool(pools[index])); }));
     fmt::print("servers={} pools={} refused_pools={} ", cluster_.get_servers().size(), pool_ids_.size(),
                pools.size() - pool_ids_.size());
     return status;
@@ -140,8 +142,9 @@ class Storm {
         granted_iops += grant.iops();
       }
       const proto::Bid bid = ledger.get_bid();
-      FEDPOOL_CHECK(granted_bytes <= bid.sellable_bytes() && granted_iops <= bid.sellable_iops(),
-                    "{} is overcommitted: granted_bytes={} granted_iops={}", process.get_name(), granted_bytes, granted_iops);
+      FEDPOOL_CHECK(granted_bytes <= bid.sellable_bytes() && granted_iops <= market::get_iops_limit(bid),
+                    "{} is overcommitted: granted_bytes={} granted_iops={}", process.get_name(), granted_bytes,
+                    granted_iops);
     });
   }
 
@@ -165,14 +168,16 @@ class Storm {
       return static_cast<double>(sum);
     };
     uint64_t max_grant_ms = 0;
-    for (const PoolId pool_id : pool_ids_) max_grant_ms = std::max(max_grant_ms, cluster_.get_counters(pool_id).max_repair_grant_ms());
+    for (const PoolId pool_id : pool_ids_)
+      max_grant_ms = std::max(max_grant_ms, cluster_.get_counters(pool_id).max_repair_grant_ms());
     const auto replica_count = static_cast<double>(lost_replica_count_);
     const std::vector<std::tuple<std::string_view, double, double>> figures_and_limits = {
         {"max_grant_delay_s", static_cast<double>(max_grant_ms) / 1000, 2},
         {"rejected_awards_per_replica", sum_increase(&proto::PoolCounters::rejected_award_count) / replica_count, 0.2},
         {"unused_grants_per_replica", sum_increase(&proto::PoolCounters::unused_grant_count) / replica_count, 0.01},
         {"moves_per_replica", sum_increase(&proto::PoolCounters::started_move_count) / replica_count, 1},
-        {"moved_per_lost_byte", sum_increase(&proto::PoolCounters::moved_bytes) / static_cast<double>(lost_bytes_), 1.1}};
+        {"moved_per_lost_byte", sum_increase(&proto::PoolCounters::moved_bytes) / static_cast<double>(lost_bytes_),
+         1.1}};
     fmt::print("bidding_managers={} lost_replicas={}", affected_pool_ids_.size(), lost_replica_count_);
     Status status;
     for (const auto& [name, value, limit] : figures_and_limits) {
@@ -203,7 +208,8 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.seed);
   app.add_option("--racks", options.rack_count)->check(CLI::Range(4, 1000));
   app.add_option("--servers-per-rack", options.servers_per_rack)->check(CLI::PositiveNumber);
-  app.add_option("--sold", options.sold_fraction, "fraction of the capacity and of the IOPS")->check(CLI::Range(0.1, 1.0));
+  app.add_option("--sold", options.sold_fraction, "fraction of the capacity and of the IOPS")
+      ->check(CLI::Range(0.1, 1.0));
   app.add_option("--arrivals", options.arrival_count, "empty servers that arrive during the grace period");
   app.add_option("--fault", options.fault)->check(CLI::IsMember({"kill", "pause"}));
   CLI11_PARSE(app, argc, argv);

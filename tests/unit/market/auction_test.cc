@@ -69,7 +69,7 @@ TEST_F(AuctionTest, RepairRestoresRedundancyBeforeIops) {
   const Placement placement =
       plan_placement({.purpose = Purpose::kRepair, .shards = {make_demand(kMiB, 2000, 1)}, .miss_count = 1});
   ASSERT_THAT(placement.assignments, SizeIs(1));
-  EXPECT_EQ(placement.assignments[0].grant.iops(), 950);
+  EXPECT_EQ(placement.assignments[0].grant.iops(), 980);
   EXPECT_THAT(placement.shortfall, HasSubstr("short of IOPS"));
 }
 

@@ -211,7 +211,14 @@ Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_na
 }
 
 Task<Status> AdminClient::delete_pool(std::string pool_name) {
-  co_return (co_await call_manager(pool_name, proto::DeletePoolRequest())).status();
+  const Status status = (co_await call_manager(pool_name, proto::DeletePoolRequest())).status();
+  if (!absl::IsUnavailable(status)) co_return status;
+  const auto contact = co_await fleet_.get_cluster_record();
+  if (!contact.ok()) co_return status;
+  proto::DeleteVoterlessPoolRequest request;
+  request.set_name(pool_name);
+  const auto response = co_await endpoint_.call(contact->server().address(), request, kServerTimeout);
+  co_return response.ok() ? absl::OkStatus() : status;
 }
 
 Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {

@@ -35,12 +35,12 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
   });
   registrations_ =
       rpc::serve_methods<proto::CreatePoolRequest, proto::StartPoolRequest, proto::AwaitCreationRequest,
-                         proto::DeletePoolRequest, proto::SetPoolTargetRequest, proto::GetPoolStatusRequest,
-                         proto::ListPoolEventsRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
-                         proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
-                         proto::GetPoolLayoutRequest, proto::ReportTrafficRequest, proto::ReportMemberRequest,
-                         proto::MoveGrantRequest>(server.endpoint,
-                                                  [this](auto request) { return handle_request(std::move(request)); });
+                         proto::DeletePoolRequest, proto::DeleteVoterlessPoolRequest, proto::SetPoolTargetRequest,
+                         proto::GetPoolStatusRequest, proto::ListPoolEventsRequest, proto::CreateVolumeRequest,
+                         proto::ResizeVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
+                         proto::RevokeCredentialRequest, proto::GetPoolLayoutRequest, proto::ReportTrafficRequest,
+                         proto::ReportMemberRequest, proto::MoveGrantRequest>(
+          server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
 }
 
 const PoolVoter* PoolService::find_voter(PoolId pool_id) const {
@@ -59,6 +59,10 @@ ResponseTask<proto::CreatePoolRequest> PoolService::handle_request(proto::Create
 
 ResponseTask<proto::StartPoolRequest> PoolService::handle_request(proto::StartPoolRequest request) {
   return start_pool(server_, std::move(request));
+}
+
+ResponseTask<proto::DeleteVoterlessPoolRequest> PoolService::handle_request(proto::DeleteVoterlessPoolRequest request) {
+  return delete_voterless_pool(server_, request.name());
 }
 
 ResponseTask<proto::GetPoolStatusRequest> PoolService::handle_request(proto::GetPoolStatusRequest request) {

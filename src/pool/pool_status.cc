@@ -59,8 +59,8 @@ struct Problem {
   }
 
   [[nodiscard]] std::string describe_quorum_remedy() const {
-    if (silent_servers.empty()) return "";
-    return "; restart the servers, or declare them permanently gone with `fedpool server remove`";
+    if (silent_servers.empty() && lost_servers.empty()) return "";
+    return "; restore the servers, or declare them permanently gone with `fedpool server remove`";
   }
 };
 
@@ -200,8 +200,6 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state) {
   status.mutable_members()->Assign(members.begin(), members.end());
   status.mutable_standbys()->Assign(standbys.begin(), standbys.end());
   *status.mutable_counters() = state.get_snapshot().counters();
-  status.set_completed_move_count(status.counters().completed_move_count());
-  status.set_moved_bytes(status.counters().moved_bytes());
 
   status.set_state(proto::POOL_STATE_HEALTHY);
   if (state.get_phase() != proto::PoolHeader::ACTIVE) {

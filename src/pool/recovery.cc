@@ -117,4 +117,15 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part)
   log_warning("pool {}: every voter is removed; creating a new group: {}", collected.layout.name(), status.ToString());
 }
 
+ResponseTask<proto::DeleteVoterlessPoolRequest> delete_voterless_pool(const ServerContext& server,
+                                                                      std::string pool_name) {
+  const Result<proto::PoolRef> pool = co_await server.directory.find_pool(pool_name);
+  FEDPOOL_CO_RETURN_IF_ERROR(pool.status());
+  if (!are_all_removed(server, pool->voters())) {
+    co_return absl::FailedPreconditionError("pool " + pool_name + " has a voter that is not removed");
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await server.directory.unregister_pool(PoolId{pool->pool_id()}));
+  co_return proto::DeleteVoterlessPoolRequest::Response();
+}
+
 }  // namespace fedpool::pool

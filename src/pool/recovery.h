@@ -17,4 +17,8 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
 // this server has the lowest identifier among the members. `part` is this server's.
 Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part);
 
+// Frees the name. Surviving members release their grants when the directory tells them that the pool is deleted.
+ResponseTask<proto::DeleteVoterlessPoolRequest> delete_voterless_pool(const ServerContext& server,
+                                                                      std::string pool_name);
+
 }  // namespace fedpool::pool

@@ -225,5 +225,17 @@ TEST(LostMajority, LossOfEveryReplicaIsReportedAndThePoolCanBeDeleted) {
   EXPECT_OK(cluster.wait_until_settled());
 }
 
+TEST(LostMajority, PoolThatLostEveryServerCanBeDeleted) {
+  LoadedCluster cluster({.rack_count = 8});
+  const proto::PoolStatus initial =
+      cluster.get_pool_status(cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 1}));
+  std::set<std::string> victims = {initial.members(0)};
+  for (const proto::ServerRef& voter : initial.voters()) victims.insert(voter.name());
+  remove_servers(cluster, victims);
+  cluster.advance_time(10s);
+  EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
+  EXPECT_TRUE(cluster.run_task(cluster.get_admin().list_pools())->empty());
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -1,5 +1,6 @@
 // Interrupts a move, a creation and a deletion at each of their steps.
 
+#include "pool/member.pb.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -98,6 +99,21 @@ TEST_P(InterruptedMove, FinishesAndLeaksNoGrant) {
   // No other replica was on the interrupted server, so nothing is copied twice.
   EXPECT_EQ(cluster_.get_counters(pool_id_).started_move_count(), 1);
   EXPECT_LE(cluster_.get_counters(pool_id_).moved_bytes(), kDataBytes * 11 / 10);
+}
+
+TEST(DeposedManager, DoesNotDisownTheGrantsOfItsSuccessor) {
+  LoadedCluster cluster;
+  const PoolId pool_id = cluster.create_pool();
+  SimulatedServer& manager = *cluster.find_manager(pool_id);
+  manager.pause();
+  cluster.get_network().isolate({&manager.get_process(), &cluster.get_admin_process()});
+  cluster.advance_time(10s);
+  manager.resume();
+  proto::ReportMemberRequest request;
+  request.set_pool_id(to_number(pool_id));
+  request.mutable_report()->add_grants()->mutable_grant()->set_grant_id(1);
+  EXPECT_THAT(cluster.run_task(cluster.get_admin_endpoint().call(manager.get_options().listen_address, request, 1min)),
+              has_error(absl::StatusCode::kUnavailable));
 }
 
 // The parameter selects after which callback of the pool's manager the fault occurs.

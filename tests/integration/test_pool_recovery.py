@@ -1,0 +1,107 @@
+"""Pools lose their quorum, are interrupted while they are created or deleted, or fill the fleet."""
+
+import os
+import signal
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from background_load import run_background_load
+from harness.local_cluster import LocalCluster
+from harness.waiting import wait_until
+
+MIB = 1 << 20
+
+
+def connect_volume(uri: str) -> nbd.NBD:
+    connection = nbd.NBD()
+    connection.connect_uri(uri)
+    return connection
+
+
+def sum_granted_bytes(cluster: LocalCluster) -> int:
+    return sum(server["granted"]["capacity_bytes"] for server in cluster.cli.list_servers().values())
+
+
+def test_new_gateway_reads_without_manager_pool_quorum_or_directory(start_cluster: Callable[..., LocalCluster]) -> None:
+    # Every server votes in the pool and in the directory. Only two replicas of the single shard survive.
+    cluster = start_cluster(5, 5)
+    uri, data = cluster.create_volume("db", "1MiB"), os.urandom(MIB)
+    connect_volume(uri).pwrite(data, 0)
+    survivors = cluster.wait_for_healthy_pool("db")["members"][:2]
+    cluster.kill_processes("gateway", *set(cluster.server_names) - set(survivors))
+    cluster.nbd_socket.unlink()
+    log_path = cluster.directory / "logs" / "new-gateway.log"
+    with cluster.cli.start_process(log_path, "gateway", "run", "--nbd-socket", cluster.nbd_socket) as gateway:
+        try:
+            wait_until(cluster.nbd_socket.exists, "the gateway's socket")
+            assert connect_volume(uri).pread(MIB, 0) == data
+        finally:
+            gateway.kill()
+
+
+def test_server_remove_recovers_shards_and_groups_without_a_majority(
+    start_cluster: Callable[..., LocalCluster],
+) -> None:
+    cluster = start_cluster(8, 8)
+    uri, data = cluster.create_volume("db", "1MiB"), os.urandom(MIB)
+    connect_volume(uri).pwrite(data, 0)
+    pool = cluster.wait_for_healthy_pool("db")
+    lost_servers = [*pool["members"][:2], *set(pool["voters"]) - set(pool["members"])]
+    cluster.kill_processes(*lost_servers)
+    cluster.cli.run("server", "remove", *lost_servers)
+    cluster.wait_for_healthy_pool("db", *lost_servers)
+    connection = connect_volume(uri)
+    assert connection.pread(MIB, 0) == data
+    connection.pwrite(data[::-1], 0)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "stop"])
+def test_interrupted_creations_and_deletions_leak_no_grant(
+    start_cluster: Callable[..., LocalCluster], signal_number: int
+) -> None:
+    cluster = start_cluster(6, 6)
+    uri = cluster.create_volume("db", "16MiB", iops=2000)
+
+    def create_and_delete_pool(index: int) -> None:
+        # With this many concurrent commands, the server is the manager of some pools in each phase.
+        if index == 40:
+            cluster.send_signal("server-5", signal_number)
+        wait_until(lambda: cluster.create_volume(f"pool-{index}", "16MiB"), "a creation")
+        wait_until(lambda: is_deleted_after_attempt(f"pool-{index}"), "a deletion")
+
+    def is_deleted_after_attempt(pool_name: str) -> bool:
+        cluster.cli.run_unchecked("pool", "delete", pool_name)
+        return pool_name not in cluster.cli.list_pools()
+
+    with run_background_load(uri):
+        with ThreadPoolExecutor(20) as executor:
+            list(executor.map(create_and_delete_pool, range(60)))
+        if signal_number == signal.SIGSTOP:
+            cluster.send_signal("server-5", signal.SIGCONT)
+        cluster.start_processes()
+    wait_until(lambda: sum_granted_bytes(cluster) == 3 * 16 * MIB, "the grants of the deleted pools to be released")
+    assert list(cluster.cli.list_pools()) == ["db"]
+
+
+def test_trim_and_delete_work_on_a_full_fleet(start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(3, 3, "--uncapped", "--capacity=32MiB")
+    uris = []
+    for size_kib in (1 << exponent for exponent in range(15, 1, -1)):
+        try:
+            uris.append(cluster.create_volume(f"pool-{size_kib}", f"{size_kib}KiB"))
+        except RuntimeError as error:
+            if "does not fit" not in str(error):
+                raise
+    connections = [connect_volume(uri) for uri in uris]
+    for connection in connections:
+        connection.pwrite(os.urandom(connection.get_size()), 0)
+    for connection in connections:
+        connection.trim(4096, 0)
+        assert connection.pread(4096, 0) == bytes(4096)
+    assert connections
+    for pool_name in cluster.cli.list_pools():
+        cluster.cli.run("pool", "delete", pool_name)
+    wait_until(lambda: sum_granted_bytes(cluster) == 0, "every grant to be released")

@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "pool/layout_collection.h"
 #include "pool/pool_creation.h"
+#include "pool/recovery.h"
 #include "runtime/scoped_call.h"
 
 namespace fedpool::pool {

@@ -21,7 +21,7 @@ void write_frame(Stream& stream, fuzz::FuzzInput& input) {
     const CallHeader header{input.draw_number(),
                             compute_crc32c(to_bytes(Request().GetTypeName())) + input.ConsumeBool(),
                             static_cast<uint32_t>(input.draw_number())};
-    stream.write_copy(get_object_bytes(FramePrefix{static_cast<FrameType>(input.draw_number()), sizeof(header),
+    stream.write_copy(get_object_bytes(FramePrefix{FrameType{static_cast<uint32_t>(input.draw_number())}, sizeof(header),
                                                    static_cast<uint32_t>(payload.size())}));
     stream.write_copy(get_object_bytes(header));
   }

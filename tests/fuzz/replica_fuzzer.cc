@@ -61,7 +61,7 @@ class ReplicaFuzzer final : private rpc::FrameHandler {
   Version draw_version() { return {get_base_epoch(config_.number()) + input_.draw_number(), input_.draw_number()}; }
 
   void send_data_frame() {
-    RequestHeader header{.type = static_cast<FrameType>(input_.draw_number()),
+    RequestHeader header{.type = FrameType{static_cast<uint8_t>(input_.draw_number())},
                          .flags = static_cast<uint8_t>(input_.draw_number()),
                          .volume_id = static_cast<VolumeId>(input_.draw_number()),
                          .grant_id = GrantId{kId},

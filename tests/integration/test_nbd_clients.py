@@ -151,7 +151,7 @@ def test_qemu_reconnects_after_gateway_restart(start_cluster: Callable[..., Loca
             run_client, "qemu-io", *(f"--cmd={text}" for text in commands), "--image-opts", options
         )
         with connect_libnbd(uri) as handle:
-            wait_until(lambda: handle.pread(1, 0) == b"\1", "the first write")
+            wait_until(lambda: bytes(handle.pread(1, 0)) == b"\1", "the first write")
         cluster.kill_processes("gateway", signal_number=signal_number)
         cluster.start_processes()
         assert "failed" not in output.result()

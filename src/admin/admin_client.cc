@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kManagerTimeout = 20s;
 constexpr Duration kServerTimeout = 5s;
+constexpr int kMaxProbeAttemptCount = 3;
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
@@ -70,8 +71,13 @@ Task<Result<typename Request::Response>> AdminClient::call_server(std::string se
 }
 
 Task<bool> AdminClient::probe_server(proto::ServerRef server) {
-  const auto response = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest(), kProbeTimeout);
-  co_return response.ok() && response->server().server_id() == server.server_id();
+  // The first call after the server's host has rebooted fails on the stale link.
+  for (int attempt_count = 0; attempt_count < kMaxProbeAttemptCount; ++attempt_count) {
+    const auto response = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest(), kProbeTimeout);
+    if (absl::IsUnavailable(response.status())) continue;
+    co_return response.ok() && response->server().server_id() == server.server_id();
+  }
+  co_return false;
 }
 
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {

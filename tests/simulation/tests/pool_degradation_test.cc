@@ -200,6 +200,17 @@ TEST_F(LostQuorum, RebuiltGroupAdoptsWhatItsOnlySurvivorMissed) {
   EXPECT_OK(cluster_.run_task(tenant.verify_all_blocks(cluster_.add_gateway())));
 }
 
+TEST(ServerRemove, RefusesAServerThatHasJustRebooted) {
+  LoadedCluster cluster;
+  SimulatedServer& server = cluster.get_servers().back();
+  ASSERT_OK(set_drain(cluster, server, false));
+  server.crash(CrashKind::kPowerLoss);
+  server.start();
+  cluster.advance_time(100ms);
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().remove_server(server.get_name())),
+              has_error(absl::StatusCode::kFailedPrecondition));
+}
+
 TEST(LostMajority, ShardIsCopiedAtOnceAndServesAgainAfterServerRemove) {
   LoadedCluster cluster({.rack_count = 7, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = kMiB}, kMiB);

@@ -218,6 +218,11 @@ Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t 
          from_seconds(std::max(1.0, wait) / bid.device_iops());
 }
 
+bool has_little_slack(const proto::Bid& bid, const proto::Grant& grant) {
+  return 3 * (static_cast<double>(bid.device_latency_us()) + 2e6 / bid.device_iops()) >
+         static_cast<double>(grant.p99_us());
+}
+
 double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
   return std::max(get_capacity_utilization(bid, replica), get_iops_utilization(bid, replica));
 }

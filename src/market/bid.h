@@ -31,6 +31,9 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
 // Duration::max() if the queue is unstable.
 Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t p99_us);
 
+// Whether a short queue on this server already takes much of the grant's p99.
+bool has_little_slack(const proto::Bid& bid, const proto::Grant& grant);
+
 // Returns the higher of the granted fractions of the sellable capacity and IOPS, including `replica`.
 double get_utilization(const proto::Bid& bid, const proto::Grant& replica = proto::Grant::default_instance());
 

@@ -16,6 +16,9 @@ namespace {
 // Surcharges that bound a pool's copysets and the number of pools that a rack failure touches.
 constexpr double kNewServerPrice = 0.02;
 constexpr double kNewRackPrice = 0.1;
+// Reads need one fast replica, and a standby hides only one late replica of a write.
+constexpr double kSlowReplicaPrice = 0.1;
+constexpr double kAllReplicasSlowPrice = 10;
 // Repairs come in storms, in which many managers see the same bids. So claiming a large part of what a server has
 // left costs extra.
 constexpr double kContentionPrice = 3;
@@ -168,16 +171,27 @@ class Planner {
            destination.price < compute_price(relieved, shard_->grant, iops_per_byte_);
   }
 
+  [[nodiscard]] double get_slow_replica_price() const {
+    const size_t slow_count = std::ranges::count_if(bidders_, [&](const Bidder& bidder) {
+      return bidder.rack->has_replica && has_little_slack(bidder.bid, shard_->grant) &&
+             std::ranges::count(replicas_, bidder.bid.server().server_id(), &proto::ServerRef::server_id) > 0;
+    });
+    const bool would_all_be_slow = slow_count + 1 == shard_->replicas.size() + shard_->replica_count;
+    return would_all_be_slow ? kAllReplicasSlowPrice : kSlowReplicaPrice * static_cast<double>(slow_count);
+  }
+
   bool place_replica() {
     const bool is_voluntary = request_.purpose == Purpose::kRebalance;
     const auto source = std::ranges::find_if(bidders_, [&](const Bidder& bidder) { return is_leaving(bidder); });
     if (is_voluntary && source == bidders_.end()) return false;
+    const double slow_replica_price = get_slow_replica_price();
 
     Bidder* winner = find_cheapest([&](const Bidder& bidder) -> double {
       if (bidder.rejection != Rejection::kNone || !may_hold_replica(bidder)) return INFINITY;
       if (is_voluntary && !is_clear_gain(*source, bidder)) return INFINITY;
       // A standby in the winner's rack would have to move to another.
-      return bidder.price + (bidder.rack->has_standby ? 2 * kNewRackPrice : 0);
+      return bidder.price + (bidder.rack->has_standby ? 2 * kNewRackPrice : 0) +
+             (has_little_slack(bidder.bid, shard_->grant) ? slow_replica_price : 0);
     });
     if (winner == nullptr) return false;
     assign_grant(*winner, shard_->grant);

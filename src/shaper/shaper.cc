@@ -22,7 +22,7 @@ constexpr Duration kMaxBackgroundRequestTime = 1500us;
 // On a busy device a write waits for others, because the store commits concurrent writes in one device operation.
 constexpr double kMinBatchingUtilization = 0.45;
 constexpr double kFullBatchingUtilization = 0.75;
-constexpr double kBatchDelayFraction = 0.2;  // Of the p99 target.
+constexpr double kBatchDelayFraction = 0.25;  // Of what the p99 target leaves after three device operations.
 constexpr size_t kMaxBatchWrites = 6;
 constexpr size_t kMaxBatchScanCount = 32;
 // A gateway applies a reported latency to all its pools.
@@ -196,8 +196,8 @@ class DeadlineShaper final : public Shaper {
     if (weight <= 0 || write_bytes == 0 || write_bytes > kIoUnitBytes || tier >= kRepair ||
         meter_.is_faster_than_declared())
       return 0s;
-    return from_seconds(weight *
-                        std::min(kBatchDelayFraction * to_seconds(pool.share.p99), kMaxBatchWrites / profile_.iops));
+    const double slack_seconds = to_seconds(pool.share.p99) - 3 * (to_seconds(profile_.latency) + 1 / profile_.iops);
+    return from_seconds(weight * std::min(kBatchDelayFraction * slack_seconds, kMaxBatchWrites / profile_.iops));
   }
 
   Waiter join_write_batch(TimePoint deadline) {

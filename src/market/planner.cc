@@ -16,8 +16,7 @@ namespace {
 // Surcharges that bound a pool's copysets and the number of pools that a rack failure touches.
 constexpr double kNewServerPrice = 0.02;
 constexpr double kNewRackPrice = 0.1;
-// Reads need one fast replica, and a standby hides only one late replica of a write.
-constexpr double kSlowReplicaPrice = 0.1;
+// Reads need one fast replica.
 constexpr double kAllReplicasSlowPrice = 10;
 // Repairs come in storms, in which many managers see the same bids. So claiming a large part of what a server has
 // left costs extra.
@@ -177,7 +176,7 @@ class Planner {
              std::ranges::count(replicas_, bidder.bid.server().server_id(), &proto::ServerRef::server_id) > 0;
     });
     const bool would_all_be_slow = slow_count + 1 == shard_->replicas.size() + shard_->replica_count;
-    return would_all_be_slow ? kAllReplicasSlowPrice : kSlowReplicaPrice * static_cast<double>(slow_count);
+    return would_all_be_slow ? kAllReplicasSlowPrice : 0;
   }
 
   bool place_replica() {

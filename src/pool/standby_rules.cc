@@ -36,6 +36,21 @@ bool can_drop_standby(const ShardEditor& editor, const proto::GrantRecord& stand
   return is_voter ? are_all_current : quorum.is_sync_quorum(current_replicas);
 }
 
+// Whether `standby` and one of two replicas may be the only holders of a write. A gateway can write to a standby that
+// this manager cannot reach.
+bool may_hold_second_copy(const ShardEditor& editor, const proto::GrantRecord& standby) {
+  const proto::ShardConfig& config = editor.get_config();
+  if (config.replicas_size() != 2 || FEDPOOL_PLANTED_BUG("pool.drop_standby_early")) return false;
+  if (!config.is_standby_voter()) {
+    const replication::ShardQuorum quorum(config);
+    return quorum.get_members()[*quorum.find_member(get_grant_id(standby))]->joined_number() <=
+           config.converged_number();
+  }
+  // A vote that complete_sync() has restored in this pass is not committed yet.
+  const bool is_vote_committed = editor.get_state().get_shards()[editor.get_index()].config().is_standby_voter();
+  return is_vote_committed && config.standbys(0).grant_id() == standby.grant().grant_id();
+}
+
 bool needs_standby(const ShardEditor& editor, const RecordList& selected, const RecordList& replicas) {
   if (replicas.size() < 2) return false;
   // A new config restarts the synchronization, so a move continues with any standby that it has.
@@ -65,6 +80,7 @@ void update_standbys(ShardEditor& editor) {
   const RecordList selected = select_standbys(candidates, replicas);
   const bool is_short = needs_standby(editor, selected, replicas);
 
+  bool needs_demotion = false;
   // A standby that is silent or slow is better than none. A draining one leaves once an auction has had its turn.
   RecordList next = filter_records(present, [&](const proto::GrantRecord& standby) {
     const MemberView& member = observations.get_member(standby);
@@ -72,8 +88,13 @@ void update_standbys(ShardEditor& editor) {
                             has_server(replicas, standby.server()) || present.size() == kMaxStandbyCount ||
                             has_rack(selected, standby.server()) ||
                             (member.is_draining && editor.get_progress().standby_auctions.failure_count > 0);
-    return has_record(selected, get_grant_id(standby)) || (is_short && !must_leave) ||
-           !can_drop_standby(editor, standby);
+    if (has_record(selected, get_grant_id(standby)) || (is_short && !must_leave) ||
+        !can_drop_standby(editor, standby)) {
+      return true;
+    }
+    const bool is_retained = may_hold_second_copy(editor, standby);
+    needs_demotion |= is_retained && editor.get_config().is_standby_voter();
+    return is_retained;
   });
   bool is_changed = next.size() != present.size();
   for (const proto::GrantRecord* intent : intents) {
@@ -85,6 +106,10 @@ void update_standbys(ShardEditor& editor) {
     }
   }
   if (is_changed) editor.set_config(replication::set_standbys(editor.get_config(), editor.make_members(next)));
+  if (needs_demotion) {
+    FEDPOOL_COVER("pool.demote_standby");
+    editor.set_config(replication::demote_standby(editor.get_config()));
+  }
 
   if (is_short && next.size() < kMaxStandbyCount && editor.can_demand() &&
       list_replica_intents(editor.get_shard()).empty() &&

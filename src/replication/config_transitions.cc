@@ -79,6 +79,11 @@ proto::ShardConfig set_standbys(proto::ShardConfig config, const MemberList& sta
   return config;
 }
 
+proto::ShardConfig demote_standby(proto::ShardConfig config) {
+  config.set_is_standby_voter(false);
+  return renew_config(std::move(config));
+}
+
 proto::ShardConfig begin_move(proto::ShardConfig config, const MemberList& next_replicas) {
   FEDPOOL_CHECK(config.next_replicas().empty() && !next_replicas.empty(), "shard_index={} cannot begin a move",
                 config.shard_index());

@@ -33,7 +33,12 @@ proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerR
 
 // Replaces the standbys. A dropped standby's writes have one copy less until the shard converges, and the first standby
 // of an even replica set is a voter. So drop a responsive or voting standby only while all replicas are responsive.
+// With two replicas, one copy less is a single copy: call demote_standby(), and drop it together with the next
+// complete_sync().
 proto::ShardConfig set_standbys(proto::ShardConfig config, const MemberList& standbys);
+
+// Takes the vote from the first standby until the next complete_sync(), so that no write relies on it for a majority.
+proto::ShardConfig demote_standby(proto::ShardConfig config);
 
 // Starts a move to `next_replicas`: retained and new replicas in distinct racks, as many as the new copy count. A new
 // replica needs a new grant, also on the server of a standby. Requires that no move is in progress.

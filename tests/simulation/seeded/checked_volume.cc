@@ -41,7 +41,20 @@ Task<Status> CheckedVolume::run_request(SimulatedGateway& gateway, TenantRequest
   co_return co_await run_allocation_query(**volume, std::move(operation));
 }
 
-void CheckedVolume::check_history() const {
+void CheckedVolume::check_history() {
+  if (check_linearizability(history_).ok()) return;
+  // A documented limit: a write that was read without a write quorum may vanish if a disk is rolled back while another
+  // member is unreachable.
+  for (const TimePoint time : context_.rollback_times) {
+    for (const HistoryOperation& write : history_) {
+      const bool was_unacknowledged = write.kind == Kind::kIndeterminateWrite ||
+                                      (write.kind == Kind::kWrite && write.end_time > to_history_time(time));
+      if (!context_.scenario.is_single_failure() && was_unacknowledged && write.start_time < to_history_time(time) &&
+          !is_replicated(write, time)) {
+        forget_reads_of(write);
+      }
+    }
+  }
   const Status status = check_linearizability(history_);
   FEDPOOL_CHECK(status.ok(), "not linearizable: {}, {}", context_.pools.at(pool_id_).name, get_message(status));
 }
@@ -85,11 +98,9 @@ Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation o
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write);
   FEDPOOL_COVER("workload.acknowledged_write");
   operation.kind = Kind::kWrite;
-  for (uint64_t sector = operation.first_sector; sector < operation.first_sector + operation.values.size();
-       sector = round_up(sector + 1, kSectorsPerBlock)) {
-    FEDPOOL_CHECK(is_replicated(operation, sector), "under-replicated write: {} acknowledged value={} of sector={}",
-                  operation.client, operation.values.front(), sector);
-  }
+  FEDPOOL_CHECK(is_replicated(operation, TimePoint::max()),
+                "under-replicated write: {} acknowledged value={} at first_sector={}", operation.client,
+                operation.values.front(), operation.first_sector);
   co_return absl::OkStatus();
 }
 
@@ -112,15 +123,37 @@ uint64_t CheckedVolume::get_length(const HistoryOperation& operation) const {
          context_.codec.get_offset(operation.first_sector);
 }
 
+void CheckedVolume::forget_reads_of(const HistoryOperation& write) {
+  for (HistoryOperation& read : history_) {
+    if (read.kind != Kind::kRead || read.end_time < write.start_time || read.start_time > write.end_time) continue;
+    for (size_t index = 0; index < read.values.size(); ++index) {
+      const uint64_t sector = read.first_sector + index;
+      if (sector >= write.first_sector && sector < write.first_sector + write.values.size() &&
+          read.values[index] == write.values.front()) {
+        FEDPOOL_COVER("workload.read_of_rolled_back_write");
+        read.values.clear();
+      }
+    }
+  }
+}
+
+bool CheckedVolume::is_replicated(const HistoryOperation& write, TimePoint time) const {
+  for (uint64_t sector = write.first_sector; sector < write.first_sector + write.values.size();
+       sector = round_up(sector + 1, kSectorsPerBlock)) {
+    if (!is_sector_replicated(write, sector, time)) return false;
+  }
+  return true;
+}
+
 // Looks for one version with the written value on enough members of its config. A leaving replica does not count.
-bool CheckedVolume::is_replicated(const HistoryOperation& write, uint64_t sector) const {
+bool CheckedVolume::is_sector_replicated(const HistoryOperation& write, uint64_t sector, TimePoint time) const {
   const auto [shard_index, blocks] = map_block(sector / kSectorsPerBlock);
   std::map<Version, std::set<std::string_view>> racks_by_version;
   for (const SimulatedServer& server : context_.cluster.get_servers()) {
     const std::vector<StoredWrite>& writes = context_.durability.get_writes(server.get_name());
     for (auto stored = writes.rbegin(); stored != writes.rend(); ++stored) {
       if (to_history_time(stored->completion_time) < write.start_time) break;
-      if (stored->object_id.volume_id != VolumeId{layout_.volume_id()} ||
+      if (stored->completion_time > time || stored->object_id.volume_id != VolumeId{layout_.volume_id()} ||
           !has_sector_value(*stored, blocks.begin, sector % kSectorsPerBlock, write.values.front())) {
         continue;
       }

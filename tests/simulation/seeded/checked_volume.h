@@ -26,7 +26,7 @@ class CheckedVolume {
 
   // May be cancelled.
   Task<Status> run_request(SimulatedGateway& gateway, TenantRequest request);
-  void check_history() const;
+  void check_history();
 
   [[nodiscard]] PoolId get_pool_id() const { return pool_id_; }
   // The size at construction.
@@ -39,7 +39,9 @@ class CheckedVolume {
   Task<Status> run_write(client::Volume& volume, HistoryOperation operation);
   void record_operation(HistoryOperation operation);
   [[nodiscard]] uint64_t get_length(const HistoryOperation& operation) const;
-  [[nodiscard]] bool is_replicated(const HistoryOperation& write, uint64_t sector) const;
+  void forget_reads_of(const HistoryOperation& write);
+  [[nodiscard]] bool is_replicated(const HistoryOperation& write, TimePoint time) const;
+  [[nodiscard]] bool is_sector_replicated(const HistoryOperation& write, uint64_t sector, TimePoint time) const;
 
   RunContext& context_;
   PoolId pool_id_;

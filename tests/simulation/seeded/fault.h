@@ -60,7 +60,8 @@ void restart_gateway(SimulatedGateway& gateway);
 // Restarts each server that has stopped by itself, with an empty disk if its disk is corrupt. Aborts if a server has
 // stopped for a reason other than an injected fault.
 Task<> supervise_servers(RunContext& context);
-// Cancels the drains, deletes the scratch pool, and restores the targets in context.pools. Repeat it after a failure.
+// Cancels the drains, deletes the scratch pools and volumes, and restores the targets in context.pools. Repeat it after
+// a failure.
 Task<> undo_operator_actions(RunContext& context);
 
 }  // namespace fedpool::simulation

@@ -119,7 +119,12 @@ Task<> undo_operator_actions(RunContext& context) {
   for (const proto::PoolStatus& pool : (co_await admin.list_pools()).value_or(std::vector<proto::PoolStatus>())) {
     if (pool.name().starts_with(kScratchName)) log_result("delete pool", co_await admin.delete_pool(pool.name()));
   }
-  for (const auto& [pool_id, pool] : context.pools) co_await set_target(context, pool);
+  for (const auto& [pool_id, pool] : context.pools) {
+    if (context.control_plane.get_layouts().at(pool_id).volumes_size() > 1) {
+      log_result("delete volume", co_await admin.delete_volume(pool.name, kScratchName));
+    }
+    co_await set_target(context, pool);
+  }
 }
 
 std::vector<FaultKind> list_operator_actions() {

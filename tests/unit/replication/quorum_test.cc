@@ -120,5 +120,11 @@ TEST(ConfigTransitions, RemovingEveryReplicaIsDataLoss) {
   EXPECT_TRUE(absl::IsDataLoss(remove_lost_servers(make_config(2, 1), {ServerId{1}, ServerId{2}}).status()));
 }
 
+TEST(RecoveryQuorum, IncludesDemotedStandbyOfTwoReplicas) {
+  const ShardQuorum quorum(demote_standby(make_config(2, 1)));
+  EXPECT_FALSE(quorum.is_recovery_quorum(0, MemberSet(0b010)));
+  EXPECT_TRUE(quorum.is_recovery_quorum(0, MemberSet(0b110)));
+}
+
 }  // namespace
 }  // namespace fedpool::replication

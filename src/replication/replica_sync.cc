@@ -26,15 +26,20 @@ class SyncPass {
 
   Task<Status> run() {
     co_await contact_sources();
-    if (!sources_.can_sync() && (member_.is_current() || !sources_.can_recover())) co_return make_quorum_error();
+    // A new replica copies even a minority of survivors, so that their data does not remain in one copy.
+    const bool is_new_replica = !sources_.quorum->get_replicas()[sources_.own_index];
+    const bool can_become_current = !member_.is_current() && sources_.can_recover();
+    if (!sources_.can_sync() && !can_become_current && !is_new_replica) co_return make_quorum_error();
     FEDPOOL_CO_RETURN_IF_ERROR(co_await merge_volumes());
     if (!member_.has_config(sources_.quorum->get_config().number())) co_return absl::AbortedError("the config changed");
     if (sources_.can_sync()) {
       member_.mark_synced();
       co_return absl::OkStatus();
     }
-    FEDPOOL_COVER("replication.recovered_from_restarted_members");
-    member_.mark_recovered();
+    if (can_become_current) {
+      FEDPOOL_COVER("replication.recovered_from_restarted_members");
+      member_.mark_recovered();
+    }
     co_return make_quorum_error();
   }
 

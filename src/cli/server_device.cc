@@ -88,6 +88,14 @@ Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const 
       return absl::InvalidArgumentError("missing --capacity, the size of the new data file " + options.path);
     }
   }
+  if (std::error_code error; options.size_bytes != 0 && std::filesystem::is_regular_file(options.path, error)) {
+    const uint64_t file_bytes = std::filesystem::file_size(options.path, error);
+    if (file_bytes != 0 && file_bytes / kBlockBytes != options.size_bytes / kBlockBytes) {
+      return absl::InvalidArgumentError(
+          fmt::format("--capacity {} differs from the {} bytes of {}; to resize a server, drain it and erase its data",
+                      arguments.get_text("--capacity"), file_bytes, options.path));
+    }
+  }
   if (arguments.is_enabled("--emulate-device")) options.allocation = FileDeviceOptions::Allocation::kSparse;
   if (arguments.contains("--allocation")) {
     options.allocation = static_cast<FileDeviceOptions::Allocation>(arguments.get_number("--allocation"));

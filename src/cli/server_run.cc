@@ -14,6 +14,7 @@ namespace fedpool::cli {
 namespace {
 
 constexpr Duration kSlowdownPollInterval = 250ms;
+constexpr Duration kRemovalPollInterval = 3s;
 
 std::string get_server_name(const Arguments& arguments) {
   if (arguments.contains("--name")) return arguments.get_text("--name");
@@ -38,6 +39,14 @@ Task<> follow_slowdown_file(Runtime& runtime, EmulatedDevice& device, DeviceProf
   }
 }
 
+Task<> wait_until_removed(Runtime& runtime, server::Server& server) {
+  const auto is_removed = [&] { return server.get_membership().is_forgotten(ServerId{server.get_ref().server_id()}); };
+  if (is_removed()) co_return;
+  while (!is_removed()) co_await sleep_for(runtime, kRemovalPollInterval);
+  // This server may be the only one that knows of the removal so far.
+  co_await sleep_for(runtime, kRemovalPollInterval);
+}
+
 Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::ServerOptions options,
                                  Task<> termination) {
   std::optional<Status> exit_status;
@@ -59,6 +68,12 @@ Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::
     co_await (*server)->prepare_shutdown();
     log_info("server {} stopped", options.name);
     request_stop(absl::OkStatus());
+  });
+  scope.spawn([&]() -> Task<> {
+    co_await wait_until_removed(runtime, **server);
+    request_stop(absl::InvalidArgumentError(fmt::format(
+        "server {} was removed from the cluster; to add it as a new server, erase its --data-dir and any --device",
+        options.name)));
   });
   while (!exit_status) co_await stop_requested.wait();
   co_return *exit_status;

@@ -76,10 +76,12 @@ def test_foreign_data_is_refused_and_left_unchanged(server: SingleServer, device
     assert device.read_bytes() == expected_contents
 
 
-def test_data_directory_is_exclusive(server: SingleServer) -> None:
+def test_data_file_is_exclusive_and_keeps_its_size(server: SingleServer) -> None:
     flags = ("--capacity=32MiB", "--iops=1000", "--bandwidth=24MiB/s", "--latency=700us")
     with server.run_process(*flags), pytest.raises(CommandError, match=r"exited 1.*in use"):
         server.cli.run(*server.command, *flags)
+    with pytest.raises(CommandError, match=r"exited 2.*--capacity 16MiB differs"):
+        server.cli.run(*server.command, "--capacity=16MiB")
 
 
 @pytest.mark.parametrize("flags", [(), ("--capacity=1kB",), ("--capacity=1PB",)])

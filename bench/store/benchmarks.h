@@ -18,6 +18,7 @@ struct IoUnitsOptions {
   uint64_t request_count = 600'000;
   double device_iops = 1000;
   uint64_t device_latency_us = 700;
+  uint64_t batch_interval_us = 0;
   StoreOptions store;
 };
 

@@ -79,6 +79,10 @@ class IoUnitsBenchmark {
       check_status((co_await store_->read_blocks(kBenchmarkObject, blocks)).status());
       read_latencies_.push_back(simulation_.get_time() - start_time);
     } else {
+      if (const Duration interval = options_.batch_interval_us * 1us; interval > 0s) {
+        batch_timer_.start_after(interval - start_time.time_since_epoch() % interval);
+        co_await batch_released_.wait();
+      }
       check_status(co_await store_->write_blocks(writes_.make_write(blocks)));
       write_latencies_.push_back(simulation_.get_time() - start_time);
     }
@@ -95,6 +99,8 @@ class IoUnitsBenchmark {
   std::vector<uint64_t> blocks_by_rank_;
   std::discrete_distribution<size_t> draw_rank_;
   std::discrete_distribution<uint64_t> draw_size_;
+  Condition batch_released_{process_};
+  Timer batch_timer_{process_, [this] { batch_released_.notify_all(); }};
   double read_units_ = 0;
   std::vector<Duration> read_latencies_;
   std::vector<Duration> write_latencies_;

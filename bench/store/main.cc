@@ -11,7 +11,7 @@ int main(int argc, char** argv) {
   store::IoUnitsOptions options;
   CLI::App* units = app.add_subcommand("units", "Device I/O units per request, in simulated time");
   units->add_option("--device-mib", options.device_mib)->check(CLI::Range(64, 1 << 20));
-  units->add_option("--fill", options.fill_fraction, "Written share of the device")->check(CLI::Range(0.01, 0.96));
+  units->add_option("--fill", options.fill_fraction, "Written share of the device")->check(CLI::Range(0.01, 0.97));
   units->add_option("--read-fraction", options.read_fraction)->check(CLI::Range(0.0, 1.0));
   units->add_option("--zipf-theta", options.zipf_theta);
   units->add_option("--size-weights", options.size_weights, "Frequencies of 1, 2, 3, ... blocks")->delimiter(',');
@@ -21,6 +21,8 @@ int main(int argc, char** argv) {
   units->add_option("--device-latency-us", options.device_latency_us);
   units->add_option("--inline-tails", options.store.uses_inline_tails);
   units->add_option("--separate-cold-data", options.store.separates_cold_data);
+  units->add_option("--write-back", options.store.uses_write_back);
+  units->add_option("--batch-interval-us", options.batch_interval_us, "Submit writes only at multiples of this time");
   units->callback([&] { store::measure_io_units(options); });
 
   uint64_t data_gib = 20;

@@ -47,7 +47,7 @@ bool BlockAllocator::prepare_blocks(uint64_t block_count) {
 }
 
 BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> writes) {
-  const uint64_t cold_age = compute_cold_age();
+  const uint64_t cold_age = WriteAges::kMaxAge * kAdjacencyDivisor * compute_adjacent_share();
   // Ages are tracked from well before they are needed.
   if (!ages_ && options_.separates_cold_data && cold_age < 4 * WriteAges::kMaxAge) {
     ages_.emplace(geometry_.data.get_end());
@@ -70,9 +70,10 @@ BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> write
   return tail_address;
 }
 
-uint64_t BlockAllocator::compute_cold_age() const {
-  return WriteAges::kMaxAge * kAdjacencyDivisor * free_space_.get_adjacent_block_count() /
-         free_space_.get_free_block_count();
+double BlockAllocator::compute_adjacent_share() const {
+  const uint64_t area_blocks = tail_areas_.count_blocks();
+  return static_cast<double>(free_space_.get_adjacent_block_count() + area_blocks - tail_areas_.get_area_count()) /
+         static_cast<double>(free_space_.get_free_block_count() + area_blocks + 1);
 }
 
 uint64_t BlockAllocator::append_previous_ages(const WriteRecord& write, AgeList& ages) const {

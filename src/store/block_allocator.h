@@ -28,12 +28,12 @@ class BlockAllocator {
   void free_run(BlockRun run) { free_space_.mark_free(run); }
   void free_tail(BlockAddress tail_address) { tail_areas_.unpin_tail(tail_address); }
   [[nodiscard]] std::vector<BlockRun> list_tail_areas() const { return tail_areas_.list_areas(); }
+  // Returns the share of the free blocks that follow another free block.
+  [[nodiscard]] double compute_adjacent_share() const;
 
  private:
   using AgeList = absl::InlinedVector<uint8_t, kMaxTransferBlocks>;
 
-  // Returns the age above which data is cold.
-  [[nodiscard]] uint64_t compute_cold_age() const;
   // Appends the age of each block that `write` replaces, and returns their mean.
   uint64_t append_previous_ages(const WriteRecord& write, AgeList& ages) const;
   void record_ages(std::span<WriteRecord* const> writes, const AgeList& previous_ages);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <bitset>
+
 #include "base/test_hooks.h"
 
 namespace fedpool::store {
@@ -31,18 +33,37 @@ uint32_t get_zero_block_checksum() {
 struct ReadPlan {
   RunList runs;
   absl::InlinedVector<uint32_t, 2> first_blocks;
+
+  void add_block(uint32_t block, BlockAddress address) {
+    if (!runs.empty() && runs.back().get_end() == address && first_blocks.back() + runs.back().block_count == block) {
+      ++runs.back().block_count;
+    } else {
+      runs.push_back({address, 1});
+      first_blocks.push_back(block);
+    }
+  }
 };
 
-Buffer assemble_data(const ReadPlan& plan, const std::vector<Buffer>& contents, uint64_t block_count) {
-  Buffer data = Buffer::allocate(to_byte_count(block_count));
-  uint8_t* filled_end = data.data();
-  for (size_t index = 0; index < contents.size(); ++index) {
-    uint8_t* const output = data.data() + to_byte_count(plan.first_blocks[index]);
-    std::fill(filled_end, output, 0);
-    filled_end = std::copy(contents[index].begin(), contents[index].end(), output);
-  }
-  std::fill(filled_end, data.data() + data.size(), 0);
-  return data;
+// Fills in the extents and the checksums of `result`, and its data if any block is cached.
+ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectId object_id, BlockRange blocks,
+                   BlockData& result) {
+  std::bitset<kMaxTransferBlocks> is_cached;
+  cache.visit_blocks(object_id, blocks, [&](uint64_t block_index, ByteSpan data) {
+    if (result.data.empty()) result.data = Buffer::allocate_zeroed(to_byte_count(blocks.size()));
+    std::ranges::copy(data, result.data.data() + to_byte_count(block_index - blocks.begin));
+    is_cached.set(block_index - blocks.begin);
+  });
+  ReadPlan plan;
+  index.get_object(object_id).extents.visit_extents(blocks, Version{}, [&](const StoredExtent& extent) {
+    if (extent.has_data()) result.checksums.resize(blocks.size(), get_zero_block_checksum());
+    uint32_t block = extent.blocks.begin - blocks.begin;
+    for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address, ++block) {
+      result.checksums[block] = index.get_checksum(address);
+      if (!is_cached[block]) plan.add_block(block, address);
+    }
+    return append_extent(extent, SIZE_MAX, result.extents);
+  });
+  return plan;
 }
 
 // Returns the index in `result` of the first block with a wrong checksum.
@@ -69,22 +90,10 @@ Status validate_range(BlockRange blocks, uint64_t max_blocks) {
 Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange blocks) {
   FEDPOOL_CO_RETURN_IF_ERROR(validate_range(blocks, kMaxTransferBlocks));
   BlockData result;
-  ReadPlan plan;
-  index_.get_object(object_id).extents.visit_extents(blocks, Version{}, [&](const StoredExtent& extent) {
-    if (extent.has_data()) {
-      const uint32_t first_block = extent.blocks.begin - blocks.begin;
-      plan.runs.push_back(extent.get_run());
-      plan.first_blocks.push_back(first_block);
-      result.checksums.resize(blocks.size(), get_zero_block_checksum());
-      for (uint32_t index = 0; index < extent.blocks.size(); ++index) {
-        result.checksums[first_block + index] = index_.get_checksum(extent.address + index);
-      }
-    }
-    return append_extent(extent, SIZE_MAX, result.extents);
-  });
+  const ReadPlan plan = plan_read(index_, cache_, object_id, blocks, result);
   if (plan.runs.empty()) co_return result;
 
-  const CommitPipeline::ReadGuard guard(pipeline_);
+  const BlockReclaimer::ReadGuard guard(reclaimer_);
   if (plan.runs[0].block_count == blocks.size()) {
     Result<Buffer> data = co_await read_run(device_, plan.runs[0]);
     FEDPOOL_CO_RETURN_IF_ERROR(data.status());
@@ -92,7 +101,10 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
   } else {
     const Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, plan.runs);
     FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
-    result.data = assemble_data(plan, *contents, blocks.size());
+    if (result.data.empty()) result.data = Buffer::allocate_zeroed(to_byte_count(blocks.size()));
+    for (size_t index = 0; index < contents->size(); ++index) {
+      std::ranges::copy((*contents)[index], result.data.data() + to_byte_count(plan.first_blocks[index]));
+    }
   }
   if (const std::optional<uint32_t> index = find_corrupt_block(plan, result)) {
     FEDPOOL_COVER("store.corrupt_block_read");

@@ -17,13 +17,11 @@ constexpr Duration kConfirmationDelay = 250ms;
 
 }  // namespace
 
-CommitPipeline::ReadGuard::ReadGuard(CommitPipeline& pipeline)
-    : pipeline_(pipeline), commit_number_(pipeline.journal_.get_durable_commit().number) {
-  pipeline.read_guards_.push_back(*this);
-}
-
-CommitPipeline::ReadGuard::~ReadGuard() {
-  if (is_linked() && !pipeline_.waiting_changes_.empty()) pipeline_.commit_timer_.post();
+bool CommitPipeline::Change::overlaps(const WriteRecord& write) const {
+  const auto overlaps_write = [&](const auto* other) {
+    return other != nullptr && other->object_id == write.object_id && other->blocks.overlaps(write.blocks);
+  };
+  return overlaps_write(std::get_if<WriteRecord>(&record)) || overlaps_write(std::get_if<DiscardRecord>(&record));
 }
 
 void CommitPipeline::Change::finish(const Status& status) const {
@@ -58,9 +56,10 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
       geometry_(geometry),
       state_(state),
       options_(std::move(options)),
+      commit_timer_(scheduler, [this] { advance_commits(); }),
       journal_(geometry, superblock),
       allocator_(geometry, state.index, std::move(free_space), options_),
-      commit_timer_(scheduler, [this] { advance_commits(); }),
+      reclaimer_(allocator_, commit_timer_),
       confirmation_timer_(scheduler,
                           [this] {
                             const TimePoint deadline = last_completion_time_ + kConfirmationDelay;
@@ -73,7 +72,9 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
                        if (const auto callback = std::move(options_.handle_fatal_error)) callback(Status(failure_));
                      }),
       checkpointer_(scheduler, device, geometry, superblock, state, journal_,
-                    [this](const Status& status) { status.ok() ? commit_timer_.post() : fail_permanently(status); }) {}
+                    std::bind_front(&CommitPipeline::handle_background_result, this)),
+      write_back_(scheduler, device, geometry, state.index, allocator_, reclaimer_,
+                  std::bind_front(&CommitPipeline::handle_background_result, this)) {}
 
 Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
   const auto completion = std::make_shared<Completion>(Condition(scheduler_));
@@ -95,7 +96,7 @@ void CommitPipeline::advance_commits() {
     while (!waiting_changes_.empty()) reject_change(failure_);
     return;
   }
-  release_deferred_frees();
+  reclaimer_.free_reusable_blocks();
   while (!waiting_changes_.empty() && commits_.size() < kMaxCommitsInFlight) {
     Commit& commit = commits_.emplace_back();
     commit.changes.reserve(std::min(waiting_changes_.size(), kMaxCommitBlocks));
@@ -108,7 +109,24 @@ void CommitPipeline::advance_commits() {
     }
     write_commit(commit);
   }
+  write_back_.start_write_backs();
   checkpointer_.maybe_start_checkpoint();
+  if (needs_confirmation() && !confirmation_timer_.is_pending()) confirmation_timer_.start_after(kConfirmationDelay);
+}
+
+Growth CommitPipeline::sum_pending_growth() const {
+  Growth growth;
+  for (const Commit& commit : commits_) growth += commit.growth;
+  return growth;
+}
+
+bool CommitPipeline::prepare_blocks(uint64_t block_count) {
+  if (allocator_.prepare_blocks(block_count)) return true;
+  FEDPOOL_COVER("store.out_of_free_blocks");
+  write_back_.get_cache().drop_entries(freed_runs_);
+  reclaimer_.defer_frees(freed_runs_);
+  reclaimer_.free_reusable_blocks();
+  return allocator_.prepare_blocks(block_count);
 }
 
 bool CommitPipeline::admit_change(Commit& commit) {
@@ -119,9 +137,7 @@ bool CommitPipeline::admit_change(Commit& commit) {
                                                            record_bytes, journal_.get_capacity_bytes())));
     return true;
   }
-  Growth pending;
-  for (const Commit& other : commits_) pending += other.growth;
-  const auto admit = [&] { return admit_record(change.record, state_, pending, geometry_); };
+  const auto admit = [&] { return admit_record(change.record, state_, sum_pending_growth(), geometry_); };
   // Data that does not fit is refused as a whole.
   if (const std::optional<uint64_t> end = find_split_point(change.record);
       end && (change.data.empty() || admit().ok())) {
@@ -141,7 +157,7 @@ bool CommitPipeline::admit_change(Commit& commit) {
   }
   const uint64_t block_count = commit.growth.data_blocks + growth->data_blocks;
   if (commit.growth.data_blocks > 0 && block_count > kMaxCommitBlocks) return false;
-  if (!allocator_.prepare_blocks(block_count)) return false;
+  if (!prepare_blocks(block_count)) return false;
 
   commit.growth += *growth;
   journal_.reserve_bytes(record_bytes);
@@ -180,18 +196,33 @@ void CommitPipeline::add_data_writes(Commit& commit) {
   if (records.empty()) return;
   commit.inline_tail = allocator_.allocate_commit(records);
   for (Change& change : commit.changes) {
-    const Buffer data = std::exchange(change.data, {});
-    if (data.empty()) continue;
+    if (change.data.empty()) continue;
     uint32_t first_block = 0;
     for (const BlockRun run : std::get<WriteRecord>(change.record).runs) {
-      writes_.push_back({run.address, slice_blocks(data, first_block, run.block_count)});
+      writes_.push_back({run.address, slice_blocks(change.data, first_block, run.block_count)});
       first_block += run.block_count;
     }
   }
 }
 
+void CommitPipeline::add_relocations(Commit& commit) {
+  write_back_.get_cache().take_relocations([&](const WriteRecord& relocation) {
+    for (const Commit& pending : commits_) {
+      const auto overlaps = [&](const Change& change) { return change.overlaps(relocation); };
+      if (std::ranges::any_of(pending.changes, overlaps) && !FEDPOOL_PLANTED_BUG("store.relocate_changed_blocks"))
+        return false;
+    }
+    const Result<Growth> growth = admit_record(relocation, state_, sum_pending_growth(), geometry_);
+    if (!growth.ok()) return false;
+    commit.growth += *growth;
+    commit.changes.push_back({relocation});
+    return true;
+  });
+}
+
 void CommitPipeline::write_commit(Commit& commit) {
   add_data_writes(commit);
+  add_relocations(commit);
   for (const Change& change : commit.changes) journal_.append_record(change.record);
   commit.confirmed_number = journal_.get_durable_commit().number;
   if (commit.inline_tail != kNoAddress) {
@@ -206,10 +237,12 @@ void CommitPipeline::write_commit(Commit& commit) {
   writes_.clear();
 }
 
+bool CommitPipeline::needs_confirmation() {
+  return reclaimer_.needs_confirmation() || write_back_.get_cache().has_relocations();
+}
+
 void CommitPipeline::maybe_write_confirmation() {
-  if (failure_.ok() && commits_.empty() && confirmed_number_ < unconfirmed_number_) {
-    write_commit(commits_.emplace_back());
-  }
+  if (failure_.ok() && commits_.empty() && needs_confirmation()) write_commit(commits_.emplace_back());
 }
 
 Task<> CommitPipeline::run_write(Commit& commit, DeviceWrite write) {
@@ -222,32 +255,26 @@ Task<> CommitPipeline::run_write(Commit& commit, DeviceWrite write) {
 }
 
 void CommitPipeline::complete_commit(Commit& commit) {
+  const uint64_t number = commit.mark.number;
+  journal_.set_durable_commit(commit.mark);
+  reclaimer_.complete_commit(number,
+                             FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : commit.confirmed_number);
+  if (commit.needs_confirmation) reclaimer_.request_confirmation();
   for (Change& change : commit.changes) {
     change.finish(absl::OkStatus());
-    state_.apply_record(std::move(change.record), freed_runs_);
+    state_.apply_record(change.record, freed_runs_);
+    if (!change.data.empty() && options_.uses_write_back) {
+      write_back_.handle_write(std::get<WriteRecord>(change.record), change.data, number, freed_runs_);
+    }
+    reclaimer_.defer_frees(freed_runs_);
   }
-  journal_.set_durable_commit(commit.mark);
-  confirmed_number_ =
-      FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? commit.mark.number : commit.confirmed_number;
-  if (commit.needs_confirmation || !freed_runs_.empty()) unconfirmed_number_ = commit.mark.number;
-  for (const BlockRun run : freed_runs_) deferred_frees_.push_back({commit.mark.number, run});
-  freed_runs_.clear();
   if (durable_inline_tail_ != kNoAddress) allocator_.free_tail(durable_inline_tail_);
   durable_inline_tail_ = commit.inline_tail;
-
   last_completion_time_ = scheduler_.get_time();
-  if (confirmed_number_ < unconfirmed_number_ && !confirmation_timer_.is_pending()) {
-    confirmation_timer_.start_after(kConfirmationDelay);
-  }
 }
 
-void CommitPipeline::release_deferred_frees() {
-  uint64_t last_number = confirmed_number_;
-  if (!read_guards_.empty()) last_number = std::min(last_number, read_guards_.front().commit_number_);
-  for (; !deferred_frees_.empty() && deferred_frees_.front().commit_number <= last_number;
-       deferred_frees_.pop_front()) {
-    allocator_.free_run(deferred_frees_.front().run);
-  }
+void CommitPipeline::handle_background_result(const Status& status) {
+  status.ok() ? commit_timer_.post() : fail_permanently(status);
 }
 
 void CommitPipeline::fail_permanently(const Status& cause) {

@@ -149,7 +149,7 @@ class JournalReplay {
         FEDPOOL_CO_RETURN_IF_ERROR(co_await detect_torn_data(*write));
         if (has_torn_data_) break;
       }
-      state_.apply_record(*std::move(record), freed_runs_);
+      state_.apply_record(*record, freed_runs_);
       freed_runs_.clear();
       applied_position_ = end_position;
       last_payload_ = payload;

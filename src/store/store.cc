@@ -4,6 +4,7 @@
 
 #include "store/block_reader.h"
 #include "store/checkpoint.h"
+#include "store/commit_pipeline.h"
 #include "store/journal_recovery.h"
 
 namespace fedpool::store {
@@ -36,7 +37,7 @@ class DeviceStore final : public Store {
         is_newly_formatted_(is_newly_formatted),
         state_(std::move(state)),
         pipeline_(scheduler, device, geometry_, superblock, state_, std::move(free_space), std::move(options)),
-        reader_(scheduler, device, state_.index, pipeline_) {}
+        reader_(scheduler, device, state_.index, pipeline_.get_cache(), pipeline_.get_reclaimer()) {}
 
   [[nodiscard]] ServerId get_server_id() const override { return server_id_; }
   [[nodiscard]] bool is_newly_formatted() const override { return is_newly_formatted_; }

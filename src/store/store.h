@@ -23,6 +23,9 @@ struct StoreOptions {
   // If false, all data competes for adjacent free blocks, which costs skewed small writes about 40% more I/O units on
   // a nearly full device. For comparisons only; see journal/store-layout.md.
   bool separates_cold_data = true;
+  // If false, overwrites always stay where they were redirected, which saves up to 64 MiB of memory but costs mixed
+  // request sizes more I/O units on a nearly full device. See journal/store-layout.md.
+  bool uses_write_back = true;
 };
 
 // The blocks and the metadata map of one device; docs/formats.md describes the format.

@@ -31,7 +31,7 @@ void MetadataMap::apply_changes(MetadataRecord record) {
   }
 }
 
-void StoreState::apply_record(JournalRecord&& record, std::vector<BlockRun>& freed_runs) {
+void StoreState::apply_record(JournalRecord& record, std::vector<BlockRun>& freed_runs) {
   if (const auto* write = std::get_if<WriteRecord>(&record)) {
     index.apply_write(*write, freed_runs);
   } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {

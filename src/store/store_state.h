@@ -33,8 +33,8 @@ struct StoreState {
   BlockIndex index;
   MetadataMap metadata;
 
-  // Appends the blocks that become unused to `freed_runs`.
-  void apply_record(JournalRecord&& record, std::vector<BlockRun>& freed_runs);
+  // Appends the blocks that become unused to `freed_runs`. Moves the changes out of a MetadataRecord.
+  void apply_record(JournalRecord& record, std::vector<BlockRun>& freed_runs);
 };
 
 }  // namespace fedpool::store

@@ -44,12 +44,13 @@ void TailAreas::shrink_areas(uint64_t free_block_count) {
 std::optional<BlockRun> TailAreas::allocate_run(uint32_t block_count) {
   Area* best = nullptr;
   for (Area& area : areas_) {
-    if (area.is_pinned || area.run.block_count <= block_count) continue;
+    if (area.is_pinned || area.announced_blocks <= block_count) continue;
     if (best == nullptr || area.run.block_count < best->run.block_count) best = &area;
   }
   if (best == nullptr) return std::nullopt;
   const BlockRun run{best->run.address, block_count};
-  *best = {{run.address + block_count, best->run.block_count - block_count}, true};
+  *best = {
+      {run.address + block_count, best->run.block_count - block_count}, true, best->announced_blocks - block_count};
   return run;
 }
 
@@ -62,7 +63,7 @@ void TailAreas::unpin_tail(BlockAddress tail_address) {
 uint32_t TailAreas::get_max_run_blocks() const {
   uint32_t block_count = 0;
   for (const Area& area : areas_) {
-    if (!area.is_pinned) block_count = std::max(block_count, area.run.block_count - 1);
+    if (!area.is_pinned) block_count = std::max(block_count, area.announced_blocks - 1);
   }
   return block_count;
 }
@@ -77,14 +78,22 @@ void TailAreas::renew_areas() {
     for (; counts[index] < kAreaClasses[index].area_count && areas_.size() < kMaxTailAreas; ++counts[index]) {
       const std::optional<BlockRun> run = free_space_.find_shortest_run(kAreaClasses[index].min_blocks);
       if (!run || get_area_class(*run) != index) break;
-      areas_.push_back({free_space_.take_prefix(*run, max_area_blocks_)});
+      areas_.push_back({free_space_.take_prefix(*run, run->block_count)});
     }
   }
+  for (Area& area : areas_) area.announced_blocks = std::min(area.run.block_count, max_area_blocks_);
+}
+
+uint64_t TailAreas::count_blocks() const {
+  uint64_t block_count = 0;
+  for (const Area& area : areas_) block_count += area.run.block_count;
+  return block_count;
 }
 
 std::vector<BlockRun> TailAreas::list_areas() const {
   std::vector<BlockRun> runs(areas_.size());
-  std::ranges::transform(areas_, runs.begin(), &Area::run);
+  std::ranges::transform(areas_, runs.begin(),
+                         [](const Area& area) { return BlockRun{area.run.address, area.announced_blocks}; });
   return runs;
 }
 

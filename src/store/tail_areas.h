@@ -26,11 +26,15 @@ class TailAreas {
   // Gives up areas until the free space map has `free_block_count` blocks, if possible.
   void shrink_areas(uint64_t free_block_count);
   [[nodiscard]] std::vector<BlockRun> list_areas() const;
+  [[nodiscard]] size_t get_area_count() const { return areas_.size(); }
+  [[nodiscard]] uint64_t count_blocks() const;
 
  private:
   struct Area {
     BlockRun run;
     bool is_pinned = false;  // The first block holds a tail that recovery may need.
+    // Only this prefix is announced. Holding the whole run avoids an isolated free block after each prefix.
+    uint32_t announced_blocks = 0;
   };
 
   template <typename Predicate>

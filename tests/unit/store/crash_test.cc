@@ -66,6 +66,11 @@ class CrashTester : StoreHarness {
     ASSERT_OK(open());
     // In some runs the objects together exceed the capacity.
     object_blocks_ = 4 + random_.draw_below(store->get_capacity_bytes() / kBlockBytes / (draw_bool(0.3) ? 100 : 1));
+    is_nearly_full_ = draw_bool(0.5);
+    if (is_nearly_full_) {
+      object_blocks_ =
+          store->get_capacity_bytes() / kBlockBytes / kObjects.size() * (85 + random_.draw_below(16)) / 100;
+    }
     for (const ObjectId object_id : kObjects) model_.objects[object_id].resize(object_blocks_);
     for (int round = 0; round < 12 && store && !testing::Test::HasFailure(); ++round) {
       run_workload();
@@ -79,7 +84,7 @@ class CrashTester : StoreHarness {
   CrashKind draw_crash_kind() { return draw_bool(0.7) ? CrashKind::kPowerLoss : CrashKind::kKill; }
 
   BlockRange draw_range(uint64_t max_blocks) {
-    const uint64_t begin = random_.draw_below(object_blocks_);
+    const uint64_t begin = random_.draw_below(draw_bool(0.3) ? object_blocks_ / 16 + 1 : object_blocks_);
     return {begin, std::min(object_blocks_, begin + 1 + random_.draw_below(draw_bool(large_share_) ? max_blocks : 4))};
   }
 
@@ -141,7 +146,22 @@ class CrashTester : StoreHarness {
     EXPECT_EQ(result->checksums, compute_block_checksums(expected));
   }
 
+  // Leaves the device nearly full and its free space contiguous, so that the store uses its write-back cache.
+  void refill_objects() {
+    const auto apply_change = [&](const Change& change) {
+      EXPECT_OK(simulation.run_task(submit_change(change)));
+      model_.apply_change(change);
+    };
+    for (const ObjectId object_id : kObjects) apply_change(Discard{object_id, kMaxVersion});
+    for (const ObjectId object_id : kObjects) {
+      for (uint64_t begin = 0; begin < object_blocks_; begin += 16) {
+        apply_change(make_write({begin, std::min(object_blocks_, begin + 16)}, {1, 1}, object_id));
+      }
+    }
+  }
+
   void run_workload() {
+    if (is_nearly_full_ && store->get_used_bytes() < store->get_capacity_bytes() * 3 / 4) refill_objects();
     metadata_share_ = draw_bool(0.5) ? 0.01 : 0.3;
     large_share_ = draw_bool(0.7) ? 0.01 : 0.2;
     device.get_options().max_latency = draw_bool(0.5) ? 200us : 2ms;
@@ -153,7 +173,7 @@ class CrashTester : StoreHarness {
     if (draw_bool(0.2)) {
       ASSERT_TRUE(simulation.wait_until([&] { return tasks.is_empty(); }, 10s));
       check_and_adopt_state();
-      simulation.advance_time(simulation.draw_duration(0s, 500ms));
+      simulation.advance_time(simulation.draw_duration(0s, 3s));
     }
   }
 
@@ -220,6 +240,7 @@ class CrashTester : StoreHarness {
 
   Random random_;
   uint64_t object_blocks_ = 0;
+  bool is_nearly_full_ = false;
   uint64_t clock_ = 0;
   double metadata_share_ = 0;
   double large_share_ = 0;
@@ -234,6 +255,10 @@ TEST(StoreCrashTest, MatchesModelAcrossCrashes) {
     const uint64_t seed = ++next_seed;
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     CrashTester(seed).run();
+  }
+  for (const std::string path : {"change_split", "checkpoint_written", "journal_full", "out_of_free_blocks",
+                                 "torn_data_dropped", "write_back"}) {
+    EXPECT_GT(test_hooks::get_coverage_counts().at("store." + path), 0) << path;
   }
 }
 

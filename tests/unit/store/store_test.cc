@@ -197,6 +197,23 @@ TEST(StoreTest, HotBlocksStayCheapOnANearlyFullDevice) {
   EXPECT_LT(harness.device.get_counters().write_units, 1.2 * kWriteCount);
 }
 
+TEST(StoreTest, MixedOverwritesKeepANearlyFullDeviceContiguous) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  const uint64_t block_count = harness.store->get_capacity_bytes() / kBlockBytes * 90 / 100;
+  ASSERT_OK(harness.fill_blocks(block_count, {1, 1}));
+  Random& random = harness.simulation.get_random();
+  for (uint64_t sequence = 1; sequence <= 20000; ++sequence) {
+    const uint64_t index = random.draw_below(block_count - 4);
+    ASSERT_OK(harness.write(make_write({index, index + 1 + sequence % 4}, {2, sequence})));
+  }
+  harness.simulation.advance_time(5s);
+  ASSERT_OK(harness.restart());
+  harness.device.get_counters() = {};
+  for (uint64_t begin = 0; begin < block_count; begin += 64) ASSERT_OK(harness.read({begin, begin + 64}));
+  EXPECT_LT(harness.device.get_counters().read_units, 1.05 * count_io_units(to_byte_count(block_count)));
+}
+
 TEST(StoreTest, ConcurrentWritesShareOneRequest) {
   StoreHarness harness;
   ASSERT_OK(harness.open());

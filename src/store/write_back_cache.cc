@@ -1,0 +1,157 @@
+#include "store/write_back_cache.h"
+
+namespace fedpool::store {
+namespace {
+
+// Blocks that were written only once are evicted first while they exceed this fraction of the cache.
+constexpr size_t kWrittenOnceDivisor = 8;
+
+using AddressList = absl::InlinedVector<BlockAddress, WriteBackCache::kMaxWriteBlocks>;
+
+AddressList list_addresses(std::span<const BlockRun> runs) {
+  AddressList addresses;
+  for (const BlockRun run : runs) {
+    for (uint64_t address = run.address; address < run.get_end(); ++address) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+}  // namespace
+
+void WriteBackCache::set_state(Entry& entry, State state) {
+  if (entry.is_linked()) --counts_[entry.state];
+  entry.unlink();
+  entry.state = state;
+  queues_[state].push_back(entry);
+  ++counts_[state];
+}
+
+void WriteBackCache::erase_entry(Entry& entry) {
+  --counts_[entry.state];
+  entries_.erase(Key(entry.key));
+}
+
+void WriteBackCache::drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs) {
+  freed_runs.push_back({entry.home, 1});
+  erase_entry(entry);
+}
+
+bool WriteBackCache::is_current(const Entry& entry) const {
+  const auto [object_id, block_index] = entry.key;
+  bool is_equal = false;
+  index_.get_object(object_id).extents.visit_extents(
+      {block_index, block_index + 1}, Version{}, [&](const StoredExtent& extent) {
+        is_equal = extent.version == entry.version && extent.has_data() &&
+                   index_.get_checksum(extent.address) == entry.checksum;
+        return false;
+      });
+  return is_equal;
+}
+
+WriteBackCache::Entry* WriteBackCache::find_neighbor(const Entry& entry, int step) {
+  const auto position = entries_.find({entry.key.first, entry.key.second + step});
+  if (position == entries_.end()) return nullptr;
+  Entry& neighbor = position->second;
+  return neighbor.state == entry.state && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor
+                                                                                                     : nullptr;
+}
+
+void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number,
+                               std::vector<BlockRun>& freed_runs) {
+  // Unless the write replaced data in every block, it freed fewer blocks or some of its own.
+  const AddressList replaced = list_addresses(freed_runs);
+  if (replaced.size() != write.blocks.size() ||
+      std::ranges::find_first_of(replaced, list_addresses(write.runs)) != replaced.end()) {
+    return;
+  }
+  freed_runs.clear();
+  for (size_t offset = 0; offset < replaced.size(); ++offset) {
+    const auto [position, is_new] = entries_.try_emplace({write.object_id, write.blocks.begin + offset});
+    Entry& entry = position->second;
+    if (is_new) {
+      entry.key = position->first;
+      entry.home = replaced[offset];
+      entry.reserving_commit_number = commit_number;
+      set_state(entry, kWrittenOnce);
+    } else {
+      freed_runs.push_back({replaced[offset], 1});
+      const bool has_write_in_flight = entry.state == kWritingBack || entry.state == kWritingBackOldData;
+      set_state(entry, has_write_in_flight ? kWritingBackOldData : kRewritten);
+    }
+    entry.version = write.version;
+    entry.checksum = write.checksums[offset];
+    std::copy_n(data.data() + to_byte_count(offset), kBlockBytes, entry.data.begin());
+  }
+}
+
+std::optional<WriteBackCache::WriteBack> WriteBackCache::start_write_back(size_t max_blocks, uint64_t reusable_number,
+                                                                          std::vector<BlockRun>& freed_runs) {
+  const auto is_ready = [&](const Entry* entry) {
+    return entry != nullptr && entry->reserving_commit_number <= reusable_number;
+  };
+  while (get_idle_block_count() > max_blocks) {
+    Entry* entry =
+        &queues_[counts_[kWrittenOnce] > max_blocks / kWrittenOnceDivisor ? kWrittenOnce : kRewritten].front();
+    if (!is_ready(entry)) break;
+    if (!is_current(*entry)) {
+      drop_entry(*entry, freed_runs);
+      continue;
+    }
+    absl::InlinedVector<Entry*, kMaxWriteBlocks> group{entry};
+    while (group.size() < kMaxWriteBlocks && is_ready(entry = find_neighbor(*group.back(), 1))) group.push_back(entry);
+    while (group.size() < kMaxWriteBlocks && is_ready(entry = find_neighbor(*group.front(), -1))) {
+      group.insert(group.begin(), entry);
+    }
+    const auto [object_id, begin] = group.front()->key;
+    WriteBack write_back{
+        object_id, {begin, begin + group.size()}, {group.front()->home, Buffer::allocate(to_byte_count(group.size()))}};
+    uint8_t* output = write_back.write.data.data();
+    for (Entry* member : group) {
+      output = std::ranges::copy(member->data, output).out;
+      set_state(*member, kWritingBack);
+    }
+    return write_back;
+  }
+  return std::nullopt;
+}
+
+void WriteBackCache::finish_write_back(const WriteBack& write_back) {
+  for (uint64_t block_index = write_back.blocks.begin; block_index < write_back.blocks.end; ++block_index) {
+    Entry& entry = entries_.at({write_back.object_id, block_index});
+    set_state(entry, entry.state == kWritingBack ? kAtHome : kRewritten);
+  }
+}
+
+void WriteBackCache::take_relocations(absl::FunctionRef<bool(const WriteRecord&)> commit_record) {
+  while (has_relocations()) {
+    Entry& first = queues_[kAtHome].front();
+    const auto [object_id, begin] = first.key;
+    WriteRecord record{.object_id = object_id, .version = first.version, .is_repair = true};
+    absl::InlinedVector<Entry*, kMaxWriteBlocks> group;
+    for (Entry* entry = &first; entry != nullptr && entry->version == first.version && group.size() < kMaxWriteBlocks;
+         entry = find_neighbor(*entry, 1)) {
+      group.push_back(entry);
+      record.checksums.push_back(entry->checksum);
+    }
+    record.blocks = {begin, begin + group.size()};
+    record.runs = {{first.home, static_cast<uint32_t>(group.size())}};
+    const bool is_committed = is_current(first) && commit_record(record);
+    for (Entry* entry : group) is_committed ? erase_entry(*entry) : set_state(*entry, kWrittenOnce);
+  }
+}
+
+void WriteBackCache::drop_entries(std::vector<BlockRun>& freed_runs) {
+  for (const State state : {kWrittenOnce, kRewritten, kAtHome}) {
+    while (counts_[state] > 0) drop_entry(queues_[state].front(), freed_runs);
+  }
+}
+
+void WriteBackCache::visit_blocks(ObjectId object_id, BlockRange blocks,
+                                  absl::FunctionRef<void(uint64_t, ByteSpan)> visitor) const {
+  for (auto position = entries_.lower_bound({object_id, blocks.begin});
+       position != entries_.end() && position->first < Key(object_id, blocks.end); ++position) {
+    if (is_current(position->second)) visitor(position->first.second, position->second.data);
+  }
+}
+
+}  // namespace fedpool::store

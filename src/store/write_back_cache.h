@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+
+#include "base/intrusive_list.h"
+#include "store/block_index.h"
+#include "store/device_io.h"
+
+namespace fedpool::store {
+
+// Keeps the data and the free space of a nearly full device contiguous. Performs no I/O.
+//
+// A small overwrite is committed to free blocks like any other. The cache then keeps a copy of its data, and reserves
+// the blocks that it replaced: its home. Further overwrites and reads hit the cache. On eviction the data is written to
+// its home, and a relocation record frees the other blocks. The cache holds nothing that is not durable, so dropping an
+// entry only costs contiguity.
+class WriteBackCache {
+ public:
+  static constexpr uint64_t kMaxWriteBlocks = 4;
+
+  struct WriteBack {
+    ObjectId object_id;
+    BlockRange blocks;
+    DeviceWrite write;
+  };
+
+  explicit WriteBackCache(const BlockIndex& index) : index_(index) {}
+
+  // Caches `write`, which has just been applied, if its home is contiguous, and removes that from its `freed_runs`.
+  void add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number,
+                 std::vector<BlockRun>& freed_runs);
+
+  // Returns the next write that brings get_idle_block_count() toward `max_blocks`. It uses only homes that were
+  // reserved up to commit `reusable_number`. Appends the homes of obsolete entries to `freed_runs`.
+  std::optional<WriteBack> start_write_back(size_t max_blocks, uint64_t reusable_number,
+                                            std::vector<BlockRun>& freed_runs);
+  void finish_write_back(const WriteBack& write_back);
+  // Offers a relocation record for the finished write-backs. If `commit_record` returns true, the record owns the home,
+  // and must be applied before any other change of its blocks. Otherwise the blocks stay cached.
+  void take_relocations(absl::FunctionRef<bool(const WriteRecord&)> commit_record);
+  // Drops every entry that has no write in flight.
+  void drop_entries(std::vector<BlockRun>& freed_runs);
+
+  // Calls `visitor` in order with the block index and the current data of each cached block in `blocks`.
+  void visit_blocks(ObjectId object_id, BlockRange blocks, absl::FunctionRef<void(uint64_t, ByteSpan)> visitor) const;
+  [[nodiscard]] size_t get_block_count() const { return entries_.size(); }
+  // Returns the number of blocks whose write-back has not started.
+  [[nodiscard]] size_t get_idle_block_count() const { return counts_[kWrittenOnce] + counts_[kRewritten]; }
+  [[nodiscard]] bool has_relocations() const { return counts_[kAtHome] > 0; }
+
+ private:
+  using Key = std::pair<ObjectId, uint64_t>;
+
+  enum State : uint8_t { kWrittenOnce, kRewritten, kWritingBack, kWritingBackOldData, kAtHome, kStateCount };
+
+  struct Entry : ListHook {
+    Key key;
+    State state = kStateCount;
+    BlockAddress home = kNoAddress;
+    uint64_t reserving_commit_number = 0;
+    Version version;
+    uint32_t checksum = 0;
+    std::array<uint8_t, kBlockBytes> data;
+  };
+
+  // Moves `entry` to the end of the queue of `state`.
+  void set_state(Entry& entry, State state);
+  void erase_entry(Entry& entry);
+  void drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs);
+  // Other changes than cached writes do not update the cache, so each use of an entry checks this.
+  [[nodiscard]] bool is_current(const Entry& entry) const;
+  // Returns the current entry in the same state whose block index and home are both `step` away, or nullptr.
+  Entry* find_neighbor(const Entry& entry, int step);
+
+  const BlockIndex& index_;
+  std::array<IntrusiveList<Entry>, kStateCount> queues_;
+  std::array<size_t, kStateCount> counts_{};
+  std::map<Key, Entry> entries_;
+};
+
+}  // namespace fedpool::store

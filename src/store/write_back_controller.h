@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+
+#include "base/task_scope.h"
+#include "store/block_reclaimer.h"
+#include "store/write_back_cache.h"
+
+namespace fedpool::store {
+
+// Decides which writes enter a WriteBackCache and how large it is, and runs its write-backs.
+//
+// Caching costs a second device write unless a block is soon overwritten again. It pays only if redirection would
+// exhaust the adjacent free blocks, some writes span several blocks, and the free space is not yet fragmented.
+class WriteBackController {
+ public:
+  // `handle_result` runs after each write-back, with the status of its device write.
+  WriteBackController(Scheduler& scheduler, Device& device, const Geometry& geometry, const BlockIndex& index,
+                      const BlockAllocator& allocator, BlockReclaimer& reclaimer,
+                      std::function<void(const Status&)> handle_result);
+
+  // Call after applying a write with data; see WriteBackCache::add_write.
+  void handle_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number,
+                    std::vector<BlockRun>& freed_runs);
+  void start_write_backs();
+
+  WriteBackCache& get_cache() { return cache_; }
+
+ private:
+  [[nodiscard]] bool is_caching_useful() const;
+  [[nodiscard]] size_t get_target_blocks() const;
+  Task<> run_write_back(WriteBackCache::WriteBack write_back);
+  void check_idleness();
+
+  Device& device_;
+  const Geometry& geometry_;
+  const BlockIndex& index_;
+  const BlockAllocator& allocator_;
+  BlockReclaimer& reclaimer_;
+  std::function<void(const Status&)> handle_result_;
+  WriteBackCache cache_;
+  // Among the recent small writes.
+  double multi_block_share_ = 0;
+  size_t in_flight_count_ = 0;
+  bool has_recent_write_ = false;
+  bool is_draining_ = false;
+  Timer idle_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::store

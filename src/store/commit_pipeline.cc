@@ -97,7 +97,7 @@ void CommitPipeline::advance_commits() {
     return;
   }
   reclaimer_.free_reusable_blocks();
-  while (!waiting_changes_.empty() && commits_.size() < kMaxCommitsInFlight) {
+  while (!waiting_changes_.empty() && commits_.size() < kMaxCommitsInFlight && !write_back_.is_backlogged()) {
     Commit& commit = commits_.emplace_back();
     commit.changes.reserve(std::min(waiting_changes_.size(), kMaxCommitBlocks));
     while (!waiting_changes_.empty() && admit_change(commit)) {

@@ -26,7 +26,7 @@ class WriteBackCache {
 
   explicit WriteBackCache(const BlockIndex& index) : index_(index) {}
 
-  // Caches `write`, which has just been applied, if its home is contiguous, and removes that from its `freed_runs`.
+  // Caches `write`, which has just been applied, if it replaced data, and removes its home from its `freed_runs`.
   void add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number,
                  std::vector<BlockRun>& freed_runs);
 

@@ -5,7 +5,7 @@
 namespace fedpool::store {
 namespace {
 
-constexpr double kMinFillFraction = 0.75;
+constexpr double kMinFillFraction = 0.7;
 constexpr double kMinMultiBlockShare = 0.05;
 constexpr double kMinAdjacentShare = 0.3;
 constexpr double kShareSmoothing = 1.0 / 256;
@@ -15,7 +15,7 @@ constexpr uint64_t kDeviceBlocksPerCachedBlock = 64;
 constexpr uint64_t kMaxCachedBlocks = 64 * kMiB / kBlockBytes;
 // One more write-back runs concurrently for this many blocks above the target.
 constexpr size_t kExcessBlocksPerWriteBack = 16;
-constexpr size_t kMaxExcessBlocks = 512;
+constexpr size_t kMaxExcessBlocks = 1024;
 // The cache is emptied once no write has entered it for one to two of these periods.
 constexpr Duration kIdlePeriod = 1s;
 

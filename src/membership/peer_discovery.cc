@@ -47,13 +47,20 @@ void PeerDiscovery::ping_join_addresses() {
     sender_.send_datagram(recipient, {});
   });
   std::rotate(join_addresses_.begin(), batch_end, join_addresses_.end());
+  join_timer_.start_after(draw_join_delay());
+}
 
+Duration PeerDiscovery::draw_join_delay() {
+  Random& random = runtime_.get_random();
+  if (!has_contact_ || join_interval_ < kMaxIsolatedJoinInterval) {
+    join_interval_ = std::min(2 * join_interval_, kMaxIsolatedJoinInterval);
+    return random.add_jitter(join_interval_);
+  }
   uint64_t server_count = 1;
   for (const proto::RackSummary& summary : summarize_racks(view_)) server_count += count_live_servers(summary);
-  const Duration max_interval = kJoinIntervalPerServer * std::min(server_count, kMaxCountedServers);
-  join_interval_ = has_contact_ ? std::min(4 * join_interval_, max_interval)
-                                : std::min(2 * join_interval_, kMaxIsolatedJoinInterval);
-  join_timer_.start_after(runtime_.get_random().add_jitter(join_interval_));
+  // The range starts at zero, so that a fleet that started at once leaves no long gap.
+  const Duration mean_delay = kJoinIntervalPerServer * std::min(server_count, kMaxCountedServers);
+  return from_seconds(2 * to_seconds(mean_delay) * random.draw_fraction());
 }
 
 // A heartbeat reaches all racks in a time that is logarithmic in their number. A rack whose heartbeat is older than

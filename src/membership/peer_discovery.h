@@ -17,6 +17,7 @@ class PeerDiscovery {
 
  private:
   void ping_join_addresses();
+  Duration draw_join_delay();
   void ping_overdue_racks();
   void ping_failed_peers();
 

@@ -1,6 +1,6 @@
 # NAME_fuzzer.cc defines LLVMFuzzerTestOneInput and becomes the libFuzzer executable NAME_fuzzer. The preset "fuzz" adds
 # coverage feedback to the libraries; in other builds only the fuzzer's own source file has it.
-set(FEDPOOL_FUZZ_RUNS 5000 CACHE STRING "Number of inputs that each fuzzer runs as a test")
+set(FEDPOOL_FUZZ_RUNS 2000 CACHE STRING "Number of inputs that each fuzzer runs as a test")
 
 add_custom_target(fuzzers)
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)

@@ -21,8 +21,8 @@ void write_frame(Stream& stream, fuzz::FuzzInput& input) {
     const CallHeader header{input.draw_number(),
                             compute_crc32c(to_bytes(Request().GetTypeName())) + input.ConsumeBool(),
                             static_cast<uint32_t>(input.draw_number())};
-    stream.write_copy(get_object_bytes(FramePrefix{FrameType{static_cast<uint32_t>(input.draw_number())}, sizeof(header),
-                                                   static_cast<uint32_t>(payload.size())}));
+    stream.write_copy(get_object_bytes(FramePrefix{FrameType{static_cast<uint32_t>(input.draw_number())},
+                                                   sizeof(header), static_cast<uint32_t>(payload.size())}));
     stream.write_copy(get_object_bytes(header));
   }
   stream.write_copy(to_bytes(payload));

@@ -7,6 +7,11 @@
 namespace fedpool::pool {
 namespace {
 
+// A shard record takes about 1 KiB. The lower limit suits the smallest metadata map, and the upper one a single commit.
+constexpr int kMinShardsPerCommand = 24;
+constexpr int kMaxShardsPerCommand = 256;
+// Each command costs a pass over all shards, so a change of every shard should take few commands.
+constexpr int kCommandsPerPool = 8;
 constexpr int kMinVoluntaryMoveLimit = 16;
 constexpr int kShardsPerVoluntaryMove = 8;
 // After a power loss of the whole cluster, the servers do not all start at once.
@@ -80,13 +85,17 @@ Steps reconcile_pool(const ReplicatedState& state, const Observations& observati
   if (state.get_phase() == proto::PoolHeader::DELETING) return release_all_grants(state, observations);
   PoolContext context = make_context(state, observations);
   for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (context.steps.command.shards_size() >= kMaxShardsPerCommand) break;
+    if (context.steps.command.shards_size() >= get_max_shards_per_command(state)) break;
     ShardEditor editor(context, shard);
     reconcile_shard(editor);
     std::move(editor).add_to_command();
   }
   std::ranges::sort(context.steps.demands, {}, [](const Demand& demand) { return demand.shard.replicas.size(); });
   return std::move(context.steps);
+}
+
+int get_max_shards_per_command(const ReplicatedState& state) {
+  return std::clamp(state.get_shards().size() / kCommandsPerPool, kMinShardsPerCommand, kMaxShardsPerCommand);
 }
 
 market::Purpose get_purpose(proto::MoveCause cause) {

@@ -15,9 +15,6 @@ namespace fedpool::pool {
 // Each renewal delays the shard's I/O, so hedged writes on a standby are handed off in batches.
 inline constexpr Duration kMinRenewalInterval = 2s;
 
-// Keeps a log entry below about 32 KiB. Further changes follow in the next command.
-inline constexpr int kMaxShardsPerCommand = 24;
-
 // One replica that a shard needs.
 struct Vacancy {
   proto::MoveCause cause = proto::MOVE_CAUSE_NONE;
@@ -48,6 +45,9 @@ struct Steps {
 };
 
 Steps reconcile_pool(const ReplicatedState& state, const Observations& observations);
+
+// Returns how many shards one command may change. Further changes follow in the next command.
+int get_max_shards_per_command(const ReplicatedState& state);
 
 market::Purpose get_purpose(proto::MoveCause cause);
 

@@ -64,7 +64,7 @@ TEST(TargetChange, LowerP99MovesReplicasOffSlowDisks) {
     if (index < 4) hardware.profile.latency = 8ms;
   }});
   const PoolId pool_id = cluster.create_loaded_pool({.p99 = 200ms});
-  ASSERT_THAT(cluster.get_pool_status(pool_id).members(), testing::Contains("server-0"));
+  ASSERT_THAT(cluster.get_pool_status(pool_id).members(), testing::Contains(testing::Lt("server-4")));
   ASSERT_OK(set_target(cluster, {.p99 = 5ms}));
   ASSERT_OK(cluster.verify_final_state());
   EXPECT_THAT(cluster.get_pool_status(pool_id).members(), testing::Each(testing::Ge("server-4")));

@@ -77,6 +77,7 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   delivery_.reported_catalog_revision = report.catalog_revision();
   if (!has_same_state(view_, report)) context_.notify_change();
   view_.has_report = true;
+  view_.report_time = context_.get_time();
   view_.is_draining = report.is_draining();
   view_.is_slow = report.is_slow();
   view_.grants.clear();

@@ -26,8 +26,9 @@ struct Backoff {
 
 struct MemberView {
   consensus::PeerState peer;
-  // Whether peer.incarnation has reported since it was last silent. The next three fields are from the last report.
+  // Whether peer.incarnation has reported since it was last silent. The next four fields are from the last report.
   bool has_report = false;
+  TimePoint report_time;
   bool is_draining = false;
   bool is_slow = false;
   std::map<GrantId, proto::GrantReport> grants;

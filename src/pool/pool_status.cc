@@ -137,8 +137,9 @@ proto::MoveStatus make_move_status(const proto::ShardRecord& shard, const Observ
   move.set_remaining_bytes(total_bytes - std::min(total_bytes, move.copied_bytes()));
   const std::optional<MoveSample>& first = observations.shards[shard.shard_index()].first_move_sample;
   if (first && move.copied_bytes() > first->copied_bytes) {
-    const double seconds_per_byte =
-        to_seconds(observations.now - first->time) / static_cast<double>(move.copied_bytes() - first->copied_bytes);
+    const TimePoint report_time = observations.get_member(*list_new_replicas(shard).front()).report_time;
+    const double seconds_per_byte = to_seconds(std::max(report_time, first->time) - first->time) /
+                                    static_cast<double>(move.copied_bytes() - first->copied_bytes);
     move.set_remaining_ms(std::ceil(1000 * seconds_per_byte * static_cast<double>(move.remaining_bytes())));
   }
   return move;

@@ -1,6 +1,7 @@
 #include "base/log.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
@@ -11,6 +12,10 @@ namespace {
 
 LogLevel minimum_level = LogLevel::kInfo;
 LogSink custom_sink;
+
+std::string escape_control_characters(const std::string& text) {
+  return absl::StrReplaceAll(absl::Utf8SafeCEscape(text), {{"\\'", "'"}, {"\\\"", "\""}});
+}
 
 void write_to_standard_error(LogLevel level, std::string_view line) {
   static constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
@@ -32,7 +37,7 @@ void set_log_sink(LogSink sink) { custom_sink = std::move(sink); }
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
   if (level < minimum_level) return;
-  const std::string line = absl::Utf8SafeCEscape(fmt::vformat(format, arguments));
+  const std::string line = escape_control_characters(fmt::vformat(format, arguments));
   if (custom_sink) {
     custom_sink(level, line);
   } else {

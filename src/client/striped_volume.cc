@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/byte_queue.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::client {
@@ -72,7 +73,7 @@ Task<Status> StripedVolume::run_pieces(uint64_t offset, uint64_t length, bool is
     const uint64_t begin = std::max(offset, (first_stripe + index) * stripe_bytes);
     const uint64_t piece_length = std::min(offset + length, (first_stripe + index + 1) * stripe_bytes) - begin;
     return Piece{map_.map_stripe(get_covering_blocks(begin, piece_length)), begin - offset, begin % kBlockBytes,
-                 piece_length};
+                 piece_length, index};
   };
   return run_requests(
       divide_rounding_up(offset + length, stripe_bytes) - first_stripe, is_write,
@@ -81,25 +82,26 @@ Task<Status> StripedVolume::run_pieces(uint64_t offset, uint64_t length, bool is
 }
 
 Task<Result<Buffer>> StripedVolume::read(uint64_t offset, uint64_t length) {
+  Result<BufferList> buffers = co_await read_buffers(offset, length);
+  if (!buffers.ok()) co_return buffers.status();
+  ByteQueue bytes;
+  for (Buffer& buffer : *buffers) bytes.push(std::move(buffer));
+  co_return bytes.take_bytes(length);
+}
+
+Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t length) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
-  Buffer result;
+  BufferList buffers;
   const auto read_piece = [&](Piece piece, RequestOptions options) -> Task<Status> {
     const Result<BlockContents> contents = co_await read_shard(piece.target, QuorumRead::Mode::kData, options);
     if (!contents.ok()) co_return contents.status();
-    if (piece.length == length && !contents->data.empty()) {
-      result = contents->data.get_slice(piece.first_byte, length);
-      co_return absl::OkStatus();
-    }
-    if (result.empty()) result = Buffer::allocate(length);
-    if (contents->data.empty()) {
-      std::fill_n(result.data() + piece.request_offset, piece.length, 0);
-    } else {
-      std::copy_n(contents->data.data() + piece.first_byte, piece.length, result.data() + piece.request_offset);
-    }
+    buffers.resize(std::max(buffers.size(), piece.index + 1));
+    buffers[piece.index] = contents->data.empty() ? Buffer::allocate_zeroed(piece.length)
+                                                  : contents->data.get_slice(piece.first_byte, piece.length);
     co_return absl::OkStatus();
   };
   FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(offset, length, false, read_piece));
-  co_return result;
+  co_return buffers;
 }
 
 Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOrigin& origin) {

@@ -22,6 +22,7 @@ class StripedVolume final : public Volume {
 
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
+  Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;
   Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) override;
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) override;
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
@@ -33,6 +34,7 @@ class StripedVolume final : public Volume {
     uint64_t request_offset;  // Of the piece within the request.
     uint64_t first_byte;      // Of the piece within its first block.
     uint64_t length;
+    size_t index;  // Among the pieces of the request.
   };
 
   // Awaits `operation(Piece, RequestOptions)` for each piece of the range, and returns the first failure.

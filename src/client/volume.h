@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <string>
 #include <vector>
@@ -29,6 +31,8 @@ class RequestOrigin {
   mutable uint64_t verified_fence_count_ = 0;
 };
 
+using BufferList = absl::InlinedVector<Buffer, 1>;
+
 struct AllocationExtent {
   uint64_t length = 0;
   bool is_zero = false;
@@ -46,6 +50,12 @@ class Volume {
   // May grow when the volume is opened again.
   [[nodiscard]] virtual uint64_t get_size_bytes() const = 0;
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t length) = 0;
+  // As read(), but may return the data in consecutive parts, which saves a copy.
+  virtual Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) {
+    Result<Buffer> data = co_await read(offset, length);
+    if (!data.ok()) co_return data.status();
+    co_return BufferList{*std::move(data)};
+  }
   // Both return once the write is durable on a write quorum. `origin` must outlive the task.
   virtual Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) = 0;
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) = 0;

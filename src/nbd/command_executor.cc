@@ -53,7 +53,7 @@ Task<bool> CommandExecutor::execute_request(const Request& request, Buffer paylo
   if (request.command == kCommandFlush || request.length == 0) {
     // Every acknowledged write is already durable.
   } else if (request.command == kCommandRead) {
-    Result<Buffer> data = co_await volume.read(request.offset, request.length);
+    Result<client::BufferList> data = co_await volume.read_buffers(request.offset, request.length);
     if (data.ok()) {
       send_data(request, *std::move(data));
       co_return true;
@@ -93,14 +93,14 @@ void CommandExecutor::send_chunk_header(const Request& request, ChunkType type, 
   channel_.write_value(ChunkHeader{.type = type, .cookie = request.cookie, .length = static_cast<uint32_t>(length)});
 }
 
-void CommandExecutor::send_data(const Request& request, Buffer data) {
+void CommandExecutor::send_data(const Request& request, client::BufferList data) {
   if (attachment_.has_structured_replies) {
-    send_chunk_header(request, kChunkData, sizeof(request.offset) + data.size());
+    send_chunk_header(request, kChunkData, sizeof(request.offset) + request.length);
     channel_.write_value(request.offset);
   } else {
     channel_.write_value(SimpleReply{.cookie = request.cookie});
   }
-  channel_.get_stream().write(std::move(data));
+  for (Buffer& buffer : data) channel_.get_stream().write(std::move(buffer));
 }
 
 void CommandExecutor::send_extents(const Request& request, std::span<const client::AllocationExtent> extents) {

@@ -20,7 +20,7 @@ class CommandExecutor {
  private:
   [[nodiscard]] std::optional<uint16_t> get_permitted_flags(uint16_t command) const;
   void send_chunk_header(const Request& request, ChunkType type, size_t length);
-  void send_data(const Request& request, Buffer data);
+  void send_data(const Request& request, client::BufferList data);
   void send_extents(const Request& request, std::span<const client::AllocationExtent> extents);
   void log_failure(const Request& request, const Status& status);
 

@@ -43,9 +43,10 @@ SEQUENTIAL_WRITE = Job("sequential-write", "rw=write bs=1m", 8)
 SEQUENTIAL_READ = Job("sequential-read", "rw=read bs=1m", 8)
 SECTOR_WRITE = Job("sector-write", "rw=randwrite bs=512", 32)
 UNALIGNED_WRITE = Job("unaligned-write", "rw=randwrite bs=4k blockalign=512", 32)
+SECTOR_APPEND = Job("sector-append", "rw=write bs=512", 32)
 
 DEFAULT_JOBS = [WRITE_LATENCY, READ_LATENCY, RANDOM_WRITE, RANDOM_READ, ZIPF_MIX, SEQUENTIAL_WRITE, SEQUENTIAL_READ]
-JOBS_BY_NAME = {job.name: job for job in [*DEFAULT_JOBS, SECTOR_WRITE, UNALIGNED_WRITE]}
+JOBS_BY_NAME = {job.name: job for job in [*DEFAULT_JOBS, SECTOR_WRITE, UNALIGNED_WRITE, SECTOR_APPEND]}
 
 
 @dataclass(frozen=True)

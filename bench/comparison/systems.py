@@ -2,7 +2,7 @@
 
 import os
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -19,33 +19,63 @@ def _adopt_process(stack: ExitStack, process: subprocess.Popen[bytes]) -> int:
     return process.pid
 
 
+class FedpoolCluster:
+    """Servers that advertise more than their devices deliver, so that the shaper sets no limit.
+
+    Every process gets `flags`.
+    """
+
+    def __init__(
+        self, stack: ExitStack, directory: Path, binary: Path, server_count: int, flags: Sequence[str] = ()
+    ) -> None:
+        self._stack, self._directory, self._flags = stack, directory, flags
+        base_port = stack.enter_context(reserve_ports(server_count))
+        self._addresses = [f"127.0.0.1:{base_port + index}" for index in range(server_count)]
+        self.process_ids: dict[str, int] = {}
+        self.cli = Cli(binary, ",".join(self._addresses), directory / "secret")
+        self.cli.run("secret", "create", directory / "secret")
+
+    def start_gateway(self, name: str) -> Path:
+        """Return the path of its NBD socket."""
+        socket_path = self._directory / f"{name}.sock"
+        self._start_process(name, "gateway", "run", f"--nbd-socket={socket_path}")
+        wait_until(socket_path.exists, "the gateway to start")
+        return socket_path
+
+    def start_servers(self, *device_flags: str) -> None:
+        for index, address in enumerate(self._addresses):
+            name = f"server-{index}"
+            self._start_process(
+                name,
+                *("server", "run", f"--name={name}", f"--rack=rack-{index}", f"--listen={address}", *device_flags),
+                *(f"--data-dir={self._directory / name}", "--iops=2000000", "--bandwidth=32GiB/s", "--latency=1ms"),
+            )
+        wait_until(lambda: len(self.cli.list_servers()) == len(self._addresses), "the servers to start")
+        self.cli.run("cluster", "init")
+
+    def create_volumes(self, pool_name: str, volume_count: int, volume_mib: int) -> list[str]:
+        """Create a pool that the volumes fill, and return their export names."""
+        capacity = f"--capacity={volume_count * volume_mib}MiB"
+        self.cli.run("pool", "create", pool_name, capacity, "--iops=4000000", "--p99=1s", f"--copies={COPY_COUNT}")
+        export_names = [f"{pool_name}/volume-{index}" for index in range(volume_count)]
+        for name in export_names:
+            self.cli.run("volume", "create", name, f"--size={volume_mib}MiB")
+        return export_names
+
+    def describe_volumes(self, uris: Iterable[str], fio_options: str = "") -> System:
+        return System([f"ioengine=nbd uri={uri} {fio_options}" for uri in uris], list(self.process_ids.values()))
+
+    def _start_process(self, name: str, *command: str) -> None:
+        process = self.cli.start_process(self._directory / f"{name}.log", *command, *self._flags)
+        self.process_ids[name] = _adopt_process(self._stack, process)
+
+
 def start_fedpool(stack: ExitStack, directory: Path, binary: Path, flags: Sequence[str]) -> System:
-    """Advertise more than the devices deliver, so that the shaper sets no limit. Every process gets `flags`."""
-    base_port = stack.enter_context(reserve_ports(SERVER_COUNT))
-    addresses = [f"127.0.0.1:{base_port + index}" for index in range(SERVER_COUNT)]
-    cli = Cli(binary, ",".join(addresses), directory / "secret")
-    cli.run("secret", "create", directory / "secret")
-    socket_path = directory / "nbd.sock"
-    commands = {"gateway": ["gateway", "run", f"--nbd-socket={socket_path}"]}
-    for index, address in enumerate(addresses):
-        name = f"server-{index}"
-        commands[name] = [
-            *("server", "run", f"--name={name}", f"--rack=rack-{index}", f"--listen={address}"),
-            *(f"--data-dir={directory / name}", f"--capacity={DEVICE_GIB}GiB"),
-            *("--iops=2000000", "--bandwidth=32GiB/s", "--latency=1ms", "--allocation=zeroed"),
-        ]
-    process_ids = [
-        _adopt_process(stack, cli.start_process(directory / f"{name}.log", *command, *flags))
-        for name, command in commands.items()
-    ]
-    wait_until(lambda: len(cli.list_servers()) == SERVER_COUNT, "the servers to start")
-    cli.run("cluster", "init")
-    capacity = f"--capacity={VOLUME_COUNT * VOLUME_MIB}MiB"
-    cli.run("pool", "create", "bench", capacity, "--iops=4000000", "--p99=1s", f"--copies={COPY_COUNT}")
-    export_names = [f"bench/volume-{index}" for index in range(VOLUME_COUNT)]
-    for name in export_names:
-        cli.run("volume", "create", name, f"--size={VOLUME_MIB}MiB")
-    return System([f"ioengine=nbd uri={make_nbd_uri(socket_path, name)}" for name in export_names], process_ids)
+    cluster = FedpoolCluster(stack, directory, binary, SERVER_COUNT, flags)
+    socket_path = cluster.start_gateway("gateway")
+    cluster.start_servers(f"--capacity={DEVICE_GIB}GiB", "--allocation=zeroed")
+    export_names = cluster.create_volumes("bench", VOLUME_COUNT, VOLUME_MIB)
+    return cluster.describe_volumes(make_nbd_uri(socket_path, name) for name in export_names)
 
 
 def start_peer(stack: ExitStack, directory: Path, script: Path) -> System:

@@ -9,6 +9,8 @@
 namespace fedpool {
 namespace {
 
+// Unlike that of a TCP socket, this buffer does not grow by itself.
+constexpr int kUnixSendBufferBytes = 2 * kMiB;
 constexpr size_t kMaxBuffersPerSend = 512;
 
 void configure_tcp_socket(int socket) {
@@ -28,7 +30,11 @@ SocketStream::SocketStream(EventLoop& loop, FileDescriptor socket, const SocketA
       peer_address_(peer_address),
       watch_(loop, socket_.get(), [this](uint32_t events) { handle_events(events); }),
       flush_(loop, BatchedFlush::Phase::kNetwork, [this] { send_output(); }) {
-  if (peer_address.get_family() != AF_UNIX) configure_tcp_socket(socket_.get());
+  if (peer_address.get_family() == AF_UNIX) {
+    set_socket_option(socket_.get(), SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
+  } else {
+    configure_tcp_socket(socket_.get());
+  }
 }
 
 void SocketStream::set_handler(StreamHandler& handler) {

@@ -18,4 +18,10 @@ Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments) {
   return rpc::EndpointOptions{.secret = *secret, .encrypts_local_links = arguments.is_enabled("--encrypt-local-links")};
 }
 
+Parameter make_busy_poll_parameter() {
+  return {.name = "--busy-poll",
+          .type = ValueType::kDuration,
+          .help = "Under load, poll for this long before sleeping (try 1ms); lowers latency but occupies a core"};
+}
+
 }  // namespace fedpool::cli

@@ -11,4 +11,7 @@ Status require_join_addresses(const Arguments& arguments);
 // Reads the file of --secret-file, and returns the options of an endpoint without a listener.
 Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments);
 
+// Returns --busy-poll, which servers and gateways share.
+Parameter make_busy_poll_parameter();
+
 }  // namespace fedpool::cli

@@ -4,6 +4,7 @@
 
 #include "admin/http_api.h"
 #include "base/log.h"
+#include "cli/cluster_access.h"
 #include "cli/commands.h"
 #include "cli/session.h"
 #include "client/cluster_catalog.h"
@@ -132,7 +133,8 @@ Command make_gateway_run_command() {
                      {.name = "--threads",
                       .type = ValueType::kCount,
                       .help = "Threads for NBD; each volume is served by one [default: a quarter of the cores, 1 to 4]",
-                      .max_count = 256}},
+                      .max_count = 256},
+                     make_busy_poll_parameter()},
       .run = run_gateway};
 }
 

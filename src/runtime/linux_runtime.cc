@@ -26,7 +26,8 @@ void raise_descriptor_limit() {
 
 class SystemRuntime final : public EventLoop {
  public:
-  explicit SystemRuntime(FileDescriptor epoll) : EventLoop(std::move(epoll)), network_(*this), random_(draw_seed()) {}
+  SystemRuntime(FileDescriptor epoll, Duration busy_poll_duration)
+      : EventLoop(std::move(epoll), busy_poll_duration), network_(*this), random_(draw_seed()) {}
 
   Network& get_network() override { return network_; }
   Random& get_random() override { return random_; }
@@ -71,12 +72,12 @@ class SystemRuntime final : public EventLoop {
 
 }  // namespace
 
-Result<std::unique_ptr<LinuxRuntime>> LinuxRuntime::create() {
+Result<std::unique_ptr<LinuxRuntime>> LinuxRuntime::create(Duration busy_poll_duration) {
   FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   if (!epoll.is_open()) return absl::ErrnoToStatus(errno, "cannot create an event loop");
   raise_descriptor_limit();
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
-  return std::make_unique<SystemRuntime>(std::move(epoll));
+  return std::make_unique<SystemRuntime>(std::move(epoll), busy_poll_duration);
 }
 
 }  // namespace fedpool

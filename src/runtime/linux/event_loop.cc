@@ -1,6 +1,7 @@
 #include "runtime/linux/event_loop.h"
 
 #include <cstring>
+#include <thread>
 
 #include "base/check.h"
 #include "base/task_scope.h"
@@ -38,8 +39,10 @@ void EventLoop::run(Task<> task) {
   while (!scope.is_empty()) {
     // A timeout fires only after the input that preceded it, even if the process was stopped meanwhile.
     const TimePoint timer_cutoff = wait_for_events();
+    const bool has_input = !ready_events_.empty();
     dispatch_events();
     finish_iteration(timer_cutoff);
+    if (has_input) polling_policy_.record_input(get_time());
   }
 }
 
@@ -53,7 +56,12 @@ Task<> EventLoop::wait_until_ready(int descriptor, uint32_t events) {
 TimePoint EventLoop::wait_for_events() {
   const TimePoint now = get_time();
   const bool has_flushes = !device_flushes_.empty() || !network_flushes_.empty();
-  const TimePoint deadline = has_flushes ? now : std::max(now, get_next_deadline().value_or(now + 1h));
+  TimePoint deadline = has_flushes ? now : std::max(now, get_next_deadline().value_or(now + 1h));
+  if (deadline > now && polling_policy_.should_poll(now)) {
+    // The kernel often wakes the receiver of a message on the sender's CPU, expecting the sender to sleep.
+    std::this_thread::yield();
+    deadline = now;
+  }
   const timespec timeout{.tv_sec = (deadline - now) / 1s, .tv_nsec = ((deadline - now) % 1s).count()};
   const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(), event_storage_.size(), &timeout, nullptr);
   FEDPOOL_CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2 (Linux 5.11) failed: {}", std::strerror(errno));

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/file_descriptor.h"
+#include "runtime/linux/polling_policy.h"
 #include "runtime/linux/receive_arena.h"
 #include "runtime/linux_runtime.h"
 
@@ -55,7 +56,8 @@ class BatchedFlush : public ListHook {
 // One iteration waits for input and handles it, runs timers, submits device operations, and sends.
 class EventLoop : public LinuxRuntime {
  public:
-  explicit EventLoop(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
+  EventLoop(FileDescriptor epoll, Duration busy_poll_duration)
+      : epoll_(std::move(epoll)), polling_policy_(busy_poll_duration) {}
   ~EventLoop() override { release_memory_cache(); }
 
   [[nodiscard]] TimePoint get_time() const final { return std::chrono::steady_clock::now(); }
@@ -75,6 +77,7 @@ class EventLoop : public LinuxRuntime {
   static void run_flushes(IntrusiveList<BatchedFlush>& queue);
 
   FileDescriptor epoll_;
+  PollingPolicy polling_policy_;
   std::array<epoll_event, 256> event_storage_{};
   std::span<epoll_event> ready_events_;
   IntrusiveList<BatchedFlush> device_flushes_;

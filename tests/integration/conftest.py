@@ -1,6 +1,5 @@
-"""Fixtures that run real clusters. FEDPOOL_BINARY selects the binary (default: build/test/fedpool)."""
+"""Fixtures that run real clusters."""
 
-import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -10,14 +9,8 @@ import pytest
 from harness.cli import Cli
 from harness.local_cluster import LocalCluster, run_local_cluster
 
-REPOSITORY = Path(__file__).parents[2]
 DEFAULT_FLAGS = ("--uncapped", "--capacity=512MiB")
 LOG_TAIL_LINE_COUNT = 25
-
-
-@pytest.fixture(scope="session")
-def binary() -> Path:
-    return Path(os.environ.get("FEDPOOL_BINARY", REPOSITORY / "build/test/fedpool")).resolve()
 
 
 @pytest.fixture

@@ -27,7 +27,7 @@ table inet partitions {
 SETS_BY_DIRECTION = {"inbound": ["inbound"], "outbound": ["outbound"], "both": ["inbound", "outbound"]}
 
 
-def _run_nft(script: str) -> None:
+def run_nft(script: str) -> None:
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
@@ -36,17 +36,17 @@ def enter_network_namespace() -> None:
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
         raise RuntimeError(f"the partition action requires root: unshare: {os.strerror(ctypes.get_errno())}")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    _run_nft(RULESET)
+    run_nft(RULESET)
 
 
 def partition_server(port: int, direction: str) -> None:
     """Silently drop the connections and datagrams to the server (inbound), from it (outbound), or both."""
-    _run_nft("".join(f"add element inet partitions {name} {{ {port} }}\n" for name in SETS_BY_DIRECTION[direction]))
+    run_nft("".join(f"add element inet partitions {name} {{ {port} }}\n" for name in SETS_BY_DIRECTION[direction]))
 
 
 def heal_server(port: int) -> None:
     # Deleting an absent element is an error, so the transaction adds it first.
-    _run_nft(
+    run_nft(
         "".join(
             f"{verb} element inet partitions {name} {{ {port} }}\n"
             for name in SETS_BY_DIRECTION["both"]

@@ -54,8 +54,8 @@ class ScenarioRun:
         """Return the report on the coordinator, and None on the other hosts."""
         with ExitStack() as cleanup:
             cleanup.callback(self._fleet.kill_processes)
-            self._start_fleet()
-            self._create_pools()
+            self.start_fleet()
+            self.create_pools()
             loads = self._prefill_volumes(cleanup)
             monitor = Monitor(self._scenario, self._fleet) if self._hosts.is_coordinator else None
             self._run_workloads(loads, monitor)
@@ -80,7 +80,7 @@ class ScenarioRun:
                 flush=True,
             )
 
-    def _start_fleet(self) -> None:
+    def start_fleet(self) -> None:
         for server in self._fleet.servers.values():
             self._fleet.start_server(server)
         self._hosts.wait_for_all()
@@ -90,7 +90,7 @@ class ScenarioRun:
         self._hosts.wait_for_all()
         self._log_progress(f"{len(self._fleet.servers)} servers joined")
 
-    def _create_pools(self) -> None:
+    def create_pools(self) -> None:
         with ThreadPoolExecutor(POOL_CREATION_CONCURRENCY) as executor:
             list(executor.map(self._create_pool, self._local_pool_seeds))
         self._hosts.wait_for_all()

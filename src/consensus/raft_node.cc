@@ -61,7 +61,8 @@ void RaftNode::handle_message(const Message& message, TimePoint now) {
     become_follower();
   }
   if (is_current && is_voter(log_.get_config(), sender_id)) {
-    peer_dismissal_positions_[sender_id] = message.is_log_empty() ? to_position(message.position()) : LogPosition();
+    peer_dismissal_positions_.erase(sender_id);
+    if (message.is_log_empty()) peer_dismissal_positions_[sender_id] = to_position(message.position());
   }
   if (is_current && recovery_) {
     if (!recovery_->has_report(sender_id)) abstention_term_ = std::max(abstention_term_, message.term());
@@ -217,16 +218,21 @@ void RaftNode::dismiss_replica(LogPosition committed_position) {
       to_message(std::max(committed_position, to_position(get_dismissal_position())));
 }
 
-// No leader hears from a replica that is empty, or whose config lists mostly servers that have left or failed since.
+// No leader hears from a replica whose voters have mostly left or failed since, or have no log at all.
 void RaftNode::maybe_dismiss_orphan() {
   if (now_ < leader_message_time_ + kMaxContactTimeout) return;
   LogPosition committed_position;
   const bool may_have_quorum = includes_majority(log_.get_config(), [&](ServerId server_id) {
-    committed_position = std::max(committed_position, peer_dismissal_positions_[server_id]);
-    return peer_dismissal_positions_[server_id] <= log_.get_last_position() && detector_.is_responsive(server_id);
+    const auto entry = peer_dismissal_positions_.find(server_id);
+    const LogPosition position = entry == peer_dismissal_positions_.end() ? LogPosition() : entry->second;
+    committed_position = std::max(committed_position, position);
+    return position <= log_.get_last_position() && detector_.is_responsive(server_id);
   });
-  const bool is_obsolete = log_.get_last_index() == 0 || committed_position > log_.get_last_position();
-  if (is_obsolete && !may_have_quorum) dismiss_replica(committed_position);
+  const bool is_obsolete = committed_position > log_.get_last_position() && !may_have_quorum;
+  const bool has_no_candidate = includes_all_voters(log_.get_config(), [&](ServerId server_id) {
+    return peer_dismissal_positions_.contains(server_id) || (server_id != local_id_ && detector_.is_removed(server_id));
+  });
+  if (is_obsolete || has_no_candidate) dismiss_replica(committed_position);
 }
 
 void RaftNode::set_term(uint64_t term) {

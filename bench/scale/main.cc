@@ -34,10 +34,10 @@ int main(int argc, char** argv) {
   const auto start_time = std::chrono::steady_clock::now();
   scale::Fleet fleet(options);
   scale::Report report;
-  const size_t copyset_count = scale::run_setup(fleet, report);
+  scale::run_setup(fleet, report);
   if (fails_rack) scale::run_rack_failure(fleet, report);
   if (pauses_manager) scale::run_manager_pause(fleet, report);
-  if (churn_seconds > 0) scale::run_churn(fleet, std::chrono::seconds(churn_seconds), copyset_count, report);
+  if (churn_seconds > 0) scale::run_churn(fleet, std::chrono::seconds(churn_seconds), report);
   report.add_figure("simulated_s", fedpool::to_seconds(fleet.get_simulation().get_time().time_since_epoch()));
   report.add_figure("wall_s", fedpool::to_seconds(std::chrono::steady_clock::now() - start_time));
   const bool has_passed = report.print_summary(ignores_targets);

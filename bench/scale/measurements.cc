@@ -4,8 +4,14 @@
 
 #include <numeric>
 
+#include "pool/observations.h"
+
 namespace fedpool::scale {
 namespace {
+
+using CopysetBytes = std::map<ServerSet, double>;
+
+constexpr double kAnnualFailureRate = 0.02;
 
 struct GrantedAmounts {
   double bytes = 0;
@@ -33,6 +39,43 @@ void report_sold_fractions(Fleet& fleet, Report& report) {
   }
   report.add_figure("sold_capacity_fraction", granted.bytes / installed.bytes);
   report.add_figure("sold_iops_fraction", granted.iops / installed.iops);
+}
+
+// The repair of a server takes the grace period, plus the time that its busiest peer needs to read its part.
+std::vector<double> estimate_repair_seconds(Fleet& fleet, const CopysetBytes& copysets) {
+  const auto get_bandwidth = [&](size_t index) { return fleet.get_servers()[index].generation.get_repair_bandwidth(); };
+  std::map<std::pair<size_t, size_t>, double> seconds_by_pair;
+  std::vector<double> repair_seconds(fleet.get_servers().size());
+  for (const auto& [copyset, bytes] : copysets) {
+    const double bandwidth = std::transform_reduce(copyset.begin(), copyset.end(), 0.0, std::plus(), get_bandwidth);
+    for (const size_t failed : copyset) {
+      const Duration grace_period =
+          pool::compute_grace_period(fleet.get_servers()[failed].generation.capacity_bytes, 0);
+      for (const size_t source : copyset) {
+        if (source == failed) continue;
+        const double seconds = seconds_by_pair[{failed, source}] += bytes / (bandwidth - get_bandwidth(failed));
+        repair_seconds[failed] = std::max(repair_seconds[failed], to_seconds(grace_period) + seconds);
+      }
+    }
+  }
+  return repair_seconds;
+}
+
+// A copyset is lost if one of its servers fails while all its others are under repair. Failures are independent.
+void report_durability(Fleet& fleet, const CopysetBytes& copysets, Report& report) {
+  const std::vector<double> repair_seconds = estimate_repair_seconds(fleet, copysets);
+  double loss_rate = 0;
+  for (const auto& [copyset, bytes] : copysets) {
+    for (const size_t last : copyset) {
+      double rate = kAnnualFailureRate;
+      for (const size_t other : copyset) {
+        if (other != last) rate *= kAnnualFailureRate * repair_seconds[other] / to_seconds(8766h);
+      }
+      loss_rate += rate;
+    }
+  }
+  report.add_distribution("estimated_server_repair_s", repair_seconds);
+  report.add_figure("annual_loss_probability", loss_rate);
 }
 
 }  // namespace
@@ -86,8 +129,8 @@ void CostMeter::report_costs(const std::string& prefix, Report& report) const {
   for (const auto& [name, values] : values_by_name) report.add_distribution(fmt::format("{}_{}", prefix, name), values);
 }
 
-size_t report_placement(Fleet& fleet, const PoolViews& pools, Report& report) {
-  std::set<ServerSet> copysets;
+void report_placement(Fleet& fleet, const PoolViews& pools, Report& report) {
+  CopysetBytes copysets;
   std::map<std::string, std::vector<double>> values_by_name;
   for (const auto& [name, pool] : pools) {
     const proto::PoolLayout layout = *pool.manager->instance->get_pool_layout(PoolId{pool.status.pool_id()});
@@ -95,7 +138,7 @@ size_t report_placement(Fleet& fleet, const PoolViews& pools, Report& report) {
       ServerSet copyset;
       for (const proto::ShardMember& replica : shard.replicas())
         copyset.insert(Node::parse_index(replica.server().name()));
-      copysets.insert(std::move(copyset));
+      copysets[copyset] += static_cast<double>(layout.target().capacity_bytes()) / layout.shards_size();
     }
     const ServerSet servers = list_pool_servers(pool.status);
     std::set<size_t> racks;
@@ -109,7 +152,7 @@ size_t report_placement(Fleet& fleet, const PoolViews& pools, Report& report) {
   report_sold_fractions(fleet, report);
   for (const auto& [name, values] : values_by_name) report.add_distribution(name, values);
   report.add_figure("copysets", static_cast<double>(copysets.size()));
-  return copysets.size();
+  report_durability(fleet, copysets, report);
 }
 
 void check_ledgers(Fleet& fleet, Report& report) {

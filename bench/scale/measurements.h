@@ -35,8 +35,8 @@ class CostMeter {
   std::vector<NodeCounters> start_counters_;
 };
 
-// Reports the sold fractions, the spread of the pools, and their copysets. Returns the number of distinct copysets.
-size_t report_placement(Fleet& fleet, const PoolViews& pools, Report& report);
+// Reports the sold fractions, the spread of the pools, their copysets and the resulting chance of data loss.
+void report_placement(Fleet& fleet, const PoolViews& pools, Report& report);
 
 // Reports a violation for each server whose grants exceed its device.
 void check_ledgers(Fleet& fleet, Report& report);

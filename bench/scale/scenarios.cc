@@ -14,7 +14,6 @@ constexpr Duration kProgressInterval = 30min;
 constexpr Duration kIdleDuration = 30s;
 constexpr Duration kDetectionDuration = 10s;
 constexpr Duration kEventInterval = 2min;
-constexpr double kAnnualFailureRate = 0.02;
 
 double divide_counts(uint64_t dividend, uint64_t divisor) {
   return static_cast<double>(dividend) / static_cast<double>(std::max<uint64_t>(1, divisor));
@@ -115,7 +114,7 @@ ModelServer& draw_active_server(Fleet& fleet) {
 
 }  // namespace
 
-size_t run_setup(Fleet& fleet, Report& report) {
+void run_setup(Fleet& fleet, Report& report) {
   report.add_figure("servers", static_cast<double>(fleet.get_servers().size()));
   fleet.start_servers();
   report.add_figure("fleet_ready_s", get_seconds_since(fleet, {}));
@@ -128,12 +127,11 @@ size_t run_setup(Fleet& fleet, Report& report) {
   report.add_target("refused_pools", static_cast<double>(errors.size()), 0);
   for (const std::string& error : errors) fmt::print(stderr, "refused {}\n", error);
 
-  const size_t copyset_count = report_placement(fleet, wait_until_settled(fleet, report), report);
+  report_placement(fleet, wait_until_settled(fleet, report), report);
   fleet.get_simulation().advance_time(kDetectionDuration);
   const CostMeter meter(fleet);
   fleet.get_simulation().advance_time(kIdleDuration);
   meter.report_costs("idle", report);
-  return copyset_count;
 }
 
 void run_rack_failure(Fleet& fleet, Report& report) {
@@ -217,7 +215,7 @@ void run_manager_pause(Fleet& fleet, Report& report) {
   report.add_figure("pause_drain_s", get_seconds_since(fleet, start_time));
 }
 
-void run_churn(Fleet& fleet, Duration duration, size_t copyset_count, Report& report) {
+void run_churn(Fleet& fleet, Duration duration, Report& report) {
   enum class Event { kRestart, kPause, kFailure, kDrain, kArrival };
   using enum Event;
   constexpr std::array kEvents = {kFailure, kRestart, kPause,   kDrain, kRestart,
@@ -263,10 +261,6 @@ void run_churn(Fleet& fleet, Duration duration, size_t copyset_count, Report& re
   report.add_figure("churn_failed_or_drained_tb", divide_counts(lost_bytes, kTB));
   report.add_figure("churn_moved_tb", divide_counts(subtract_counters(after, before).moved_bytes(), kTB));
   report.add_distribution("churn_server_repair_s", repair_seconds);
-  // A copyset is lost if one of its three servers fails while both others are under repair.
-  const double repair_probability = kAnnualFailureRate * std::ranges::max(repair_seconds) / to_seconds(8766h);
-  report.add_figure("annual_loss_probability", static_cast<double>(copyset_count) * 3 * kAnnualFailureRate *
-                                                   repair_probability * repair_probability);
 }
 
 }  // namespace fedpool::scale

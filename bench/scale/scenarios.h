@@ -6,8 +6,8 @@
 
 namespace fedpool::scale {
 
-// Starts the servers, creates the pools, and measures the idle fleet. Returns the number of copysets.
-size_t run_setup(Fleet& fleet, Report& report);
+// Starts the servers, creates the pools, and measures the idle fleet.
+void run_setup(Fleet& fleet, Report& report);
 
 // Cuts the power of the last rack for good.
 void run_rack_failure(Fleet& fleet, Report& report);
@@ -15,8 +15,7 @@ void run_rack_failure(Fleet& fleet, Report& report);
 // Drains servers that hold 2 TB of the largest pool, and pauses its manager for a minute when half of it is copied.
 void run_manager_pause(Fleet& fleet, Report& report);
 
-// Applies 30 events an hour: restarts, pauses, permanent failures, drains and arrivals. Estimates the chance of data
-// loss from the repair time of the failures.
-void run_churn(Fleet& fleet, Duration duration, size_t copyset_count, Report& report);
+// Applies 30 events an hour: restarts, pauses, permanent failures, drains and arrivals.
+void run_churn(Fleet& fleet, Duration duration, Report& report);
 
 }  // namespace fedpool::scale

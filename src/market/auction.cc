@@ -17,6 +17,9 @@ using membership::CandidateQuery;
 
 constexpr Duration kBidTimeout = 400ms;
 constexpr Duration kMinLateBidWait = 30ms;
+// Most bids need a new TLS connection. Hundreds of simultaneous handshakes would stall this server, and all time out.
+constexpr size_t kMaxPendingBidCount = 16;
+constexpr Duration kMaxBidSpacing = 5ms;
 constexpr Duration kAwardTimeout = 3s;
 constexpr Duration kReleaseTimeout = 10s;
 constexpr size_t kMaxConcurrentCalls = 256;
@@ -95,7 +98,10 @@ class BidCollector {
   Task<> collect_bids() {
     const TimePoint start_time = scheduler_.get_time();
     const size_t max_pending_count = pending_count_ + candidates_.size() / 2;
-    for (proto::ServerRef& server : std::exchange(candidates_, {})) calls_.spawn(request_bid(std::move(server)));
+    for (proto::ServerRef& server : std::exchange(candidates_, {})) {
+      if (pending_count_ >= kMaxPendingBidCount) co_await call_finished_.wait_for(kMaxBidSpacing);
+      calls_.spawn(request_bid(std::move(server)));
+    }
     while (pending_count_ > max_pending_count) co_await call_finished_.wait();
     co_await wait_for_bids(start_time + 3 * (scheduler_.get_time() - start_time) + kMinLateBidWait);
   }

@@ -91,7 +91,7 @@ class ScenarioRun:
         self._log_progress(f"{len(self._fleet.servers)} servers joined")
 
     def create_pools(self) -> None:
-        with ThreadPoolExecutor(POOL_CREATION_CONCURRENCY) as executor:
+        with ThreadPoolExecutor(math.ceil(POOL_CREATION_CONCURRENCY / len(self._hosts.addresses))) as executor:
             list(executor.map(self._create_pool, self._local_pool_seeds))
         self._hosts.wait_for_all()
         self._log_progress(f"{len(self._scenario.pools)} pools created")

@@ -64,6 +64,7 @@ class BlockReclaimer {
   [[nodiscard]] uint64_t get_reusable_number() const {
     return read_guards_.empty() ? confirmed_number_ : std::min(confirmed_number_, read_guards_.front().commit_number_);
   }
+  [[nodiscard]] bool is_delayed_by_reads() const { return get_reusable_number() < confirmed_number_; }
   [[nodiscard]] bool needs_confirmation() const { return confirmed_number_ < requested_number_; }
 
  private:

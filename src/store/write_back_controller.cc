@@ -44,6 +44,11 @@ size_t WriteBackController::get_target_blocks() const {
                    kMaxCachedBlocks});
 }
 
+bool WriteBackController::is_backlogged() const {
+  return cache_.get_block_count() >= get_target_blocks() + kMaxExcessBlocks / 2 &&
+         (in_flight_count_ > 0 || reclaimer_.is_delayed_by_reads());
+}
+
 void WriteBackController::handle_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number,
                                        std::vector<BlockRun>& freed_runs) {
   if (write.blocks.size() > WriteBackCache::kMaxWriteBlocks) return;

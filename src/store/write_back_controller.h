@@ -26,11 +26,9 @@ class WriteBackController {
 
   WriteBackCache& get_cache() { return cache_; }
   // Whether new commits must wait. Letting them bypass the cache would fragment the device permanently.
-  [[nodiscard]] bool is_backlogged() const { return in_flight_count_ >= kBackloggedWriteCount; }
+  [[nodiscard]] bool is_backlogged() const;
 
  private:
-  static constexpr size_t kBackloggedWriteCount = 32;
-
   [[nodiscard]] bool is_caching_useful() const;
   [[nodiscard]] size_t get_target_blocks() const;
   Task<> run_write_back(WriteBackCache::WriteBack write_back);

@@ -10,6 +10,7 @@ namespace fedpool::store {
 struct IoUnitsOptions {
   uint64_t device_mib = 512;
   double fill_fraction = 0.85;
+  double backfill_fraction = 0;
   double read_fraction = 0.3;
   double zipf_theta = 0;
   // The relative frequencies of requests of 1, 2, 3, ... blocks.

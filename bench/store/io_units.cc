@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kPhaseCount = 6;
 constexpr uint64_t kPrefillBlocks = 16;
+constexpr uint64_t kBackfillBlocks = 4;
 
 double get_percentile_ms(std::vector<Duration>& samples, size_t percent) {
   std::ranges::sort(samples);
@@ -61,6 +62,8 @@ class IoUnitsBenchmark {
       const double units_before = memory_.io_units;
       requests.spawn(run_request());
       read_units_ += memory_.io_units - units_before;
+      backfill_credit_ += options_.backfill_fraction * memory_.get_size_bytes() / kBlockBytes / options_.request_count;
+      if (backfill_credit_ >= kBackfillBlocks) requests.spawn(run_backfill_write());
     }
     FEDPOOL_CHECK(simulation_.wait_until([&] { return requests.is_empty(); }, 1h), "requests are unfinished");
     fmt::print(
@@ -68,6 +71,13 @@ class IoUnitsBenchmark {
         (memory_.io_units - read_units_) / write_latencies_.size(), read_units_ / read_latencies_.size(),
         get_percentile_ms(write_latencies_, 50), get_percentile_ms(write_latencies_, 99),
         get_percentile_ms(read_latencies_, 99));
+  }
+
+  Task<> run_backfill_write() {
+    backfill_credit_ -= kBackfillBlocks;
+    backfill_begin_ -= kBackfillBlocks;
+    check_status(
+        co_await store_->write_blocks(writes_.make_write({backfill_begin_, backfill_begin_ + kBackfillBlocks})));
   }
 
   Task<> run_request() {
@@ -101,6 +111,8 @@ class IoUnitsBenchmark {
   std::discrete_distribution<uint64_t> draw_size_;
   Condition batch_released_{process_};
   Timer batch_timer_{process_, [this] { batch_released_.notify_all(); }};
+  double backfill_credit_ = 0;
+  uint64_t backfill_begin_ = kAllBlocks.end;
   double read_units_ = 0;
   std::vector<Duration> read_latencies_;
   std::vector<Duration> write_latencies_;

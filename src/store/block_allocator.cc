@@ -22,11 +22,9 @@ void distribute_runs(RunList runs, std::span<WriteRecord* const> writes) {
   auto* run = runs.begin();
   for (WriteRecord* write : writes) {
     for (uint32_t remaining = write->runs.empty() ? write->blocks.size() : 0; remaining > 0;) {
-      const uint32_t block_count = std::min(remaining, run->block_count);
-      write->runs.push_back({run->address, block_count});
-      *run = {run->address + block_count, run->block_count - block_count};
+      write->runs.push_back(run->remove_prefix(remaining));
       if (run->block_count == 0) ++run;
-      remaining -= block_count;
+      remaining -= write->runs.back().block_count;
     }
   }
 }
@@ -43,10 +41,13 @@ BlockAllocator::BlockAllocator(const Geometry& geometry, const BlockIndex& index
 
 bool BlockAllocator::prepare_blocks(uint64_t block_count) {
   tail_areas_.shrink_areas(block_count);
+  if (free_space_.get_free_block_count() < block_count && new_data_run_.block_count > 0) {
+    free_space_.mark_free(std::exchange(new_data_run_, {}));
+  }
   return free_space_.get_free_block_count() >= block_count;
 }
 
-BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> writes) {
+BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> writes, bool are_overwrites_temporary) {
   const uint64_t cold_age = WriteAges::kMaxAge * kAdjacencyDivisor * compute_adjacent_share();
   // Ages are tracked from well before they are needed.
   if (!ages_ && options_.separates_cold_data && cold_age < 4 * WriteAges::kMaxAge) {
@@ -58,6 +59,8 @@ BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> write
   for (WriteRecord* write : writes) {
     if (ages_ && is_cold(write->blocks.size(), append_previous_ages(*write, previous_ages), cold_age)) {
       write->runs = allocate_cold_runs(write->blocks.size());
+    } else if (are_overwrites_temporary && index_.count_new_blocks(*write) > 0) {
+      write->runs = allocate_new_data_runs(write->blocks.size());
     } else {
       hot_block_count += write->blocks.size();
     }
@@ -100,6 +103,20 @@ RunList BlockAllocator::allocate_cold_runs(uint32_t block_count) {
   RunList runs;
   for (; block_count > 0; block_count -= runs.back().block_count) {
     runs.push_back(free_space_.take_prefix(free_space_.find_first_run(), block_count));
+  }
+  return runs;
+}
+
+RunList BlockAllocator::allocate_new_data_runs(uint32_t block_count) {
+  RunList runs;
+  for (; block_count > 0; block_count -= runs.back().block_count) {
+    if (new_data_run_.block_count == 0) {
+      // The other writes of the commit need kMaxTransferBlocks at most.
+      const bool has_surplus = free_space_.get_free_block_count() >= FreeSpaceMap::kGroupBlocks + kMaxTransferBlocks;
+      new_data_run_ = free_space_.take_prefix(free_space_.find_longest_run(),
+                                              has_surplus ? FreeSpaceMap::kGroupBlocks : block_count);
+    }
+    runs.push_back(new_data_run_.remove_prefix(block_count));
   }
   return runs;
 }

@@ -19,11 +19,12 @@ class BlockAllocator {
   BlockAllocator(const Geometry& geometry, const BlockIndex& index, FreeSpaceMap free_space,
                  const StoreOptions& options);
 
-  // Returns whether a commit can have `block_count` blocks.
+  // Returns whether a commit can have `block_count` blocks, which is kMaxTransferBlocks at most.
   bool prepare_blocks(uint64_t block_count);
   // Sets the runs of `writes`, after a successful prepare_blocks() for their total size. Returns the address for an
-  // inline tail, or kNoAddress if the commit must write a tail slot with list_tail_areas().
-  BlockAddress allocate_commit(std::span<WriteRecord* const> writes);
+  // inline tail, or kNoAddress if the commit must write a tail slot with list_tail_areas(). If
+  // `are_overwrites_temporary`, new data is kept apart from overwrites, so that these leave long free runs behind.
+  BlockAddress allocate_commit(std::span<WriteRecord* const> writes, bool are_overwrites_temporary);
 
   void free_run(BlockRun run) { free_space_.mark_free(run); }
   void free_tail(BlockAddress tail_address) { tail_areas_.unpin_tail(tail_address); }
@@ -38,6 +39,7 @@ class BlockAllocator {
   uint64_t append_previous_ages(const WriteRecord& write, AgeList& ages) const;
   void record_ages(std::span<WriteRecord* const> writes, const AgeList& previous_ages);
   RunList allocate_cold_runs(uint32_t block_count);
+  RunList allocate_new_data_runs(uint32_t block_count);
   // Returns the address for an inline tail, or kNoAddress.
   BlockAddress allocate_hot_runs(uint32_t block_count, RunList& runs);
   // Allocates the last blocks of `block_count` in a tail area, if that saves a request.
@@ -48,6 +50,7 @@ class BlockAllocator {
   const StoreOptions& options_;
   FreeSpaceMap free_space_;
   TailAreas tail_areas_;
+  BlockRun new_data_run_;  // Held back from free_space_.
   // Exists from the time that adjacent free blocks first become scarce.
   std::optional<WriteAges> ages_;
 };

@@ -194,7 +194,7 @@ void CommitPipeline::add_data_writes(Commit& commit) {
     if (!change.data.empty()) records.push_back(&std::get<WriteRecord>(change.record));
   }
   if (records.empty()) return;
-  commit.inline_tail = allocator_.allocate_commit(records);
+  commit.inline_tail = allocator_.allocate_commit(records, get_cache().get_block_count() > 0);
   for (Change& change : commit.changes) {
     if (change.data.empty()) continue;
     uint32_t first_block = 0;

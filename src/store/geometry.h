@@ -21,6 +21,12 @@ struct BlockRun {
 
   [[nodiscard]] uint64_t get_end() const { return uint64_t{address} + block_count; }
   [[nodiscard]] bool contains(BlockRun other) const { return address <= other.address && other.get_end() <= get_end(); }
+  // Removes and returns the first `max_blocks` at most.
+  BlockRun remove_prefix(uint32_t max_blocks) {
+    const BlockRun prefix{address, std::min(block_count, max_blocks)};
+    *this = {address + prefix.block_count, block_count - prefix.block_count};
+    return prefix;
+  }
   auto operator<=>(const BlockRun&) const = default;
 };
 

@@ -48,10 +48,9 @@ std::optional<BlockRun> TailAreas::allocate_run(uint32_t block_count) {
     if (best == nullptr || area.run.block_count < best->run.block_count) best = &area;
   }
   if (best == nullptr) return std::nullopt;
-  const BlockRun run{best->run.address, block_count};
-  *best = {
-      {run.address + block_count, best->run.block_count - block_count}, true, best->announced_blocks - block_count};
-  return run;
+  best->is_pinned = true;
+  best->announced_blocks -= block_count;
+  return best->run.remove_prefix(block_count);
 }
 
 void TailAreas::unpin_tail(BlockAddress tail_address) {

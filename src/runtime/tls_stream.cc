@@ -38,7 +38,7 @@ class TlsStream final : public Stream, private StreamHandler {
         handshake_event_(scheduler),
         read_timer_(scheduler, [this] { deliver_input(); }),
         write_timer_(scheduler, [this] { encrypt_output(); }) {
-    SSL_set_app_data(session_.get(), this);
+    BIO_set_data(SSL_get_rbio(session_.get()), this);
     transport_->set_handler(*this);
     transport_->set_reading(true);
   }
@@ -113,15 +113,43 @@ class TlsStream final : public Stream, private StreamHandler {
     return context;
   }
 
+  // Connects OpenSSL to ciphertext_input_ and transport_. A memory BIO would clear and copy every byte once more.
+  static BIO_METHOD* create_bio_method() {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "stream");
+    BIO_meth_set_read_ex(method, read_ciphertext);
+    BIO_meth_set_write_ex(method, write_ciphertext);
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return method;
+  }
+
+  static int read_ciphertext(BIO* bio, char* output, size_t capacity, size_t* byte_count) {
+    TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+    *byte_count = std::min(capacity, stream.readable_bytes_);
+    stream.ciphertext_input_.peek_bytes({reinterpret_cast<uint8_t*>(output), *byte_count});
+    stream.ciphertext_input_.drop_bytes(*byte_count);
+    stream.readable_bytes_ -= *byte_count;
+    BIO_clear_retry_flags(bio);
+    if (*byte_count == 0) BIO_set_retry_read(bio);
+    return *byte_count > 0;
+  }
+
+  static int write_ciphertext(BIO* bio, const char* data, size_t size, size_t* byte_count) {
+    static_cast<TlsStream*>(BIO_get_data(bio))->transport_->write_copy(to_bytes({data, size}));
+    *byte_count = size;
+    return 1;
+  }
+
   static Session create_session() {
     static SSL_CTX* const context = create_context();
+    static BIO_METHOD* const bio_method = create_bio_method();
     Session session(SSL_new(context), SSL_free);
-    FEDPOOL_CHECK(session, "cannot create a TLS session: {}", take_openssl_error());
-    SSL_set_bio(session.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    BIO* bio = BIO_new(bio_method);
+    FEDPOOL_CHECK(session && bio != nullptr, "cannot create a TLS session: {}", take_openssl_error());
+    SSL_set_bio(session.get(), bio, bio);
     return session;
   }
 
-  static TlsStream& get_stream(SSL* session) { return *static_cast<TlsStream*>(SSL_get_app_data(session)); }
+  static TlsStream& get_stream(SSL* session) { return *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(session))); }
 
   // Suspends the handshake once the identity of a TLS 1.3 client is known.
   static int inspect_client_hello(SSL* session, int* /*alert*/, void* /*argument*/) {
@@ -159,7 +187,6 @@ class TlsStream final : public Stream, private StreamHandler {
       if (identity_ && !key_) FEDPOOL_CO_RETURN_IF_ERROR(co_await load_key());
       ERR_clear_error();
       const int error = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
-      send_ciphertext();
       if (error == SSL_ERROR_NONE) break;
       if (error == SSL_ERROR_WANT_CLIENT_HELLO_CB) continue;
       if (error != SSL_ERROR_WANT_READ) co_return co_await fail_handshake(take_openssl_error());
@@ -199,9 +226,10 @@ class TlsStream final : public Stream, private StreamHandler {
     if (header[1] != SSL3_VERSION_MAJOR) co_return absl::UnauthenticatedError("the peer did not send a TLS record");
     const size_t size = sizeof(header) + boost::endian::load_big_u16(&header[3]);
     while (ciphertext_input_.size() < size) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_transport());
-    const Buffer record = ciphertext_input_.take_bytes(size);
+    std::vector<uint8_t> record(size);
+    ciphertext_input_.peek_bytes(record);
     if (!identity_) identity_ = parse_key_exchange_identity(record);
-    BIO_write(input_bio_, record.data(), static_cast<int>(size));
+    readable_bytes_ = size;
     co_return absl::OkStatus();
   }
 
@@ -248,16 +276,14 @@ class TlsStream final : public Stream, private StreamHandler {
     if (ciphertext_input_.empty()) return {};
     // The session may hold the first part of one record.
     Buffer plaintext = Buffer::allocate(ciphertext_input_.size() + SSL3_RT_MAX_PACKET_SIZE);
-    for (const Buffer& data : ciphertext_input_.get_buffers()) {
-      BIO_write(input_bio_, data.data(), static_cast<int>(data.size()));
-    }
-    ciphertext_input_.clear();
+    readable_bytes_ = ciphertext_input_.size();
     size_t size = 0;
     size_t read_bytes = 0;
     while (SSL_read_ex(session_.get(), plaintext.data() + size, plaintext.size() - size, &read_bytes) == 1) {
       size += read_bytes;
     }
     const int error = SSL_get_error(session_.get(), 0);
+    ciphertext_input_.drop_bytes(std::exchange(readable_bytes_, 0));  // What follows an error.
     if (error == SSL_ERROR_ZERO_RETURN) {
       handle_close(absl::OkStatus());
     } else if (error != SSL_ERROR_WANT_READ) {
@@ -273,22 +299,13 @@ class TlsStream final : public Stream, private StreamHandler {
         plaintext_output_.clear();
         handle_close(absl::UnavailableError("cannot encrypt a TLS record: " + take_openssl_error()));
       }
-      send_ciphertext();
     }
-  }
-
-  void send_ciphertext() {
-    Buffer ciphertext = Buffer::allocate(BIO_ctrl_pending(output_bio_));
-    if (ciphertext.empty()) return;
-    BIO_read(output_bio_, ciphertext.data(), static_cast<int>(ciphertext.size()));
-    transport_->write(std::move(ciphertext));
   }
 
   std::unique_ptr<Stream> transport_;
   Session session_;
-  BIO* input_bio_ = SSL_get_rbio(session_.get());
-  BIO* output_bio_ = SSL_get_wbio(session_.get());
   ByteQueue ciphertext_input_;
+  size_t readable_bytes_ = 0;  // How much of it OpenSSL may read: one record at a time during the handshake.
   ByteQueue plaintext_output_;
 
   TimePoint handshake_deadline_;

@@ -1,8 +1,11 @@
 #include <csignal>
 #include <fstream>
+#include <future>
 
+#include "base/task_scope.h"
 #include "runtime/condition.h"
-#include "runtime/linux_runtime.h"
+#include "runtime/thread_mailbox.h"
+#include "runtime/tls_stream.h"
 #include "simulation/runtime/status_matchers.h"
 #include "unit/runtime/stream_recorder.h"
 #include "unit/runtime/temporary_directory.h"
@@ -127,6 +130,36 @@ TEST_F(LinuxNetworkTest, DeliversDatagramsByHostName) {
   ASSERT_OK(socket);
   (*socket)->send_to(get_named_address(), to_bytes("ping"));
   wait_until([&] { return received == get_listen_address() + " ping"; });
+}
+
+TEST_F(LinuxNetworkTest, EncryptedConnectionContinuesOnAnotherThread) {
+  ASSERT_OK(start_listening("127.0.0.1:0"));
+  ASSERT_OK(connect_client(get_listen_address()));
+  const Buffer data = make_random_buffer(kMiB);
+  ThreadMailbox<DetachedStream> mailbox;
+  std::future<std::string> received = std::async(std::launch::async, [&mailbox] {
+    const std::unique_ptr<LinuxRuntime> own_runtime = *LinuxRuntime::create();
+    StreamRecorder recorder;
+    recorder.attach_stream(own_runtime->run(mailbox.receive_messages(*own_runtime)).at(0)(*own_runtime));
+    const auto wait_for_close = [&]() -> Task<> {
+      while (!recorder.close_status) co_await sleep_for(*own_runtime, 1ms);
+    };
+    own_runtime->run(wait_for_close());
+    return recorder.input;
+  });
+
+  TaskScope tasks;
+  tasks.spawn([&]() -> Task<> {
+    const auto find_key = [](std::string) -> Task<Result<std::string>> { co_return "key"; };
+    const auto accepted = co_await accept_tls(*runtime, std::move(server.stream), {find_key});
+    co_await sleep_for(*runtime, 20ms);  // Lets some input arrive on this thread.
+    mailbox.send_message(accepted.value().stream->detach_connection());
+  });
+  client.attach_stream(runtime->run(connect_tls(*runtime, std::move(client.stream), {"identity", "key"})).value());
+  client.stream->write(data);
+  wait_until([&] { return tasks.is_empty() && client.stream->get_pending_write_bytes() == 0; });
+  client.stream.reset();
+  EXPECT_TRUE(received.get() == to_text(data));
 }
 
 TEST(LinuxRuntime, ReportsASignalThatPrecedesTheEventLoop) {

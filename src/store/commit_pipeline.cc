@@ -120,12 +120,16 @@ Growth CommitPipeline::sum_pending_growth() const {
   return growth;
 }
 
-bool CommitPipeline::prepare_blocks(uint64_t block_count) {
-  if (allocator_.prepare_blocks(block_count)) return true;
-  FEDPOOL_COVER("store.out_of_free_blocks");
+void CommitPipeline::drop_cached_blocks() {
   write_back_.get_cache().drop_entries(freed_runs_);
   reclaimer_.defer_frees(freed_runs_);
   reclaimer_.free_reusable_blocks();
+}
+
+bool CommitPipeline::prepare_blocks(uint64_t block_count) {
+  if (allocator_.prepare_blocks(block_count)) return true;
+  FEDPOOL_COVER("store.out_of_free_blocks");
+  drop_cached_blocks();
   return allocator_.prepare_blocks(block_count);
 }
 
@@ -206,6 +210,7 @@ void CommitPipeline::add_data_writes(Commit& commit) {
 }
 
 void CommitPipeline::add_relocations(Commit& commit) {
+  bool is_index_full = false;
   write_back_.get_cache().take_relocations([&](const WriteRecord& relocation) {
     for (const Commit& pending : commits_) {
       const auto overlaps = [&](const Change& change) { return change.overlaps(relocation); };
@@ -213,11 +218,14 @@ void CommitPipeline::add_relocations(Commit& commit) {
         return false;
     }
     const Result<Growth> growth = admit_record(relocation, state_, sum_pending_growth(), geometry_);
-    if (!growth.ok()) return false;
+    is_index_full = !growth.ok();
+    if (is_index_full) return false;
     commit.growth += *growth;
     commit.changes.push_back({relocation});
     return true;
   });
+  // Otherwise their write-back would repeat without end.
+  if (is_index_full) drop_cached_blocks();
 }
 
 void CommitPipeline::write_commit(Commit& commit) {

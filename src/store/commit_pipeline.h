@@ -56,6 +56,7 @@ class CommitPipeline {
 
   void advance_commits();
   [[nodiscard]] Growth sum_pending_growth() const;
+  void drop_cached_blocks();
   // Returns whether `block_count` blocks are available now.
   bool prepare_blocks(uint64_t block_count);
   // Moves the first waiting change, or a prefix of it, to `commit`. Returns whether another may follow.

@@ -62,6 +62,7 @@ void Fleet::start_servers() {
   };
   FEDPOOL_CHECK(wait_until([&] { return std::ranges::all_of(servers_, is_ready); }, kSetupTimeout),
                 "gossip has not converged");
+  simulation_.advance_time(kStartupDuration);
 }
 
 // Sizes are log-normal. So is the ratio of IOPS to size, except that no pool exceeds the IOPS of the largest size.

@@ -127,6 +127,7 @@ void FailureDetector::send_ack(const GossipDatagram& request) {
   GossipDatagram ack;
   ack.set_kind(GossipDatagram::ACK);
   ack.set_sequence(request.sequence());
+  ack.set_is_sample(request.is_sample());
   if (request.has_requester()) *ack.mutable_requester() = request.requester();
   const ServerRecord& peer = request.state().sender();
   const ServerRecord* known = view_.find_record(get_server_id(peer));

@@ -11,6 +11,8 @@ using proto::ServerRecord;
 
 constexpr size_t kMinSampleSize = 16;
 constexpr size_t kTotalSampleSize = 720;
+// Each exchange replaces about half of a sample.
+constexpr int kResampleCount = 3;
 constexpr uint64_t kLargeClockJumpMs = 1000;
 // A heartbeat this recent ends a rack's silence without waiting for the next check.
 constexpr uint64_t kRecentHeartbeatMs = 3000;
@@ -252,6 +254,21 @@ std::vector<const Rack*> FleetView::check_heartbeats(Duration max_age) {
   }
   std::erase_if(racks_, [](const auto& item) { return item.second.is_silent() && item.second.records.empty(); });
   return overdue_racks;
+}
+
+std::vector<const Rack*> FleetView::take_racks_to_resample(size_t limit) {
+  std::vector<const Rack*> racks;
+  for (auto& [name, rack] : racks_) {
+    if (!rack.is_sampled() || rack.is_silent()) continue;
+    if (const uint64_t server_count = count_servers(rack.summary); 4 * server_count > 5 * rack.resampled_server_count) {
+      rack.resampled_server_count = server_count;
+      rack.remaining_resample_count = kResampleCount;
+    }
+    if (rack.remaining_resample_count == 0 || racks.size() == limit) continue;
+    --rack.remaining_resample_count;
+    racks.push_back(&rack);
+  }
+  return racks;
 }
 
 void FleetView::merge_cluster_record(const proto::ClusterRecord& record) {

@@ -29,6 +29,8 @@ struct Rack {
   proto::RackSummary summary;
   uint64_t heartbeat_time = 0;  // The latest time at which a server of the rack is known to have run.
   int missed_check_count = 0;
+  uint64_t resampled_server_count = 0;  // The size of the rack when resampling last started.
+  int remaining_resample_count = 0;
 };
 
 // What one server knows of the fleet, and the rules that merge a peer's knowledge into it. Performs no I/O.
@@ -85,6 +87,10 @@ class FleetView {
   Status merge_state(const proto::GossipState& state, Rotation rotation);
   // Counts a missed check for each rack whose heartbeat is older than `max_age`, and returns those not yet silent.
   std::vector<const Rack*> check_heartbeats(Duration max_age);
+
+  // Returns up to `limit` racks to ask for a new sample. Without this, all samples of a rack that has grown quickly
+  // consist of the same few first servers.
+  std::vector<const Rack*> take_racks_to_resample(size_t limit);
 
   [[nodiscard]] proto::GossipState make_header() const;
   // Adds the summary and up to `sample_limit` records of each rack, and all records of `whole_rack`.

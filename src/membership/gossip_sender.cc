@@ -13,6 +13,7 @@ constexpr Duration kBurstInterval = 60ms;
 // The content of a digest.
 constexpr size_t kSummaryCount = 6;
 constexpr int kOfferCount = 3;
+constexpr size_t kSampleRecordCount = 12;
 
 }  // namespace
 
@@ -63,6 +64,10 @@ void GossipSender::send_datagram(const proto::ServerRef& recipient, proto::Gossi
   builder.add_record(extra_record);
   if (recipient.rack() == view_.get_own_rack_name()) {
     add_updates(builder, rack_updates_);
+  } else if (datagram.is_sample()) {
+    for (size_t index = 0; index < kSampleRecordCount; ++index) {
+      builder.add_record(view_.get_own_rack().draw_record(runtime_.get_random()));
+    }
   } else {
     add_digest(builder, recipient);
   }

@@ -32,10 +32,20 @@ PeerDiscovery::PeerDiscovery(Runtime& runtime, FleetView& view, GossipSender& se
 
 void PeerDiscovery::run_period() {
   ping_overdue_racks();
+  resample_racks();
   if (++period_count_ % kPeriodsPerDigest == 0) {
     sender_.ping_other_rack();
   } else {
     ping_failed_peers();
+  }
+}
+
+void PeerDiscovery::resample_racks() {
+  proto::GossipDatagram ping;
+  ping.set_is_sample(true);
+  for (const Rack* rack : view_.take_racks_to_resample(2 * kMaxFanOut)) {
+    if (const auto* record = rack->draw_live_record(runtime_.get_random()))
+      sender_.send_datagram(record->server(), ping);
   }
 }
 

@@ -19,6 +19,7 @@ class PeerDiscovery {
   void ping_join_addresses();
   Duration draw_join_delay();
   void ping_overdue_racks();
+  void resample_racks();
   void ping_failed_peers();
 
   Runtime& runtime_;

@@ -91,7 +91,8 @@ Status run_server(const Arguments& given_arguments) {
   }
   const Result<rpc::EndpointOptions> endpoint_options = load_endpoint_options(arguments);
   if (!endpoint_options.ok()) return endpoint_options.status();
-  const Result<std::unique_ptr<LinuxRuntime>> created_runtime = LinuxRuntime::create();
+  const Result<std::unique_ptr<LinuxRuntime>> created_runtime =
+      LinuxRuntime::create(arguments.get_duration("--busy-poll"));
   if (!created_runtime.ok()) return created_runtime.status();
   LinuxRuntime& runtime = **created_runtime;
   const Result<std::unique_ptr<Device>> device = open_server_device(runtime, arguments);
@@ -154,6 +155,7 @@ Command make_server_run_command() {
        {.name = "--slowdown-file",
         .type = ValueType::kPath,
         .help = "While this file holds an integer, the emulated disk is slower by that factor"},
+       make_busy_poll_parameter(),
        {.name = "--instance",
         .type = ValueType::kName,
         .help = "Also read the table [server.NAME] of the configuration file"}});

@@ -6,7 +6,7 @@ SEED_COUNT ?= 1000
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
-PYTEST_WORKER_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+PYTEST_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 5 + 2 )))
 
 .PHONY: bench-scale build build-test test simulate lint demo bench package clean
 

@@ -9,6 +9,8 @@ constexpr double kBurstSeconds = 1;
 // The grants serve a larger burst only at the promised rate, so its requests do not count against the p99.
 constexpr double kTimelyBurstSeconds = 0.1;
 constexpr size_t kMaxAboveBudgetUnits = 2048;
+// An older request shows that a device has no idle time. More of them would hold block locks until writes time out.
+constexpr Duration kMaxAboveBudgetAge = 500ms;
 
 }  // namespace
 
@@ -40,7 +42,13 @@ std::optional<PoolBudget::Ticket> PoolBudget::try_admit(double cost) {
     return Ticket{};
   }
   if (above_budget_units_ >= kMaxAboveBudgetUnits) return std::nullopt;
-  return Ticket{true, ScopedIncrement(above_budget_units_, &above_budget_finished_, std::ceil(cost))};
+  if (!above_budget_requests_.empty() && now - above_budget_requests_.front().start_time > kMaxAboveBudgetAge) {
+    return std::nullopt;
+  }
+  auto request = std::make_unique<AboveBudgetRequest>(ListHook(), now);
+  above_budget_requests_.push_back(*request);
+  return Ticket{true, ScopedIncrement(above_budget_units_, &above_budget_finished_, std::ceil(cost)),
+                std::move(request)};
 }
 
 PoolBudget::WaitingRequest::WaitingRequest(PoolBudget& budget)

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "base/task.h"
 #include "base/types.pb.h"
 #include "client/scoped_increment.h"
@@ -10,10 +12,15 @@ namespace fedpool::client {
 // bounded amount at a time, so that the tokens of the following moments go to the oldest requests.
 class PoolBudget {
  public:
+  struct AboveBudgetRequest : ListHook {
+    TimePoint start_time;
+  };
+
   // Hold it until the request completes.
   struct Ticket {
     bool is_above_budget = false;
     ScopedIncrement above_budget_units;
+    std::unique_ptr<AboveBudgetRequest> request;
   };
 
   explicit PoolBudget(Scheduler& scheduler) : scheduler_(scheduler), above_budget_finished_(scheduler) {}
@@ -45,6 +52,7 @@ class PoolBudget {
   TimePoint refill_time_ = scheduler_.get_time();
   TimePoint exceeded_time_ = TimePoint::min();
   size_t above_budget_units_ = 0;
+  IntrusiveList<AboveBudgetRequest> above_budget_requests_;  // Oldest first.
   IntrusiveList<WaitingRequest> waiting_requests_;
   Condition above_budget_finished_;
 };

@@ -25,10 +25,10 @@ void ShardLocator::search_config() {
   if (search_.is_empty()) search_.spawn(exchange_configs(route_));
 }
 
-void ShardLocator::handle_stalled_write() {
+void ShardLocator::handle_stalled_write(MemberSet failed) {
   search_config();
   const MemberSet unresponsive = route_->find_unresponsive(kBlockingSilence);
-  if (route_->is_write_quorum(~unresponsive)) return;
+  if (route_->is_write_quorum(~(unresponsive | failed))) return;
   for (const size_t index : MemberIndices(unresponsive)) pool_.report_blocking_member(route_->get_grant_id(index));
 }
 

@@ -41,7 +41,8 @@ class ShardLocator {
   // For a short time, exchanges configs with the members and the pool. Call repeatedly while requests make no progress.
   void search_config();
   // As search_config(), and reports the unresponsive members if they prevent a write quorum.
-  void handle_stalled_write();
+  // `failed` holds the members that refused the write, such as a full standby.
+  void handle_stalled_write(MemberSet failed = {});
 
  private:
   Task<> exchange_configs(RoutePtr route);

@@ -179,7 +179,8 @@ uint32_t Auction::choose_shard_count(const proto::PoolTarget& target) const {
 Task<Placement> Auction::plan_placement(PlacementRequest request) {
   Random& random = runtime_.get_random();
   const bool may_make_room =
-      request.miss_count > 0 && (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain);
+      request.miss_count > 0 && (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain ||
+                                 request.purpose == Purpose::kResize);
   BidCollector collector(runtime_, endpoint_, request.excluded_servers, may_make_room);
   size_t grant_count = 0;
   for (const ShardDemand& shard : request.shards) {
@@ -227,6 +228,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
   co_await run_per_server(runtime_, plan.evictions,
                           [&](const proto::ServerRef& server, const std::vector<size_t>& indices) -> Task<> {
                             proto::EvictionRequest eviction;
+                            eviction.set_priority(get_priority(request.purpose));
                             for (const size_t index : indices)
                               eviction.add_grant_ids(plan.evictions[index].grant.grant_id());
                             (co_await endpoint_.call(server.address(), eviction, kBidTimeout)).IgnoreError();

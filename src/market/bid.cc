@@ -15,9 +15,9 @@ constexpr int kMaxCoveredRacks = 16;
 // Absorbs the rounding errors of sums of IOPS.
 constexpr double kIopsTolerance = 1e-6;
 
-// The part of the IOPS reserve that repairs may take when no sellable IOPS fit.
+// The part of the IOPS reserve that repairs may take , at a surcharge.
 constexpr double kRepairReserveFraction = 0.6;
-constexpr double kReservePrice = 100;
+constexpr double kReservePrice = 2;
 
 // The network, the gateway and NBD.
 constexpr Duration kPathLatency = 500us;

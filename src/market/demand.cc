@@ -21,7 +21,7 @@ proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const prot
 }
 
 proto::GrantPriority get_priority(Purpose purpose) {
-  const bool is_optional = purpose == Purpose::kGrowth || purpose == Purpose::kRebalance;
+  const bool is_optional = purpose == Purpose::kGrowth || purpose == Purpose::kResize || purpose == Purpose::kRebalance;
   return is_optional ? proto::GRANT_PRIORITY_GROWTH : proto::GRANT_PRIORITY_REPAIR;
 }
 

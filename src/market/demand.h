@@ -12,6 +12,7 @@ namespace fedpool::market {
 
 enum class Purpose {
   kGrowth,     // A new pool or a higher target.
+  kResize,     // Replaces a replica whose grant cannot grow where it is. Like kGrowth, but makes room.
   kRepair,     // Restores redundancy. If nothing fits, it risks latency, makes room, and at last accepts fewer IOPS.
   kDrain,      // Empties a draining or slow server. Like kRepair, but never accepts fewer IOPS.
   kEviction,   // Moves out for another pool's repair. May risk latency; makes no room itself.

@@ -152,11 +152,11 @@ Task<Status> Ledger::set_draining(bool is_draining) {
   co_return absl::OkStatus();
 }
 
-void Ledger::request_eviction(GrantId grant_id) {
+void Ledger::request_eviction(GrantId grant_id, proto::GrantPriority priority) {
   const auto entry = grants_.find(grant_id);
   if (entry == grants_.end()) return;
   FEDPOOL_COVER("market.eviction_request");
-  repair_pending_until_ = scheduler_.get_time() + kRepairPendingTime;
+  if (priority == proto::GRANT_PRIORITY_REPAIR) repair_pending_until_ = scheduler_.get_time() + kRepairPendingTime;
   if (hooks_.on_eviction_request) hooks_.on_eviction_request(entry->second);
 }
 

@@ -21,6 +21,8 @@ constexpr double kAllReplicasSlowPrice = 10;
 // Repairs come in storms, in which many managers see the same bids. So claiming a large part of what a server has
 // left costs extra.
 constexpr double kContentionPrice = 3;
+// A repair ends when the destination with the most data to copy has finished.
+constexpr double kBackfillPrice = 30;
 // A voluntary move must leave the destination this much less utilized than the source, so no move is ever reversed.
 constexpr double kRebalanceMargin = 0.25;
 constexpr double kMinRebalanceUtilization = 0.6;
@@ -49,6 +51,7 @@ struct Bidder {
   std::vector<const proto::Grant*> movable_grants;
   bool is_member = false;
   double offered_utilization = 0;
+  uint64_t planned_bytes = 0;
   // For one more replica of the shard that is being planned.
   Rejection rejection = Rejection::kNone;
   double price = 0;
@@ -115,6 +118,8 @@ class Planner {
     if (get_priority(request_.purpose) == proto::GRANT_PRIORITY_GROWTH) return;
     const double claimed = get_utilization(bidder.bid, shard_->grant) - bidder.offered_utilization;
     bidder.price += kContentionPrice * claimed / std::max(claimed + 1e-9, 1 - bidder.offered_utilization);
+    bidder.price +=
+        kBackfillPrice * static_cast<double>(bidder.planned_bytes) / static_cast<double>(bidder.bid.sellable_bytes());
   }
 
   [[nodiscard]] bool is_leaving(const Bidder& bidder) const {
@@ -145,6 +150,7 @@ class Planner {
 
   void assign_grant(Bidder& bidder, proto::Grant grant) {
     grant.set_grant_id(to_number(random_.draw_id<GrantId>()));
+    if (!grant.is_standby()) bidder.planned_bytes += grant.capacity_bytes();
     add_grant(bidder.bid, grant);
     update_price(bidder);
     bidder.is_member = bidder.rack->has_member = true;
@@ -247,8 +253,9 @@ class Planner {
   // Chooses grants that fit elsewhere and whose departure lets the replica fit on `source`. Their managers choose the
   // actual destinations, under rack constraints that are unknown here.
   bool plan_evictions(Bidder& source, size_t victim_limit) {
-    const auto can_admit = [](const Bidder& bidder, const proto::Grant& grant) {
-      return check_admission(bidder.bid, grant, proto::GRANT_PRIORITY_REPAIR) == Rejection::kNone;
+    const auto can_admit = [&](const Bidder& bidder, const proto::Grant& grant) {
+      const Purpose purpose = &bidder == &source ? request_.purpose : Purpose::kEviction;
+      return check_admission(bidder.bid, grant, get_priority(purpose)) == Rejection::kNone;
     };
     std::vector<std::pair<const proto::Grant*, Bidder*>> moves;
     for (const proto::Grant* victim : source.movable_grants) {

@@ -102,6 +102,7 @@ market::Purpose get_purpose(proto::MoveCause cause) {
   if (is_repair(cause)) return market::Purpose::kRepair;
   if (cause == proto::MOVE_CAUSE_DRAIN || cause == proto::MOVE_CAUSE_SLOW) return market::Purpose::kDrain;
   if (cause == proto::MOVE_CAUSE_EVICTION) return market::Purpose::kEviction;
+  if (cause == proto::MOVE_CAUSE_RESIZE) return market::Purpose::kResize;
   return cause == proto::MOVE_CAUSE_REBALANCE ? market::Purpose::kRebalance : market::Purpose::kGrowth;
 }
 

@@ -12,6 +12,10 @@ constexpr Duration kStallTimeout = 5s;
 constexpr Duration kMaxDeclaredBacklog = 10ms;
 constexpr double kFasterThroughputRatio = 1.3;
 constexpr double kUtilizationSeconds = 0.4;
+// The mean number of overdue operations that counts as full utilization.
+constexpr double kSaturatingLateCount = 2;
+constexpr Duration kMaxExcessLatency = 20ms;
+constexpr int kExcessLatencyGain = 8;
 constexpr double kMaxSlowdown = 100;
 // A period is slow if even its fastest operation took kSlowRatio times the declared latency plus kLatencyTolerance.
 constexpr double kSlowRatio = 3;
@@ -85,6 +89,8 @@ Task<Status> MeteredDevice::sync() {
   co_return co_await device_.sync();
 }
 
+Duration MeteredDevice::get_idle_latency() const { return profile_.latency + excess_latency_; }
+
 DeviceHealth MeteredDevice::get_health() const {
   return {.slowdown = slowdown_,
           .is_slow = is_slow_,
@@ -95,7 +101,12 @@ void MeteredDevice::record_latency(Duration latency, Duration service_time, Dura
   const Duration declared_latency = std::max(profile_.latency, queued_time + service_time);
   const double ratio = std::min(kMaxSlowdown, to_seconds(latency) / to_seconds(declared_latency));
   recent_slowdown_ = std::lerp(recent_slowdown_, ratio, 1.0 / 16);
-  if (queued_time == Duration::zero()) idle_latency_ += (latency - service_time - idle_latency_) / 8;
+  const Duration excess = std::clamp(latency - declared_latency, Duration::zero(), kMaxExcessLatency);
+  // The estimate rises while operations are late, until a deeper queue explains their latency.
+  excess_latency_ =
+      std::min(kMaxExcessLatency,
+               excess_latency_ + (kExcessLatencyGain * std::min(excess, declared_latency) - excess_latency_) / 64);
+  period_excess_time_ += excess;
   period_service_time_ += service_time;
   period_min_slowdown_ =
       std::min(period_min_slowdown_, to_seconds(latency) / to_seconds(declared_latency + kLatencyTolerance));
@@ -112,7 +123,9 @@ void MeteredDevice::finish_period(TimePoint now) {
   const double period_seconds = to_seconds(now - period_start_);
   const double utilization = to_seconds(period_service_time_) / period_seconds;
   is_faster_than_declared_ = utilization > kFasterThroughputRatio;
-  utilization_ = std::lerp(utilization_, utilization, std::min(1.0, period_seconds / kUtilizationSeconds));
+  utilization_ = std::lerp(
+      utilization_, std::max(utilization, to_seconds(period_excess_time_) / period_seconds / kSaturatingLateCount),
+      std::min(1.0, period_seconds / kUtilizationSeconds));
   sustained_slowdown_ = period_min_slowdown_;
   slowdown_ = std::lerp(slowdown_, period_min_slowdown_, 1.0 / 16);
   slow_period_count_ =

@@ -37,13 +37,14 @@ class MeteredDevice final : public Device {
   [[nodiscard]] Duration get_pending_time() const { return pending_time_; }
   // Returns when a device of exactly the declared speed would have served every operation so far.
   [[nodiscard]] TimePoint get_declared_idle_time() const { return declared_idle_time_; }
-  // Returns the latency of a small operation on the idle device: the higher of the declared and the measured one.
-  [[nodiscard]] Duration get_idle_latency() const { return std::max(profile_.latency, idle_latency_); }
+  // Returns the declared latency, plus a bounded estimate of how much longer than declared operations take.
+  [[nodiscard]] Duration get_idle_latency() const;
   // Returns the measured over the declared latency of the last few operations.
   [[nodiscard]] double get_recent_slowdown() const { return recent_slowdown_; }
   // Returns the lowest such ratio of the last measurement period, which a pause of the process does not raise.
   [[nodiscard]] double get_sustained_slowdown() const { return sustained_slowdown_; }
-  // Returns the declared service time per elapsed time, over the last few measurement periods.
+  // Returns the declared service time per elapsed time, over the last few measurement periods. It is also high if
+  // several operations at a time are later than declared.
   [[nodiscard]] double get_utilization() const { return utilization_; }
   // Whether the device clearly exceeded its declared throughput in the last measurement period.
   [[nodiscard]] bool is_faster_than_declared() const { return is_faster_than_declared_; }
@@ -70,11 +71,12 @@ class MeteredDevice final : public Device {
   Duration pending_time_{};
   TimePoint progress_time_;
   TimePoint declared_idle_time_;
-  Duration idle_latency_{};
+  Duration excess_latency_{};
   double recent_slowdown_ = 1;
 
   TimePoint period_start_;
   Duration period_service_time_{};
+  Duration period_excess_time_{};
   double period_min_slowdown_;
   bool is_faster_than_declared_ = false;
   double sustained_slowdown_ = 1;

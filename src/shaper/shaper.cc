@@ -18,7 +18,8 @@ enum Tier : size_t { kGranted, kAboveGrant, kRepair, kBestEffort, kTierCount };
 // How much tenant work may wait in the device, where it can no longer be reordered.
 constexpr Duration kDeviceQueueTime = 2ms;
 constexpr Duration kMaxTenantRequestTime = 3ms;
-constexpr Duration kMaxBackgroundRequestTime = 1500us;
+constexpr Duration kMaxBackgroundRequestTime = 6ms;
+constexpr int kBackgroundRequestsPerP99 = 5;
 // On a busy device a write waits for others, because the store commits concurrent writes in one device operation.
 constexpr double kMinBatchingUtilization = 0.45;
 constexpr double kFullBatchingUtilization = 0.75;
@@ -141,14 +142,16 @@ class DeadlineShaper final : public Shaper {
     const Duration backlog = std::max(get_pending_time(), meter_.get_declared_idle_time() - scheduler_.get_time()) +
                              tiers_[kGranted].service_time +
                              std::min(kMaxReportedOwnBacklog, get_pool(pool_id)->queues[kAboveGrant].service_time);
-    return meter_.get_idle_latency() + (tiers_[kRepair].requests.empty() ? 0s : kRepairBacklogLatency) +
-           from_seconds(to_seconds(backlog) * (meter_.is_faster_than_declared()
-                                                   ? meter_.get_recent_slowdown()
-                                                   : std::max(1.0, meter_.get_sustained_slowdown())));
+    return (tiers_[kRepair].requests.empty() ? 0s : kRepairBacklogLatency) +
+           from_seconds(to_seconds(backlog + profile_.latency) *
+                        (meter_.is_faster_than_declared() ? meter_.get_recent_slowdown()
+                                                          : std::max(1.0, meter_.get_sustained_slowdown())));
   }
 
   [[nodiscard]] uint64_t get_max_request_bytes(IoClass io_class) const override {
-    const Duration limit = io_class == IoClass::kWithinBudget ? kMaxTenantRequestTime : kMaxBackgroundRequestTime;
+    const Duration limit = io_class == IoClass::kWithinBudget
+                               ? kMaxTenantRequestTime
+                               : std::min(kMaxBackgroundRequestTime, lowest_p99_ / kBackgroundRequestsPerP99);
     const uint64_t unit_count = limit / std::max<Duration>(1us, profile_.get_service_time(kIoUnitBytes));
     return std::clamp(unit_count * kIoUnitBytes, kIoUnitBytes, kMiB);
   }
@@ -158,6 +161,10 @@ class DeadlineShaper final : public Shaper {
     if (!pool) pool = std::make_shared<Pool>();
     granted_iops_ += share.iops - pool->share.iops;
     pool->share = share;
+    lowest_p99_ = kDefaultP99;
+    for (const auto& [other_id, other] : pools_) {
+      if (other->share.iops > 0) lowest_p99_ = std::min(lowest_p99_, other->share.p99);
+    }
     pool->grant_bucket = make_grant_bucket(share.iops);
     spare_bucket_ = make_grant_bucket(std::max(0.0, profile_.iops - granted_iops_));
   }
@@ -230,7 +237,8 @@ class DeadlineShaper final : public Shaper {
   [[nodiscard]] bool has_room(Tier tier) const {
     const bool may_queue = tier < kRepair || meter_.is_faster_than_declared();
     const double cost_scale = meter_.is_faster_than_declared() ? std::min(1.0, meter_.get_recent_slowdown()) : 1;
-    return get_pending_time() * cost_scale <= meter_.get_idle_latency() + (may_queue ? kDeviceQueueTime : 0ms);
+    return get_pending_time() * cost_scale <=
+           (may_queue ? meter_.get_idle_latency() + kDeviceQueueTime : profile_.latency);
   }
 
   // Background requests start only when the declared device is idle, which leaves a device's burst allowance to the
@@ -317,6 +325,7 @@ class DeadlineShaper final : public Shaper {
   absl::flat_hash_map<PoolId, std::shared_ptr<Pool>> pools_;
   std::shared_ptr<Pool> default_pool_ = std::make_shared<Pool>();
   double granted_iops_ = 0;
+  Duration lowest_p99_ = kDefaultP99;  // Among the pools with a replica here.
   // The reserve and the unsold IOPS, which give standby writes and skewed traffic a deadline too.
   TokenBucket spare_bucket_;
   std::array<TierQueue, kTierCount> tiers_;

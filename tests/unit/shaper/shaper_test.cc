@@ -121,6 +121,32 @@ TEST(Shaper, KeepsASlowDeviceBusyAndDetectsItsRecoveryWithoutTraffic) {
   EXPECT_FALSE(device.shaper->get_device_health().is_slow);
 }
 
+TEST(Shaper, KeepsADeviceBusyWhoseLatencyIsHigherThanDeclared) {
+  ShapedDevice device;
+  device.backing.get_options().min_latency = device.backing.get_options().max_latency = 10ms;
+  const Latencies& latencies = device.start_closed_loop(kOtherPool, IoClass::kWithinBudget, 64);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_GT(get_iops(latencies), 900);
+}
+
+TEST(Shaper, ReleasesWritesTogetherOnlyOnABusyDevice) {
+  for (const bool is_busy : {false, true}) {
+    ShapedDevice device;
+    if (is_busy) device.start_closed_loop(kOtherPool, IoClass::kScrub, 4);
+    device.simulation.advance_time(5s);
+    std::set<TimePoint> permit_times;
+    for (int index = 0; index < 3; ++index) {
+      device.tasks.spawn([&]() -> Task<> {
+        EXPECT_OK(co_await device.shaper->acquire_permit({kStrictPool, IoClass::kWithinBudget, kBlockBytes, true}));
+        permit_times.insert(device.process.get_time());
+      });
+      device.simulation.advance_time(300us);
+    }
+    device.simulation.advance_time(3ms);
+    EXPECT_EQ(permit_times.size(), is_busy ? 1 : 3);
+  }
+}
+
 TEST(Shaper, DetectsAStallAndItsEnd) {
   ShapedDevice device;
   device.start_open_loop(kStrictPool, 10);
@@ -140,7 +166,8 @@ TEST(Shaper, BoundsEachPoolsQueueAndRecoversFromCancellation) {
   EXPECT_GT(device.shaper->get_pool_counters(kOtherPool).rejected_count, 0);
   EXPECT_EQ(device.shaper->get_pool_counters(kStrictPool).rejected_count, 0);
   device.tasks.cancel_all();
-  EXPECT_LT(device.shaper->get_expected_latency(kOtherPool), 3ms);
+  device.simulation.advance_time(5ms);
+  EXPECT_LT(device.shaper->get_expected_latency(kOtherPool), 1ms);
   EXPECT_OK(
       device.simulation.run_task(device.shaper->acquire_permit({kOtherPool, IoClass::kAboveBudget, kBlockBytes})));
 }

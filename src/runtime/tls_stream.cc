@@ -241,8 +241,12 @@ class TlsStream final : public Stream, private StreamHandler {
   }
 
   void handle_data(Buffer data) override {
-    ciphertext_input_.push(std::move(data));
-    if (handler_ != nullptr) return deliver_input();
+    if (handler_ != nullptr) {
+      ciphertext_input_.push(std::move(data));
+      return deliver_input();
+    }
+    // The copy keeps a slow, unauthenticated peer from holding a large allocation with each byte.
+    ciphertext_input_.push_copy(data);
     if (ciphertext_input_.size() >= kMaxBufferedInputBytes) transport_->set_reading(false);
     handshake_event_.notify_all();
   }

@@ -11,6 +11,8 @@ namespace {
 
 // Unlike that of a TCP socket, this buffer does not grow by itself.
 constexpr int kUnixSendBufferBytes = 2 * kMiB;
+// Behind a peer that does not read, a smaller slice is copied, because it may keep a whole arena block alive.
+constexpr size_t kMinRetainedSliceBytes = 32 * kKiB;
 constexpr size_t kMaxBuffersPerSend = 512;
 
 void configure_tcp_socket(int socket) {
@@ -48,6 +50,7 @@ void SocketStream::set_reading(bool is_enabled) {
 }
 
 void SocketStream::write(Buffer data) {
+  if (is_send_blocked_ && data.size() < kMinRetainedSliceBytes) return write_copy(data);
   output_.push(std::move(data));
   if (!is_send_blocked_) flush_.schedule();
 }

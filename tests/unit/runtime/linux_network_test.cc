@@ -58,8 +58,10 @@ TEST_F(LinuxNetworkTest, PausedReaderCausesBackpressureWithoutLoss) {
   server.stream->set_reading(false);
   const Buffer data = make_random_buffer(32 * kMiB);
   client.stream->write(data);
-  client.stream->write_copy(to_bytes("end"));
   wait_until([&] { return client.stream->get_pending_write_bytes() < data.size(); });
+  const Buffer small_buffer = Buffer::copy_from(to_bytes("end"));
+  client.stream->write(small_buffer);
+  EXPECT_FALSE(small_buffer.is_shared());
   EXPECT_EQ(client.drain_count, 0);
   EXPECT_EQ(server.input, "");
 

@@ -1,0 +1,269 @@
+"""The faults of a run. Each public method of Faults is a context manager that holds one fault and yields its impact."""
+
+import itertools
+import random
+import signal
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from dataclasses import dataclass
+
+from harness.waiting import wait_for_manager, wait_until
+from history.cluster import Gateway, NetworkedFleet
+from scenario.actions import Actions
+from scenario.fleet import Server
+
+HANDOVER_TIMEOUT_S = 1
+
+Host = Server | Gateway
+
+
+@dataclass(frozen=True)
+class Impact:
+    # The servers that the remaining gateways cannot use.
+    servers: Sequence[Server] = ()
+    gateways: Sequence[Gateway] = ()
+    # False if the remaining servers may be unreachable or recovering too, so that only safety is promised.
+    is_exact: bool = True
+
+
+Fault = AbstractContextManager[Impact]
+
+
+class Faults:
+    def __init__(self, fleet: NetworkedFleet) -> None:
+        self._fleet = fleet
+        self._scenario = fleet.scenario
+        self._servers = list(fleet.servers.values())
+        self._hosts: list[Host] = [*self._servers, *fleet.gateways]
+        self._actions = Actions(fleet.scenario, fleet, is_coordinator=True)
+        self._random = random.Random(fleet.scenario.seed)
+
+    # Servers and racks.
+
+    def kill_manager(self) -> Fault:
+        return self._kill_servers([self._draw_manager()])
+
+    def pause_manager(self) -> Fault:
+        return self._pause_servers([self._draw_manager()])
+
+    def stop_server_and_change_address(self) -> Fault:
+        # The first servers are the join addresses.
+        server = self._random.choice(self._servers[2:])
+        return self._apply_actions([server], self._actions.stop, self._actions.restart_new_address)
+
+    def fail_rack(self) -> Fault:
+        return self._fail_servers(self._draw_racks(1))
+
+    def fail_two_racks(self) -> Fault:
+        return self._fail_servers(self._draw_racks(2))
+
+    def fail_all_but_two_racks(self) -> Fault:
+        return self._fail_servers(self._draw_racks(self._scenario.rack_count - 2))
+
+    @contextmanager
+    def kill_all_processes(self) -> Iterator[Impact]:
+        with self._kill_servers(self._servers), self._end_gateways(self._fleet.gateways, signal.SIGKILL):
+            yield Impact(self._servers, self._fleet.gateways)
+
+    # The network.
+
+    @contextmanager
+    def isolate_manager_with_gateway(self) -> Iterator[Impact]:
+        """Split the cluster in two, with clients on both sides."""
+        rack_index = self._draw_manager().rack_index
+        servers = [server for server in self._servers if server.rack_index == rack_index]
+        gateway = self._draw_gateway()
+        with self._isolate_hosts([*servers, gateway]):
+            yield Impact(servers, [gateway])
+
+    @contextmanager
+    def partition_server_one_way(self) -> Iterator[Impact]:
+        server = self._draw_member()
+        is_inbound = self._random.random() < 0.5
+        links = [(peer.host, server.host) if is_inbound else (server.host, peer.host) for peer in self._hosts]
+        with self._fleet.network.drop_packets(links):
+            yield Impact([server])
+
+    @contextmanager
+    def cut_gateways_from_rack(self) -> Iterator[Impact]:
+        """Make replicas miss writes while their manager reaches them."""
+        servers = self._draw_racks(1)
+        for _ in range(8):
+            with self._partition_hosts(self._fleet.gateways, servers):
+                self._sleep_up_to(0.3)
+            self._sleep_up_to(0.5)
+        with self._partition_hosts(self._fleet.gateways, servers):
+            yield Impact(is_exact=False)
+
+    @contextmanager
+    def cut_random_links(self) -> Iterator[Impact]:
+        links = [(source.host, destination.host) for source, destination in itertools.permutations(self._hosts, 2)]
+        with self._fleet.network.drop_packets(self._random.sample(links, len(links) // 6)):
+            yield Impact(is_exact=False)
+
+    # Disks.
+
+    def erase_disk(self) -> Fault:
+        return self._apply_actions([self._draw_member()], self._actions.kill, self._actions.restart_empty)
+
+    @contextmanager
+    def roll_back_disk(self) -> Iterator[Impact]:
+        """Restore an old disk while a rack that has the newer writes is unreachable."""
+        server = self._draw_member()
+        self._actions.snapshot_disk(server)
+        self._sleep_up_to(4)
+        with self._isolate_servers([peer for peer in self._draw_racks(1) if peer is not server]) as impact:
+            self._actions.restart_old(server)
+            yield Impact(impact.servers, is_exact=False)
+
+    @contextmanager
+    def destroy_all_but_one_copy(self) -> Iterator[Impact]:
+        """Lose whole racks for good. A write survives only if it was stored in as many racks as promised."""
+        # The directory and the pool groups keep a majority of their voters.
+        rack_count = min(2, min(pool.copies for pool in self._scenario.pools.values()) - 1)
+        servers = self._draw_racks(rack_count)
+        with self._apply_actions(servers, self._actions.kill, self._actions.restart_empty) as impact:
+            yield impact
+            names = [server.name for server in servers]
+            wait_until(lambda: self._fleet.cli.run("server", "remove", *names), f"the removal of {names}")
+
+    # Moves.
+
+    @contextmanager
+    def fail_manager_during_drain(self) -> Iterator[Impact]:
+        manager = self._draw_manager()
+        with self._apply_actions([self._draw_member()], self._actions.drain, self._cancel_drain):
+            self._sleep_up_to(1)
+            with self._fail_servers([manager]) as impact:
+                yield impact
+
+    @contextmanager
+    def fail_server_during_copy_count_change(self) -> Iterator[Impact]:
+        name, pool = min(self._scenario.pools.items(), key=lambda item: item[1].copies)
+        server = self._draw_member()
+        self._fleet.cli.run("pool", "set", name, f"--copies={pool.copies + 1}")
+        self._sleep_up_to(1)
+        with self._fail_servers([server]):
+            yield Impact([server], is_exact=False)
+        wait_until(lambda: self._fleet.cli.run("pool", "set", name, f"--copies={pool.copies}"), "pool set")
+
+    # Gateways.
+
+    def kill_gateway(self) -> Fault:
+        return self._end_gateways([self._fleet.gateways[0]], signal.SIGKILL)
+
+    def stop_gateway(self) -> Fault:
+        return self._end_gateways([self._fleet.gateways[0]], signal.SIGTERM)
+
+    @contextmanager
+    def pause_gateway(self) -> Iterator[Impact]:
+        gateway = self._draw_gateway()
+        assert gateway.process
+        gateway.process.send_signal(signal.SIGSTOP)
+        yield Impact(gateways=[gateway])
+        gateway.process.send_signal(signal.SIGCONT)
+
+    @contextmanager
+    def force_takeovers(self) -> Iterator[Impact]:
+        for _ in range(8):
+            with self.pause_gateway():
+                time.sleep(1.5 * HANDOVER_TIMEOUT_S)
+            self._sleep_up_to(0.3)
+        yield Impact()
+
+    @contextmanager
+    def hide_unacknowledged_writes(self) -> Iterator[Impact]:
+        """Leave writes of dead gateways in one rack, and hide it from their successors for a while."""
+        holders = self._draw_racks(1)
+        others = [server for server in self._servers if server not in holders]
+        with ExitStack() as isolation:
+            with ExitStack() as downtime, self._partition_hosts(self._fleet.gateways, others):
+                self._sleep_up_to(0.5)
+                downtime.enter_context(self._end_gateways(self._fleet.gateways, signal.SIGKILL))
+                isolation.enter_context(self._isolate_hosts(holders))
+            self._sleep_up_to(3)
+        yield Impact()
+
+    @contextmanager
+    def fail_rack_after_hiding_writes(self) -> Iterator[Impact]:
+        with self.hide_unacknowledged_writes(), self._isolate_servers(self._draw_racks(1)) as impact:
+            yield Impact(impact.servers, is_exact=False)
+
+    # Combinations.
+
+    @contextmanager
+    def overlap_faults(self) -> Iterator[Impact]:
+        """Start and end faults in quick succession, without waiting for recovery."""
+        for _ in range(6):
+            with self._random.choice([self.cut_random_links, self.kill_gateway, self.pause_gateway])():
+                self._sleep_up_to(1)
+                with self._fail_servers(self._random.sample(self._servers, self._random.randint(1, 3))):
+                    self._sleep_up_to(2)
+        yield Impact(is_exact=False)
+
+    def _sleep_up_to(self, duration_s: float) -> None:
+        time.sleep(self._random.uniform(0, duration_s))
+
+    def _draw_gateway(self) -> Gateway:
+        return self._random.choice(self._fleet.gateways)
+
+    def _draw_manager(self) -> Server:
+        return self._fleet.servers[wait_for_manager(self._fleet.cli, self._random.choice(list(self._scenario.pools)))]
+
+    def _draw_member(self) -> Server:
+        pool = self._fleet.cli.get_pool(self._random.choice(list(self._scenario.pools)))
+        return self._fleet.servers[self._random.choice(pool["members"])]
+
+    def _draw_racks(self, rack_count: int) -> list[Server]:
+        rack_indexes = self._random.sample(range(self._scenario.rack_count), rack_count)
+        return [server for server in self._servers if server.rack_index in rack_indexes]
+
+    def _cancel_drain(self, server: Server) -> None:
+        wait_until(lambda: self._fleet.cli.run("server", "drain", server.name, "--cancel"), "the end of the drain")
+
+    @contextmanager
+    def _apply_actions(
+        self, servers: list[Server], action: Callable[[Server], None], undo_action: Callable[[Server], None]
+    ) -> Iterator[Impact]:
+        print(f"  {action.__name__}", *(server.name for server in servers))
+        for server in servers:
+            action(server)
+        yield Impact(servers)
+        for server in servers:
+            undo_action(server)
+
+    def _fail_servers(self, servers: list[Server]) -> Fault:
+        return self._random.choice([self._kill_servers, self._pause_servers, self._isolate_servers])(servers)
+
+    def _kill_servers(self, servers: list[Server]) -> Fault:
+        return self._apply_actions(servers, self._actions.kill, self._actions.restart)
+
+    def _pause_servers(self, servers: list[Server]) -> Fault:
+        return self._apply_actions(servers, self._actions.pause, self._actions.resume)
+
+    @contextmanager
+    def _isolate_servers(self, servers: list[Server]) -> Iterator[Impact]:
+        with self._isolate_hosts(servers):
+            yield Impact(servers)
+
+    def _isolate_hosts(self, hosts: Sequence[Host]) -> AbstractContextManager[None]:
+        print("  isolate", *(host.name for host in hosts))
+        return self._partition_hosts(hosts, [host for host in self._hosts if host not in hosts])
+
+    def _partition_hosts(self, left: Sequence[Host], right: Sequence[Host]) -> AbstractContextManager[None]:
+        pairs = [*itertools.product(left, right), *itertools.product(right, left)]
+        return self._fleet.network.drop_packets((source.host, destination.host) for source, destination in pairs)
+
+    @contextmanager
+    def _end_gateways(self, gateways: list[Gateway], signal_number: int) -> Iterator[Impact]:
+        processes = [gateway.process for gateway in gateways if gateway.process]
+        for process in processes:
+            process.send_signal(signal_number)
+        yield Impact(gateways=gateways)
+        for process, gateway in zip(processes, gateways, strict=True):
+            process.wait()
+            self._fleet.start_gateway(gateway)
+
+
+FAULT_NAMES = [name for name in vars(Faults) if not name.startswith("_")]

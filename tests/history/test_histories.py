@@ -1,0 +1,154 @@
+"""The four guarantees, as NBD clients on three gateways see them while real processes fail.
+
+By default, each fault is applied once. FEDPOOL_SEED_COUNT=N applies each fault to each topology with N seeds.
+"""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness.waiting import wait_until
+from history import recorder
+from history.checks import (
+    VIOLATION_EXIT_CODE,
+    allow_late_writes,
+    count_outcomes,
+    read_records,
+    run_checker,
+    write_records,
+)
+from history.cluster import NetworkedFleet, make_scenario, run_fleet
+from history.faults import Impact
+from history.recorder import RecordingClient, Request
+from history.schedule import FIRST_SEED, apply_faults, requires_root, shuffle_fault_names
+
+VOLUME_MIB = 8
+# Below the stripe size, so that the probes reach every shard.
+PROBE_STRIDE_SECTORS = 120
+REFUSAL_DURATION_S = 2
+# The rack count, and the copy count of each pool.
+TOPOLOGIES = [(6, (2, 3, 5)), (3, (2, 3)), (7, (3, 5))]
+
+
+def list_runs() -> Iterator[object]:
+    seed_count = int(os.environ.get("FEDPOOL_SEED_COUNT", "0"))
+    for seed in range(FIRST_SEED, FIRST_SEED + max(1, seed_count)):
+        names = shuffle_fault_names(seed)
+        for index, (rack_count, copy_counts) in enumerate(TOPOLOGIES):
+            selected_names = names if seed_count else names[index :: len(TOPOLOGIES)]
+            yield pytest.param(seed, rack_count, copy_counts, selected_names, id=f"seed{seed}-racks{rack_count}")
+
+
+class RecordedVolume:
+    def __init__(self, fleet: NetworkedFleet, pool_name: str) -> None:
+        self._fleet = fleet
+        self._pool_name = pool_name
+        self._copy_count = fleet.scenario.pools[pool_name].copies
+        self._history = fleet.directory / f"{pool_name}.jsonl"
+        # The periods with fewer racks than copies.
+        self._rack_shortages: list[range] = []
+        # The periods from one recovery to the next in which faults overlapped.
+        self._overlaps: list[range] = []
+        self._recovery_time = 0
+        self._has_overlap = False
+
+    @contextmanager
+    def record_load(self) -> Iterator[None]:
+        uris = [gateway.make_uri(self._pool_name) for gateway in self._fleet.gateways]
+        with subprocess.Popen([sys.executable, recorder.__file__, self._history, *uris]) as process:
+            try:
+                wait_until(lambda: self._count_clients() == len(uris) * len(recorder.ROLES), "every client's request")
+                yield
+                process.terminate()
+                assert process.wait(timeout=120) == 0
+            finally:
+                process.kill()
+
+    def check_impact(self, impact: Impact) -> None:
+        failed_racks = {server.rack_index for server in impact.servers}
+        usable_racks = {server.rack_index for server in self._fleet.servers.values() if server not in impact.servers}
+        has_enough_racks = len(usable_racks) >= self._copy_count
+        start_time = time.monotonic_ns()
+        self._track_overlap(impact)
+        if impact.is_exact and len(failed_racks) <= self._copy_count // 2:
+            self._probe_gateways(impact, expects_writes=has_enough_racks)
+        if usable_racks and not has_enough_racks:
+            self._wait_until_degraded(impact)
+            time.sleep(REFUSAL_DURATION_S)
+            self._rack_shortages.append(range(start_time, time.monotonic_ns()))
+
+    def check_history(self) -> None:
+        records = read_records(self._history)
+        outcomes = count_outcomes(records)
+        print(self._pool_name, dict(sorted(outcomes.items())), f"rack_shortage_count={len(self._rack_shortages)}")
+        result = run_checker(self._fleet.cli.binary, self._history)
+        if result.returncode == VIOLATION_EXIT_CODE:
+            print(f"checking whether a known limit explains this: {result.stdout.splitlines()[0]}")
+            relaxed_history = self._history.with_suffix(".relaxed.jsonl")
+            write_records(relaxed_history, allow_late_writes(records, self._overlaps))
+            result = run_checker(self._fleet.cli.binary, relaxed_history)
+        assert result.returncode == 0, f"{self._history}: {result.stdout}"
+        for write in (record for record in records if record["kind"] == "write"):
+            assert not any(
+                write["start_time"] in period and write["end_time"] in period for period in self._rack_shortages
+            ), f"{self._pool_name} acknowledged a write with fewer racks than copies: {write}"
+        assert all(outcomes[f"{command} ok"] > 0 for command in recorder.COMMAND_WEIGHTS)
+
+    def _track_overlap(self, impact: Impact) -> None:
+        now = time.monotonic_ns()
+        if self._has_overlap:
+            self._overlaps.append(range(self._recovery_time, now))
+        self._has_overlap = not impact.is_exact
+        if impact.is_exact:
+            self._recovery_time = now
+
+    def _count_clients(self) -> int:
+        text = self._history.read_text() if self._history.exists() else ""
+        return sum(f"{gateway.name}/{role}" in text for gateway in self._fleet.gateways for role in recorder.ROLES)
+
+    def _probe_gateways(self, impact: Impact, expects_writes: bool) -> None:
+        with self._history.open("ab", buffering=0) as output:
+            for gateway in (gateway for gateway in self._fleet.gateways if gateway not in impact.gateways):
+                client = RecordingClient(gateway.make_uri(self._pool_name), f"{gateway.name}/probe", output)
+                sectors = range(0, client.get_sector_count(), PROBE_STRIDE_SECTORS) if expects_writes else []
+                writes = [Request("write", range(sector, sector + 1)) for sector in sectors]
+                errors = client.read_volume() | client.complete_requests(writes)
+                assert not errors, f"{self._pool_name} is unavailable on {gateway.name}: {errors}"
+
+    def _wait_until_degraded(self, impact: Impact) -> None:
+        servers = [server for server in self._fleet.servers.values() if server not in impact.servers]
+        join = ",".join(f"{server.host}:{server.port}" for server in servers)
+
+        def is_degraded() -> bool:
+            pools = self._fleet.cli.run_json("pool", "list", f"--join={join}")
+            return any(pool["name"] == self._pool_name and pool["state"] != "healthy" for pool in pools)
+
+        wait_until(is_degraded, f"{self._pool_name} to be degraded or unavailable", timeout_s=60)
+
+
+@requires_root
+@pytest.mark.parametrize(("seed", "rack_count", "copy_counts", "fault_names"), list_runs())
+def test_history(
+    binary: Path, tmp_path: Path, seed: int, rack_count: int, copy_counts: tuple[int, ...], fault_names: list[str]
+) -> None:
+    print(f"logs and histories: {tmp_path}")
+    scenario = make_scenario(seed, rack_count, copy_counts, VOLUME_MIB)
+    with run_fleet(scenario, binary, tmp_path) as fleet, ThreadPoolExecutor() as executor, ExitStack() as loads:
+        volumes = [RecordedVolume(fleet, name) for name in scenario.pools]
+        for volume in volumes:
+            # Safety is checked even after a failed check of availability.
+            loads.callback(volume.check_history)
+        for volume in volumes:
+            loads.enter_context(volume.record_load())
+
+        def check_impact(impact: Impact) -> None:
+            list(executor.map(RecordedVolume.check_impact, volumes, [impact] * len(volumes)))
+
+        apply_faults(fleet, fault_names, check_impact)

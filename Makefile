@@ -8,7 +8,7 @@ CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
 PYTEST_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 5 + 2 )))
 
-.PHONY: bench-scale build build-test test simulate lint demo bench package clean
+.PHONY: bench-scale build build-test test simulate test-guest test-guarantees guest-packages lint demo bench package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -17,7 +17,7 @@ build:
 
 build-test:
 	@scripts/install_packages.sh build test package
-	@scripts/extract_prometheus.sh
+	@scripts/extract_package.sh prometheus '^prometheus$$'
 	cmake --preset test --log-level=WARNING
 	cmake --build build/test
 
@@ -27,6 +27,18 @@ test: build-test
 
 simulate: build-test
 	build/test/fedpool_simulate --first-seed $(FIRST_SEED) --seed-count $(SEED_COUNT)
+
+guest-packages:
+	@scripts/install_packages.sh guest
+	@scripts/extract_package.sh guest-kernel '^linux-image-6[.]1[.]0-[0-9]+-cloud-amd64$$'
+
+test-guest: build-test guest-packages
+	$(PYTHON) -m pytest --quiet --capture=no -m guest tests/guest
+
+test-guarantees: SEED_COUNT = 2
+test-guarantees: build-test guest-packages
+	FEDPOOL_FIRST_SEED=$(FIRST_SEED) FEDPOOL_SEED_COUNT=$(SEED_COUNT) $(PYTHON) -m pytest --quiet -rA --tb=short -m '' \
+	  --numprocesses=$(PYTEST_WORKER_COUNT) --basetemp=build/guarantees tests/guest tests/history
 
 lint: build-test
 	@scripts/install_packages.sh lint

@@ -1,0 +1,1 @@
+"""Runs a Linux guest with ext4 and SQLite on a volume while real processes fail."""

@@ -1,0 +1,101 @@
+"""Builds and boots the guest. Its programs are the host's, so the host must be x86-64."""
+
+import re
+import shlex
+import shutil
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from harness.nbd_clients import run_client
+from harness.waiting import wait_until
+
+SOURCE_DIRECTORY = Path(__file__).parent
+REPOSITORY = SOURCE_DIRECTORY.parents[1]
+KERNEL_DIRECTORY = REPOSITORY / "build/guest-kernel"
+MODULES = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci", "virtio_blk"]
+
+
+def build_initramfs(directory: Path) -> Path:
+    root = directory / "initramfs"
+    host_paths = ["/bin/busybox", "/usr/bin/sqlite3", *re.findall(r"/\S+", run_client("ldd", "/usr/bin/sqlite3"))]
+    sources = {path[1:]: Path(path) for path in host_paths} | {"init": SOURCE_DIRECTORY / "init.sh"}
+    for index, name in enumerate(MODULES):
+        sources[f"modules/{index}.ko"] = next(KERNEL_DIRECTORY.rglob(f"{name}.ko"))
+    for name, source in sources.items():
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(source, root / name)
+    subprocess.run("find . | cpio --create --quiet --format=newc >../initramfs.cpio", shell=True, cwd=root, check=True)
+    return directory / "initramfs.cpio"
+
+
+def find_documented_option(prefix: str) -> str:
+    """Return the QEMU option value in docs/clients.md that starts with `prefix`."""
+    text = (REPOSITORY / "docs/clients.md").read_text()
+    return next(word for word in re.split(r"[\s`]", text) if word.startswith(prefix))
+
+
+class Guest:
+    def __init__(self, process: subprocess.Popen[bytes], monitor: socket.socket, console_log: Path) -> None:
+        self._process = process
+        self._monitor = monitor
+        self._console_log = console_log
+
+    def list_counts(self, name: str) -> list[int]:
+        """Return the values that init.sh has printed for NAME_count."""
+        return [int(value) for value in re.findall(rf"{name}_count=(\d+)\s", self._read_console())]
+
+    def wait_for_output(self, name: str, line_count: int) -> None:
+        def has_output() -> bool:
+            has_exited = self._process.poll() is not None
+            if len(self.list_counts(name)) >= line_count:
+                return True
+            assert not has_exited, self._read_console()[-3000:]
+            return False
+
+        wait_until(has_output, f"line {line_count} with {name}_count in {self._console_log}")
+
+    def resume_after_io_error(self) -> None:
+        self._monitor.sendall(b"cont\n")
+
+    def shut_down(self) -> None:
+        assert self._process.stdin
+        self._process.stdin.write(b"stop\n")
+        self.wait_for_output("unmounted", 1)
+
+    def check_kernel_messages(self) -> None:
+        assert not re.findall(r".*(?:I/O error|EXT4-fs error).*", self._read_console()), self._console_log
+
+    def _read_console(self) -> str:
+        return self._console_log.read_text(errors="replace")
+
+
+@contextmanager
+def run_guest(initramfs: Path, console_log: Path, *disk_options: str) -> Iterator[Guest]:
+    """Yield a guest that has verified its disk. At the end, it loses power."""
+    monitor, qemu_monitor = socket.socketpair()
+    descriptor = qemu_monitor.fileno()
+    command = [
+        *shlex.split("qemu-system-x86_64 -accel tcg -m 256 -nodefaults -no-reboot -display none -serial stdio"),
+        *("-kernel", str(next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))), "-initrd", str(initramfs)),
+        *("-chardev", f"socket,id=monitor,fd={descriptor}", "-mon", "monitor"),
+        *("-append", "console=ttyS0 panic=-1 no_timer_check"),
+        *(*disk_options, "-device", find_documented_option("virtio-blk-pci,")),
+    ]
+    with (
+        monitor,
+        qemu_monitor,
+        console_log.open("wb") as log,
+        subprocess.Popen(
+            command, bufsize=0, stdin=subprocess.PIPE, stdout=log, stderr=log, pass_fds=[descriptor]
+        ) as process,
+    ):
+        try:
+            guest = Guest(process, monitor, console_log)
+            guest.wait_for_output("verified", 1)
+            yield guest
+            guest.check_kernel_messages()
+        finally:
+            process.kill()

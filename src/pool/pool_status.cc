@@ -145,6 +145,19 @@ proto::MoveStatus make_move_status(const proto::ShardRecord& shard, const Observ
   return move;
 }
 
+// With two copies, this holds until a standby in a third rack has synchronized and votes.
+bool depends_on_one_rack(const proto::ShardRecord& shard, const Observations& observations) {
+  if (shard.config().copies() < 2) return false;
+  const replication::ShardQuorum quorum(shard.config());
+  const replication::MemberSet usable = observations.select_usable(quorum);
+  const replication::MemberSet current = observations.select_current(quorum);
+  return std::ranges::any_of(list_replicas(shard), [&](const proto::GrantRecord* replica) {
+    const replication::MemberSet others = quorum.select_members(
+        [&](const proto::ShardMember& member) { return member.server().rack() != replica->server().rack(); });
+    return !quorum.is_read_quorum(usable & others, current);
+  });
+}
+
 void add_warnings(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
   for (const auto& [server_id, member] : observations.members) {
     if (!member.is_reachable()) continue;
@@ -169,6 +182,15 @@ void add_warnings(proto::PoolStatus& status, const ReplicatedState& state, const
   if (unprotected_count > 0) {
     status.add_warnings(fmt::format("{} of {} shards have no standby, so one more failure would block their writes",
                                     unprotected_count, status.shard_count()));
+  }
+  if (status.min_copy_count() < status.target().copies()) return;
+  const size_t dependent_count = std::count_if(shards.begin(), shards.end(), [&](const proto::ShardRecord& shard) {
+    return depends_on_one_rack(shard, observations);
+  });
+  if (dependent_count > 0) {
+    status.add_warnings(fmt::format(
+        "{} of {} shards have no voting standby in a further rack, so one more failure could block their reads",
+        dependent_count, status.shard_count()));
   }
 }
 

@@ -10,6 +10,8 @@ namespace {
 // A larger write gets a commit of its own.
 constexpr uint64_t kMaxCommitBlocks = 64;
 constexpr size_t kMaxCommitChanges = 256;
+// Further small changes gain more from sharing a commit than from starting at once.
+constexpr size_t kMaxSmallCommitsInFlight = 4;
 // Bounds the time for which applying one commit occupies the event loop.
 constexpr size_t kMaxCommitExtents = 4096;
 // After this idle time an empty commit confirms the last one, so that later damage to it is not taken for a torn write.
@@ -97,7 +99,7 @@ void CommitPipeline::advance_commits() {
     return;
   }
   reclaimer_.free_reusable_blocks();
-  while (!waiting_changes_.empty() && commits_.size() < kMaxCommitsInFlight && !write_back_.is_backlogged()) {
+  while (can_start_commit()) {
     Commit& commit = commits_.emplace_back();
     commit.changes.reserve(std::min(waiting_changes_.size(), kMaxCommitBlocks));
     while (!waiting_changes_.empty() && admit_change(commit)) {
@@ -112,6 +114,12 @@ void CommitPipeline::advance_commits() {
   write_back_.start_write_backs();
   checkpointer_.maybe_start_checkpoint();
   if (needs_confirmation() && !confirmation_timer_.is_pending()) confirmation_timer_.start_after(kConfirmationDelay);
+}
+
+bool CommitPipeline::can_start_commit() const {
+  if (waiting_changes_.empty() || write_back_.is_backlogged()) return false;
+  const bool is_large = waiting_changes_.front().data.size() >= to_byte_count(kMaxCommitBlocks);
+  return commits_.size() < (is_large ? kMaxCommitsInFlight : kMaxSmallCommitsInFlight);
 }
 
 Growth CommitPipeline::sum_pending_growth() const {

@@ -55,6 +55,7 @@ class CommitPipeline {
   };
 
   void advance_commits();
+  [[nodiscard]] bool can_start_commit() const;
   [[nodiscard]] Growth sum_pending_growth() const;
   void drop_cached_blocks();
   // Returns whether `block_count` blocks are available now.

@@ -33,7 +33,7 @@ struct BlockRun {
 using RunList = absl::InlinedVector<BlockRun, 2>;
 
 inline constexpr uint32_t kSuperblockCount = 2;
-inline constexpr uint32_t kMaxCommitsInFlight = 4;
+inline constexpr uint32_t kMaxCommitsInFlight = 8;
 // More than kMaxCommitsInFlight, so that no write in flight replaces the latest completed one.
 inline constexpr uint32_t kTailSlotCount = 9;
 inline constexpr uint32_t kTailSlotBlocks = 2;

@@ -14,9 +14,9 @@ int64_t MetadataMap::compute_growth(const MetadataChange& change) const {
 int64_t MetadataMap::compute_growth(const MetadataRecord& record) const {
   int64_t growth = 0;
   absl::btree_set<std::string_view> later_keys;
-  for (auto change = record.changes.rbegin(); change != record.changes.rend(); ++change) {
-    if (later_keys.insert(change->key).second) growth += compute_growth(*change);
-  }
+  std::for_each(record.changes.rbegin(), record.changes.rend(), [&](const MetadataChange& change) {
+    if (later_keys.insert(change.key).second) growth += compute_growth(change);
+  });
   return growth;
 }
 

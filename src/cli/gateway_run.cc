@@ -77,6 +77,7 @@ Task<Status> serve_volumes(Session session) {
   Task<> termination = session.runtime.wait_for_termination_signal();
   std::vector<Mailbox> mailboxes(get_thread_count(arguments) - 1);
   std::vector<nbd::TransferFunction> destinations;
+  destinations.reserve(mailboxes.size() + 1);
   for (Mailbox& mailbox : mailboxes) destinations.emplace_back(std::bind_front(&Mailbox::send_message, &mailbox));
   destinations.emplace_back(nullptr);  // This thread.
   const NbdService service(session, {.route_export = nbd::ExportRouter(std::move(destinations))});

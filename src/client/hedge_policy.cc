@@ -14,7 +14,7 @@ constexpr Duration kUnconditionalHedgeTime = 1s;
 constexpr Duration kCertainSilence = 100ms;
 constexpr double kHedgesPerRequest = 0.05;
 constexpr double kMaxHedgeCredit = 100;
-// A request above the budget may wait in a queue, so only a server that also ignores pings is late.
+// A request above the budget may wait in a queue, so it is hedged later.
 constexpr int kAboveBudgetDelayFactor = 8;
 
 }  // namespace
@@ -25,17 +25,17 @@ void HedgePolicy::set_target_latency(Duration p99) {
 
 MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet members,
                                          const RequestOptions& options) const {
-  if (options.is_above_budget) return members & route.find_unresponsive(kAboveBudgetDelayFactor * hedge_delay_);
-  MemberSet late = route.find_unresponsive(hedge_delay_);
+  const Duration delay = options.is_above_budget ? kAboveBudgetDelayFactor * hedge_delay_ : hedge_delay_;
+  MemberSet late = route.find_unresponsive(delay);
   const size_t member_count = route.get_members().size();
   Duration latency_sum{};
   for (size_t index = 0; index < member_count; ++index) latency_sum += route.get_channel(index).get_expected_latency();
-  for (size_t index = 0; index < member_count && latency_sum > 2 * hedge_delay_; ++index) {
+  for (size_t index = 0; index < member_count && latency_sum > 2 * delay; ++index) {
     const Duration latency = route.get_channel(index).get_expected_latency();
-    if (latency > 2 * hedge_delay_ && latency > latency_sum - latency) late.set(index);
+    if (latency > 2 * delay && latency > latency_sum - latency) late.set(index);
   }
   // If most members seem late, the fleet or this gateway is overloaded, and duplicate requests would prolong that.
-  if (2 * late.count() > member_count) late = route.find_unresponsive(kCertainSilence);
+  if (2 * late.count() > member_count) late = route.find_unresponsive(std::max(delay, kCertainSilence));
   return members & late;
 }
 

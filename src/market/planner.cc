@@ -23,6 +23,9 @@ constexpr double kAllReplicasSlowPrice = 10;
 constexpr double kContentionPrice = 3;
 // A repair ends when the destination with the most data to copy has finished.
 constexpr double kBackfillPrice = 30;
+// If two servers share most of their shards, one is the only repair source when the other fails. This is the
+// price with two copies; more copies have more sources.
+constexpr double kSharedPeerPrice = 0.6;
 // A voluntary move must leave the destination this much less utilized than the source, so no move is ever reversed.
 constexpr double kRebalanceMargin = 0.25;
 constexpr double kMinRebalanceUtilization = 0.6;
@@ -52,6 +55,9 @@ struct Bidder {
   bool is_member = false;
   double offered_utilization = 0;
   uint64_t planned_bytes = 0;
+  // Has an entry for each other replica of each shard that is planned here.
+  std::vector<Bidder*> peers;
+  size_t shared_peer_count = 0;  // The entries that hold a replica of the shard that is being planned.
   // For one more replica of the shard that is being planned.
   Rejection rejection = Rejection::kNone;
   double price = 0;
@@ -109,6 +115,8 @@ class Planner {
     for (const proto::ServerRef& server : shard.replicas) racks_[server.rack()].has_replica = true;
     for (const proto::ServerRef& server : shard.standbys) racks_[server.rack()].has_standby = true;
     replicas_ = shard.replicas;
+    winners_.clear();
+    for (Bidder& bidder : bidders_) bidder.shared_peer_count = 0;
   }
 
   void update_price(Bidder& bidder) const {
@@ -148,6 +156,15 @@ class Planner {
     return ranking_.empty() ? nullptr : ranking_.front().second;
   }
 
+  void record_peers(Bidder& bidder) {
+    for (Bidder* peer : bidder.peers) ++peer->shared_peer_count;
+    for (Bidder* winner : winners_) {
+      winner->peers.push_back(&bidder);
+      bidder.peers.push_back(winner);
+    }
+    winners_.push_back(&bidder);
+  }
+
   void assign_grant(Bidder& bidder, proto::Grant grant) {
     grant.set_grant_id(to_number(random_.draw_id<GrantId>()));
     if (!grant.is_standby()) bidder.planned_bytes += grant.capacity_bytes();
@@ -159,6 +176,7 @@ class Planner {
     } else {
       bidder.rack->has_replica = true;
       replicas_.push_back(bidder.bid.server());
+      record_peers(bidder);
       plan_.max_utilization = std::max(plan_.max_utilization, get_utilization(bidder.bid));
     }
     Assignment& assignment = plan_.placement.assignments.emplace_back(bidder.bid.server(), std::move(grant));
@@ -189,13 +207,17 @@ class Planner {
     const bool is_voluntary = request_.purpose == Purpose::kRebalance;
     const auto source = std::ranges::find_if(bidders_, [&](const Bidder& bidder) { return is_leaving(bidder); });
     if (is_voluntary && source == bidders_.end()) return false;
+    const double shared_peer_price = kSharedPeerPrice / std::pow(std::max<size_t>(2, shard_->replica_count) - 1, 3);
     const double slow_replica_price = get_slow_replica_price();
 
     Bidder* winner = find_cheapest([&](const Bidder& bidder) -> double {
       if (bidder.rejection != Rejection::kNone || !may_hold_replica(bidder)) return INFINITY;
       if (is_voluntary && !is_clear_gain(*source, bidder)) return INFINITY;
+
+      const double shared_fraction =
+          static_cast<double>(bidder.shared_peer_count) / static_cast<double>(bidder.peers.size() + 4);
       // A standby in the winner's rack would have to move to another.
-      return bidder.price + (bidder.rack->has_standby ? 2 * kNewRackPrice : 0) +
+      return bidder.price + shared_peer_price * shared_fraction + (bidder.rack->has_standby ? 2 * kNewRackPrice : 0) +
              (has_little_slack(bidder.bid, shard_->grant) ? slow_replica_price : 0);
     });
     if (winner == nullptr) return false;
@@ -350,6 +372,7 @@ class Planner {
 
   const ShardDemand* shard_ = nullptr;
   std::vector<proto::ServerRef> replicas_;  // Of shard_: retained and assigned.
+  std::vector<Bidder*> winners_;            // The assigned ones.
 
   size_t eviction_search_count_ = 0;
   size_t short_replica_count_ = 0;

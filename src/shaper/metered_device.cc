@@ -91,10 +91,12 @@ Task<Status> MeteredDevice::sync() {
 
 Duration MeteredDevice::get_idle_latency() const { return profile_.latency + excess_latency_; }
 
+Duration MeteredDevice::get_stall_time() const {
+  return pending_count_ > 0 ? scheduler_.get_time() - progress_time_ : Duration::zero();
+}
+
 DeviceHealth MeteredDevice::get_health() const {
-  return {.slowdown = slowdown_,
-          .is_slow = is_slow_,
-          .is_stalled = pending_count_ > 0 && scheduler_.get_time() - progress_time_ > kStallTimeout};
+  return {.slowdown = slowdown_, .is_slow = is_slow_, .is_stalled = get_stall_time() > kStallTimeout};
 }
 
 void MeteredDevice::record_latency(Duration latency, Duration service_time, Duration queued_time) {

@@ -35,6 +35,8 @@ class MeteredDevice final : public Device {
 
   // Returns the declared service time of the operations in flight.
   [[nodiscard]] Duration get_pending_time() const { return pending_time_; }
+  // Returns for how long operations have been pending without a completion.
+  [[nodiscard]] Duration get_stall_time() const;
   // Returns when a device of exactly the declared speed would have served every operation so far.
   [[nodiscard]] TimePoint get_declared_idle_time() const { return declared_idle_time_; }
   // Returns the declared latency, plus a bounded estimate of how much longer than declared operations take.

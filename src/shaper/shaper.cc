@@ -142,10 +142,11 @@ class DeadlineShaper final : public Shaper {
     const Duration backlog = std::max(get_pending_time(), meter_.get_declared_idle_time() - scheduler_.get_time()) +
                              tiers_[kGranted].service_time +
                              std::min(kMaxReportedOwnBacklog, get_pool(pool_id)->queues[kAboveGrant].service_time);
-    return (tiers_[kRepair].requests.empty() ? 0s : kRepairBacklogLatency) +
-           from_seconds(to_seconds(backlog + profile_.latency) *
-                        (meter_.is_faster_than_declared() ? meter_.get_recent_slowdown()
-                                                          : std::max(1.0, meter_.get_sustained_slowdown())));
+    const double slowdown = meter_.is_faster_than_declared() ? meter_.get_recent_slowdown()
+                                                             : std::max(1.0, meter_.get_sustained_slowdown());
+    const Duration latency =
+        std::max(meter_.get_stall_time(), from_seconds(to_seconds(backlog + profile_.latency) * slowdown));
+    return tiers_[kRepair].requests.empty() ? latency : latency + kRepairBacklogLatency;
   }
 
   [[nodiscard]] uint64_t get_max_request_bytes(IoClass io_class) const override {

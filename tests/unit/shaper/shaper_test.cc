@@ -154,6 +154,7 @@ TEST(Shaper, DetectsAStallAndItsEnd) {
     device.backing.set_stalled(is_stalled);
     device.simulation.advance_time(kRunTime);
     EXPECT_EQ(device.shaper->get_device_health().is_stalled, is_stalled);
+    EXPECT_EQ(device.shaper->get_expected_latency(kStrictPool) > 1s, is_stalled);
   }
 }
 

@@ -1,0 +1,46 @@
+#include "client/pool_budget.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/runtime/simulation.h"
+
+namespace fedpool::client {
+namespace {
+
+// 100 IOPS with three copies and 50% writes: 200 device units per second.
+class PoolBudgetTest : public testing::Test {
+ protected:
+  PoolBudgetTest() {
+    proto::PoolTarget target;
+    target.set_iops(100);
+    target.set_copies(3);
+    target.set_write_percent(50);
+    budget.set_target(target);
+  }
+
+  PoolBudget::Ticket admit_write(double io_units) { return simulation.run_task(budget.admit_request(io_units, true)); }
+
+  simulation::Simulation simulation;
+  PoolBudget budget{simulation};
+};
+
+TEST_F(PoolBudgetTest, AllowsABurstOfOneSecondAndChargesEachCopy) {
+  EXPECT_FALSE(admit_write(66).is_above_budget);
+  EXPECT_FALSE(admit_write(1).is_above_budget);
+  EXPECT_TRUE(admit_write(1).is_above_budget);
+  simulation.advance_time(10ms);
+  EXPECT_FALSE(admit_write(1).is_above_budget);
+}
+
+TEST_F(PoolBudgetTest, WaitsForTokensWhileARequestAboveTheBudgetIsOverdue) {
+  admit_write(200);
+  const PoolBudget::Ticket overdue = admit_write(1);
+  ASSERT_TRUE(overdue.is_above_budget);
+  simulation.advance_time(1s);
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_FALSE(admit_write(1).is_above_budget);
+  EXPECT_NEAR(to_seconds(simulation.get_time() - start_time), 1, 0.01);
+}
+
+}  // namespace
+}  // namespace fedpool::client

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/experiment.h"
+
 namespace fedpool::client {
 namespace {
 
@@ -44,7 +46,8 @@ size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candid
   Duration best_latency = Duration::max();
   for (const size_t index : MemberIndices(candidates)) {
     // The jitter spreads the reads over similar replicas, whose reported latencies are always slightly stale.
-    const Duration latency = random.add_jitter(route.get_channel(index).get_expected_latency() + 100us);
+    const Duration latency = random.add_jitter(
+        route.get_channel(index).get_expected_latency() * (FEDPOOL_VARIANT("random_reads") ? 0 : 1) + 100us);
     if (latency < best_latency) std::tie(best_index, best_latency) = std::tie(index, latency);
   }
   return best_index;
@@ -53,7 +56,7 @@ size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candid
 void HedgePolicy::record_request() { hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgesPerRequest); }
 
 bool HedgePolicy::try_spend_hedge() {
-  if (hedge_credit_ < 1) return false;
+  if (FEDPOOL_VARIANT("no_hedging") || hedge_credit_ < 1) return false;
   hedge_credit_ -= 1;
   return true;
 }

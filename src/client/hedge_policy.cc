@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
-
 namespace fedpool::client {
 namespace {
 
@@ -46,8 +44,7 @@ size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candid
   Duration best_latency = Duration::max();
   for (const size_t index : MemberIndices(candidates)) {
     // The jitter spreads the reads over similar replicas, whose reported latencies are always slightly stale.
-    const Duration latency = random.add_jitter(
-        route.get_channel(index).get_expected_latency() * (FEDPOOL_VARIANT("random_reads") ? 0 : 1) + 100us);
+    const Duration latency = random.add_jitter(route.get_channel(index).get_expected_latency() + 100us);
     if (latency < best_latency) std::tie(best_index, best_latency) = std::tie(index, latency);
   }
   return best_index;
@@ -56,7 +53,7 @@ size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candid
 void HedgePolicy::record_request() { hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgesPerRequest); }
 
 bool HedgePolicy::try_spend_hedge() {
-  if (FEDPOOL_VARIANT("no_hedging") || hedge_credit_ < 1) return false;
+  if (hedge_credit_ < 1) return false;
   hedge_credit_ -= 1;
   return true;
 }

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/experiment.h"
 #include "base/test_hooks.h"
 
 namespace fedpool::client {
@@ -58,7 +57,7 @@ void QuorumWrite::send_requests(MemberSet late) {
   }
   MemberSet standbys = requests_.get_unsent();
   const MemberSet expected = requests_.get_succeeded() | (requests_.get_pending() & ~late);
-  if (FEDPOOL_VARIANT("no_standby") || standbys.none() || route_.is_write_quorum(expected)) return;
+  if (standbys.none() || route_.is_write_quorum(expected)) return;
   for (const size_t index : MemberIndices(standbys)) {
     if (route_.is_write_quorum(expected | MemberSet(standbys).reset(index))) standbys.reset(index);
   }

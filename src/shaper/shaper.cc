@@ -6,7 +6,6 @@
 
 #include <boost/intrusive/set.hpp>
 
-#include "base/experiment.h"
 #include "base/token_bucket.h"
 #include "runtime/condition.h"
 
@@ -59,7 +58,6 @@ struct Pool {
   TokenBucket grant_bucket;
   std::array<PoolQueue, kTierCount> queues;
   PoolCounters counters;
-  Duration reservation_tag{};
 };
 
 struct QueuedRequest;
@@ -103,13 +101,10 @@ class DeadlineShaper final : public Shaper {
     const double units = count_io_units(request.byte_count);
     const Tier tier = classify_request(*pool, request.io_class, units, now);
     double& delivered_units = pool->counters.delivered_units[static_cast<size_t>(request.io_class)];
-    if (FEDPOOL_VARIANT("no_shaping")) co_return issue_permit(service_time);
-    const uint64_t write_bytes =
-        !FEDPOOL_VARIANT("no_batching") && request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
+    const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
     if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
       co_await join_write_batch(now + delay);
-    } else if (!(FEDPOOL_VARIANT("fixed_repair") && tier == kRepair) && find_first_tier() > tier && has_room(tier) &&
-               get_paced_time(tier, now) <= now) {
+    } else if (find_first_tier() > tier && has_room(tier) && get_paced_time(tier, now) <= now) {
       delivered_units += units;
       co_return issue_permit(service_time);
     }
@@ -123,19 +118,8 @@ class DeadlineShaper final : public Shaper {
     }
     TierQueue& tier_queue = tiers_[tier];
     // Half of the target is left for the device and the network.
-    const bool is_mclock = FEDPOOL_VARIANT("mclock") && tier == kGranted;
-    if (is_mclock)
-      pool->reservation_tag =
-          std::max(now.time_since_epoch(),
-                   pool->reservation_tag + from_seconds(units / std::max(pool->share.iops, 0.01 * profile_.iops)));
-    // Service in the weight phase does not count against the reservation.
-    if (is_mclock && pool_queue.request_count == 0)
-      pool->reservation_tag =
-          std::min(pool->reservation_tag,
-                   now.time_since_epoch() + from_seconds(units / std::max(pool->share.iops, 0.01 * profile_.iops)));
-    const Duration tag = is_mclock          ? pool->reservation_tag
-                         : tier == kGranted ? now.time_since_epoch() + pool->share.p99 / 2
-                                            : std::max(pool_queue.finish_tag, tier_queue.virtual_time);
+    const Duration tag = tier == kGranted ? now.time_since_epoch() + pool->share.p99 / 2
+                                          : std::max(pool_queue.finish_tag, tier_queue.virtual_time);
     pool_queue.finish_tag = tag + service_time;
     const auto count_request = [&](int sign) {
       pool_queue.request_count += sign;
@@ -206,7 +190,6 @@ class DeadlineShaper final : public Shaper {
 
   Tier classify_request(Pool& pool, IoClass io_class, double units, TimePoint now) {
     if (io_class == IoClass::kRepair) return kRepair;
-    if (FEDPOOL_VARIANT("mclock") && io_class == IoClass::kWithinBudget) return kGranted;
     if (io_class == IoClass::kScrub) return kBestEffort;
     if (io_class == IoClass::kAboveBudget) {
       // A tenant's whole queue depth may be above its budget, so such requests get the grant that would go unused.
@@ -262,9 +245,7 @@ class DeadlineShaper final : public Shaper {
   // Background requests start only when the declared device is idle, which leaves a device's burst allowance to the
   // tenants. Pacing is suspended on a faster device, and for two measurement periods now and then to detect one.
   [[nodiscard]] TimePoint get_paced_time(Tier tier, TimePoint now) {
-    if (FEDPOOL_VARIANT("fixed_repair") && tier == kRepair) return std::max(now, next_repair_time_);
-    if (tier < kRepair || meter_.is_faster_than_declared() || FEDPOOL_VARIANT("no_pacing") || FEDPOOL_VARIANT("mclock"))
-      return now;
+    if (tier < kRepair || meter_.is_faster_than_declared()) return now;
     const TimePoint idle_time = meter_.get_declared_idle_time();
     if (idle_time > now && now >= probe_end_time_ + kSpeedProbeInterval) {
       probe_end_time_ = now + 2 * MeteredDevice::kMeasurementPeriod;
@@ -288,15 +269,6 @@ class DeadlineShaper final : public Shaper {
       for (const Tier background_tier : {kBestEffort, kRepair}) {
         if (is_starved(background_tier, now)) tier = background_tier;
       }
-      // The weight phase gives tenants, repair and the rest 2:1:1.
-      if (FEDPOOL_VARIANT("mclock") &&
-          (tier != kGranted || tiers_[tier].requests.begin()->tag > now.time_since_epoch())) {
-        const Tier turn = std::array{kGranted, kRepair, kGranted, kBestEffort}[turn_count_++ % 4];
-        if (!tiers_[turn].requests.empty()) tier = turn;
-      }
-      if (FEDPOOL_VARIANT("fixed_repair") && !tiers_[kRepair].requests.empty() && now >= next_repair_time_)
-        tier = kRepair;
-      if (tier == kRepair) next_repair_time_ = now + 10 * tiers_[tier].requests.begin()->service_time;
       dispatch_first_request(tier, now);
     }
   }
@@ -363,8 +335,6 @@ class DeadlineShaper final : public Shaper {
   Condition write_batch_;
   size_t batch_write_count_ = 0;
   TimePoint batch_deadline_ = TimePoint::max();
-  size_t turn_count_ = 0;
-  TimePoint next_repair_time_;
   Timer batch_timer_;
   Timer dispatch_timer_;
 };

@@ -3,7 +3,6 @@
 #include <functional>
 #include <memory>
 
-#include "base/experiment.h"
 #include "runtime/device.h"
 #include "runtime/runtime.h"
 #include "store/block_store.h"
@@ -20,7 +19,7 @@ struct StoreOptions {
   std::function<void(const Status&)> handle_fatal_error;
   // If false, the journal tail is always a request of its own, which doubles the I/O units of a single small write but
   // leaves recovery no areas to scan. For comparisons only; see journal/store-layout.md.
-  bool uses_inline_tails = !FEDPOOL_VARIANT("separate_log");
+  bool uses_inline_tails = true;
   // If false, all data competes for adjacent free blocks, which costs skewed small writes about 40% more I/O units on
   // a nearly full device. For comparisons only; see journal/store-layout.md.
   bool separates_cold_data = true;

@@ -110,6 +110,8 @@ void GossipSender::add_digest(Builder& builder, const proto::ServerRef& recipien
   for (const Rack* rack : racks) builder.add_heartbeat(*rack);
   for (int index = 0; index < kOfferCount; ++index) builder.add_record(view_.get_own_rack().draw_record(random));
   add_updates(builder, fleet_updates_);
+  // Two racks whose servers all have new addresses can learn these only from a third one.
+  if (!racks.empty() && !racks.front()->is_sampled()) builder.add_record(racks.front()->draw_live_record(random));
   racks.resize(std::min(racks.size(), kSummaryCount));
   for (const Rack* rack : racks) builder.add_summary(rack->summary);
 }

@@ -25,6 +25,14 @@ MemberSet get_common_holders(const MergedExtents& batch) {
   return holders;
 }
 
+// Whether the members other than the sources and this one could be a majority that holds a version.
+bool may_have_majority(const SyncSources& sources) {
+  const ShardQuorum& quorum = *sources.quorum;
+  const MemberSet others = (quorum.get_all() & ~sources.members).reset(sources.own_index);
+  return quorum.get_config().has_lost_majority() || quorum.is_sync_quorum(others) ||
+         (quorum.get_replicas().count() == 2 && others.count() >= 2);
+}
+
 // Groups extents into batches: one of all zero extents, and others that one read from one source can supply.
 std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t max_batch_blocks) {
   std::vector<MergedExtents> batches;
@@ -166,7 +174,7 @@ Task<Status> VolumeSync::copy_corrupt_batch(const MergedExtents& batch, SyncSour
   const BlockRange blocks = get_batch_blocks(batch);
   if (blocks.size() == 1) {
     sources.members &= ~get_common_holders(batch);
-    if (!sources.can_recover() || sources.can_sync() != sources_.can_sync()) {
+    if (may_have_majority(sources) && (!sources.can_recover() || sources.can_sync() != sources_.can_sync())) {
       co_return absl::DataLossError(fmt::format("block {} of volume_id={} has no reachable intact copy", blocks.begin,
                                                 to_number(object_id_.volume_id)));
     }

@@ -98,7 +98,7 @@ Task<> AuctionRunner::commit_intents(const std::vector<Demand>& demands,
     std::set<uint32_t> shard_indices;
     const auto end = std::ranges::find_if(assignments, [&](const market::Assignment& assignment) {
       shard_indices.insert(assignment.grant.shard_index());
-      return std::ssize(shard_indices) > get_max_shards_per_command(context_.state);
+      return std::ssize(shard_indices) > get_max_shards_per_command(context_.state, context_.observations);
     });
     const auto make_command = [&] { return make_intent_command(context_.state, demands, {assignments.begin(), end}); };
     if (!(co_await context_.log.commit_command(make_command)).ok()) co_return;

@@ -112,6 +112,8 @@ Task<> Manager::run_reconciler() {
       }
       return steps.command;
     });
+    bool& is_metadata_short = context_.observations.is_metadata_short;
+    is_metadata_short = absl::IsResourceExhausted(status) || (is_metadata_short && !steps.command.shards().empty());
     if (!status.ok()) {
       log_warning("pool {}: cannot commit: {}", context_.state.get_header().name(), get_message(status));
       co_await sleep_for(runtime, kCommitRetryDelay);

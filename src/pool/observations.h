@@ -69,6 +69,8 @@ struct Observations {
   TimePoint now;
   TimePoint restart_time = TimePoint::min();  // See ServerContext.
   size_t rack_count = 0;                      // Racks with a server that is up, by gossip.
+  // A command was too large for the free metadata space, and the pending changes are not all committed yet.
+  bool is_metadata_short = false;
   // Has every server with a grant record.
   std::map<ServerId, MemberView> members;
   std::vector<ShardProgress> shards;

@@ -85,7 +85,7 @@ Steps reconcile_pool(const ReplicatedState& state, const Observations& observati
   if (state.get_phase() == proto::PoolHeader::DELETING) return release_all_grants(state, observations);
   PoolContext context = make_context(state, observations);
   for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (context.steps.command.shards_size() >= get_max_shards_per_command(state)) break;
+    if (context.steps.command.shards_size() >= get_max_shards_per_command(state, observations)) break;
     ShardEditor editor(context, shard);
     reconcile_shard(editor);
     std::move(editor).add_to_command();
@@ -94,8 +94,10 @@ Steps reconcile_pool(const ReplicatedState& state, const Observations& observati
   return std::move(context.steps);
 }
 
-int get_max_shards_per_command(const ReplicatedState& state) {
-  return std::clamp(state.get_shards().size() / kCommandsPerPool, kMinShardsPerCommand, kMaxShardsPerCommand);
+int get_max_shards_per_command(const ReplicatedState& state, const Observations& observations) {
+  const int limit =
+      std::clamp(state.get_shards().size() / kCommandsPerPool, kMinShardsPerCommand, kMaxShardsPerCommand);
+  return observations.is_metadata_short ? 1 : limit;
 }
 
 market::Purpose get_purpose(proto::MoveCause cause) {

@@ -47,7 +47,7 @@ struct Steps {
 Steps reconcile_pool(const ReplicatedState& state, const Observations& observations);
 
 // Returns how many shards one command may change. Further changes follow in the next command.
-int get_max_shards_per_command(const ReplicatedState& state);
+int get_max_shards_per_command(const ReplicatedState& state, const Observations& observations);
 
 market::Purpose get_purpose(proto::MoveCause cause);
 

@@ -31,8 +31,9 @@ bool has_majority(RunContext& context, const SimulatedGateway& gateway, const pr
   const auto count_members = [&](const auto& members, bool must_be_current) {
     return std::count_if(members.begin(), members.end(), [&](const proto::ShardMember& member) {
       const auto status = find_member_status(context, member);
-      return status && (status->is_current || !must_be_current) &&
-             context.is_reachable(gateway, context.cluster.get_server(member.server().name()));
+      const SimulatedServer& server = context.cluster.get_server(member.server().name());
+      const bool is_corrupt = context.has_latent_corruption && &server == context.damaged_server;
+      return status && (status->is_current || !must_be_current) && !is_corrupt && context.is_reachable(gateway, server);
     });
   };
   auto voters = config.replicas();

@@ -55,22 +55,38 @@ class SeedRun {
   }
 
   void wait_for_final_state() {
-    const TimePoint start_time = context_.simulation.get_time();
-    const TimePoint deadline = start_time + kConvergenceTimeout;
-    do {
-      if (context_.simulation.get_time() > start_time) remove_erased_disks();
+    const TimePoint deadline = context_.simulation.get_time() + kConvergenceTimeout;
+    cluster_.run_task(undo_operator_actions(context_));
+    while (!cluster_.wait_until([this] { return check_final_state(context_).ok(); }, 20s, 250ms)) {
       if (context_.simulation.get_time() >= deadline) log_cluster_state(context_);
       FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "liveness: {}",
                     get_message(check_final_state(context_)));
       cluster_.run_task(undo_operator_actions(context_));
-    } while (!cluster_.wait_until([this] { return check_final_state(context_).ok(); }, 20s, 250ms));
+      remove_erased_disks();
+      read_volumes();
+    }
     log_info("the cluster has converged");
+  }
+
+  // Only a gateway resolves an unacknowledged write, and so a corrupt block that no other member holds.
+  void read_volumes() {
+    for (Workload& workload : workloads_) {
+      if (!context_.pools.contains(workload.get_volume().get_pool_id()) || !context_.has_latent_corruption) continue;
+      const auto request =
+          TenantRequest::cover_blocks(TenantRequest::Type::kRead, {0, workload.get_volume().get_block_count()});
+      cluster_.run_task(workload.get_volume().run_request(context_.choose_gateway(), request)).IgnoreError();
+    }
   }
 
   // A restarted server may have an old disk. If another disk is lost as well, only the operator can end the wait for
   // it.
   void remove_erased_disks() {
     for (const std::string& name : context_.erased_server_names) {
+      // The command would also remove the present identity of a drained server.
+      const SimulatedServer& server = cluster_.get_server(name);
+      if (server.is_serving() ? server.get_instance()->get_ledger().is_draining()
+                              : !context_.removed_server_names.contains(name))
+        continue;
       const Status status = cluster_.run_task(cluster_.get_admin().remove_server(name));
       log_info("remove the former identities of {}: {}", name, status.ToString());
       if (status.ok()) FEDPOOL_COVER("lasting.erased_disk_removed");

@@ -67,19 +67,20 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   }
   const store::BlockWrite write{member.get_object_id(header.volume_id), header.blocks, header.version,
                                 std::move(request.data), std::move(request.checksums)};
-  bool has_stored_piece = false;
+  bool may_be_stored = false;
   // The epoch is checked again under the permit, so that a fence waits only for the device and not for the queue.
   const auto write_piece = [&](BlockRange piece) -> Task<Status> {
     if (check_epoch(member, header) != ReplyStatus::kOk) co_return absl::CancelledError();
     Status status = co_await member.write_blocks(slice_write(write, piece));
-    has_stored_piece |= status.ok();
+    // A write on a failing device may be found complete after the restart.
+    may_be_stored |= !absl::IsResourceExhausted(status);
     co_return status;
   };
   ShapedStore& store = member.get_shaped_store();
   const Status status =
       co_await (write.data.empty() ? store.run_with_permit(get_io_class(header), true, 0, write_piece(write.blocks))
                                    : store.run_pieces(get_io_class(header), true, write.blocks, write_piece));
-  if (!status.ok() && has_stored_piece) co_return ReplyStatus::kFailed;
+  if (!status.ok() && may_be_stored) co_return ReplyStatus::kFailed;
   co_return absl::IsCancelled(status) ? check_epoch(member, header) : to_reply_status(status);
 }
 

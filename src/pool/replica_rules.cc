@@ -117,6 +117,9 @@ void start_move(ShardEditor& editor) {
   const bool has_outdated_copy_count = !is_moving(shard) && plan.replicas.size() != shard.config().copies() &&
                                        plan.replicas.size() == editor.get_state().get_target().copies();
   if (is_unchanged && !has_outdated_copy_count) return;
+  // Each remove_lost_servers() turns new replicas into standbys, which stay until the survivors have merged them.
+  const size_t member_count = shard.config().replicas_size() + plan.replicas.size() + shard.config().standbys_size();
+  if (member_count > replication::kMaxMembers) return;
 
   record_move_start(editor, plan);
   const proto::MoveCause cause = choose_move_cause(editor, plan);

@@ -21,10 +21,11 @@ bool has_remaining_holder(MemberSet missing, size_t holder_count) {
 }  // namespace
 
 Status validate_config(const proto::ShardConfig& config) {
-  const size_t longest_list =
-      std::max({config.replicas_size(), config.next_replicas_size(), config.standbys_size() / 2});
+  const size_t longest_list = std::max(config.replicas_size(), config.next_replicas_size());
+  const size_t member_count = config.replicas_size() + config.next_replicas_size() + config.standbys_size();
   if (config.number() == 0 || config.number() > kMaxConfigNumber || config.converged_number() >= config.number() ||
-      config.copies() == 0 || config.copies() > kMaxCopies || config.replicas().empty() || longest_list > kMaxCopies) {
+      config.copies() == 0 || config.copies() > kMaxCopies || config.replicas().empty() || longest_list > kMaxCopies ||
+      member_count > kMaxMembers) {
     return absl::InvalidArgumentError(fmt::format(
         "invalid shard config: number={} converged_number={} copies={} replicas={} next_replicas={} standbys={}",
         config.number(), config.converged_number(), config.copies(), config.replicas_size(),

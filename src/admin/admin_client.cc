@@ -134,26 +134,31 @@ Task<Result<DrainStatus>> AdminClient::get_drain_status(std::string server_name)
 Task<Status> AdminClient::remove_server(std::string server_name) {
   const Result<std::vector<proto::ServerRecord>> identities = co_await fleet_.find_servers_by_name(server_name);
   if (!identities.ok() && !absl::IsNotFound(identities.status())) co_return identities.status();
-  std::set<ServerId> server_ids = co_await find_referenced_identities(server_name);
-  for (const proto::ServerRecord& record : identities.value_or(std::vector<proto::ServerRecord>())) {
-    const ServerId server_id{record.server().server_id()};
-    server_ids.insert(server_id);
-    if (!co_await probe_server(record.server())) continue;
-    const auto drain =
-        co_await endpoint_.call(record.server().address(), proto::GetDrainStatusRequest(), kServerTimeout);
-    if (!drain.ok() || !drain->is_drained()) server_ids.erase(server_id);
-  }
+  // Gossip may lack a running identity that a pool or the directory refers to.
+  std::vector<proto::ServerRef> servers = co_await find_referenced_identities(server_name);
+  for (const auto& record : identities.value_or(std::vector<proto::ServerRecord>())) servers.push_back(record.server());
+  std::set<ServerId> server_ids;
+  for (const proto::ServerRef& server : servers) server_ids.insert(ServerId{server.server_id()});
+  co_await run_in_parallel(runtime_, servers.size(), servers.size(), [&](size_t index) -> Task<> {
+    const proto::ServerRef& server = servers[index];
+    if (!co_await probe_server(server)) co_return;
+    const auto drain = co_await endpoint_.call(server.address(), proto::GetDrainStatusRequest(), kServerTimeout);
+    if (!drain.ok() || !drain->is_drained()) server_ids.erase(ServerId{server.server_id()});
+  });
   if (!server_ids.empty()) co_return co_await fleet_.forget_servers({server_ids.begin(), server_ids.end()});
   FEDPOOL_CO_RETURN_IF_ERROR(identities.status());
   co_return absl::FailedPreconditionError(
       fmt::format("server '{0}' is running and not drained: run 'fedpool server drain {0} --wait' first", server_name));
 }
 
-Task<std::set<ServerId>> AdminClient::find_referenced_identities(std::string server_name) {
-  std::set<ServerId> server_ids;
+Task<std::vector<proto::ServerRef>> AdminClient::find_referenced_identities(std::string server_name) {
+  std::vector<proto::ServerRef> matches;
+  std::set<std::string> serialized_matches;
   const auto add_matches = [&](const auto& servers) {
     for (const proto::ServerRef& server : servers) {
-      if (server.name() == server_name) server_ids.insert(ServerId{server.server_id()});
+      if (server.name() == server_name && serialized_matches.insert(server.SerializeAsString()).second) {
+        matches.push_back(server);
+      }
     }
   };
   if (const auto record = co_await fleet_.get_cluster_record(); record.ok()) {
@@ -171,7 +176,7 @@ Task<std::set<ServerId>> AdminClient::find_referenced_identities(std::string ser
       });
   // A removal is the remedy for an unavailable pool or directory, so it must not depend on them.
   status.IgnoreError();
-  co_return server_ids;
+  co_return matches;
 }
 
 Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run) {

@@ -93,7 +93,7 @@ class AdminClient {
   // Returns whether this identity answers at its address.
   Task<bool> probe_server(proto::ServerRef server);
   // Returns the identities with this name that the directory and the pools refer to; gossip may not know them.
-  Task<std::set<ServerId>> find_referenced_identities(std::string server_name);
+  Task<std::vector<proto::ServerRef>> find_referenced_identities(std::string server_name);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   // Visits each layout that is found, and returns the first error.
   Task<Status> visit_layouts(std::vector<std::string> pool_names,

@@ -53,6 +53,8 @@ void check_majority_read(RunContext& context, SimulatedGateway& gateway, Checked
   if (context.cluster.find_manager(volume.get_pool_id()) == nullptr) FEDPOOL_COVER("lasting.read_without_manager");
   const Status status = context.cluster.run_task(
       volume.run_request(gateway, TenantRequest::cover_blocks(TenantRequest::Type::kRead, {block, block + 1})));
+  // A config that was already proposed may have changed the voters.
+  if (!has_majority(context, gateway, get_config())) return;
   if (!status.ok()) log_cluster_state(context);
   FEDPOOL_CHECK(status.ok(), "liveness: unreadable with a majority: {} on {}: {}", status.ToString(),
                 gateway.get_process().get_name(), describe_config(get_config()));

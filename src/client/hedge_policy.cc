@@ -10,7 +10,8 @@ constexpr Duration kMinHedgeDelay = 1ms;
 constexpr Duration kMaxHedgeDelay = 50ms;
 constexpr Duration kMaxRetryInterval = 250ms;
 // Hedges need no credit from here on, since a stalled disk would otherwise block the request.
-constexpr Duration kUnconditionalHedgeTime = 1s;
+// It is below the time after which another gateway deposes an owner that has unfinished requests.
+constexpr Duration kUnconditionalHedgeTime = 500ms;
 constexpr Duration kCertainSilence = 100ms;
 constexpr double kHedgesPerRequest = 0.05;
 constexpr double kMaxHedgeCredit = 100;

@@ -97,8 +97,10 @@ class TlsStream final : public Stream, private StreamHandler {
  private:
   static SSL_CTX* create_context() {
     SSL_CTX* context = SSL_CTX_new(TLS_method());
+    // X25519 comes first because a handshake with P-384, which some systems prefer, takes milliseconds of CPU.
     // The key callbacks imply SHA-256 in TLS 1.3. The TLS 1.2 suites all have forward secrecy.
     FEDPOOL_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                      SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384:P-521") == 1 &&
                       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") == 1 &&
                       SSL_CTX_set_cipher_list(context, "ECDHE-PSK-CHACHA20-POLY1305:DHE-PSK-AES128-GCM-SHA256") == 1,
                   "cannot configure OpenSSL: {}", take_openssl_error());

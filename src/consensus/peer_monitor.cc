@@ -16,6 +16,11 @@ namespace {
 // Silence is counted in ticks instead of time, so that a pause of this process does not count against its peers.
 constexpr Duration kTickInterval = 400ms;
 constexpr uint32_t kMaxMissedTickCount = 3;
+// When hosts or the network are overloaded, false alarms add to the load. So the timeout grows by this multiple of the
+// mean round trip to all peers.
+constexpr int kRoundTripFactor = 16;
+constexpr int kRoundTripSampleCount = 32;
+constexpr Duration kMaxRoundTripSample = 500ms;
 // After this many ticks, a silent peer gets a heartbeat only every kSlowHeartbeatTickCount ticks.
 constexpr uint32_t kLongSilenceTickCount = 25;
 // Also the interval at which a peer whose heartbeats arrive is checked for reachability in the other direction.
@@ -46,6 +51,7 @@ struct Peer {
   IntrusiveList<Watch> watches;
   uint32_t missed_tick_count = 0;
   uint64_t contact_tick = 0;  // When a message from the peer last caused a heartbeat.
+  bool is_silent = false;
   bool is_disk_stalled = false;
   bool is_call_pending = false;
   bool is_reachable = false;         // The latest heartbeat to the peer has succeeded.
@@ -109,11 +115,13 @@ class HeartbeatMonitor final : public PeerMonitor {
       const bool is_settled = peer.has_recent_heartbeat && peer.is_reachable && !peer.is_call_pending;
       if (is_settled && !is_routine_tick && std::ranges::none_of(peer.watches, &Watch::is_urgent)) continue;
       peer.missed_tick_count = std::exchange(peer.has_recent_heartbeat, false) ? 0 : peer.missed_tick_count + 1;
+      peer.is_silent |=
+          peer.missed_tick_count >= kMaxMissedTickCount + kRoundTripFactor * mean_round_trip_ / kTickInterval;
       update_liveness(peer);
       const bool is_slow =
           std::exchange(peer.has_recent_request, false) || peer.missed_tick_count > kLongSilenceTickCount;
       if (!peer.is_call_pending && (is_slow_tick || !is_slow)) start_heartbeat(peer, peer.state.server.address());
-      if (is_silent(peer) && !peer.state.is_removed && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
+      if (peer.is_silent && !peer.state.is_removed && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
     }
     local_.is_disk_stalled = get_local_heartbeat().is_disk_stalled();
     update_liveness(local_);
@@ -139,7 +147,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   void handle_contact(Peer& peer, const Address& address, Incarnation incarnation) {
-    if (incarnation == peer.state.incarnation && !is_silent(peer)) return;
+    if (incarnation == peer.state.incarnation && !peer.is_silent) return;
     // Without this limit, two servers that cannot accept each other's heartbeats would exchange them without a pause.
     if (std::exchange(peer.contact_tick, tick_count_) != tick_count_) start_heartbeat(peer, address);
   }
@@ -154,16 +162,19 @@ class HeartbeatMonitor final : public PeerMonitor {
     *request.mutable_sender() = get_local_heartbeat();
     request.set_sender_address(local_.state.server.address());
     peer.is_call_pending |= address == peer.state.server.address();
+    const TimePoint start_time = runtime_.get_time();
     const auto response = co_await endpoint_.call(address, request, kHeartbeatTimeout);
     const bool is_answered = response.ok() && response->state().server_id() == request.recipient_id();
     if (address != peer.state.server.address()) {
-      if (!is_answered || (peer.is_reachable && !is_silent(peer))) co_return;
+      if (!is_answered || (peer.is_reachable && !peer.is_silent)) co_return;
       FEDPOOL_COVER("consensus.peer_address_changed");
       update_field(peer, *peer.state.server.mutable_address(), address);
     }
     peer.is_call_pending = false;
     peer.is_reachable = is_answered;
     if (!response.ok()) co_return;
+    mean_round_trip_ +=
+        (std::min(runtime_.get_time() - start_time, kMaxRoundTripSample) - mean_round_trip_) / kRoundTripSampleCount;
     update_field(peer, peer.state.is_replaced, !is_answered && response->name() == peer.state.server.name());
     if (is_answered) accept_heartbeat(peer, response->state());
   }
@@ -171,6 +182,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   void accept_heartbeat(Peer& peer, const proto::HeartbeatState& heartbeat) {
     peer.has_recent_heartbeat = true;
     peer.missed_tick_count = 0;
+    peer.is_silent = false;
     peer.is_disk_stalled = heartbeat.is_disk_stalled();
     update_field(peer, peer.state.incarnation, Incarnation{heartbeat.incarnation()});
     update_field(peer, peer.state.is_draining, heartbeat.is_draining());
@@ -178,7 +190,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   Task<> locate_peer(Peer& peer) {
-    for (Duration interval = 1s; is_silent(peer) && !peer.state.is_removed;
+    for (Duration interval = 1s; peer.is_silent && !peer.state.is_removed;
          interval = std::min(2 * interval, kMaxLocateInterval)) {
       const auto record = co_await membership_.locate_server(peer.state.server);
       if (record.ok() && record->server().address() != peer.state.server.address()) {
@@ -192,7 +204,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     PeerState& state = peer.state;
     if (membership_.is_forgotten(get_server_id(state.server))) update_field(peer, state.is_removed, true);
     if (state.is_responsive) state.silent_since = runtime_.get_time() - peer.missed_tick_count * kTickInterval;
-    update_field(peer, state.is_responsive, !state.is_removed && !peer.is_disk_stalled && !is_silent(peer));
+    update_field(peer, state.is_responsive, !state.is_removed && !peer.is_disk_stalled && !peer.is_silent);
   }
 
   template <typename Value>
@@ -201,8 +213,6 @@ class HeartbeatMonitor final : public PeerMonitor {
     field = value;
     for (Watch& watch : peer.watches) watch.notify_listener();
   }
-
-  static bool is_silent(const Peer& peer) { return peer.missed_tick_count >= kMaxMissedTickCount; }
 
   [[nodiscard]] proto::HeartbeatState get_local_heartbeat() const {
     proto::HeartbeatState heartbeat;
@@ -220,6 +230,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   Peer local_;
   std::map<ServerId, Peer> peers_;
   uint64_t tick_count_ = 1;
+  Duration mean_round_trip_{};
   Timer tick_timer_;
   rpc::Registration registration_;
 };

@@ -15,9 +15,9 @@ constexpr Duration kDoubtedGrantReportInterval = 3s;
 constexpr Duration kBatchDelay = 2ms;
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 4s;
-constexpr rpc::HedgeOptions kReportHedging{.delay = 100ms, .timeout = 1s};
-// While a voter answers, the directory is unlikely to know more.
-constexpr uint32_t kFailuresPerDirectoryLookup = 8;
+constexpr rpc::HedgeOptions kReportHedging{.delay = 300ms, .timeout = 3s};
+// The directory rarely knows more, and every member of every pool would call it during an overload.
+constexpr uint32_t kFailuresPerDirectoryLookup = 4;
 
 void add_addresses(std::vector<Address>& addresses,
                    const google::protobuf::RepeatedPtrField<proto::ServerRef>& servers) {
@@ -141,8 +141,7 @@ Task<> PoolMember::run_reports() {
       addresses.push_back(manager_address_);
     }
     Status status = co_await send_report(std::move(addresses));
-    const bool has_voter = absl::IsFailedPrecondition(status);
-    if (!status.ok() && failure_count > 0 && (!has_voter || failure_count % kFailuresPerDirectoryLookup == 0)) {
+    if (!status.ok() && failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0) {
       status = co_await report_through_directory();
     }
     if (status.ok()) {

@@ -45,6 +45,8 @@ class ScenarioRun:
         self._actions = Actions(scenario, fleet, hosts.is_coordinator)
         self._selector = ServerSelector(fleet, scenario.seed)
         self._creation_time = time.monotonic()
+        # Unthrottled transfers to all pools at once would saturate the network between hosts.
+        self._is_sequential = len(hosts.addresses) > 1
         seeds = [(name, scenario.seed + index) for index, name in enumerate(scenario.pools)]
         self._local_pool_seeds = dict(seeds[hosts.index :: len(hosts.addresses)])
         gateway_count = math.ceil(len(self._local_pool_seeds) / POOLS_PER_GATEWAY)
@@ -144,8 +146,11 @@ class ScenarioRun:
         for index, name in enumerate(self._local_pool_seeds):
             workload = self._make_workload(name, self._sockets[index % len(self._sockets)])
             loads[name] = cleanup.enter_context(closing(LoadProcess(self._cli.binary, workload)))
-        for load in loads.values():
-            load.wait_for_prefill()
+            if self._is_sequential:
+                loads[name].wait_for_prefill()
+        if not self._is_sequential:
+            for load in loads.values():
+                load.wait_for_prefill()
         self._hosts.wait_for_all()
         time.sleep(TOKEN_REFILL_DELAY_S)
         return loads

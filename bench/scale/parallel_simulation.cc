@@ -8,12 +8,6 @@ namespace {
 constexpr size_t kPartitionsPerThread = 8;
 constexpr int kSequenceBits = 40;
 
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
 }  // namespace
 
 class Node::Socket final : public DatagramSocket {
@@ -93,7 +87,7 @@ void Node::handle_event(Delivery delivery, size_t byte_count) {
     if (delivery && state_ == State::kPaused) backlog_.push_back(std::move(delivery));
     return;
   }
-  const Duration start_time = get_thread_cpu_time();
+  const auto start_time = std::chrono::steady_clock::now();
   is_in_event_ = true;
   if (delivery) {
     ++counters_.message_count;
@@ -103,7 +97,7 @@ void Node::handle_event(Delivery delivery, size_t byte_count) {
   run_due_timers();
   is_in_event_ = false;
   handle_earlier_deadline();
-  counters_.host_time += get_thread_cpu_time() - start_time;
+  counters_.host_time += std::chrono::steady_clock::now() - start_time;
 }
 
 ParallelSimulation::ParallelSimulation(uint64_t seed, size_t thread_count)

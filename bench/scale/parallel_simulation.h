@@ -23,7 +23,7 @@ using Delivery = std::function<void(Node& recipient)>;
 struct NodeCounters {
   uint64_t message_count = 0;  // Sent and received, as are the bytes.
   uint64_t byte_count = 0;
-  Duration host_time{};  // CPU time spent in this node's code.
+  Duration host_time{};  // Real time spent in this node's code.
 };
 
 // One simulated host. It has datagrams but no streams; see ModelEndpoint.

@@ -73,7 +73,8 @@ class Group {
   virtual Task<Status> destroy_group() = 0;
 
   // On the leader: servers that should be the voters, as far as rack diversity allows. A leader that is not among them
-  // hands over to one that is. Reset when the leadership ends.
+  // hands over to one that is. Reset when the leadership ends. The caller should watch them, so that a silent one is
+  // skipped.
   virtual void set_preferred_voters(std::vector<proto::ServerRef> servers) = 0;
 };
 

@@ -12,11 +12,6 @@ void GroupPeers::set_watched_servers(const std::vector<proto::ServerRef>& server
   }
 }
 
-const PeerState* GroupPeers::find_state(ServerId server_id) const {
-  const auto watch = watches_.find(server_id);
-  return watch == watches_.end() ? nullptr : &watch->second->get_state();
-}
-
 const proto::ServerRef& GroupPeers::get_current_reference(const proto::ServerRef& server) const {
   const PeerState* state = find_state(get_server_id(server));
   return state == nullptr ? server : state->server;

@@ -17,8 +17,7 @@ class GroupPeers final : public FailureDetector {
       : monitor_(monitor), membership_(membership), listener_(std::move(listener)) {}
 
   void set_watched_servers(const std::vector<proto::ServerRef>& servers, ServerId urgent_id);
-  // Returns nullptr if the server is not watched.
-  [[nodiscard]] const PeerState* find_state(ServerId server_id) const;
+  [[nodiscard]] const PeerState* find_state(ServerId server_id) const { return monitor_.find_state(server_id); }
   [[nodiscard]] const proto::ServerRef& get_current_reference(const proto::ServerRef& server) const;
 
   // True for a server that is not watched.

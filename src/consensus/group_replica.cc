@@ -210,7 +210,6 @@ void GroupReplica::update_watches() {
     add_servers(list_voters(node_.get_log().get_config()));
   }
   add_servers(node_.get_requested_voters());
-  if (maintainer_) add_servers(maintainer_->get_preferred_servers());
   peers_.set_watched_servers(servers, node_.get_leader() ? get_server_id(*node_.get_leader()) : ServerId{});
 }
 

@@ -84,6 +84,12 @@ class HeartbeatMonitor final : public PeerMonitor {
     return watch;
   }
 
+  [[nodiscard]] const PeerState* find_state(ServerId server_id) const override {
+    if (server_id == get_server_id(local_.state.server)) return &local_.state;
+    const auto peer = peers_.find(server_id);
+    return peer == peers_.end() ? nullptr : &peer->second.state;
+  }
+
   void report_contact(const proto::ServerRef& server, Incarnation incarnation) override {
     if (const auto peer = peers_.find(get_server_id(server)); peer != peers_.end()) {
       handle_contact(peer->second, server.address(), incarnation);

@@ -44,6 +44,8 @@ class PeerMonitor {
   // create and destroy watches. The monitor must outlive the watch.
   [[nodiscard]] virtual std::unique_ptr<PeerWatch> watch_peer(const proto::ServerRef& server,
                                                               std::function<void()> listener) = 0;
+  // Returns nullptr if nothing watches the server. Valid until the caller's next suspension point.
+  [[nodiscard]] virtual const PeerState* find_state(ServerId server_id) const = 0;
   // Reports that a message came from `server`. A silent peer or a new incarnation gets a heartbeat at once.
   virtual void report_contact(const proto::ServerRef& server, Incarnation incarnation) = 0;
 

@@ -22,7 +22,6 @@ class VoterMaintainer {
       : node_(node), peers_(peers), membership_(membership), tie_breaker_(random() | 1) {}
 
   void set_preferred_servers(std::vector<proto::ServerRef> servers);
-  [[nodiscard]] const std::vector<proto::ServerRef>& get_preferred_servers() const { return preferred_servers_; }
   // Makes the next advance_time() review the voters.
   void request_review() { review_time_ = TimePoint::min(); }
 

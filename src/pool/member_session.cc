@@ -10,6 +10,9 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kFirstAwardBackoff = 250ms;
 constexpr Duration kMaxAwardBackoff = 5s;
 constexpr Duration kFirstAuctionBackoff = 10ms;
+// Sending each change of a roster to every member costs the square of its size.
+constexpr int kMaxPromptRosterSize = 64;
+constexpr Duration kLargeRosterInterval = 60s;
 constexpr Duration kOutageRetention = 30min;
 
 bool has_active_grant(const proto::ShardRecord& shard, const proto::ServerRef& server) {
@@ -158,7 +161,10 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
     }
     delivery.catalog_revision = catalog.revision();
   }
-  if (std::exchange(delivery.roster_version, context_.roster_version) != context_.roster_version) {
+  const bool may_send_roster = delivery.roster_version == 0 || context_.roster.members_size() <= kMaxPromptRosterSize ||
+                               context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
+  if (may_send_roster && std::exchange(delivery.roster_version, context_.roster_version) != context_.roster_version) {
+    delivery.roster_time = context_.get_time();
     *request.mutable_changes()->mutable_roster() = context_.roster;
   }
   for (const proto::ShardRecord& shard : state.get_shards()) {

@@ -35,6 +35,7 @@ class MemberSession {
     std::map<uint32_t, uint64_t> volume_sizes;  // At catalog_revision. A volume changes only by growing.
     uint64_t config_revision = 0;
     uint64_t roster_version = 0;
+    TimePoint roster_time;
   };
 
   void handle_peer_change();

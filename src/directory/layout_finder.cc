@@ -1,5 +1,7 @@
 #include "directory/layout_finder.h"
 
+#include <set>
+
 #include "base/test_hooks.h"
 #include "rpc/gathered_call.h"
 #include "rpc/hedged_call.h"
@@ -7,18 +9,21 @@
 namespace fedpool::directory {
 namespace {
 
-// A server that is not the manager first merges the parts of the layout that other members hold.
-constexpr rpc::GatherOptions kQueryOptions = {.hedge_delay = 25ms, .grace_period = 50ms, .timeout = 1s};
+// A member, or a voter without a leader, first collects the parts of the layout from all members.
+constexpr rpc::GatherOptions kQueryOptions = {.hedge_delay = 25ms, .grace_period = 50ms, .timeout = 2s};
 constexpr rpc::HedgeOptions kSearchOptions = {.delay = 5ms, .timeout = 1s};
 constexpr size_t kSearchBatchSize = 512;
-constexpr size_t kMaxAddressesPerPool = 12;
+constexpr size_t kMaxMemberAddressCount = 3;
 
 }  // namespace
 
 Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name) {
   const auto entry = locations_by_name_.find(pool_name);
   if (entry == locations_by_name_.end()) co_return std::nullopt;
-  co_return co_await query_servers(pool_name, entry->second);
+  Location location = entry->second;
+  if (LayoutAnswer answer = co_await query_servers(pool_name, location)) co_return answer;
+  location.addresses = std::move(location.member_addresses);
+  co_return co_await query_servers(pool_name, std::move(location));
 }
 
 Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool) {
@@ -58,22 +63,24 @@ Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location l
     return std::pair(entry.second.is_from_manager(), entry.second.layout().revision());
   });
   if (best == result.responses.end() || !best->second.has_layout()) co_return std::nullopt;
-  remember_location(pool_name, best->second.layout(), {best->first});
+  remember_location(pool_name, best->second.layout(), best->first);
   co_return std::move(best->second);
 }
 
 void LayoutFinder::remember_location(const std::string& pool_name, const proto::PoolLayout& layout,
-                                     std::vector<Address> addresses) {
-  const auto add_server = [&](const proto::ServerRef& server) {
-    if (addresses.size() < kMaxAddressesPerPool && std::ranges::count(addresses, server.address()) == 0) {
-      addresses.push_back(server.address());
-    }
-  };
-  for (const proto::ServerRef& voter : layout.voters()) add_server(voter);
-  for (const proto::ShardConfig& shard : layout.shards()) {
-    for (const proto::ShardMember& replica : shard.replicas()) add_server(replica.server());
+                                     const Address& responder_address) {
+  Location& location = locations_by_name_[pool_name] = {layout.pool_id()};
+  for (const proto::ServerRef& voter : layout.voters()) {
+    location.addresses.push_back(voter.address());
+    if (voter.address() == responder_address) std::swap(location.addresses.front(), location.addresses.back());
   }
-  locations_by_name_[pool_name] = {layout.pool_id(), std::move(addresses)};
+  std::set<Address> members;
+  for (const proto::ShardConfig& shard : layout.shards()) {
+    for (const proto::ShardMember& replica : shard.replicas()) members.insert(replica.server().address());
+  }
+  for (const Address& address : location.addresses) members.erase(address);
+  std::ranges::sample(members, std::back_inserter(location.member_addresses), kMaxMemberAddressCount,
+                      runtime_.get_random());
 }
 
 }  // namespace fedpool::directory

@@ -18,7 +18,7 @@ class LayoutFinder {
  public:
   LayoutFinder(Runtime& runtime, rpc::Endpoint& endpoint) : runtime_(runtime), endpoint_(endpoint) {}
 
-  // Asks the servers of the last layout found under this name.
+  // Asks the voters of the last layout found under this name, and some members if no voter answers.
   Task<LayoutAnswer> query_known_servers(std::string pool_name);
   Task<LayoutAnswer> query_voters(proto::PoolRef pool);
   // Asks every server until one knows the pool. pool.pool_id() may be 0.
@@ -28,11 +28,13 @@ class LayoutFinder {
  private:
   struct Location {
     uint64_t pool_id = 0;
-    std::vector<Address> addresses;  // The presumed manager first.
+    std::vector<Address> addresses;  // The voters, the presumed manager first.
+    std::vector<Address> member_addresses;
   };
 
   Task<LayoutAnswer> query_servers(std::string pool_name, Location location);
-  void remember_location(const std::string& pool_name, const proto::PoolLayout& layout, std::vector<Address> addresses);
+  void remember_location(const std::string& pool_name, const proto::PoolLayout& layout,
+                         const Address& responder_address);
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;

@@ -62,8 +62,9 @@ void Manager::update_sessions() {
   }
   std::erase_if(sessions_, [&](const auto& entry) { return !grant_ids.contains(entry.first); });
   for (auto& [server_id, member] : context_.observations.members) {
+    const std::vector<GrantId>& known_ids = grant_ids[server_id];
     std::erase_if(member.rejections,
-                  [&](const auto& entry) { return std::ranges::count(grant_ids[server_id], entry.first) == 0; });
+                  [&](const auto& entry) { return std::ranges::count(known_ids, entry.first) == 0; });
   }
 }
 

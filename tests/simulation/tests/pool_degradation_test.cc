@@ -115,9 +115,19 @@ class LostQuorum : public testing::Test {
         if (count_victims() >= expected_count || !victims.insert(voter.name()).second) continue;
         if (!std::ranges::all_of(layout.shards(), has_survivors)) victims.erase(voter.name());
       }
-      EXPECT_GE(count_victims(), expected_count);
+      if (count_victims() >= expected_count) continue;
+      replace_voter(cluster_.get_server(voters->at(0).name()));
+      return choose_victims(count);
     }
     return victims;
+  }
+
+  // The pause is long enough to replace a voter, but not a replica.
+  void replace_voter(SimulatedServer& server) {
+    server.pause();
+    cluster_.advance_time(4500ms);
+    server.resume();
+    cluster_.advance_time(5s);
   }
 
   void SetUp() override {

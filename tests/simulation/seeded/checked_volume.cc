@@ -14,6 +14,25 @@ using Kind = HistoryOperation::Kind;
 
 int64_t to_history_time(TimePoint time) { return time.time_since_epoch().count(); }
 
+// Returns the first sector that `operation` accesses in each of its blocks.
+std::vector<uint64_t> list_first_sectors(const HistoryOperation& operation) {
+  std::vector<uint64_t> sectors;
+  for (uint64_t sector = operation.first_sector; sector < operation.first_sector + operation.values.size();
+       sector = round_up(sector + 1, kSectorsPerBlock)) {
+    sectors.push_back(sector);
+  }
+  return sectors;
+}
+
+bool has_observed(const HistoryOperation& read, const HistoryOperation& write) {
+  if (read.end_time < write.start_time) return false;
+  const uint64_t end = std::min(read.first_sector + read.values.size(), write.first_sector + write.values.size());
+  for (uint64_t sector = std::max(read.first_sector, write.first_sector); sector < end; ++sector) {
+    if (read.values[sector - read.first_sector] == write.values.front()) return true;
+  }
+  return false;
+}
+
 bool has_sector_value(const StoredWrite& write, uint64_t block, uint64_t sector_in_block, uint64_t value) {
   if (!write.blocks.overlaps({block, block + 1})) return false;
   if (write.sector_values.empty()) return value == 0;
@@ -43,17 +62,9 @@ Task<Status> CheckedVolume::run_request(SimulatedGateway& gateway, TenantRequest
 
 void CheckedVolume::check_history() {
   if (check_linearizability(history_).ok()) return;
-  // A documented limit: a write that was read without a write quorum may vanish if a disk is rolled back while another
-  // member is unreachable.
-  for (const TimePoint time : context_.rollback_times) {
-    for (const HistoryOperation& write : history_) {
-      const bool was_unacknowledged = write.kind == Kind::kIndeterminateWrite ||
-                                      (write.kind == Kind::kWrite && write.end_time > to_history_time(time));
-      if (!context_.scenario.is_single_failure() && was_unacknowledged && write.start_time < to_history_time(time) &&
-          !is_replicated(write, time)) {
-        forget_reads_of(write);
-      }
-    }
+  if (!context_.scenario.is_single_failure()) {
+    split_history_by_block();
+    for (const auto& [time, server] : context_.rollbacks) forget_rolled_back_reads(time, *server);
   }
   const Status status = check_linearizability(history_);
   FEDPOOL_CHECK(status.ok(), "not linearizable: {}, {}", context_.pools.at(pool_id_).name, get_message(status));
@@ -98,9 +109,11 @@ Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation o
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write);
   FEDPOOL_COVER("workload.acknowledged_write");
   operation.kind = Kind::kWrite;
-  FEDPOOL_CHECK(is_replicated(operation, TimePoint::max()),
-                "under-replicated write: {} acknowledged value={} at first_sector={}", operation.client,
-                operation.values.front(), operation.first_sector);
+  for (const uint64_t sector : list_first_sectors(operation)) {
+    FEDPOOL_CHECK(find_holders(operation, sector, TimePoint::max()).has_write_quorum,
+                  "under-replicated write: {} acknowledged value={} of sector={}", operation.client,
+                  operation.values.front(), sector);
+  }
   co_return absl::OkStatus();
 }
 
@@ -123,13 +136,27 @@ uint64_t CheckedVolume::get_length(const HistoryOperation& operation) const {
          context_.codec.get_offset(operation.first_sector);
 }
 
-void CheckedVolume::forget_reads_of(const HistoryOperation& write) {
-  for (HistoryOperation& read : history_) {
-    if (read.kind != Kind::kRead || read.end_time < write.start_time || read.start_time > write.end_time) continue;
-    for (size_t index = 0; index < read.values.size(); ++index) {
-      const uint64_t sector = read.first_sector + index;
-      if (sector >= write.first_sector && sector < write.first_sector + write.values.size() &&
-          read.values[index] == write.values.front()) {
+void CheckedVolume::split_history_by_block() {
+  for (const HistoryOperation& operation : std::exchange(history_, {})) {
+    for (const uint64_t sector : list_first_sectors(operation)) {
+      HistoryOperation& part = history_.emplace_back(operation);
+      part.first_sector = sector;
+      part.values.erase(part.values.begin(), part.values.begin() + (sector - operation.first_sector));
+      part.values.resize(std::min(part.values.size(), kSectorsPerBlock - sector % kSectorsPerBlock));
+    }
+  }
+}
+
+// A documented limit: a write that was read without a write quorum may vanish when a disk that holds it is rolled back.
+// Requires operations of one block each.
+void CheckedVolume::forget_rolled_back_reads(TimePoint rollback_time, const SimulatedServer& server) {
+  const int64_t time = to_history_time(rollback_time);
+  for (const HistoryOperation& write : history_) {
+    if (write.kind == Kind::kRead || (write.kind == Kind::kWrite && write.end_time <= time)) continue;
+    const Holders holders = find_holders(write, write.first_sector, rollback_time);
+    if (holders.has_write_quorum || !holders.server_names.contains(server.get_name())) continue;
+    for (HistoryOperation& read : history_) {
+      if (read.kind == Kind::kRead && read.start_time < time && has_observed(read, write)) {
         FEDPOOL_COVER("workload.read_of_rolled_back_write");
         read.values.clear();
       }
@@ -137,17 +164,11 @@ void CheckedVolume::forget_reads_of(const HistoryOperation& write) {
   }
 }
 
-bool CheckedVolume::is_replicated(const HistoryOperation& write, TimePoint time) const {
-  for (uint64_t sector = write.first_sector; sector < write.first_sector + write.values.size();
-       sector = round_up(sector + 1, kSectorsPerBlock)) {
-    if (!is_sector_replicated(write, sector, time)) return false;
-  }
-  return true;
-}
-
-// Looks for one version with the written value on enough members of its config. A leaving replica does not count.
-bool CheckedVolume::is_sector_replicated(const HistoryOperation& write, uint64_t sector, TimePoint time) const {
+// A write quorum is one version with the written value on enough members of its config, leaving replicas excluded.
+CheckedVolume::Holders CheckedVolume::find_holders(const HistoryOperation& write, uint64_t sector,
+                                                   TimePoint time) const {
   const auto [shard_index, blocks] = map_block(sector / kSectorsPerBlock);
+  Holders holders;
   std::map<Version, std::set<std::string_view>> racks_by_version;
   for (const SimulatedServer& server : context_.cluster.get_servers()) {
     const std::vector<StoredWrite>& writes = context_.durability.get_writes(server.get_name());
@@ -160,14 +181,17 @@ bool CheckedVolume::is_sector_replicated(const HistoryOperation& write, uint64_t
       const replication::ShardQuorum* quorum = context_.control_plane.find_config(
           pool_id_, shard_index, replication::get_config_number(stored->version.epoch));
       const auto index = quorum == nullptr ? std::nullopt : quorum->find_member(stored->object_id.grant_id);
-      if (!index || !(quorum->get_next_replicas() | quorum->get_standbys())[*index]) continue;
+      if (!index) continue;
+      holders.server_names.insert(server.get_name());
+      if (!(quorum->get_next_replicas() | quorum->get_standbys())[*index]) continue;
       std::set<std::string_view>& racks = racks_by_version[stored->version];
       racks.insert(server.get_rack());
       const proto::ShardConfig& config = quorum->get_config();
-      if (racks.size() >= (config.next_replicas().empty() ? config.copies() : config.next_replicas_size())) return true;
+      const size_t copy_count = config.next_replicas().empty() ? config.copies() : config.next_replicas_size();
+      holders.has_write_quorum |= racks.size() >= copy_count;
     }
   }
-  return false;
+  return holders;
 }
 
 }  // namespace fedpool::simulation

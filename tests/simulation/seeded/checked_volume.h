@@ -34,14 +34,20 @@ class CheckedVolume {
   [[nodiscard]] client::ShardRange map_block(uint64_t block) const { return map_.map_stripe({block, block + 1}); }
 
  private:
+  struct Holders {
+    std::set<std::string_view> server_names;
+    bool has_write_quorum = false;
+  };
+
   Task<Status> run_read(client::Volume& volume, HistoryOperation operation);
   Task<Status> run_allocation_query(client::Volume& volume, HistoryOperation operation);
   Task<Status> run_write(client::Volume& volume, HistoryOperation operation);
   void record_operation(HistoryOperation operation);
   [[nodiscard]] uint64_t get_length(const HistoryOperation& operation) const;
-  void forget_reads_of(const HistoryOperation& write);
-  [[nodiscard]] bool is_replicated(const HistoryOperation& write, TimePoint time) const;
-  [[nodiscard]] bool is_sector_replicated(const HistoryOperation& write, uint64_t sector, TimePoint time) const;
+  void split_history_by_block();
+  void forget_rolled_back_reads(TimePoint rollback_time, const SimulatedServer& server);
+  // Returns where the value that `write` gives `sector` was durable at `time`.
+  [[nodiscard]] Holders find_holders(const HistoryOperation& write, uint64_t sector, TimePoint time) const;
 
   RunContext& context_;
   PoolId pool_id_;

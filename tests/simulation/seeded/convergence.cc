@@ -141,6 +141,20 @@ std::optional<replication::ReplicaStatus> find_member_status(RunContext& context
   return server.get_instance()->get_replica_host().get_status(GrantId{member.grant_id()});
 }
 
+bool has_shard_without_majority(RunContext& context) {
+  for (const auto& [pool_id, pool] : context.pools) {
+    for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
+      const replication::ShardQuorum quorum(config);
+      const auto has_disk = [&](const proto::ShardMember& member) {
+        const server::Server* instance = context.cluster.get_server(member.server().name()).get_instance();
+        return instance == nullptr || instance->get_ref().server_id() == member.server().server_id();
+      };
+      if (!quorum.is_sync_quorum(quorum.select_members(has_disk))) return true;
+    }
+  }
+  return false;
+}
+
 void log_cluster_state(RunContext& context) {
   for (const SimulatedServer* server : context.list_servers()) {
     if (!server->is_serving()) continue;

@@ -130,7 +130,7 @@ DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server)
 bool DiskSnapshot::try_restore() {
   if (!try_damage_disk(context_, server_)) return false;
   FEDPOOL_COVER("disk.rolled_back");
-  context_.rollback_times.push_back(context_.simulation.get_time());
+  context_.rollbacks.emplace_back(context_.simulation.get_time(), &server_);
   context_.has_latent_corruption = is_corrupt_;
   server_.crash(CrashKind::kPowerLoss);
   server_.get_device().restore_image(std::move(image_));

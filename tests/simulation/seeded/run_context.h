@@ -33,7 +33,7 @@ struct RunContext {
   SimulatedServer* damaged_server = nullptr;
   // Corruption stays undetected for an unknown time, so damaged_server recovers from it only with a new disk.
   bool has_latent_corruption = false;
-  std::vector<TimePoint> rollback_times;
+  std::vector<std::pair<TimePoint, const SimulatedServer*>> rollbacks;
   // The servers that have had an empty disk installed, and so have former identities.
   std::set<std::string> erased_server_names;
   std::set<std::string> removed_server_names;

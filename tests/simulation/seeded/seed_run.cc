@@ -62,7 +62,7 @@ class SeedRun {
       FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "liveness: {}",
                     get_message(check_final_state(context_)));
       cluster_.run_task(undo_operator_actions(context_));
-      remove_erased_disks();
+      if (!context_.scenario.is_single_failure() || has_shard_without_majority(context_)) remove_erased_disks();
       read_volumes();
     }
     log_info("the cluster has converged");

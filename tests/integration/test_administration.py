@@ -1,5 +1,6 @@
 """The commands that inspect and change a running cluster."""
 
+import json
 import socket
 from collections.abc import Callable
 from pathlib import Path
@@ -25,6 +26,22 @@ def test_lists_servers_and_summarizes_the_fleet(cluster: LocalCluster) -> None:
     assert len(cluster.cli.run("server", "list").splitlines()) == 1 + len(servers)
     assert "8 up in 4 racks" in cluster.cli.run("cluster", "status")
     assert "already initialized" in cluster.cli.run("cluster", "init")
+
+
+def test_watch_prints_one_json_line_per_refresh(cluster: LocalCluster, tmp_path: Path) -> None:
+    output_path = tmp_path / "output"
+    with cluster.cli.start_process(output_path, "cluster", "status", "--watch", "--json") as process:
+        try:
+            wait_until(lambda: output_path.read_text().count("\n") >= 2, "two refreshes")
+        finally:
+            process.kill()
+    assert len(json.loads(output_path.read_text().splitlines()[1])["racks"]) == 4
+
+
+@pytest.mark.parametrize("flag", ["--http-listen", "--nbd-listen"])
+def test_gateway_exits_if_its_address_is_in_use(cluster: LocalCluster, flag: str) -> None:
+    with pytest.raises(CommandError, match=r"exited 1.*already in use"):
+        cluster.cli.run("gateway", "run", flag, cluster.http_address)
 
 
 def test_join_accepts_host_names_and_silent_addresses(cluster: LocalCluster) -> None:

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.directories import choose_emulation_directory
+from scenario.spec import load_scenario
 
 REPOSITORY = Path(__file__).parents[2]
 SCENARIO_PATHS = sorted((REPOSITORY / "tests/scenarios/self_organization").glob("*.json"))
@@ -16,6 +17,8 @@ SCENARIO_PATHS = sorted((REPOSITORY / "tests/scenarios/self_organization").glob(
 
 @pytest.mark.parametrize("path", SCENARIO_PATHS, ids=lambda path: path.stem)
 def test_scenario_meets_its_expectations(binary: Path, path: Path) -> None:
+    if load_scenario(path).has_action("partition") and subprocess.call(["unshare", "--net", "true"]) != 0:
+        pytest.skip("partitions need the privilege to create a network namespace")
     with tempfile.TemporaryDirectory(dir=choose_emulation_directory()) as directory:
         command = [sys.executable, REPOSITORY / "tools/run_scenario.py", binary, path]
         assert subprocess.call(command, env=os.environ | {"TMPDIR": directory}) == 0

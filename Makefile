@@ -38,7 +38,8 @@ test-guest: build-test guest-packages
 test-guarantees: SEED_COUNT = 2
 test-guarantees: build-test guest-packages
 	FEDPOOL_FIRST_SEED=$(FIRST_SEED) FEDPOOL_SEED_COUNT=$(SEED_COUNT) $(PYTHON) -m pytest --quiet -rA --tb=short -m '' \
-	  --numprocesses=$(PYTEST_WORKER_COUNT) --basetemp=build/guarantees tests/guest tests/history
+	  --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadgroup --basetemp=build/guarantees \
+	  tests/guest tests/history/test_histories.py
 
 lint: build-test
 	@scripts/install_packages.sh lint

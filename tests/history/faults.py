@@ -133,7 +133,9 @@ class Faults:
     @contextmanager
     def fail_manager_during_drain(self) -> Iterator[Impact]:
         manager = self._draw_manager()
-        with self._apply_actions([self._draw_member()], self._actions.drain, self._cancel_drain):
+        # A draining server takes no new replica, so it could not replace a manager in its rack.
+        server = self._random.choice([server for server in self._servers if server.rack_index != manager.rack_index])
+        with self._apply_actions([server], self._actions.drain, self._cancel_drain):
             self._sleep_up_to(1)
             with self._fail_servers([manager]) as impact:
                 yield impact
@@ -244,7 +246,11 @@ class Faults:
 
     @contextmanager
     def _isolate_servers(self, servers: list[Server]) -> Iterator[Impact]:
-        with self._isolate_hosts(servers):
+        """Isolate each rack by itself, because several together could remain a healthy cluster."""
+        with ExitStack() as partitions:
+            for rack_index in {server.rack_index for server in servers}:
+                rack = [server for server in servers if server.rack_index == rack_index]
+                partitions.enter_context(self._isolate_hosts(rack))
             yield Impact(servers)
 
     def _isolate_hosts(self, hosts: Sequence[Host]) -> AbstractContextManager[None]:

@@ -30,6 +30,7 @@ constexpr double kStrandingPrice = 1.5;
 constexpr double kCongestionPrice = 3;
 constexpr double kUnusedSpeedPrice = 0.02;
 constexpr double kLatencyRiskPrice = 0.25;
+constexpr double kSlowDevicePrice = 1000;
 
 // Rounds down to one significant digit, or two below 2, which bounds the number of classes.
 uint64_t get_latency_class(uint64_t p99_us) {
@@ -189,11 +190,12 @@ double get_iops_limit(const proto::Bid& bid) {
 double get_repair_iops(const proto::Bid& bid) { return std::max(0.0, get_iops_limit(bid) - bid.granted_iops()); }
 
 Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority) {
-  if (bid.is_closed()) return Rejection::kClosed;
+  const bool is_repair = priority == proto::GRANT_PRIORITY_REPAIR;
+  if (bid.is_closed() || (bid.is_slow() && !is_repair)) return Rejection::kClosed;
   if (bid.free_grant_count() <= 0) return Rejection::kGrantCount;
   if (grant.is_standby()) return Rejection::kNone;
   if (bid.granted_bytes() + grant.capacity_bytes() > bid.sellable_bytes()) return Rejection::kCapacity;
-  const bool is_repair = priority == proto::GRANT_PRIORITY_REPAIR;
+
   if (grant.iops() >
       (is_repair ? get_repair_iops(bid) : std::max(0.0, bid.sellable_iops() - bid.granted_iops())) + kIopsTolerance) {
     return Rejection::kIops;
@@ -230,7 +232,7 @@ double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
 double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
   const double price =
       grant.is_standby() ? compute_standby_price(bid, grant) : compute_replica_price(bid, grant, iops_per_byte);
-  return keeps_latency(bid, grant) ? price : price + kLatencyRiskPrice;
+  return price + (keeps_latency(bid, grant) ? 0 : kLatencyRiskPrice) + (bid.is_slow() ? kSlowDevicePrice : 0);
 }
 
 }  // namespace fedpool::market

@@ -171,7 +171,8 @@ std::vector<proto::Grant> Ledger::list_movable_grants() const {
 proto::Bid Ledger::get_bid() const {
   proto::Bid bid = bid_;
   const shaper::DeviceHealth health = shaper_.get_device_health();
-  bid.set_is_closed(is_draining_ || health.is_slow || health.is_stalled);
+  bid.set_is_closed(is_draining_ || health.is_stalled);
+  bid.set_is_slow(health.is_slow);
   bid.set_is_repair_pending(scheduler_.get_time() < repair_pending_until_);
   return bid;
 }

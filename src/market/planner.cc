@@ -81,6 +81,8 @@ class Planner {
            .movable_grants = {response.movable_grants().pointer_begin(), response.movable_grants().pointer_end()},
            .is_member = member_ids.contains(bid.server().server_id()),
            .offered_utilization = get_utilization(bid)});
+      // A move between slow servers would be repeated forever.
+      if (bid.is_slow() && request.purpose != Purpose::kRepair) bidders_.back().bid.set_is_closed(true);
       sellable_iops += bid.sellable_iops();
       sellable_bytes += static_cast<double>(bid.sellable_bytes());
     }

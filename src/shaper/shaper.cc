@@ -202,8 +202,9 @@ class DeadlineShaper final : public Shaper {
     const double weight = std::min(1.0, (meter_.get_utilization() - kMinBatchingUtilization) /
                                             (kFullBatchingUtilization - kMinBatchingUtilization));
     if (weight <= 0 || write_bytes == 0 || write_bytes > kIoUnitBytes || tier >= kRepair ||
-        meter_.is_faster_than_declared())
+        meter_.is_faster_than_declared()) {
       return 0s;
+    }
     const double slack_seconds = to_seconds(pool.share.p99) - 3 * (to_seconds(profile_.latency) + 1 / profile_.iops);
     return from_seconds(weight * std::min(kBatchDelayFraction * slack_seconds, kMaxBatchWrites / profile_.iops));
   }

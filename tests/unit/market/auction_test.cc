@@ -1,3 +1,4 @@
+#include "market/planner.h"
 #include "market_model/model_pools.h"
 #include "market_model/workloads.h"
 #include "simulation/runtime/status_matchers.h"
@@ -71,6 +72,24 @@ TEST_F(AuctionTest, RepairRestoresRedundancyBeforeIops) {
   ASSERT_THAT(placement.assignments, SizeIs(1));
   EXPECT_EQ(placement.assignments[0].grant.iops(), 980);
   EXPECT_THAT(placement.shortfall, HasSubstr("short of IOPS"));
+}
+
+TEST_F(AuctionTest, OnlyARepairUsesASlowServerAndOnlyAsALastResort) {
+  BidList bids(2);
+  for (auto& response : bids)
+    *response.mutable_bid() = fleet.get_ledger(fleet.add_server(kGeneration, "rack-0")).get_bid();
+  bids[0].mutable_bid()->set_is_slow(true);
+  const auto list_winners = [&](Purpose purpose) {
+    const PlacementRequest request{.purpose = purpose, .shards = std::vector(3, make_demand(400 * kMiB, 1, 1))};
+    std::vector<std::string> names;
+    for (const Assignment& assignment :
+         make_plan(request, bids, fleet.get_simulation().get_random()).placement.assignments) {
+      names.push_back(assignment.server.name());
+    }
+    return names;
+  };
+  EXPECT_THAT(list_winners(Purpose::kDrain), testing::ElementsAre("server-1", "server-1"));
+  EXPECT_THAT(list_winners(Purpose::kRepair), testing::ElementsAre("server-1", "server-1", "server-0"));
 }
 
 TEST_F(AuctionTest, RebalancesOnlyWhileTheGainIsClear) {

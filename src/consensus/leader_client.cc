@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kHedgeDelay = 25ms;
 constexpr Duration kMinPollInterval = 20ms;
-constexpr Duration kMaxPollInterval = 250ms;
+constexpr Duration kMaxPollInterval = 500ms;
 // No new leader can be elected sooner.
 constexpr Duration kLeaderCheckDelay = 500ms;
 // Finding the leader again also refreshes the voters.

@@ -20,6 +20,7 @@ using proto::PoolHeader;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kVoterTimeout = 3s;
 constexpr int kMaxRegistrationAttemptCount = 3;
+constexpr double kMaxFleetRegistrationsPerSecond = 1000;
 constexpr Duration kRegistrationCheckInterval = 5s;
 constexpr Duration kPlacementTimeout = 20s;
 // Concurrent creations can make one auction miss, so a creation fails only after several.
@@ -139,6 +140,8 @@ Task<> Lifecycle::maintain_registration() {
       co_await context_.changed.wait_for(runtime.get_random().add_jitter(kRegistrationCheckInterval));
       continue;
     }
+    // Spreads the calls of the managers that a failure or a cold start affects together.
+    co_await sleep_for(runtime, context_.server.get_directory_call_interval(kMaxFleetRegistrationsPerSecond));
     registration_status_ = co_await register_pool();
     if (registration_status_.ok()) {
       registered = present;

@@ -18,6 +18,7 @@ constexpr Duration kMaxRetryDelay = 4s;
 constexpr rpc::HedgeOptions kReportHedging{.delay = 300ms, .timeout = 3s};
 // The directory rarely knows more, and every member of every pool would call it during an overload.
 constexpr uint32_t kFailuresPerDirectoryLookup = 4;
+constexpr double kFleetDirectoryCallsPerSecond = 100;
 
 void add_addresses(std::vector<Address>& addresses,
                    const google::protobuf::RepeatedPtrField<proto::ServerRef>& servers) {
@@ -44,6 +45,17 @@ proto::MemberReport MemberContext::make_empty_report() {
   report.set_is_draining(ledger.is_draining());
   report.set_is_slow(shaper.get_device_health().is_slow);
   return report;
+}
+
+bool MemberContext::try_acquire_directory_call() {
+  const TimePoint now = server.runtime.get_time();
+  const Duration interval = server.get_directory_call_interval(kFleetDirectoryCallsPerSecond);
+  if (interval < kMaxRetryDelay) return true;
+  // The first call after a quiet period waits too.
+  if (!directory_call_time || now > *directory_call_time + interval + 1min) directory_call_time = now + interval;
+  if (now < *directory_call_time) return false;
+  directory_call_time = now + interval;
+  return true;
 }
 
 PoolMember::PoolMember(MemberContext& context, PoolId pool_id)
@@ -141,7 +153,8 @@ Task<> PoolMember::run_reports() {
       addresses.push_back(manager_address_);
     }
     Status status = co_await send_report(std::move(addresses));
-    if (!status.ok() && failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0) {
+    if (!status.ok() && failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0 &&
+        context_.try_acquire_directory_call()) {
       status = co_await report_through_directory();
     }
     if (status.ok()) {

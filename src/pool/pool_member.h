@@ -21,9 +21,12 @@ struct MemberContext {
   // Runs when this server learns that a replica was moved off it in its absence.
   std::function<void()> handle_abandonment;
   uint64_t report_sequence = 0;
+  std::optional<TimePoint> directory_call_time;
 
   // Returns a report without grants.
   proto::MemberReport make_empty_report();
+  // Limits the rate of the whole fleet, because in an overload every member fails to report at once.
+  bool try_acquire_directory_call();
 };
 
 // One server's membership in one pool. Reports to the manager after each change and periodically, and releases the

@@ -38,6 +38,14 @@ struct ServerContext {
 
   [[nodiscard]] const proto::ServerRef& get_local_server() const { return monitor.get_local_state().server; }
 
+  // Returns the interval at which every server may call the directory for the fleet to make `calls_per_second`.
+  [[nodiscard]] Duration get_directory_call_interval(double calls_per_second) const {
+    double server_count = 0;
+    for (const proto::RackSummary& rack : membership.get_rack_summaries())
+      server_count += rack.up_count() + rack.down_count();
+    return runtime.get_random().add_jitter(from_seconds(server_count / calls_per_second));
+  }
+
   // Every voter stores the record of every shard, so a small metadata map limits the count.
   [[nodiscard]] uint32_t choose_shard_count(const proto::PoolTarget& target) const {
     return std::clamp<uint64_t>(metadata_capacity_bytes / kMetadataBytesPerShard, 1,

@@ -1,6 +1,7 @@
 """The phases of a run: start the fleet, apply the events under load, restart everything, read all data back."""
 
 import dataclasses
+import functools
 import inspect
 import json
 import math
@@ -104,8 +105,15 @@ class ScenarioRun:
 
     def _create_pool(self, name: str) -> None:
         pool = self._scenario.pools[name]
-        self._cli.run("pool", "create", name, *format_target(dataclasses.asdict(pool)))
-        self._cli.run("volume", "create", f"{name}/disk", f"--size={pool.capacity_mib}MiB")
+        for command in (
+            ("pool", "create", name, *format_target(dataclasses.asdict(pool))),
+            ("volume", "create", f"{name}/disk", f"--size={pool.capacity_mib}MiB"),
+        ):
+            run_command = functools.partial(self._cli.run, *command)
+            if len(self._hosts.addresses) == 1:
+                run_command()
+            else:  # Among hundreds of hosts, one timeout should not end the run.
+                wait_until(run_command, " ".join(command[:3]))
 
     def _are_pools_healthy(self) -> bool:
         return {name for name, pool in self._cli.list_pools().items() if pool["state"] == "healthy"} == set(

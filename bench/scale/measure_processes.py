@@ -1,6 +1,6 @@
 """Measure thousands of real server processes on this machine. Exit with 1 if a target is missed.
 
-It runs in a private network namespace, to count loopback traffic, and so needs root. tools/ must be on PYTHONPATH.
+It counts all loopback traffic, so the machine must be otherwise idle. tools/ must be on PYTHONPATH.
 """
 
 import argparse
@@ -15,7 +15,6 @@ from pathlib import Path
 from statistics import mean
 
 from harness.local_cluster import LocalCluster
-from scenario.partitions import enter_network_namespace
 
 BASE_PORT = 7100
 RACK_SIZE = 400
@@ -96,7 +95,6 @@ def main() -> int:
     if arguments.servers < 1000:
         parser.error(f"--servers {arguments.servers} is below 1000")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    enter_network_namespace()
     with tempfile.TemporaryDirectory(prefix="scale-") as directory:
         cluster = LocalCluster(arguments.binary, Path(directory), BASE_PORT, arguments.servers)
         try:

@@ -25,6 +25,8 @@ class Impact:
     gateways: Sequence[Gateway] = ()
     # False if the remaining servers may be unreachable or recovering too, so that only safety is promised.
     is_exact: bool = True
+    # False if a standby may be in the course of replacement, and so have no vote.
+    do_standbys_vote: bool = True
 
 
 Fault = AbstractContextManager[Impact]
@@ -137,8 +139,8 @@ class Faults:
         server = self._random.choice([server for server in self._servers if server.rack_index != manager.rack_index])
         with self._apply_actions([server], self._actions.drain, self._cancel_drain):
             self._sleep_up_to(1)
-            with self._fail_servers([manager]) as impact:
-                yield impact
+            with self._fail_servers([manager]):
+                yield Impact([manager], do_standbys_vote=False)
 
     @contextmanager
     def fail_server_during_copy_count_change(self) -> Iterator[Impact]:

@@ -77,7 +77,8 @@ class RecordedVolume:
         has_enough_racks = len(usable_racks) >= self._copy_count
         start_time = time.monotonic_ns()
         self._track_overlap(impact)
-        if impact.is_exact and len(failed_racks) <= self._copy_count // 2:
+        voter_count = self._copy_count + (self._copy_count % 2 == 0 and impact.do_standbys_vote)
+        if impact.is_exact and 2 * len(failed_racks) < voter_count:
             self._probe_gateways(impact, expects_writes=has_enough_racks)
         if usable_racks and not has_enough_racks:
             self._wait_until_degraded(impact)

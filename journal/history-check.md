@@ -1,0 +1,51 @@
+# Checking recorded histories
+
+## Problem
+
+The simulator runs neither the Linux runtime nor a stock NBD client, and its authors know the protocol. A second check
+had to use only what a tenant and an operator can see. All figures here are measured on real processes, on a 32-core host
+whose load average was 40 to 150.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Checker | Debian packages neither Porcupine nor Knossos. | The simulator's, after tests on 12 pairs of a good and a bad history, and on stale values planted in a real recording |
+| Failed writes | Plain linearizability lets them take effect at any later time, which a file system cannot tolerate. | They must take effect before their error, or never. |
+| Availability | A latency bound confuses host stalls with faults. | A fault lasts until probes of every shard have succeeded or returned an error. |
+| Partitions | The scenario runner filters by port, so it cannot put a gateway on the minority side. | One network namespace per process |
+
+## Can it fail?
+
+Six of the simulator's planted bugs were enabled in a real binary, each for one or two runs of under a minute.
+
+| Planted bug | Result |
+|---|---|
+| `acknowledge_on_majority`, `no_seal`, `no_restart_merge` | Found in the first run |
+| `single_reply_read` | Missed by kills, pauses and one-way partitions. Found by a run with the new fault `cut_gateways_from_rack` and with random links cut. |
+| `unconditional_renewal`, `no_restamp_on_read` | Missed in both runs, also with eight forced takeovers |
+
+## Findings
+
+**A failed write appeared 7 s after its connection closed,** and after a read had returned the older contents. Its only
+holder had missed the takeover, and another rack then failed. This is the trade-off at the end of
+[data-path.md](data-path.md), so it needs no rare timing: two consecutive rack partitions and a gateway crash suffice. The
+check now allows it during overlapping faults only, and never after a later acknowledged write to the block.
+
+**A healthy two-copy pool lost its reads to one rack failure,** 3 to 4 s after another rack had returned, because its
+standby did not vote from that rack yet. That takes about 7 s. The pool now warns meanwhile, and the check waits for the
+warning to end. In one run with a drain, a single server failure likewise made a two-copy pool unreadable, most
+likely while its standbys were being replaced. One of two copies is no majority, so during a drain the check requires
+availability only from three copies on. Closing the gap needs a joint quorum of the old and the new standby.
+
+**One server stayed silent for 120 s after SIGCONT,** once, with nothing in its log. Its pools repaired around it, and the
+histories were linearizable. The check did not yet record exit codes, so it is unknown whether the process had exited.
+The cause is unknown. It did not recur in 361 further pauses during changes of the copy count.
+
+## Wrong expectations
+
+| The check expected | Why that was wrong |
+|---|---|
+| A probe's connection stays open. | A takeover closes it if two gateways write one block. Probes now resend, but never after `EIO`. |
+| A pool is degraded when five of seven racks are cut off. | The five stayed a healthy cluster, and the command line reached them. Each rack is now isolated by itself. |
+| Writes continue on three racks when one server fails. | The other server of its rack was draining. The fault now drains a server in another rack. |

@@ -11,6 +11,8 @@ namespace fedpool::store {
 namespace {
 
 constexpr uint64_t kReadAheadPages = 256;
+// Keeps positions far from overflow.
+constexpr uint64_t kMaxPageNumber = uint64_t{1} << 50;
 
 class JournalReplay {
  public:
@@ -26,6 +28,10 @@ class JournalReplay {
         applied_position_(superblock.checkpoint.start_position) {}
 
   Task<Result<JournalEnd>> run() {
+    const uint64_t page_number = std::max(superblock_.first_page_number, applied_position_ / kPagePayloadBytes);
+    if (page_number > kMaxPageNumber) {
+      co_return absl::DataLossError(fmt::format("the superblock is corrupt: it names page_number={}", page_number));
+    }
     FEDPOOL_CO_RETURN_IF_ERROR(co_await find_tails());
     FEDPOOL_CO_RETURN_IF_ERROR(co_await apply_pages());
     if (applied_position_ < durable_position_) {

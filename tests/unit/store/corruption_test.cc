@@ -37,6 +37,14 @@ TEST_F(StoreCorruptionTest, RefusesUnknownFormatVersion) {
   expect_refusal(StatusCode::kFailedPrecondition, "format_version=99");
 }
 
+TEST_F(StoreCorruptionTest, RefusesPageNumberWhosePositionOverflows) {
+  ASSERT_OK(open());
+  Superblock superblock = get_superblock();
+  superblock.first_page_number = uint64_t{1} << 60;
+  ASSERT_OK(simulation.run_task(write_superblock(device, superblock)));
+  expect_refusal(StatusCode::kDataLoss, "page_number");
+}
+
 TEST_F(StoreCorruptionTest, RefusesResizedDevice) {
   ASSERT_OK(open());
   device.get_options().size_bytes *= 2;

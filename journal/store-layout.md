@@ -78,3 +78,13 @@ The target of 1.15 at 85% holds with batching (0.86 skewed, 1.15 uniform) and is
 1.74). We found no layout with 4 KiB alignment and 97% capacity that could meet it for uniform single writes. A device
 whose free space is already fragmented stays in layout 3 until much data leaves it; a background defragmenter would
 cure that.
+
+## Index and CPU (measured)
+
+A B-tree entry per extent would take about 34 bytes (estimate), so the index is a B-tree of sorted arrays with 16-byte
+entries and a per-array epoch table. At 20 GiB the profile was cache misses: 22% in the binary search of an array and
+17% in fetching checksums for checkpoints. Two passes of independent loads and a separate fetch loop together took an
+overwrite from 4.9 (4.4-4.9) to 3.4 (3.2-3.5) µs; the interval also added write-back, which this load does not use.
+
+Writes of 1 MiB reached 52% of the bare device with four commits in flight and one copy to align the data. The limit
+for large writes is now eight. Three alternating runs on a loaded host were too noisy to show a difference.

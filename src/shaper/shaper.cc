@@ -19,7 +19,7 @@ enum Tier : size_t { kGranted, kAboveGrant, kRepair, kBestEffort, kTierCount };
 constexpr Duration kDeviceQueueTime = 2ms;
 constexpr Duration kMaxTenantRequestTime = 3ms;
 constexpr Duration kMaxBackgroundRequestTime = 6ms;
-constexpr int kBackgroundRequestsPerP99 = 5;
+constexpr int kBackgroundRequestsPerP99 = 4;
 // On a busy device a write waits for others, because the store commits concurrent writes in one device operation.
 constexpr double kMinBatchingUtilization = 0.45;
 constexpr double kFullBatchingUtilization = 0.75;
@@ -38,6 +38,8 @@ constexpr double kBackgroundFloor = 0.02;
 // A background request claims the floor after this wait.
 constexpr Duration kStarvationTime = 100ms;
 constexpr Duration kSpeedProbeInterval = 20s;
+// Operations that take about their declared time show that the device is not faster.
+constexpr double kMaxProbeSlowdown = 0.75;
 constexpr size_t kMaxQueuedRequests = 4096;
 constexpr uint64_t kMaxQueuedBytes = 64 * kMiB;
 constexpr Duration kDefaultP99 = 100ms;
@@ -152,7 +154,8 @@ class DeadlineShaper final : public Shaper {
   [[nodiscard]] uint64_t get_max_request_bytes(IoClass io_class) const override {
     const Duration limit = io_class == IoClass::kWithinBudget
                                ? kMaxTenantRequestTime
-                               : std::min(kMaxBackgroundRequestTime, lowest_p99_ / kBackgroundRequestsPerP99);
+                               : std::clamp<Duration>((lowest_p99_ - 2 * kDeviceQueueTime) / kBackgroundRequestsPerP99,
+                                                      0s, kMaxBackgroundRequestTime);
     const uint64_t unit_count = limit / std::max<Duration>(1us, profile_.get_service_time(kIoUnitBytes));
     return std::clamp(unit_count * kIoUnitBytes, kIoUnitBytes, kMiB);
   }
@@ -251,7 +254,7 @@ class DeadlineShaper final : public Shaper {
     if (idle_time > now && now >= probe_end_time_ + kSpeedProbeInterval) {
       probe_end_time_ = now + 2 * MeteredDevice::kMeasurementPeriod;
     }
-    return now < probe_end_time_ ? now : idle_time;
+    return now < probe_end_time_ && meter_.get_recent_slowdown() < kMaxProbeSlowdown ? now : idle_time;
   }
 
   [[nodiscard]] bool is_starved(Tier tier, TimePoint now) const {

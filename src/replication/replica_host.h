@@ -37,7 +37,8 @@ class ReplicaHost {
   virtual void apply_config(const proto::ShardConfig& config) = 0;
   // Deletes, and refuses I/O to, each volume below `next_volume_id` that is not in `volume_ids`.
   virtual void set_volumes(PoolId pool_id, std::vector<VolumeId> volume_ids, VolumeId next_volume_id) = 0;
-  // Limits the data of all standbys together to the capacity that is not granted to replicas.
+  // Limits the data of all standbys together to the capacity that is not granted to replicas. They may exceed it
+  // by a bounded amount while much of the store is empty.
   virtual void set_standby_capacity(uint64_t capacity_bytes) = 0;
 
   [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(GrantId grant_id) const = 0;

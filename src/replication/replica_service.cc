@@ -11,6 +11,10 @@ namespace fedpool::replication {
 namespace {
 
 constexpr Duration kStandbyCheckInterval = 2s;
+// A repair takes the ungranted capacity just when the standbys need it. While much of the store is empty, they may
+// use a multiple of it, up to a tenth of the store.
+constexpr uint64_t kMaxBorrowingFillPercent = 70;
+constexpr uint64_t kBorrowingFactor = 5;
 constexpr Duration kScrubPassInterval = 10s;
 
 template <typename Request>
@@ -144,7 +148,12 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     for (const auto& [grant_id, entry] : entries_) {
       if (entry.member->is_standby()) used_bytes += context_.store.get_used_bytes(grant_id);
     }
-    return static_cast<double>(used_bytes + 1) / (static_cast<double>(standby_capacity_bytes_) + 1);
+    const uint64_t store_bytes = context_.store.get_capacity_bytes();
+    const bool may_borrow = context_.store.get_used_bytes() < store_bytes / 100 * kMaxBorrowingFillPercent;
+    const uint64_t limit_bytes =
+        std::max(standby_capacity_bytes_,
+                 may_borrow ? std::min(store_bytes / 10, kBorrowingFactor * standby_capacity_bytes_) : 0);
+    return static_cast<double>(used_bytes + 1) / (static_cast<double>(limit_bytes) + 1);
   }
 
   Task<> check_standbys() {

@@ -36,10 +36,10 @@ Task<> Lifecycle::start_managing() {
   while (context_.needs_recovery()) co_await recover_state();
   if (is_in_phase(PoolHeader::CREATING)) {
     co_await run_with_timeout(context_.server.runtime, kVoterTimeout, context_.group.wait_for_voters());
-    Status status = co_await register_pool();
+    Status status = co_await claim_name();
     for (int count = 1; count < kMaxRegistrationAttemptCount && absl::IsUnavailable(status); ++count) {
       co_await sleep_for(context_.server.runtime, kRetryDelay);
-      status = co_await register_pool();
+      status = co_await claim_name();
     }
     if (!status.ok()) co_await finish_creation(status);
   }
@@ -129,6 +129,23 @@ Task<Status> Lifecycle::register_pool() {
   return context_.server.directory.register_pool(make_pool_ref(), context_.log.get_stamp().term());
 }
 
+// A paused server may start a creation after a retry has succeeded elsewhere and that pool has been deleted again.
+Task<Status> Lifecycle::claim_name() {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await register_pool());
+  const PoolId request_id{context_.state.get_header().create_request_id()};
+  const Status status = (co_await context_.server.directory.find_pool_by_id(request_id)).status();
+  co_return absl::IsFailedPrecondition(status) ? absl::OkStatus() : status;
+}
+
+// Leaves the tombstone that claim_name() looks for before it frees the name. A failed creation may be retried.
+Task<Status> Lifecycle::free_name() {
+  const PoolHeader& header = context_.state.get_header();
+  if (header.failure_code() == 0 && header.create_request_id() != 0) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.server.directory.unregister_pool(PoolId{header.create_request_id()}));
+  }
+  co_return co_await context_.server.directory.unregister_pool(context_.state.get_pool_id());
+}
+
 // Registers again after a change of the directory's voters too, because a rebuilt directory may have lost the entry.
 Task<> Lifecycle::maintain_registration() {
   Runtime& runtime = context_.server.runtime;
@@ -157,7 +174,7 @@ Task<> Lifecycle::maintain_registration() {
 Task<> Lifecycle::finish_deletion() {
   Runtime& runtime = context_.server.runtime;
   const TimePoint deadline = context_.get_time() + kReleaseTimeout;
-  while (!(co_await context_.server.directory.unregister_pool(context_.state.get_pool_id())).ok()) {
+  while (!(co_await free_name()).ok()) {
     co_await sleep_for(runtime, runtime.get_random().add_jitter(kRetryDelay));
   }
   // Any other member releases its grants when the directory tells it that the pool is deleted.

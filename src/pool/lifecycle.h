@@ -33,6 +33,8 @@ class Lifecycle {
   Task<> finish_creation(Status outcome);
   Task<> commit_until_applied(PoolLog::CommandFactory make_command);
   Task<Status> register_pool();
+  Task<Status> claim_name();
+  Task<Status> free_name();
   Task<> maintain_registration();
   Task<> finish_deletion();
   [[nodiscard]] bool is_in_phase(proto::PoolHeader::Phase phase) const { return context_.state.get_phase() == phase; }

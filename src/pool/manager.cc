@@ -194,6 +194,8 @@ TimePoint Manager::get_next_check_time() const {
   }
   for (const auto& [server_id, member] : observations.members) {
     for (const auto& [grant_id, rejection] : member.rejections) add_deadline(rejection.retry_time);
+    // Gossip reports the rack of a returned server a little later, and standbys may then move back to it.
+    if (now < member.return_time + kIdleCheckInterval) add_deadline(now + kFleetCheckInterval);
     // Notices the end of any grace period within a twentieth of its length.
     if (member.is_silent())
       add_deadline(now + std::max(kMinSilenceCheckInterval, (now - member.peer.silent_since) / 20));

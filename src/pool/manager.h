@@ -43,6 +43,8 @@ class Manager {
   }
 
  private:
+  static constexpr Duration kFleetCheckInterval = 1s;
+
   Task<> run_reconciler();
   void refresh_observations();
   void start_steps(Steps steps, const std::vector<uint32_t>& reconfigured_shards);
@@ -62,7 +64,7 @@ class Manager {
   TrafficMonitor traffic_;
   TimePoint inherited_miss_end_time_ = TimePoint::min();
   bool has_unpolled_writes_ = false;
-  Throttle fleet_check_throttle_{1s};
+  Throttle fleet_check_throttle_{kFleetCheckInterval};
   uint32_t up_server_count_ = 0;
   std::vector<ServerId> preferred_voter_ids_;
   std::map<ServerId, MemberSession> sessions_;

@@ -116,6 +116,25 @@ TEST(DeposedManager, DoesNotDisownTheGrantsOfItsSuccessor) {
               has_error(absl::StatusCode::kUnavailable));
 }
 
+TEST(DelayedCreation, DoesNotBringBackADeletedPool) {
+  LoadedCluster cluster;
+  TaskScope client;
+  client.spawn(
+      [&]() -> Task<> { EXPECT_OK(co_await cluster.get_admin().create_pool("db", PoolOptions().to_target())); });
+  const auto is_creator = [](const SimulatedServer& server) {
+    return !server.get_instance()->list_managed_pools().empty();
+  };
+  ASSERT_TRUE(cluster.wait_until([&] { return std::ranges::any_of(cluster.get_servers(), is_creator); }, 1s, 0s));
+  SimulatedServer& creator = *std::ranges::find_if(cluster.get_servers(), is_creator);
+  creator.pause();
+  ASSERT_TRUE(cluster.wait_until([&] { return client.is_empty(); }, 2min));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
+  creator.resume();
+  cluster.advance_time(30s);
+  EXPECT_TRUE(cluster.run_task(cluster.get_admin().list_pools())->empty());
+  EXPECT_OK(cluster.wait_until_settled());
+}
+
 // The parameter selects after which callback of the pool's manager the fault occurs.
 class InterruptedLifecycle : public testing::TestWithParam<std::tuple<Fault, int>> {
  protected:

@@ -1,0 +1,70 @@
+# The pool manager
+
+## Problem
+
+A manager can be killed or paused between any two steps of a move, and its successor must continue without leaking a
+grant or copying data twice. Hundreds of managers act at once after a rack failure.
+
+## Structure
+
+| Option | Assessment |
+|---|---|
+| One coroutine per move, with a resume path per step | On paper only. A second failure during a move needs a path from every step to every other. |
+| **A level-triggered pure function** from committed state and member reports to steps | Chosen. A successor runs the same code as its predecessor. |
+
+The log holds intents and configs, but not whether an award succeeded: a grant counts as held if the member's present
+incarnation reports it. One rule then covers a lost reply, a successor, and a ledger restored from an old disk.
+
+A second failure during a move replaces the move within one commit and keeps the new replicas' grants, so their data
+stays. When a silent replica returns, no cost estimate decides on cancelling: both replicas synchronize, and the first to
+finish stays.
+
+## The storm after a rack failure
+
+80% sold, with empty servers arriving during the grace period.
+
+| Run | Managers bidding | Decision to grant, worst | Rejected awards per replica | Unused grants | Moved per lost byte |
+|---|---|---|---|---|---|
+| Limit | at least 600 | 2 s | 0.2 | 1% | 1.1 |
+| Simulated, 540 servers, rack killed | 653 | 0.46 s | 0.001 | 0 | 1.00 |
+| Simulated, 540 servers, rack silent | 653 | 1.56 s | 0.022 | 0 | 1.00 |
+| Measured, 240 processes, rack silent; 32 cores at a load average of 150 | 711 | 3.26 s | 0.12 | 0 | 0.99 |
+
+The simulated runs are `fedpool_storm --fault kill` and `--fault pause`; no replica moved twice in them. They predate a
+change to the auction: each of its rounds then waited 400 ms for the silent rack, which gossip still listed. The measured
+runs are `tests/scenarios/bidding_storm.json`.
+
+At 90% sold, with one of 32 servers lost (measured), the copies came back but one to three pools stayed short of IOPS. Half
+of the servers had about 4 MiB and 118 IOPS to spare and the others 22 MiB and 20 IOPS, while a replica needed 4.9 MiB and
+23 IOPS, so no eviction fitted either. Replicas of 1.25% instead of 2% of a server did not help. Letting repairs draw on
+the IOPS reserve did: all pools were healthy after 8 s.
+
+## What members store
+
+A gateway must be able to attach with no manager, so members keep the layout. A whole layout on every member means 280 KB
+for 1,000 shards, and a durable write on 60 or more servers for each config change (estimated). Instead a member stores the
+volumes, the list of servers and only its own shards' configs, and merges the others' parts when a gateway asks. That
+takes up to 0.4 s if some are silent, and happens only without a leader. The same merge recovers a group that was rebuilt
+from a minority or lost all its voters.
+
+## Rebalancing
+
+The arriving server asks the loaded ones, instead of the loaded ones looking for room. So the destination sets the pace,
+thousands of servers cannot converge on one, and a flapping server can put itself on probation.
+
+The first version took every newly formatted server for an arrival. The founding servers of `steady.json` then made 50 to
+60 moves (measured). A server now counts as an arrival only if the fleet had grants when it first heard from it. Rebalancing
+during a repair raised the bytes moved per lost byte to 1.34 (measured), so it now waits a minute while servers are down.
+
+## Mistakes
+
+- **Unbounded state.** A target far beyond the fleet filled a 256 KiB metadata map with shard records, after which not even
+  a deletion could commit (simulated). The shard count is now limited by the size of that map.
+- **A fixed 24 shards per command.** With passes spaced by pool size, changing every shard took quadratic time, and a
+  150 TB pool missed the 20 s limit for its creation. With an eighth of the shards per command it takes 5 s (simulated).
+- **A 20 s startup grace period on every new process** delayed the first repair of a new cluster. It is meant for a power
+  loss, and now applies only after a restart on an existing disk.
+- **A delayed creation brought back a deleted pool.** A paused server resumed a request whose retry had succeeded elsewhere.
+  A deletion now leaves a tombstone for the creating request in the directory.
+- **A new manager forgot a missed p99** and reported the pool healthy. The transition is now committed.
+- **Time left** was computed with the time of the last reconciler pass, and was off by 3.8 s in a 4 s move (simulated).

@@ -34,9 +34,10 @@ check now allows it during overlapping faults only, and never after a later ackn
 
 **A healthy two-copy pool lost its reads to one rack failure,** 3 to 4 s after another rack had returned, because its
 standby did not vote from that rack yet. That takes about 7 s. The pool now warns meanwhile, and the check waits for the
-warning to end. In one run with a drain, a single server failure likewise made a two-copy pool unreadable, most
-likely while its standbys were being replaced. One of two copies is no majority, so during a drain the check requires
-availability only from three copies on. Closing the gap needs a joint quorum of the old and the new standby.
+warning to end. In one run with a drain, a single server failure likewise made a two-copy pool unreadable: the
+server had received a replica 0.2 s earlier, so the standby was probably being replaced. One of two copies is no majority,
+so during a drain the check requires availability only from three copies on. A joint quorum of the old and the new
+standby might close the gap; it was not tried.
 
 **One server stayed silent for 120 s after SIGCONT,** once, with nothing in its log. Its pools repaired around it, and the
 histories were linearizable. The check did not yet record exit codes, so it is unknown whether the process had exited.

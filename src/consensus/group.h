@@ -57,6 +57,8 @@ class Group {
   // How often the group was rebuilt from a minority. Each rebuild may have lost the latest committed commands, and
   // raises the term by at least 2^20.
   [[nodiscard]] virtual uint64_t get_rebuild_count() const = 0;
+  // On the leader: the least free metadata space among the responsive voters, as last reported.
+  [[nodiscard]] virtual uint64_t get_free_bytes() const = 0;
 
   // The following tasks fail with kUnavailable if this server is not the leader or stops being it. The outcome is then
   // unknown.

@@ -150,14 +150,16 @@ class Host final : public GroupHost, private ReplicaOwner {
     request.set_group_id(to_number(replica.get_id()));
     request.set_group_kind(to_number(replica.get_kind()));
     *request.mutable_message() = std::move(message.message);
-    tasks_.spawn(await_delivery(replica.get_id(),
+    tasks_.spawn(await_delivery(replica.get_id(), get_server_id(message.recipient),
                                 context_.endpoint.call(message.recipient.address(), request, kDeliveryTimeout)));
   }
 
-  Task<> await_delivery(GroupId group_id, Task<Result<DeliverRequest::Response>> call) {
+  Task<> await_delivery(GroupId group_id, ServerId recipient_id, Task<Result<DeliverRequest::Response>> call) {
     const auto response = co_await call;
     GroupReplica* replica = find_replica(group_id);
-    if (response.ok() && response->is_destroyed() && replica != nullptr) replica->handle_destruction();
+    if (!response.ok() || replica == nullptr) co_return;
+    if (response->has_free_metadata_bytes()) replica->record_free_bytes(recipient_id, response->free_metadata_bytes());
+    if (response->is_destroyed()) replica->handle_destruction();
   }
 
   Task<Result<DeliverRequest::Response>> handle_delivery(DeliverRequest request) {
@@ -175,6 +177,7 @@ class Host final : public GroupHost, private ReplicaOwner {
     const proto::RaftMessage& message = request.message();
     if (GroupReplica* replica = find_replica(group_id)) {
       replica->handle_message(message);
+      response.set_free_metadata_bytes(replica->get_local_free_bytes());
     } else if (!response.is_destroyed() && (message.has_append() || message.has_vote() || message.has_probe())) {
       // This server may also be a voter whose disk is older than the group.
       start_replica(group_id, kind).handle_message(message);

@@ -15,11 +15,6 @@ constexpr uint64_t kEntryOverheadBytes = 64;
 // A command up to this size may use the last of the metadata space, because it may be the one that frees space.
 constexpr uint64_t kMaxSmallCommandBytes = 2 * kKiB;
 
-uint64_t get_free_bytes(const store::MetadataStore& metadata) {
-  return metadata.get_metadata_capacity_bytes() -
-         std::min(metadata.get_metadata_capacity_bytes(), metadata.get_metadata_used_bytes());
-}
-
 Status make_not_leader_error() { return absl::UnavailableError("this server is not the leader of the group"); }
 
 }  // namespace
@@ -67,6 +62,29 @@ void GroupReplica::handle_destruction() {
   iteration_timer_.post();
 }
 
+void GroupReplica::record_free_bytes(ServerId server_id, uint64_t free_bytes) {
+  free_bytes_by_voter_[server_id] = free_bytes;
+  std::erase_if(free_bytes_by_voter_,
+                [&](const auto& entry) { return !is_voter(node_.get_log().get_config(), entry.first); });
+}
+
+uint64_t GroupReplica::get_local_free_bytes() const {
+  const auto get_remainder = [](uint64_t limit, uint64_t used) { return limit - std::min(limit, used); };
+  const store::MetadataStore& metadata = context_.metadata;
+  // The next compaction writes the whole snapshot and deletes the entries in one commit.
+  const uint64_t compaction_bytes = node_.get_log().get_snapshot().state().size() + 2 * applied_bytes_;
+  return std::min(get_remainder(metadata.get_metadata_capacity_bytes(), metadata.get_metadata_used_bytes()),
+                  get_remainder(metadata.get_max_commit_bytes(), compaction_bytes));
+}
+
+uint64_t GroupReplica::get_free_bytes() const {
+  uint64_t free_bytes = get_local_free_bytes();
+  for (const auto& [server_id, voter_bytes] : free_bytes_by_voter_) {
+    if (peers_.is_responsive(server_id)) free_bytes = std::min(free_bytes, voter_bytes);
+  }
+  return free_bytes;
+}
+
 bool GroupReplica::transfer_leadership() {
   iteration_timer_.post();
   return !node_.is_leader() || get_voters().size() == 1 || node_.transfer_leadership();
@@ -99,7 +117,7 @@ bool GroupReplica::is_active(const LeadershipPtr& leadership) {
 
 Task<Result<std::string>> GroupReplica::propose_entry(LeadershipPtr leadership, proto::RaftEntry entry) {
   if (!is_active(leadership)) co_return make_not_leader_error();
-  const uint64_t free_bytes = get_free_bytes(leadership->replica->context_.metadata);
+  const uint64_t free_bytes = leadership->replica->get_local_free_bytes();
   if (entry.command().size() > std::max(kMaxSmallCommandBytes, free_bytes / 2)) {
     co_return absl::ResourceExhaustedError(
         fmt::format("a command of {} bytes exceeds half of the {} bytes of free metadata space", entry.command().size(),
@@ -228,7 +246,7 @@ void GroupReplica::apply_committed_entries() {
 
 void GroupReplica::maybe_compact_log() {
   const uint64_t snapshot_bytes = node_.get_log().get_snapshot().state().size();
-  const uint64_t free_bytes = get_free_bytes(context_.metadata);
+  const uint64_t free_bytes = get_local_free_bytes();
   if (applied_bytes_ <= std::max(kMinCompactionBytes, std::min(snapshot_bytes, free_bytes / 2) / 2)) return;
   node_.compact_log(applied_index_, state_machine_->save_snapshot());
   applied_bytes_ = 0;

@@ -47,10 +47,13 @@ class GroupReplica final : public Group {
   void handle_message(const proto::RaftMessage& message);
   // Another server has reported that the end of the group is committed.
   void handle_destruction();
+  void record_free_bytes(ServerId server_id, uint64_t free_bytes);
   // Returns false if this server still leads although another voter could.
   bool transfer_leadership();
 
   [[nodiscard]] bool has_state_machine() const { return state_machine_ != nullptr; }
+  // Returns by how much the state of this replica can grow.
+  [[nodiscard]] uint64_t get_local_free_bytes() const;
   [[nodiscard]] GroupKind get_kind() const { return kind_; }
   [[nodiscard]] const RaftStorage& get_storage() const { return storage_; }
   [[nodiscard]] const RaftNode& get_node() const { return node_; }
@@ -63,6 +66,8 @@ class GroupReplica final : public Group {
   [[nodiscard]] std::optional<proto::ServerRef> get_leader() const override { return node_.get_leader(); }
   [[nodiscard]] std::vector<proto::ServerRef> get_voters() const override;
   [[nodiscard]] uint64_t get_rebuild_count() const override { return node_.get_log().get_config().rebuild_count(); }
+
+  [[nodiscard]] uint64_t get_free_bytes() const override;
 
   Task<Result<std::string>> propose_command(std::string command) override;
   Task<Status> confirm_leadership() override { return await_confirmation(leadership_); }
@@ -110,6 +115,7 @@ class GroupReplica final : public Group {
   uint64_t applied_index_ = 0;
   uint64_t applied_bytes_ = 0;  // Since the latest snapshot.
   std::string notified_config_;
+  std::map<ServerId, uint64_t> free_bytes_by_voter_;
   std::optional<ReplicaOwner::StopReason> stop_reason_;
   LeadershipPtr leadership_;
   std::optional<VoterMaintainer> maintainer_;  // Present together with leadership_.

@@ -36,7 +36,8 @@ class DirectoryClient {
   Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id);
 
   // Claims the name, or updates the voters unless a higher `revision` is registered. Fails with kAlreadyExists if
-  // another pool has the name, and with kNotFound if this pool_id was unregistered.
+  // another pool has the name, with kNotFound if this pool_id was unregistered, and with kResourceExhausted if the
+  // directory is full.
   Task<Status> register_pool(proto::PoolRef pool, uint64_t revision);
   // Frees the name, and refuses later registrations of `pool_id`, even if it was never registered. The latest 16,384
   // identifiers are remembered.

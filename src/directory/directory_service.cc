@@ -14,6 +14,8 @@ constexpr Duration kReservationDuration = 6s;
 // Much shorter, so that the directory exists before the reservations of the other servers end.
 constexpr Duration kMaxCreationDelay = 2s;
 constexpr size_t kReservedPeerCount = 8;
+// Leaves room for deletions and for the voters' other metadata.
+constexpr uint64_t kReservedMetadataBytes = 64 * kKiB;
 
 class DirectoryReplica final : public consensus::StateMachine {
  public:
@@ -115,6 +117,11 @@ class Service final : public DirectoryService {
       FEDPOOL_CO_RETURN_IF_ERROR(state.status());
       co_return (*state)->is_redundant(command) ? absl::OkStatus()
                                                 : absl::UnavailableError("the directory has changed");
+    }
+    if (command.has_register_pool() && (*group)->get_free_bytes() < kReservedMetadataBytes &&
+        !get_state(**group).has_name(command.register_pool().pool().name())) {
+      co_return absl::ResourceExhaustedError(
+          "the directory is full: a voter is short of metadata space; delete pools, or use larger disks");
     }
     co_return (co_await (*group)->propose_command(command.SerializeAsString())).status();
   }

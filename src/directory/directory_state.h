@@ -21,6 +21,7 @@ class DirectoryState {
   // Whether apply_command() would succeed without a change that matters.
   [[nodiscard]] bool is_redundant(const proto::DirectoryCommand& command) const;
 
+  [[nodiscard]] bool has_name(const std::string& name) const { return registrations_by_name_.contains(name); }
   [[nodiscard]] proto::FindPoolRequest::Response answer_query(const proto::FindPoolRequest& request) const;
   [[nodiscard]] proto::ListDirectoryRequest::Response answer_query(const proto::ListDirectoryRequest& request) const;
   [[nodiscard]] proto::DirectorySnapshot make_snapshot() const;

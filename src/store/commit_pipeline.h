@@ -23,6 +23,7 @@ class CommitPipeline {
 
   // `data` belongs to a WriteRecord, whose runs are still empty. Cancellation does not withdraw the change.
   Task<Status> submit_change(JournalRecord record, Buffer data = {});
+  [[nodiscard]] uint64_t get_max_record_bytes() const { return journal_.get_capacity_bytes(); }
 
   BlockReclaimer& get_reclaimer() { return reclaimer_; }
   const WriteBackCache& get_cache() { return write_back_.get_cache(); }

@@ -33,6 +33,8 @@ class MetadataStore {
 
   [[nodiscard]] virtual uint64_t get_metadata_capacity_bytes() const = 0;
   [[nodiscard]] virtual uint64_t get_metadata_used_bytes() const = 0;
+  // A commit whose encoding is larger fails with kResourceExhausted.
+  [[nodiscard]] virtual uint64_t get_max_commit_bytes() const { return get_metadata_capacity_bytes(); }
 };
 
 }  // namespace fedpool::store

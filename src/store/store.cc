@@ -112,6 +112,7 @@ class DeviceStore final : public Store {
   }
 
   [[nodiscard]] uint64_t get_metadata_capacity_bytes() const override { return geometry_.metadata_capacity_bytes; }
+  [[nodiscard]] uint64_t get_max_commit_bytes() const override { return pipeline_.get_max_record_bytes(); }
   [[nodiscard]] uint64_t get_metadata_used_bytes() const override { return state_.metadata.get_encoded_bytes(); }
 
  private:

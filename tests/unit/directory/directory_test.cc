@@ -122,6 +122,23 @@ TEST_F(DirectoryTest, KeepsPoolsWhileEveryOriginalVoterFailsInTurn) {
   EXPECT_TRUE(std::ranges::is_sorted(names));
 }
 
+TEST_F(DirectoryTest, FullDirectoryRefusesNewPoolsUntilOthersAreDeleted) {
+  const proto::ClusterRecord cluster = run_init();
+  for (TestServer& server : servers) {
+    if (&server != &get_server(cluster.directory_voters(0))) server.metadata.set_capacity_bytes(256 * kKiB);
+  }
+  const auto add_pool = [&](uint64_t pool_id) {
+    return simulation.run_task(register_pool(pool_id, fmt::format("pool-{}", pool_id), {0, 1, 2, 3, 4}));
+  };
+  uint64_t pool_id = 1;
+  while (add_pool(pool_id).ok()) ++pool_id;
+  EXPECT_THAT(add_pool(pool_id), has_error(StatusCode::kResourceExhausted, "directory is full"));
+  for (uint64_t deleted_id = 1; deleted_id < pool_id; ++deleted_id) {
+    ASSERT_OK(simulation.run_task(client.unregister_pool(PoolId{deleted_id})));
+  }
+  EXPECT_OK(add_pool(pool_id));
+}
+
 TEST_F(DirectoryTest, InitRecreatesDirectoryAfterAllVotersAreRemoved) {
   const proto::ClusterRecord cluster = run_init();
   for (const proto::ServerRef& voter : cluster.directory_voters()) get_server(voter).crash_process();

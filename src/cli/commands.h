@@ -17,6 +17,10 @@ CommandGroup make_volume_commands();
 CommandGroup make_credential_commands();
 CommandGroup make_secret_commands();
 
+// Part of the last log line of a `server run` that exits because of `server remove`.
+inline constexpr std::string_view kRemovalExitMessage =
+    "was removed from the cluster; to add it as a new server, erase its --data-dir and any --device";
+
 Command make_server_run_command();
 Command make_gateway_run_command();
 Command make_cluster_up_command();

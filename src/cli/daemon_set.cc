@@ -66,6 +66,7 @@ Status send_signal(const Path& pid_path, int signal_number) {
 }  // namespace
 
 Status DaemonSet::start_daemon(const std::string& name, std::vector<std::string> words) {
+  if (started_names_.contains(name)) return absl::OkStatus();
   FEDPOOL_RETURN_IF_ERROR(make_directory(directory_ / "run"));
   FEDPOOL_RETURN_IF_ERROR(make_directory(directory_ / "logs"));
   const Path pid_path = directory_ / "run" / (name + ".pid");
@@ -75,25 +76,24 @@ Status DaemonSet::start_daemon(const std::string& name, std::vector<std::string>
   }
   const Result<pid_t> process_id = spawn_process(std::move(words), get_log_path(name), file.get());
   if (!process_id.ok()) return process_id.status();
-  started_names_[*process_id] = name;
+  child_names_[*process_id] = name;
+  started_names_.insert(name);
   return dprintf(file.get(), "%d\n", *process_id) > 0 ? absl::OkStatus()
                                                       : absl::ErrnoToStatus(errno, "cannot write " + pid_path.string());
 }
 
-Status DaemonSet::check_started_daemons() {
-  const auto exited = started_names_.extract(waitpid(-1, nullptr, WNOHANG));
-  if (exited.empty()) return absl::OkStatus();
-  const Path log_path = get_log_path(exited.mapped());
-  std::ifstream log(log_path);
-  std::string last_line;
-  for (std::string line; std::getline(log, line);) last_line = line;
-  return absl::InternalError(
-      fmt::format("{} exited; {} ends with:\n{}", exited.mapped(), log_path.string(), last_line));
+std::optional<DaemonSet::Exit> DaemonSet::reap_exited_daemon() {
+  const auto child = child_names_.extract(waitpid(-1, nullptr, WNOHANG));
+  if (child.empty()) return std::nullopt;
+  Exit exit{.name = child.mapped(), .log_path = get_log_path(child.mapped())};
+  std::ifstream log(exit.log_path);
+  for (std::string line; std::getline(log, line);) exit.last_log_line = line;
+  return exit;
 }
 
 void DaemonSet::kill_started_daemons() {
-  for (const auto& [process_id, name] : started_names_) kill(process_id, SIGKILL);
-  for (const auto& [process_id, name] : std::exchange(started_names_, {})) waitpid(process_id, nullptr, 0);
+  for (const auto& [process_id, name] : child_names_) kill(process_id, SIGKILL);
+  for (const auto& [process_id, name] : std::exchange(child_names_, {})) waitpid(process_id, nullptr, 0);
 }
 
 Result<size_t> DaemonSet::stop_all_daemons() {

@@ -16,12 +16,27 @@ constexpr Duration kReadyTimeout = 120s;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kConnectTimeout = 1s;
 
-Task<Status> check_servers_are_listed(Session session, const LocalFleet& fleet) {
+using NameSet = std::set<std::string>;
+
+// Adds the servers that have exited because of `server remove` to `removed_names`. Any other exit is an error.
+Status collect_exits(DaemonSet& daemons, NameSet& removed_names) {
+  while (const std::optional<DaemonSet::Exit> exit = daemons.reap_exited_daemon()) {
+    if (!exit->last_log_line.ends_with(kRemovalExitMessage)) {
+      return absl::InternalError(
+          fmt::format("{} exited; {} ends with:\n{}", exit->name, exit->log_path.string(), exit->last_log_line));
+    }
+    removed_names.insert(exit->name);
+  }
+  return absl::OkStatus();
+}
+
+Task<Status> check_servers_are_listed(Session session, const LocalFleet& fleet, const NameSet& removed_names) {
   const Result<std::vector<proto::ServerRecord>> records = co_await session.admin.list_servers();
   if (!records.ok()) co_return records.status();
   std::set<Address> missing_addresses;
   for (size_t index = 0; index < fleet.get_settings().get_number("--servers"); ++index) {
-    missing_addresses.insert(fleet.get_server_address(index));
+    if (!removed_names.contains(fleet.get_server_name(index)))
+      missing_addresses.insert(fleet.get_server_address(index));
   }
   for (const proto::ServerRecord& record : *records) {
     if (record.liveness() == proto::ServerRecord::ALIVE) missing_addresses.erase(record.server().address());
@@ -32,8 +47,8 @@ Task<Status> check_servers_are_listed(Session session, const LocalFleet& fleet) 
 }
 
 // Returns OK once the fleet is ready, and otherwise what is missing.
-Task<Status> advance_startup(Session session, const LocalFleet& fleet) {
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await check_servers_are_listed(session, fleet));
+Task<Status> advance_startup(Session session, const LocalFleet& fleet, const NameSet& removed_names) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await check_servers_are_listed(session, fleet, removed_names));
   if (!fleet.is_joining()) FEDPOOL_CO_RETURN_IF_ERROR((co_await session.admin.initialize_cluster()).status());
   for (const Address& address :
        {"unix:" + fleet.get_socket_path().string(), fleet.get_settings().get_text("--http-listen")}) {
@@ -44,19 +59,21 @@ Task<Status> advance_startup(Session session, const LocalFleet& fleet) {
   co_return absl::OkStatus();
 }
 
-Task<Status> start_fleet(Session session, const LocalFleet& fleet, DaemonSet& daemons) {
+Task<Status> start_fleet(Session session, const LocalFleet& fleet, DaemonSet& daemons, NameSet& removed_names) {
   // Detects a wrong --join or --secret-file before anything is saved.
   if (fleet.is_new() && fleet.is_joining()) {
     FEDPOOL_CO_RETURN_IF_ERROR((co_await session.admin.list_servers()).status());
   }
   FEDPOOL_CO_RETURN_IF_ERROR(fleet.save_settings());
-  for (const LocalFleet::Process& process : fleet.list_processes()) {
-    FEDPOOL_CO_RETURN_IF_ERROR(daemons.start_daemon(process.name, process.words));
-  }
+  const std::vector<LocalFleet::Process> processes = fleet.list_processes();
   for (const TimePoint deadline = session.runtime.get_time() + kReadyTimeout;;) {
+    // Repeated, because a process that was running at first may have been about to exit.
+    for (const LocalFleet::Process& process : processes) {
+      FEDPOOL_CO_RETURN_IF_ERROR(daemons.start_daemon(process.name, process.words));
+    }
     co_await sleep_for(session.runtime, kPollInterval);
-    const Status status = co_await advance_startup(session, fleet);
-    FEDPOOL_CO_RETURN_IF_ERROR(daemons.check_started_daemons());
+    const Status status = co_await advance_startup(session, fleet, removed_names);
+    FEDPOOL_CO_RETURN_IF_ERROR(collect_exits(daemons, removed_names));
     if (status.ok()) co_return status;
     if (session.runtime.get_time() > deadline) {
       co_return absl::DeadlineExceededError(
@@ -65,10 +82,15 @@ Task<Status> start_fleet(Session session, const LocalFleet& fleet, DaemonSet& da
   }
 }
 
-void print_fleet_summary(const LocalFleet& fleet, const rpc::ClusterSecret& secret) {
+void print_fleet_summary(const LocalFleet& fleet, const rpc::ClusterSecret& secret, const NameSet& removed_names) {
   const Arguments& settings = fleet.get_settings();
-  print_line("{} servers in {} racks {}", settings.get_number("--servers"), settings.get_number("--racks"),
+  print_line("{} servers in {} racks {}", settings.get_number("--servers") - removed_names.size(),
+             settings.get_number("--racks"),
              fleet.is_joining() ? "have joined the cluster at " + settings.get_text("--join") : "are ready");
+  for (const std::string& name : removed_names) {
+    print_line("  Removed      {}; to add it as a new server, erase {}", name,
+               quote_for_shell(fleet.get_directory() / "data" / name));
+  }
   print_line("  Environment  . {}", quote_for_shell(fleet.get_directory() / "env"));
   print_line("  Volumes      nbd+unix:///POOL/VOLUME?socket={}", fleet.get_socket_path().string());
   if (settings.contains("--http-listen")) {
@@ -88,9 +110,10 @@ Status start_local_cluster(const Arguments& arguments) {
   }
   return run_session(fleet->make_client_arguments(), [&](Session session) -> Task<Status> {
     DaemonSet daemons(fleet->get_directory());
-    const Status status = co_await start_fleet(session, *fleet, daemons);
+    NameSet removed_names;
+    const Status status = co_await start_fleet(session, *fleet, daemons, removed_names);
     if (status.ok()) {
-      print_fleet_summary(*fleet, session.secret);
+      print_fleet_summary(*fleet, session.secret, removed_names);
     } else {
       daemons.kill_started_daemons();
     }

@@ -204,6 +204,10 @@ Arguments LocalFleet::make_client_arguments() const {
   return arguments;
 }
 
+std::string LocalFleet::get_server_name(size_t index) const {
+  return fmt::format("{}-{}", settings_.get_text("--name-prefix"), index);
+}
+
 Address LocalFleet::get_server_address(size_t index) const {
   return fmt::format("{}:{}", settings_.get_text("--host"), settings_.get_number("--base-port") + index);
 }
@@ -220,7 +224,7 @@ std::vector<std::string> LocalFleet::make_common_words(const std::string& group_
 
 LocalFleet::Process LocalFleet::make_server(size_t index) const {
   const uint64_t rack_count = settings_.get_number("--racks");
-  const std::string name = fmt::format("{}-{}", settings_.get_text("--name-prefix"), index);
+  const std::string name = get_server_name(index);
   std::vector<std::string> words = make_common_words("server");
   words.insert(words.begin() + 2,
                {"--name", name, "--rack", fmt::format("{}-{}", settings_.get_text("--rack-prefix"), index % rack_count),

@@ -36,6 +36,7 @@ class LocalFleet {
   // Returns --join and --secret-file for commands that address this fleet.
   [[nodiscard]] Arguments make_client_arguments() const;
   [[nodiscard]] std::filesystem::path get_socket_path() const { return directory_ / "nbd.sock"; }
+  [[nodiscard]] std::string get_server_name(size_t index) const;
   [[nodiscard]] Address get_server_address(size_t index) const;
   [[nodiscard]] std::vector<Process> list_processes() const;
 

@@ -71,9 +71,7 @@ Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::
   });
   scope.spawn([&]() -> Task<> {
     co_await wait_until_removed(runtime, **server);
-    request_stop(absl::InvalidArgumentError(fmt::format(
-        "server {} was removed from the cluster; to add it as a new server, erase its --data-dir and any --device",
-        options.name)));
+    request_stop(absl::InvalidArgumentError(fmt::format("server {} {}", options.name, kRemovalExitMessage)));
   });
   while (!exit_status) co_await stop_requested.wait();
   co_return *exit_status;

@@ -1,6 +1,7 @@
 """`cluster up` and `cluster down`."""
 
 import os
+import shutil
 import socket
 import subprocess
 from collections.abc import Callable
@@ -10,6 +11,7 @@ import pytest
 
 from harness.cli import Cli, CommandError
 from harness.local_cluster import LocalCluster, run_local_cluster
+from harness.waiting import wait_until
 
 
 def test_env_file_addresses_the_cluster_from_any_directory_name(
@@ -41,6 +43,25 @@ def test_restart_keeps_identities_and_can_add_servers(start_cluster: Callable[..
     cluster.kill_processes("gateway")
     cluster.start_processes("--servers=5", f"--http-listen=127.0.0.1:{cluster.base_port + 5}")
     assert len(cluster.cli.list_servers()) == 5
+
+
+def test_restart_skips_removed_servers_until_they_are_erased(start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(7, 7)
+    cluster.create_volume("db")
+    # server-0 records its removal before the restart, and server-1 learns of it afterwards.
+    cluster.cli.run("server", "drain", "server-0", "--wait")
+    cluster.kill_processes("server-1")
+    cluster.cli.run("server", "remove", "server-0", "server-1")
+    wait_until(lambda: "erase its" in (cluster.directory / "logs/server-0.log").read_text(), "server-0 to exit")
+    cluster.wait_for_healthy_pool("db", "server-0", "server-1")
+    cluster.stop_processes()
+    cluster.start_processes()
+    cluster.wait_for_healthy_pool("db", "server-0", "server-1")
+
+    shutil.rmtree(cluster.directory / "data/server-0")
+    cluster.start_processes()
+    expected_names = set(cluster.server_names) - {"server-1"}
+    wait_until(lambda: cluster.cli.list_servers().keys() == expected_names, "server-0 to be listed again")
 
 
 def test_join_adds_servers_to_an_existing_cluster(binary: Path, start_cluster: Callable[..., LocalCluster]) -> None:

@@ -22,6 +22,7 @@ constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kLayoutWindowSize = 32;
+constexpr size_t kRemovalWindowSize = 8;
 
 std::string make_identity(const std::string& pool_name, const std::string& label) { return pool_name + "+" + label; }
 
@@ -131,7 +132,21 @@ Task<Result<DrainStatus>> AdminClient::get_drain_status(std::string server_name)
   return call_server(std::move(server_name), proto::GetDrainStatusRequest());
 }
 
-Task<Status> AdminClient::remove_server(std::string server_name) {
+Task<Status> AdminClient::remove_server(std::string server_name) { return remove_servers({std::move(server_name)}); }
+
+Task<Status> AdminClient::remove_servers(std::vector<std::string> server_names) {
+  std::vector<ServerId> server_ids;
+  Status status;
+  co_await run_in_parallel(runtime_, server_names.size(), kRemovalWindowSize, [&](size_t index) -> Task<> {
+    const Result<std::set<ServerId>> identities = co_await find_removable_identities(server_names[index]);
+    status.Update(identities.status());
+    if (identities.ok()) server_ids.insert(server_ids.end(), identities->begin(), identities->end());
+  });
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  co_return co_await fleet_.forget_servers(server_ids);
+}
+
+Task<Result<std::set<ServerId>>> AdminClient::find_removable_identities(std::string server_name) {
   const Result<std::vector<proto::ServerRecord>> identities = co_await fleet_.find_servers_by_name(server_name);
   if (!identities.ok() && !absl::IsNotFound(identities.status())) co_return identities.status();
   // Gossip may lack a running identity that a pool or the directory refers to.
@@ -145,7 +160,7 @@ Task<Status> AdminClient::remove_server(std::string server_name) {
     const auto drain = co_await endpoint_.call(server.address(), proto::GetDrainStatusRequest(), kServerTimeout);
     if (!drain.ok() || !drain->is_drained()) server_ids.erase(ServerId{server.server_id()});
   });
-  if (!server_ids.empty()) co_return co_await fleet_.forget_servers({server_ids.begin(), server_ids.end()});
+  if (!server_ids.empty()) co_return server_ids;
   FEDPOOL_CO_RETURN_IF_ERROR(identities.status());
   co_return absl::FailedPreconditionError(
       fmt::format("server '{0}' is running and not drained: run 'fedpool server drain {0} --wait' first", server_name));

@@ -58,6 +58,8 @@ class AdminClient {
   Task<Result<DrainStatus>> get_drain_status(std::string server_name);
   // Declares that the server and its disk are permanently gone. Refuses a server that is running and not drained.
   Task<Status> remove_server(std::string server_name);
+  // Removes no server if one of them is refused.
+  Task<Status> remove_servers(std::vector<std::string> server_names);
 
   // Returns once the grants are held. Holds nothing on failure: kResourceExhausted names the shortfall, and
   // kAlreadyExists means that the pool exists with another target.
@@ -92,6 +94,8 @@ class AdminClient {
   Task<Result<typename Request::Response>> call_server(std::string server_name, Request request);
   // Returns whether this identity answers at its address.
   Task<bool> probe_server(proto::ServerRef server);
+  // Returns the identities with this name that are drained or do not answer. Fails if there is none.
+  Task<Result<std::set<ServerId>>> find_removable_identities(std::string server_name);
   // Returns the identities with this name that the directory and the pools refer to; gossip may not know them.
   Task<std::vector<proto::ServerRef>> find_referenced_identities(std::string server_name);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);

@@ -25,6 +25,10 @@ Task<Status> drain_servers(Session session) {
   const bool is_draining = !session.arguments.is_enabled("--cancel");
   const bool should_wait = session.arguments.is_enabled("--wait");
   if (should_wait && !is_draining) co_return absl::InvalidArgumentError("--wait and --cancel exclude each other");
+  // A mistyped name must not leave the servers before it changed.
+  for (size_t index = 1; index < names.size(); ++index) {
+    FEDPOOL_CO_RETURN_IF_ERROR((co_await session.admin.get_drain_status(names[index])).status());
+  }
   for (const std::string& name : names) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await session.admin.set_drain(name, is_draining));
     print_line("Server {} is {}", name, is_draining ? "draining" : "no longer draining");
@@ -36,9 +40,9 @@ Task<Status> drain_servers(Session session) {
 }
 
 Task<Status> remove_servers(Session session) {
-  for (const std::string& name : session.arguments.get_items("NAME")) {
-    FEDPOOL_CO_RETURN_IF_ERROR(print_on_success(co_await session.admin.remove_server(name), "Server {} removed", name));
-  }
+  const std::vector<std::string> names = session.arguments.get_items("NAME");
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await session.admin.remove_servers(names));
+  for (const std::string& name : names) print_line("Server {} removed", name);
   co_return absl::OkStatus();
 }
 

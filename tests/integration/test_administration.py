@@ -149,11 +149,15 @@ def test_server_is_removed_only_if_drained_or_stopped(start_cluster: Callable[..
     with pytest.raises(CommandError, match="running and not drained"):
         cluster.cli.run("server", "remove", drained)
     with pytest.raises(CommandError, match="'server-99' does not exist"):
-        cluster.cli.run("server", "remove", "server-99")
+        cluster.cli.run("server", "drain", drained, "server-99")
+    assert cluster.cli.list_servers()[drained]["state"] not in ("draining", "drained")
 
     assert "drained; it can be stopped" in cluster.cli.run("server", "drain", drained, "--wait")
     assert drained not in cluster.cli.get_pool("db")["members"]
     cluster.kill_processes(stopped)
+    with pytest.raises(CommandError, match="'server-99' does not exist"):
+        cluster.cli.run("server", "remove", stopped, "server-99")
+    assert stopped in cluster.cli.list_servers()
     cluster.cli.run("server", "remove", drained, stopped)
     wait_until(lambda: not {drained, stopped} & cluster.cli.list_servers().keys(), "the servers to leave the list")
     cluster.wait_for_healthy_pool("db", drained, stopped)

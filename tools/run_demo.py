@@ -95,7 +95,7 @@ def print_progress(cluster: LocalCluster, elapsed_s: int) -> None:
     pools = {pool["name"]: pool for pool in status["pools"]}
     line = f"{elapsed_s:3} s {status['server_counts']['up']:3} {sum(pool['move_count'] for pool in pools.values()):5}"
     for pool in (pools[demo_pool.name] for demo_pool in POOLS):
-        line += f" | {pool['min_copy_count']:4}/{pool['target']['copies']}"
+        line += f" | {pool['min_copy_count'] if pool['manager'] else '?':>4}/{pool['target']['copies']}"
         line += f" {pool['delivered']['iops']:5} {pool['delivered']['p99_ms']:6.1f} ms"
     print(line)
 

@@ -55,6 +55,10 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   metrics.add_sample("pool_target_iops", "IOPS of the target.", labels, target.iops());
   metrics.add_sample("pool_target_latency_seconds", "p99 latency of the target.", labels, target.p99_us() / 1e6);
   metrics.add_sample("pool_target_copies", "Copies of the target.", labels, target.copies());
+  metrics.add_sample("pool_moves_total", "Completed replica moves.", labels, pool.counters().completed_move_count());
+  metrics.add_sample("pool_moved_bytes_total", "Data copied by replica moves.", labels, pool.counters().moved_bytes());
+  // Only a manager measures the remaining values.
+  if (pool.manager().empty()) return;
   metrics.add_sample("pool_used_bytes", "Stored tenant data, counted once.", labels, pool.used_bytes());
   metrics.add_sample("pool_delivered_iops", "Recent I/O units per second.", labels, pool.delivered_iops());
   metrics.add_sample("pool_delivered_latency_seconds", "Recent p99 latency; 0 without traffic.", labels,
@@ -62,8 +66,6 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   metrics.add_sample("pool_min_copies", "Fewest complete, reachable copies of any shard.", labels,
                      pool.min_copy_count());
   metrics.add_sample("pool_moves_in_progress", "Replica moves in progress.", labels, pool.move_count());
-  metrics.add_sample("pool_moves_total", "Completed replica moves.", labels, pool.counters().completed_move_count());
-  metrics.add_sample("pool_moved_bytes_total", "Data copied by replica moves.", labels, pool.counters().moved_bytes());
 }
 
 void add_server_metrics(MetricSet& metrics, const proto::ServerRecord& record) {

@@ -51,12 +51,25 @@ std::string format_time_left(uint64_t remaining_ms) {
   return remaining_ms == 0 ? "-" : format_microseconds(remaining_ms * 1000);
 }
 
+// Only a manager measures a pool's copies, data and traffic.
+std::string format_measurement(const proto::PoolStatus& pool, const std::string& text) {
+  return pool.manager().empty() ? "?" : text;
+}
+
+std::string format_copy_count(const proto::PoolStatus& pool) {
+  return format_measurement(pool, format_count(pool.min_copy_count()));
+}
+
+std::string format_used_size(const proto::PoolStatus& pool) {
+  return format_measurement(pool, format_size(pool.used_bytes()));
+}
+
 std::string format_delivered_iops(const proto::PoolStatus& pool) {
-  return format_count(std::llround(pool.delivered_iops()));
+  return format_measurement(pool, format_count(std::llround(pool.delivered_iops())));
 }
 
 std::string format_delivered_p99(const proto::PoolStatus& pool) {
-  return pool.delivered_p99_us() == 0 ? "-" : format_microseconds(pool.delivered_p99_us());
+  return format_measurement(pool, pool.delivered_p99_us() == 0 ? "-" : format_microseconds(pool.delivered_p99_us()));
 }
 
 std::string summarize_moves(const std::vector<proto::PoolStatus>& pools) {
@@ -198,11 +211,11 @@ std::string format_text(const proto::PoolStatus& pool) {
 
   const proto::PoolTarget& target = pool.target();
   Table comparison({"", ">TARGET", ">CURRENT"});
-  comparison.add_row({"Capacity", format_size(target.capacity_bytes()), format_size(pool.used_bytes())});
+  comparison.add_row({"Capacity", format_size(target.capacity_bytes()), format_used_size(pool)});
   comparison.add_row({fmt::format("IOPS ({}% writes)", target.write_percent()), format_count(target.iops()),
                       format_delivered_iops(pool)});
   comparison.add_row({"p99 latency", format_microseconds(target.p99_us()), format_delivered_p99(pool)});
-  comparison.add_row({"Copies", format_count(target.copies()), format_count(pool.min_copy_count())});
+  comparison.add_row({"Copies", format_count(target.copies()), format_copy_count(pool)});
   return summary.format_rows() + "\n" + comparison.format_rows() +
          (pool.moves().empty() ? "" : "\n" + format_moves(pool));
 }
@@ -214,7 +227,7 @@ std::string format_text(const std::vector<proto::PoolStatus>& pools) {
   for (const proto::PoolStatus& pool : pools) {
     const proto::PoolTarget& target = pool.target();
     table.add_row({pool.name(), admin::get_state_name(pool.state()),
-                   fmt::format("{}/{}", pool.min_copy_count(), target.copies()), format_size(pool.used_bytes()),
+                   fmt::format("{}/{}", format_copy_count(pool), target.copies()), format_used_size(pool),
                    format_size(target.capacity_bytes()), format_delivered_iops(pool), format_count(target.iops()),
                    format_delivered_p99(pool), format_microseconds(target.p99_us()), format_count(pool.move_count()),
                    pool.manager().empty() ? "-" : pool.manager()});

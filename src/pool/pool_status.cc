@@ -119,7 +119,7 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
   for (const auto& [copy_count, problem] : problems.by_copy_count) {
     add_problem(problem, proto::POOL_STATE_DEGRADED,
                 fmt::format("have {} of {} copies: {}{}", copy_count, status.target().copies(),
-                            problem.describe_servers(), problem.describe_repair()));
+                            problem.describe_servers(), copy_count == 0 ? "" : problem.describe_repair()));
   }
   add_problem(problems.unplaced, proto::POOL_STATE_DEGRADED, "are not placed: " + describe_growth(problems.unplaced));
   add_problem(problems.undersized, proto::POOL_STATE_DEGRADED,

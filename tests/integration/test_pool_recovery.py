@@ -1,6 +1,7 @@
 """Pools lose their quorum, are interrupted while they are created or deleted, or fill the fleet."""
 
 import os
+import re
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -40,6 +41,7 @@ def test_new_gateway_reads_without_manager_pool_quorum_or_directory(start_cluste
             assert connect_volume(uri).pread(MIB, 0) == data
         finally:
             gateway.kill()
+    wait_until(lambda: re.search(r"Copies +3 +\?", cluster.cli.run("pool", "show", "db")), "an unknown copy count")
 
 
 def test_server_remove_recovers_shards_and_groups_without_a_majority(

@@ -307,7 +307,10 @@ components:
         state: {type: string, enum: [healthy, degraded, unavailable]}
         reasons: {$ref: "#/components/schemas/Strings"}
         warnings: {$ref: "#/components/schemas/Strings"}
-        manager: {type: string, nullable: true, description: "Null during an election."}
+        manager:
+          type: string
+          nullable: true
+          description: Null during an election. Then delivered, used_bytes, min_copy_count and move_count are unknown, and 0.
         members: {$ref: "#/components/schemas/Strings"}
         standbys: {$ref: "#/components/schemas/Strings"}
         voters: {$ref: "#/components/schemas/Strings"}

@@ -48,15 +48,17 @@ function createChart(pool, field) {
 function createRows(pool, isSelected) {
   const { target, delivered } = pool;
   const createNote = (text) => createElement("small", "", text);
+  const formatMeasurement = (text) => (pool.manager === null ? "?" : text);
   const cells = [
     [createElement("button", "", pool.name)],
     [createElement("span", `badge ${pool.state}`, pool.state)],
-    [`${pool.min_copy_count} of ${target.copies}`],
-    [formatSize(pool.used_bytes), createNote(`of ${formatSize(target.capacity_bytes)}`)],
+    [`${formatMeasurement(pool.min_copy_count)} of ${target.copies}`],
+    [formatMeasurement(formatSize(pool.used_bytes)), createNote(`of ${formatSize(target.capacity_bytes)}`)],
     [createChart(pool, "iops")],
-    [formatCount(delivered.iops), createNote(`of ${formatCount(target.iops)}`)],
+    [formatMeasurement(formatCount(delivered.iops)), createNote(`of ${formatCount(target.iops)}`)],
     [createChart(pool, "p99_ms")],
-    [delivered.p99_ms ? formatDuration(delivered.p99_ms) : "idle", createNote(`of ${formatDuration(target.p99_ms)}`)],
+    [formatMeasurement(delivered.p99_ms ? formatDuration(delivered.p99_ms) : "idle"),
+      createNote(`of ${formatDuration(target.p99_ms)}`)],
   ];
   const row = createElement("tr", isSelected ? "pool selected" : "pool",
     ...cells.map((children) => createElement("td", "", ...children)));

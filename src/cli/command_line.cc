@@ -75,14 +75,24 @@ Status make_usage_error(const Selection& selection, const std::string& cause) {
                                                 selection.command ? selection.command->name + " " : ""));
 }
 
+// Lists the commands of the selected group, unless one of them is selected.
+std::string describe_command_choices(const Selection& selection) {
+  if (selection.group == nullptr || selection.command != nullptr) return "";
+  std::vector<std::string> names;
+  std::ranges::transform(selection.group->commands, std::back_inserter(names), &Command::name);
+  return fmt::format(": expected one of {}", fmt::join(names, ", "));
+}
+
 Status check_syntax(const Selection& selection) {
   if (!selection.syntax_error.empty()) return make_usage_error(selection, selection.syntax_error);
   if (!selection.unknown_words.empty()) {
     const std::string& word = selection.unknown_words.front();
     const char* cause = selection.command ? "unexpected argument " : "unknown command ";
-    return make_usage_error(selection, (word.starts_with('-') ? "unknown option " : cause) + quote_text(word));
+    if (word.starts_with('-')) return make_usage_error(selection, "unknown option " + quote_text(word));
+    return make_usage_error(selection, cause + quote_text(word) + describe_command_choices(selection));
   }
-  return selection.command ? absl::OkStatus() : make_usage_error(selection, "missing command");
+  if (selection.command != nullptr) return absl::OkStatus();
+  return make_usage_error(selection, "missing command" + describe_command_choices(selection));
 }
 
 void add_environment_settings(const std::vector<Parameter>& parameters, Settings& settings) {

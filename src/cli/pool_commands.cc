@@ -28,8 +28,10 @@ Task<Status> set_pool_target(Session session) {
   const std::string name = session.arguments.get_text("NAME");
   const Result<proto::PoolTarget> target =
       co_await session.admin.set_pool_target(name, get_target_change(session.arguments));
-  if (target.ok()) print_text(fmt::format("Pool {} has the new target: {}", name, format_text(*target)));
-  co_return target.status();
+  if (!target.ok()) co_return target.status();
+  print_text(fmt::format("Pool {} has the new target: {}", name, format_text(*target)));
+  print_line("'fedpool pool show {}' reports whether it is met, and any shortfall.", name);
+  co_return absl::OkStatus();
 }
 
 Task<Status> list_pools(Session session) { co_return session.print_result(co_await session.admin.list_pools()); }

@@ -44,8 +44,8 @@ def test_bash_completion(cli: Cli, words: str, expected: str) -> None:
     ("command", "expected_message"),
     [
         ("", "missing command"),
-        ("pool", "missing command (see 'fedpool pool --help')"),
-        ("pool craete db", "unknown command 'craete'"),
+        ("secret", "missing command: expected one of create, token (see 'fedpool secret --help')"),
+        ("pool craete db", "unknown command 'craete': expected one of create, set,"),
         ("pool list --jsno", "unknown option '--jsno'"),
         ("pool delete db list", "unexpected argument 'list'"),
         ("pool create db --iops 5", "missing --capacity, --p99"),

@@ -20,7 +20,7 @@ from scenario.spec import load_scenario
 REPOSITORY = Path(__file__).parents[2]
 
 
-@pytest.mark.parametrize("path", sorted((REPOSITORY / "tests/scenarios").glob("*.json")), ids=lambda path: path.stem)
+@pytest.mark.parametrize("path", sorted((REPOSITORY / "tests/scenarios").rglob("*.json")), ids=lambda path: path.stem)
 def test_scenario_file_is_valid(path: Path) -> None:
     scenario = load_scenario(path)
     assert scenario.name == path.stem

@@ -41,11 +41,7 @@ bool can_drop_standby(const ShardEditor& editor, const proto::GrantRecord& stand
 bool may_hold_second_copy(const ShardEditor& editor, const proto::GrantRecord& standby) {
   const proto::ShardConfig& config = editor.get_config();
   if (config.replicas_size() != 2 || FEDPOOL_PLANTED_BUG("pool.drop_standby_early")) return false;
-  if (!config.is_standby_voter()) {
-    const replication::ShardQuorum quorum(config);
-    return quorum.get_members()[*quorum.find_member(get_grant_id(standby))]->joined_number() <=
-           config.converged_number();
-  }
+  if (!config.is_standby_voter()) return true;
   // A vote that complete_sync() has restored in this pass is not committed yet.
   const bool is_vote_committed = editor.get_state().get_shards()[editor.get_index()].config().is_standby_voter();
   return is_vote_committed && config.standbys(0).grant_id() == standby.grant().grant_id();

@@ -103,9 +103,7 @@ bool ShardQuorum::is_recovery_quorum(size_t member_index, MemberSet sources) con
   const MemberSet missing = (get_all() & ~sources).reset(member_index);
   if (config_.has_lost_majority()) return missing.none();
   // A standby that has voted since the last convergence may share its writes with only one of two replicas.
-  const MemberSet former_voters = select_members(
-      [&](const proto::ShardMember& member) { return member.joined_number() <= config_.converged_number(); });
-  if (voters_.count() == 2 && (missing & former_voters).any()) return false;
+  if (voters_.count() == 2 && (missing & standbys_).any()) return false;
   if (has_remaining_holder(missing & voters_, voters_.count() / 2 + 1)) return true;
   return !config_.has_dropped_member() && has_remaining_holder(missing & (replicas_ | standbys_), replicas_.count()) &&
          has_remaining_holder(missing & (next_replicas_ | standbys_), next_replicas_.count());

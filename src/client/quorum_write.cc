@@ -47,8 +47,20 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     }
     requests_.reset_members(requests_.get_failed());
   }
+  if (goal == Goal::kReadable && !route_.is_write_quorum(requests_.get_succeeded())) report_missed_quorum();
   ownership_->commit_write(uncommitted_);
   co_return absl::OkStatus();
+}
+
+// No later epoch revisits a settled write, so the members must complete its copies. The replies are not needed.
+void QuorumWrite::report_missed_quorum() {
+  replication::RequestHeader header = ownership_->make_header(replication::FrameType::kProbe);
+  header.flags = replication::RequestHeader::kQuorumMissed;
+  header.blocks = requests_.get_header().blocks;
+  for (const size_t index : MemberIndices(requests_.get_succeeded())) {
+    header.grant_id = route_.get_grant_id(index);
+    replication::send_request(route_.get_channel(index).get_link(), header);
+  }
 }
 
 void QuorumWrite::send_requests(MemberSet late) {

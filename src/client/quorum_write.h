@@ -25,6 +25,7 @@ class QuorumWrite {
   [[nodiscard]] bool may_be_stored() const { return !requests_.is_refused_by_all(); }
 
  private:
+  void report_missed_quorum();
   void send_requests(MemberSet late);
   [[nodiscard]] bool is_write_quorum_delayed(const HedgeTimer& timer) const;
 

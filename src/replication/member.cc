@@ -40,7 +40,7 @@ void Member::apply_config(const proto::ShardConfig& config) {
   quorum_ = std::move(quorum);
   index_ = index;
   if (index && Incarnation{quorum_->get_members()[*index]->incarnation()} != context_.incarnation) index_.reset();
-  status_.needs_sync = false;
+  status_.needs_sync = config.converged_number() < required_converged_number_;
   if (is_active() && !is_standby() && !is_sync_pending(config)) status_.synced_number = config.number();
   released_.notify_all();
   notify_change();
@@ -195,6 +195,11 @@ ReplicaStatus Member::get_status() const {
 
 void Member::request_sync() {
   if (!std::exchange(status_.needs_sync, true)) notify_change();
+}
+
+void Member::mark_quorum_missed() {
+  required_converged_number_ = get_config().number() + 1;
+  request_sync();
 }
 
 void Member::add_copied_bytes(uint64_t byte_count) {

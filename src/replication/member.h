@@ -97,6 +97,8 @@ class Member {
 
   [[nodiscard]] ReplicaStatus get_status() const;
   void request_sync();
+  // Requests syncs until the replicas have converged under a later config than the present one.
+  void mark_quorum_missed();
   void set_remaining_bytes(uint64_t byte_count) { status_.remaining_bytes = byte_count; }
   void add_copied_bytes(uint64_t byte_count);
   // Wakes the waiters of get_change_condition() and calls the status listener.
@@ -121,6 +123,7 @@ class Member {
   bool is_deactivated_ = false;
   uint64_t recovered_number_ = 0;
   uint64_t skipped_number_ = 0;
+  uint64_t required_converged_number_ = 0;
   ReplicaStatus status_;
   std::map<VolumeId, VolumeState> volumes_;
   std::vector<VolumeId> live_volume_ids_;

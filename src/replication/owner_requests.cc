@@ -154,6 +154,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
     if (header.type == FrameType::kWrite) {
       status = co_await serve_write(*member, request);
     } else if (header.type == FrameType::kProbe) {
+      if ((header.flags & RequestHeader::kQuorumMissed) != 0) member->mark_quorum_missed();
       blocks.extents = member->list_extents(header.volume_id, header.blocks);
     } else {
       Result<store::BlockData> data =

@@ -77,6 +77,7 @@ TimePoint VoterMaintainer::advance_time(TimePoint now) {
 // Returns an empty list if no set of voters would have a healthy majority.
 ServerList VoterMaintainer::choose_voters(TimePoint now) {
   std::erase_if(excluded_until_, [&](const auto& entry) { return entry.second <= now; });
+  if (list_voters(node_.get_log().get_config()).size() < kMinFaultTolerantVoterCount) excluded_until_.clear();
   ServerList failed_voters;
   ServerList candidates = list_retained_voters(now, failed_voters);
   for (const proto::ServerRef& server : node_.get_requested_voters()) {
@@ -101,7 +102,10 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
   std::ranges::sort(candidates, std::greater(), get_rank);
   add_sampled_servers(candidates);
 
-  // A failed voter stays if there is no replacement, because it may return.
+  // A failed voter stays if there is no replacement, because it may return, unless its server has a new disk.
+  std::erase_if(failed_voters, [&](const proto::ServerRef& voter) {
+    return std::ranges::count(candidates, voter.name(), &proto::ServerRef::name) > 0;
+  });
   ServerList voters = select_voters(failed_voters, select_voters(candidates));
   retain_draining_voters(voters);
   size_t healthy_count = 0;

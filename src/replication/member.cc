@@ -124,7 +124,9 @@ Task<Status> Member::write_blocks(store::BlockWrite write) {
   RunningWrite running{.number = ++write_count_};
   running_writes_.push_back(running);
   write.watermark = get_volume_state(write.object_id.volume_id).commit_state.get_watermark();
+  const VolumeId volume_id = write.object_id.volume_id;
   Status status = co_await context_.store.write_blocks(std::move(write));
+  if (is_deleted(volume_id)) changed_.notify_all();  // The blocks must be reclaimed.
   write_completed_.notify_all();
   co_return status;
 }

@@ -18,7 +18,6 @@ bool has_blocks(const Member& member, VolumeId volume_id, VersionRange versions)
 
 // Returns whether there was anything to free.
 Task<bool> reclaim_space(Member& member) {
-  co_await member.wait_for_writes();  // One may be the first to store a block of a deleted volume.
   bool has_reclaimed = false;
   for (const VolumeId volume_id : member.list_stored_volumes()) {
     const Version handed_off = member.get_handed_off_version();

@@ -33,6 +33,18 @@ bool has_observed(const HistoryOperation& read, const HistoryOperation& write) {
   return false;
 }
 
+// Returns when `write` itself, or a write of its block that did not end before it started, was first acknowledged.
+int64_t find_overwrite_time(const std::vector<HistoryOperation>& history, const HistoryOperation& write) {
+  int64_t time = kNoEndTime;
+  for (const HistoryOperation& other : history) {
+    if (other.kind == Kind::kWrite && other.end_time >= write.start_time &&
+        other.first_sector / kSectorsPerBlock == write.first_sector / kSectorsPerBlock) {
+      time = std::min(time, other.end_time);
+    }
+  }
+  return time;
+}
+
 bool has_sector_value(const StoredWrite& write, uint64_t block, uint64_t sector_in_block, uint64_t value) {
   if (!write.blocks.overlaps({block, block + 1})) return false;
   if (write.sector_values.empty()) return value == 0;
@@ -155,8 +167,10 @@ void CheckedVolume::forget_rolled_back_reads(TimePoint rollback_time, const Simu
     if (write.kind == Kind::kRead || (write.kind == Kind::kWrite && write.end_time <= time)) continue;
     const Holders holders = find_holders(write, write.first_sector, rollback_time);
     if (holders.has_write_quorum || !holders.server_names.contains(server.get_name())) continue;
+    // The remaining holder may return the write after the rollback too, but not once it is overwritten.
+    const int64_t last_start_time = std::max(time, find_overwrite_time(history_, write));
     for (HistoryOperation& read : history_) {
-      if (read.kind == Kind::kRead && read.start_time < time && has_observed(read, write)) {
+      if (read.kind == Kind::kRead && read.start_time < last_start_time && has_observed(read, write)) {
         FEDPOOL_COVER("workload.read_of_rolled_back_write");
         read.values.clear();
       }

@@ -26,6 +26,7 @@ Status check_group(RunContext& context, GroupId group_id) {
   const SimulatedServer* leader = context.cluster.find_leader(group_id);
   if (leader == nullptr) return make_error("no leader: group_id={:x}", to_number(group_id));
   const consensus::Group& leader_group = *leader->find_group(group_id);
+  if (leader_group.get_voters().size() < 3) return make_error("too few voters: group_id={:x}", to_number(group_id));
   for (const proto::ServerRef& voter : leader_group.get_voters()) {
     const SimulatedServer& server = context.cluster.get_server(voter.name());
     const consensus::Group* group = server.find_group(group_id);

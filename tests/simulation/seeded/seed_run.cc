@@ -62,10 +62,18 @@ class SeedRun {
       FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "liveness: {}",
                     get_message(check_final_state(context_)));
       cluster_.run_task(undo_operator_actions(context_));
-      if (!context_.scenario.is_single_failure() || has_shard_without_majority(context_)) remove_erased_disks();
+      if (may_need_operator()) remove_erased_disks();
       read_volumes();
     }
     log_info("the cluster has converged");
+  }
+
+  // The directory and the tested pools must recover from a single failure unaided, unless a shard has lost its
+  // majority.
+  // A pool that was being created meanwhile may have lost its first voter.
+  bool may_need_operator() {
+    return !context_.scenario.is_single_failure() || has_shard_without_majority(context_) ||
+           (context_.scenario.overlap == FaultOverlap::kOneServer && check_recovery(context_).ok());
   }
 
   // Only a gateway resolves an unacknowledged write, and so a corrupt block that no other member holds.

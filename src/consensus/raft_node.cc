@@ -232,7 +232,8 @@ void RaftNode::maybe_dismiss_orphan() {
   const bool has_no_candidate = includes_all_voters(log_.get_config(), [&](ServerId server_id) {
     return peer_dismissal_positions_.contains(server_id) || (server_id != local_id_ && detector_.is_removed(server_id));
   });
-  if (is_obsolete || has_no_candidate) dismiss_replica(committed_position);
+  // No quorum needs the log of a server that is not a voter, and a leader can add it again.
+  if (is_obsolete || has_no_candidate || (!may_campaign() && !may_have_quorum)) dismiss_replica(committed_position);
 }
 
 void RaftNode::set_term(uint64_t term) {
@@ -254,14 +255,16 @@ void RaftNode::schedule_election(Duration min_delay) {
   election_time_ = now_ + backoff * (min_delay + Duration(random_.draw_below(kElectionInterval.count())));
 }
 
+// A voter whose removal is not committed may hold the only log that can win.
+bool RaftNode::may_campaign() const {
+  return is_voter(log_.get_config(), local_id_) || is_voter(log_.get_config_at(get_commit_index()), local_id_);
+}
+
 void RaftNode::handle_election_timeout() {
   maybe_dismiss_orphan();
   if (is_dismissed_) return;
   ++election_attempt_count_;
-  // A voter whose removal is not committed may hold the only log that can win.
-  const bool is_eligible =
-      is_voter(log_.get_config(), local_id_) || is_voter(log_.get_config_at(get_commit_index()), local_id_);
-  if (is_eligible && !recovery_ && detector_.is_responsive(local_id_)) {
+  if (may_campaign() && !recovery_ && detector_.is_responsive(local_id_)) {
     start_campaign(Role::kPreCandidate);
     return;
   }

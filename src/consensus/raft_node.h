@@ -123,6 +123,7 @@ class RaftNode {
   proto::RaftMessage& send_message(const proto::ServerRef& recipient);
   [[nodiscard]] LogPosition get_reported_position() const;
   [[nodiscard]] LogPosition get_commit_position() const;
+  [[nodiscard]] bool may_campaign() const;
   [[nodiscard]] bool has_lost_majority() const;
   [[nodiscard]] TimePoint get_contact_deadline(ServerId server_id, TimePoint message_time) const;
 

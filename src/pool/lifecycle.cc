@@ -36,8 +36,11 @@ Task<> Lifecycle::start_managing() {
   while (context_.needs_recovery()) co_await recover_state();
   if (is_in_phase(PoolHeader::CREATING)) {
     co_await run_with_timeout(context_.server.runtime, kVoterTimeout, context_.group.wait_for_voters());
-    Status status = co_await claim_name();
-    for (int count = 1; count < kMaxRegistrationAttemptCount && absl::IsUnavailable(status); ++count) {
+    // If the only voter lost its disk, nobody could free the name and the grants.
+    const bool is_replicated = context_.group.get_voters().size() > 1 || context_.state.get_target().copies() == 1;
+    Status status = absl::UnavailableError("no second server has joined the pool's group");
+    if (is_replicated) status = co_await claim_name();
+    for (int count = 1; is_replicated && count < kMaxRegistrationAttemptCount && absl::IsUnavailable(status); ++count) {
       co_await sleep_for(context_.server.runtime, kRetryDelay);
       status = co_await claim_name();
     }

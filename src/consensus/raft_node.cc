@@ -285,6 +285,10 @@ void RaftNode::start_campaign(Role role) {
     Message::Vote& vote = *send_message(voter).mutable_vote();
     vote.set_is_pre_vote(role == Role::kPreCandidate);
     *vote.mutable_config() = log_.get_config();
+    // A recovering voter contacts these servers, which its own config may lack.
+    for (auto* servers : {vote.mutable_config()->mutable_voters(), vote.mutable_config()->mutable_next_voters()}) {
+      for (proto::ServerRef& server : *servers) detector_.update_address(server);
+    }
   }
   count_vote(local_id_);
 }

@@ -17,6 +17,8 @@ class FailureDetector {
   [[nodiscard]] virtual bool is_responsive(ServerId server_id) const = 0;
   // The server is permanently gone, and its messages are no longer delivered.
   [[nodiscard]] virtual bool is_removed(ServerId server_id) const = 0;
+  // Replaces the address of `server` if a later one is known.
+  virtual void update_address(proto::ServerRef& /*server*/) const {}
 };
 
 // A replica's disk may be old, so each session starts by collecting the log positions of the other voters. They bound

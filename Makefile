@@ -8,7 +8,7 @@ CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
 PYTEST_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 5 + 2 )))
 
-.PHONY: bench-scale build build-test test simulate test-guest test-guarantees guest-packages lint demo bench package clean
+.PHONY: bench-scale build build-test test simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -27,6 +27,12 @@ test: build-test
 
 simulate: build-test
 	build/test/fedpool_simulate --first-seed $(FIRST_SEED) --seed-count $(SEED_COUNT)
+
+simulate-sanitized:
+	@scripts/install_packages.sh build test
+	cmake --preset sanitize --log-level=WARNING
+	cmake --build build/sanitize --target fedpool_simulate
+	ctest --test-dir build/sanitize --tests-regex seeded_simulation --output-on-failure
 
 guest-packages:
 	@scripts/install_packages.sh guest

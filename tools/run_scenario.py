@@ -5,6 +5,7 @@ Exits 0 only if every safety gate and every expectation of the scenario holds. S
 """
 
 import argparse
+import dataclasses
 import json
 import os
 import resource
@@ -40,6 +41,11 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
         default=os.environ.get("BASE_PORT"),
         help="first port (default: BASE_PORT, or a free range)",
     )
+    parser.add_argument(
+        "--untimed",
+        action="store_true",
+        help="ignore the expectations that depend on the host's speed, and wait until the cluster has settled",
+    )
     group = parser.add_argument_group(
         "multi-host runs", "Start one runner per host, all with the same --base-port and secret."
     )
@@ -58,7 +64,7 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
     group.add_argument("--secret-file", type=Path, help="from `fedpool secret create`")
     arguments = parser.parse_args()
     try:
-        scenario = load_scenario(arguments.scenario)
+        scenario = dataclasses.replace(load_scenario(arguments.scenario), is_untimed=arguments.untimed)
         for event in scenario.events:
             validate_event(event)
     except (OSError, KeyError, TypeError, ValueError) as error:

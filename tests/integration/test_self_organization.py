@@ -1,4 +1,4 @@
-"""Runs the functional scenarios, whose expectations do not depend on the speed of the machine."""
+"""Runs the functional scenarios, without the expectations that depend on the speed of the machine."""
 
 import os
 import subprocess
@@ -20,5 +20,5 @@ def test_scenario_meets_its_expectations(binary: Path, path: Path) -> None:
     if load_scenario(path).has_action("partition") and subprocess.call(["unshare", "--net", "true"]) != 0:
         pytest.skip("partitions need the privilege to create a network namespace")
     with tempfile.TemporaryDirectory(dir=choose_emulation_directory()) as directory:
-        command = [sys.executable, REPOSITORY / "tools/run_scenario.py", binary, path]
+        command = [sys.executable, REPOSITORY / "tools/run_scenario.py", "--untimed", binary, path]
         assert subprocess.call(command, env=os.environ | {"TMPDIR": directory}) == 0

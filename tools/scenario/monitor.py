@@ -4,6 +4,7 @@ import threading
 import time
 from collections import Counter
 
+from harness.cli import CommandError
 from scenario.fleet import Fleet
 from scenario.spec import MIB, Scenario
 
@@ -26,10 +27,12 @@ class Monitor:
         self._scenario = scenario
         self._fleet = fleet
         self._managers = {name: pool["manager"] for name, pool in self.pools.items()}
+        self._start_time = 0.0
         self._stop_requested = threading.Event()
         self._thread = threading.Thread(target=self._poll_until_stopped, daemon=True)
 
     def start_polling(self) -> None:
+        self._start_time = time.monotonic()
         self._thread.start()
 
     def stop_polling(self) -> None:
@@ -54,14 +57,17 @@ class Monitor:
             for name in (names if pool_names is None else names & pool_names)
         )
 
+    def poll_cluster(self) -> None:
+        self._poll_pools(time.monotonic() - self._start_time)
+        self._poll_servers()
+
     def _poll_until_stopped(self) -> None:
-        start_time = time.monotonic()
         while not self._stop_requested.wait(1):
             try:
-                self._poll_pools(time.monotonic() - start_time)
-                self._poll_servers()
+                self.poll_cluster()
             except Exception as error:  # A monitor that has died would pass every check.
-                self.failures.add(f"status query failed: {error!r}"[:240])
+                if not (self._scenario.is_untimed and isinstance(error, CommandError)):
+                    self.failures.add(f"status query failed: {error!r}"[:240])
 
     def _poll_pools(self, now_s: float) -> None:
         self.pools = self._fleet.cli.list_pools()

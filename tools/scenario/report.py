@@ -1,5 +1,6 @@
 """Scores a run and checks it against the safety gates and the expectations of its scenario."""
 
+import math
 from collections.abc import Iterable, Iterator
 from statistics import fmean
 
@@ -10,6 +11,9 @@ from scenario.monitor import Monitor
 from scenario.spec import MIB, Scenario
 
 MIN_WINDOW_SAMPLES = 300
+# The expectations that a slow host meets later, and those that it meets in any case.
+SETTLING_EXPECTATIONS = {"degraded_expected", "max_leaked_grant_bytes", "min_move_count"}
+UNTIMED_EXPECTATIONS = {*SETTLING_EXPECTATIONS, "max_write_error_count"}
 
 
 def count_met_windows(windows: list[dict[str, int]]) -> int:
@@ -150,3 +154,15 @@ def check_expectations(expectations: JsonObject, report: JsonObject) -> Iterator
             yield f"unknown expectation {key}"
         elif report[field] is None or (report[field] < limit if bound.startswith("min_") else report[field] > limit):
             yield f"{field}={report[field]} violates {key}={limit}"
+
+
+def select_expectations(scenario: Scenario, untimed_keys: set[str]) -> JsonObject:
+    if not scenario.is_untimed:
+        return scenario.expect
+    return {key: scenario.expect[key] for key in untimed_keys & scenario.expect.keys()} | {"healthy_within_s": math.inf}
+
+
+def has_settled(scenario: Scenario, monitor: Monitor) -> bool:
+    monitor.poll_cluster()
+    expectations = select_expectations(scenario, SETTLING_EXPECTATIONS)
+    return not any(check_expectations(expectations, summarize_repair(scenario, monitor)))

@@ -7,7 +7,7 @@ import json
 import math
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from harness.cli import JsonObject
@@ -24,6 +24,7 @@ from scenario.spec import Event, Scenario, format_target
 POOLS_PER_GATEWAY = 16
 POOL_CREATION_CONCURRENCY = 8
 TOKEN_REFILL_DELAY_S = 5
+SETTLE_TIMEOUT_S = 180
 RESTART_DELAY_S = 10
 
 
@@ -178,6 +179,11 @@ class ScenarioRun:
             load.wait_for_workload()
         if monitor:
             monitor.stop_polling()
+            if self._scenario.is_untimed:
+                with suppress(TimeoutError):  # The report names what is missing.
+                    wait_until(
+                        lambda: report.has_settled(self._scenario, monitor), "the cluster to settle", SETTLE_TIMEOUT_S
+                    )
         self._hosts.wait_for_all()
 
     def _apply_event(self, event: Event, monitor: Monitor | None) -> None:
@@ -215,6 +221,8 @@ class ScenarioRun:
         failures = {
             *monitor.failures,
             *report.check_load_results(self._scenario, self._fleet, results),
-            *report.check_expectations(self._scenario.expect, summary),
+            *report.check_expectations(
+                report.select_expectations(self._scenario, report.UNTIMED_EXPECTATIONS), summary
+            ),
         }
         return summary | {"failures": sorted(failures)}

@@ -39,7 +39,18 @@ class ServerSelector:
             moves = self._wait_for_moves(selector[key])
             names = [name for name in names if any(name in move[MOVE_FIELDS[key]] for move in moves)]
         count = selector.get("random") or selector.get("count")
-        return self._random.sample(names, count) if count else names
+        return (
+            self._random.sample(names, count)
+            if count and (names or not MOVE_FIELDS.keys() & selector.keys())
+            else names
+        )
 
     def _wait_for_moves(self, pool_name: str) -> list[JsonObject]:
-        return wait_until(lambda: list(self._fleet.cli.get_pool(pool_name)["moves"]), f"a move in pool {pool_name}")
+        """Return no moves if a drain has finished between two polls."""
+        draining_names = {server.name for server in self._fleet.servers.values() if server.is_draining}
+
+        def get_pool_after_move_start() -> JsonObject | None:
+            pool = self._fleet.cli.get_pool(pool_name)
+            return pool if pool["moves"] or (draining_names and draining_names.isdisjoint(pool["members"])) else None
+
+        return list(wait_until(get_pool_after_move_start, f"a move in pool {pool_name}")["moves"])

@@ -94,6 +94,8 @@ class Scenario:
     pools: dict[str, Pool]
     events: list[Event]
     expect: JsonObject
+    # Checks only what holds on a host of any speed, and waits after the load until the cluster has settled.
+    is_untimed: bool = False
 
     @property
     def initial_server_count(self) -> int:

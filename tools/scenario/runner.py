@@ -182,7 +182,9 @@ class ScenarioRun:
             if self._scenario.is_untimed:
                 with suppress(TimeoutError):  # The report names what is missing.
                     wait_until(
-                        lambda: report.has_settled(self._scenario, monitor), "the cluster to settle", SETTLE_TIMEOUT_S
+                        functools.partial(report.has_settled, self._scenario, monitor),
+                        "the cluster to settle",
+                        SETTLE_TIMEOUT_S,
                     )
         self._hosts.wait_for_all()
 

@@ -4,10 +4,13 @@
 
 #include <ranges>
 
+#include "base/credential_identity.h"
 #include "base/names.h"
 #include "base/quantity.h"
+#include "base/server_ref.h"
 #include "consensus/leader_client.h"
 #include "pool/status_relay.h"
+#include "rpc/call_errors.h"
 #include "rpc/hedged_call.h"
 #include "runtime/paced_queries.h"
 
@@ -23,8 +26,6 @@ constexpr Duration kCreationAttemptTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kLayoutWindowSize = 32;
 constexpr size_t kRemovalWindowSize = 8;
-
-std::string make_identity(const std::string& pool_name, const std::string& label) { return pool_name + "+" + label; }
 
 }  // namespace
 
@@ -153,12 +154,12 @@ Task<Result<std::set<ServerId>>> AdminClient::find_removable_identities(std::str
   std::vector<proto::ServerRef> servers = co_await find_referenced_identities(server_name);
   for (const auto& record : identities.value_or(std::vector<proto::ServerRecord>())) servers.push_back(record.server());
   std::set<ServerId> server_ids;
-  for (const proto::ServerRef& server : servers) server_ids.insert(ServerId{server.server_id()});
+  for (const proto::ServerRef& server : servers) server_ids.insert(get_server_id(server));
   co_await run_in_parallel(runtime_, servers.size(), servers.size(), [&](size_t index) -> Task<> {
     const proto::ServerRef& server = servers[index];
     if (!co_await probe_server(server)) co_return;
     const auto drain = co_await endpoint_.call(server.address(), proto::GetDrainStatusRequest(), kServerTimeout);
-    if (!drain.ok() || !drain->is_drained()) server_ids.erase(ServerId{server.server_id()});
+    if (!drain.ok() || !drain->is_drained()) server_ids.erase(get_server_id(server));
   });
   if (!server_ids.empty()) co_return server_ids;
   FEDPOOL_CO_RETURN_IF_ERROR(identities.status());
@@ -222,8 +223,7 @@ Task<Status> AdminClient::send_pool_creation(proto::CreatePoolRequest request) {
     if (!contact.ok()) co_return contact.status();
     const Duration timeout = std::min(kCreationAttemptTimeout, deadline - runtime_.get_time());
     const Status status = (co_await endpoint_.call(contact->server().address(), request, timeout)).status();
-    const bool is_outcome_unknown = absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
-    if (!is_outcome_unknown || runtime_.get_time() + kServerTimeout >= deadline) co_return status;
+    if (!rpc::is_outcome_unknown(status) || runtime_.get_time() + kServerTimeout >= deadline) co_return status;
   }
 }
 
@@ -346,7 +346,7 @@ Task<Result<std::vector<std::string>>> AdminClient::list_credentials(std::string
   if (!layout.ok()) co_return layout.status();
   std::vector<std::string> labels;
   for (const proto::PoolCredential& credential : layout->credentials()) {
-    labels.push_back(credential.identity().substr(credential.identity().find('+') + 1));
+    labels.push_back(get_identity_label(credential.identity()));
   }
   std::ranges::sort(labels);
   co_return labels;

@@ -1,5 +1,3 @@
-#include <sys/resource.h>
-
 #include <cstdio>
 
 #include "base/log.h"
@@ -17,21 +15,12 @@ int report_error(const Status& status, int exit_code) {
   return exit_code;
 }
 
-// A process may have a link to thousands of servers.
-void raise_open_file_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 int run_program(std::vector<std::string> words) {
   const Result<Invocation> invocation = parse_command_line(std::move(words));
   if (!invocation.ok()) return report_error(invocation.status(), kExitUsage);
   print_text(invocation->help);
   if (invocation->run != nullptr) {
     set_log_level(static_cast<LogLevel>(invocation->arguments.get_number("--log-level")));
-    raise_open_file_limit();
     const Status status = invocation->run(invocation->arguments);
     if (!status.ok()) return report_error(status, absl::IsInvalidArgument(status) ? kExitUsage : kExitFailure);
   }

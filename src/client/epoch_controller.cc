@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
 
@@ -16,10 +17,6 @@ constexpr Duration kMinRetryDelay = 250us;
 constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kMinSealCleanupDelay = 2s;
 constexpr Duration kMaxSealCleanupDelay = 60s;
-
-Duration get_backoff(Duration minimum, Duration maximum, int failure_count) {
-  return std::min(minimum * (1 << std::min(failure_count, 16)), maximum);
-}
 
 }  // namespace
 
@@ -63,7 +60,7 @@ Task<> EpochController::run() {
       failure_count_ = 0;
       co_await serve_epoch();
     } else if (route == state_.locator.get_route() && failure_count_++ > 0) {
-      const Duration delay = get_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count_ - 2);
+      const Duration delay = compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count_ - 2);
       co_await sleep_for(runtime, runtime.get_random().add_jitter(delay));
     }
   }
@@ -74,7 +71,7 @@ Task<bool> EpochController::acquire_epoch() {
   ownership_ = std::make_shared<Ownership>(state_);
   const bool is_forced = state_.gateway.runtime.get_time() >= force_time_;
   const FenceResult fence = co_await fence_members(
-      *ownership_, {get_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), is_forced});
+      *ownership_, {compute_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), is_forced});
   update_force_time(fence);
   if (!fence.has_quorum) {
     last_failure_ = absl::UnavailableError(fmt::format(

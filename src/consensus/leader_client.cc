@@ -5,6 +5,7 @@
 #include "base/task_scope.h"
 #include "base/test_hooks.h"
 #include "consensus/consensus.pb.h"
+#include "rpc/call_errors.h"
 #include "runtime/condition.h"
 
 namespace fedpool::consensus {
@@ -40,7 +41,7 @@ Task<Status> LeaderClient::run_attempts(const Attempt& attempt, Duration timeout
     }
     const Address address = *leader_address_;
     const Status status = co_await run_until_leader_changes(attempt, address, deadline);
-    if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status)) co_return status;
+    if (!rpc::is_outcome_unknown(status)) co_return status;
     if (leader_address_ == address) leader_address_.reset();
     if (runtime_.get_time() + delay >= deadline) co_return absl::UnavailableError(status.message());
     if (!leader_address_) co_await sleep_for(runtime_, delay);

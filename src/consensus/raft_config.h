@@ -8,13 +8,12 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/server_ref.h"
 #include "consensus/raft.pb.h"
 
 namespace fedpool::consensus {
 
 using ServerPredicate = absl::FunctionRef<bool(ServerId)>;
-
-inline ServerId get_server_id(const proto::ServerRef& server) { return ServerId{server.server_id()}; }
 
 template <typename ServerList>
 bool contains_server(const ServerList& servers, ServerId server_id) {

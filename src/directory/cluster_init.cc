@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "directory/directory.pb.h"
+#include "rpc/call_errors.h"
 #include "rpc/gathered_call.h"
 
 namespace fedpool::directory {
@@ -49,10 +50,7 @@ class InitAttempt {
     request.set_attempt_id(attempt_id_);
     const auto result =
         co_await rpc::gather_responses(runtime_, endpoint_, addresses, request, kCallOptions, has_cluster);
-    if (result.responses.empty()) {
-      co_return Status(result.last_error.code(), fmt::format("no server answered at {}: {}", fmt::join(addresses, ","),
-                                                             get_message(result.last_error)));
-    }
+    if (result.responses.empty()) co_return rpc::make_no_answer_error(addresses, result.last_error);
     Status status;
     reserved_addresses_.clear();
     for (const auto& [address, response] : result.responses) {

@@ -5,6 +5,7 @@
 #include "base/names.h"
 #include "membership/rack_mirror.h"
 #include "membership/server_record.h"
+#include "rpc/call_errors.h"
 #include "rpc/hedged_call.h"
 #include "runtime/parallel.h"
 
@@ -29,8 +30,7 @@ Task<Result<typename Request::Response>> call_join_address(Runtime& runtime, rpc
                                                            rpc::HedgeOptions options = kJoinOptions) {
   auto response = co_await rpc::call_any(runtime, endpoint, addresses, std::move(request), options);
   if (response.ok()) co_return response;
-  co_return Status(response.status().code(), fmt::format("no server answered at {}: {}", fmt::join(addresses, ","),
-                                                         get_message(response.status())));
+  co_return rpc::make_no_answer_error(addresses, response.status());
 }
 
 // Collects one listing per rack: from the rack itself or, if it is silent, the last known one.

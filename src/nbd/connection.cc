@@ -1,15 +1,11 @@
 #include "nbd/connection.h"
 
+#include "base/credential_identity.h"
 #include "base/log.h"
 #include "base/names.h"
 #include "runtime/tls_stream.h"
 
 namespace fedpool::nbd {
-namespace {
-
-std::string get_pool_name(const std::string& identity) { return identity.substr(0, identity.find('+')); }
-
-}  // namespace
 
 Connection::PoolReference::PoolReference(ServerContext& context, const std::string& pool_name)
     : context_(context), entry_(context.usage_by_pool.try_emplace(pool_name).first) {
@@ -122,8 +118,8 @@ Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
 Task<Result<std::string>> Connection::authenticate_client() {
   Result<std::string> key;
   const auto find_key = [&](std::string identity) -> Task<Result<std::string>> {
-    FEDPOOL_CO_RETURN_IF_ERROR(validate_name(get_pool_name(identity)));
-    key = co_await context_.catalog.get_credential_key(get_pool_name(identity), identity);
+    FEDPOOL_CO_RETURN_IF_ERROR(validate_name(get_identity_pool_name(identity)));
+    key = co_await context_.catalog.get_credential_key(get_identity_pool_name(identity), identity);
     co_return key;
   };
   const TlsServerOptions options = {
@@ -134,7 +130,7 @@ Task<Result<std::string>> Connection::authenticate_client() {
   channel_.attach_stream(std::move(accepted->stream));
   credential_ = {accepted->identity, *key};
   tasks_.spawn(watch_credential(accepted->identity, *key));
-  co_return get_pool_name(accepted->identity);
+  co_return get_identity_pool_name(accepted->identity);
 }
 
 // A pool that cannot be reached keeps its clients: only a definite answer revokes a credential.
@@ -142,7 +138,7 @@ Task<> Connection::watch_credential(std::string identity, std::string key) {
   Result<std::string> current_key = key;
   while (current_key.ok() ? *current_key == key : !absl::IsNotFound(current_key.status())) {
     co_await sleep_for(context_.scheduler, context_.options.credential_check_interval);
-    current_key = co_await context_.catalog.get_credential_key(get_pool_name(identity), identity);
+    current_key = co_await context_.catalog.get_credential_key(get_identity_pool_name(identity), identity);
   }
   log_info("closing an NBD connection: credential={} was revoked", identity);
   close_now();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/credential_identity.h"
 #include "base/names.h"
 #include "base/quantity.h"
 #include "pool/shard_plan.h"
@@ -137,11 +138,10 @@ Result<proto::PoolCommand> make_credential_command(const ReplicatedState& state,
                                                    const proto::PoolCredential& credential) {
   const std::string& pool_name = state.get_header().name();
   const std::string& identity = credential.identity();
-  if (identity.starts_with(pool_name + "+")) {
-    FEDPOOL_RETURN_IF_ERROR(validate_name(identity.substr(pool_name.size() + 1)));
-  } else if (identity != pool_name) {
+  if (get_identity_pool_name(identity) != pool_name) {
     return absl::InvalidArgumentError(fmt::format("a credential's identity must be {0} or {0}+LABEL", pool_name));
   }
+  if (identity != pool_name) FEDPOOL_RETURN_IF_ERROR(validate_name(get_identity_label(identity)));
   if (find_credential(state, identity)) return proto::PoolCommand();
   if (state.get_header().credentials_size() >= kMaxCredentialCount) {
     return absl::ResourceExhaustedError(

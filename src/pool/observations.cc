@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/backoff.h"
+
 namespace fedpool::pool {
 namespace {
 
@@ -20,7 +22,7 @@ const proto::GrantReport* find_member_report(const Observations& observations, c
 }  // namespace
 
 void Backoff::record_failure(TimePoint now, Duration first_delay, Duration max_delay) {
-  retry_time = now + std::min(max_delay, first_delay * (1 << std::min(failure_count++, 16U)));
+  retry_time = now + compute_backoff(first_delay, max_delay, failure_count++);
 }
 
 const proto::GrantReport* Observations::find_report(const proto::ServerRef& server, GrantId grant_id) const {

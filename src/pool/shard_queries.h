@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "base/server_ref.h"
 #include "pool/grant_amounts.h"
 #include "pool/state.pb.h"
 
@@ -16,7 +17,6 @@ using MemberField = google::protobuf::RepeatedPtrField<proto::ShardMember>;
 using RecordList = absl::InlinedVector<const proto::GrantRecord*, 8>;
 
 inline GrantId get_grant_id(const proto::GrantRecord& record) { return GrantId{record.grant().grant_id()}; }
-inline ServerId get_server_id(const proto::ServerRef& server) { return ServerId{server.server_id()}; }
 inline bool is_moving(const proto::ShardRecord& shard) { return !shard.config().next_replicas().empty(); }
 inline bool is_repair(proto::MoveCause cause) {
   return cause == proto::MOVE_CAUSE_SILENT || cause == proto::MOVE_CAUSE_LOST;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/task_scope.h"
+#include "rpc/call_errors.h"
 #include "rpc/endpoint.h"
 #include "runtime/condition.h"
 
@@ -19,9 +20,6 @@ template <typename Request>
 Task<Result<typename Request::Response>> call_any(Scheduler& scheduler, Endpoint& endpoint,
                                                   std::vector<Address> addresses, Request request,
                                                   HedgeOptions options) {
-  const auto is_refusal = [](const Status& status) {
-    return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status);
-  };
   const TimePoint deadline = scheduler.get_time() + options.timeout;
   Result<typename Request::Response> result = absl::UnavailableError("there is no address to call");
   const size_t address_count = addresses.size();
@@ -33,7 +31,7 @@ Task<Result<typename Request::Response>> call_any(Scheduler& scheduler, Endpoint
       auto response = co_await endpoint.call(addresses[index], request, deadline - scheduler.get_time());
       // A link from before the callee's restart fails its first call, so each address gets a second attempt.
       if (absl::IsUnavailable(response.status()) && index < address_count) addresses.push_back(addresses[index]);
-      if (!result.ok() && (response.ok() || !is_refusal(result.status()))) result = std::move(response);
+      if (!result.ok() && (response.ok() || is_outcome_unknown(result.status()))) result = std::move(response);
     }
     worker_finished.notify_all();
   };

@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kTimerSlack = 10us;
 
+// A process may have a link to thousands of servers.
 void raise_descriptor_limit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

@@ -67,3 +67,10 @@ With the list, 100 reads after a gateway restart with a member down cost 100 dev
 A void version has overwritten whatever its holder had. If the other reachable members cannot show what that was, the
 choice is between failing the read and returning the void version. We return it: the write was never acknowledged, so
 its late appearance is linearizable, and reads stay available with a majority.
+
+At first only a majority without void versions could show the old contents. We expected the fallback to need three
+overlapping faults. That was wrong: the history check on real processes reached it with a gateway crash and two
+consecutive rack partitions ([history-check.md](history-check.md)). One replica and the standby intersect every write
+quorum, but not a tail that was stored again on a majority only. The commit state now records the highest such version
+(`incomplete_through`), so those two members suffice unless one exists since the last convergence. The fallback remains
+for a shard without a reachable, current standby.

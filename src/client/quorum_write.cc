@@ -54,6 +54,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
 
 // No later epoch revisits a settled write, so the members must complete its copies. The replies are not needed.
 void QuorumWrite::report_missed_quorum() {
+  ownership_->get_state().commit_state.mark_incomplete(get_version());
   replication::RequestHeader header = ownership_->make_header(replication::FrameType::kProbe);
   header.flags = replication::RequestHeader::kQuorumMissed;
   header.blocks = requests_.get_header().blocks;

@@ -52,15 +52,19 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence) {
   replication::CommitState& commit_state = ownership.get_state().commit_state;
   replication::CommitState sealed = commit_state;
   const Version epoch_start = replication::get_epoch_start(ownership.get_epoch());
+  const bool is_clean_handover = sealed.get_watermark() == replication::get_epoch_end(ownership.get_epoch() - 1);
   if (fence.granted == ownership.get_route().get_all()) {
-    if (!fence.has_all_void_versions || sealed.get_seals().empty()) co_return absl::OkStatus();
-    FEDPOOL_COVER("client.seals_dropped");
-    sealed.drop_seals(epoch_start);
-  } else {
-    const bool is_clean_handover = sealed.get_watermark() == replication::get_epoch_end(ownership.get_epoch() - 1);
-    if (is_clean_handover || FEDPOOL_PLANTED_BUG("no_seal")) co_return absl::OkStatus();
+    if (fence.has_all_void_versions && !sealed.get_seals().empty()) {
+      FEDPOOL_COVER("client.seals_dropped");
+      sealed.drop_seals(epoch_start);
+    }
+  } else if (!is_clean_handover && !FEDPOOL_PLANTED_BUG("no_seal")) {
     FEDPOOL_COVER("client.seal_added");
     sealed.add_seal({sealed.get_watermark(), epoch_start});
+  }
+  // A rewrite without a write quorum must be on record before the watermark passes it.
+  if (sealed.get_seals() == commit_state.get_seals() && sealed.get_incomplete_through() <= sealed.get_watermark()) {
+    co_return absl::OkStatus();
   }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await seal_members(ownership, sealed));
   commit_state = std::move(sealed);

@@ -20,6 +20,10 @@ class CommitState {
   [[nodiscard]] bool is_void(Version version) const;
   [[nodiscard]] bool is_settled(Version version) const { return version <= watermark_ && !is_void(version); }
 
+  // No settled version above this one lacks a write quorum.
+  [[nodiscard]] Version get_incomplete_through() const { return incomplete_through_; }
+
+  void mark_incomplete(Version version) { incomplete_through_ = std::max(incomplete_through_, version); }
   void advance_watermark(Version watermark) { watermark_ = std::max(watermark_, watermark); }
   void add_seal(VersionRange seal);
   // Requires that a majority has overwritten every void version up to `floor` that any member holds.
@@ -33,6 +37,7 @@ class CommitState {
 
   Version watermark_;
   Version seal_floor_;
+  Version incomplete_through_;
   std::vector<VersionRange> seals_;
 };
 

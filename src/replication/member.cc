@@ -157,16 +157,21 @@ Task<> Member::wait_for_writes() {
 }
 
 Task<Status> Member::persist_seals(VolumeId volume_id) {
-  proto::CommitState message = get_volume_state(volume_id).commit_state.to_message();
+  const CommitState& commit_state = get_volume_state(volume_id).commit_state;
+  proto::CommitState message = commit_state.to_message();
   message.clear_watermark();
   store::MetadataChange change{get_seal_key(volume_id)};
-  if (!message.seals().empty()) change.value = message.SerializeAsString();
+  const Version converged_through = get_config_start(quorum_ ? get_config().converged_number() : 0);
+  const bool is_needed = !message.seals().empty() || commit_state.get_incomplete_through() > converged_through;
+  if (is_needed) change.value = message.SerializeAsString();
   if (context_.metadata.get_metadata(change.key) == change.value) co_return absl::OkStatus();
   co_return co_await context_.metadata.commit_metadata({std::move(change)});
 }
 
 Task<> Member::delete_volume(VolumeId volume_id) {
-  get_volume_state(volume_id).commit_state.drop_seals(kMaxVersion);
+  CommitState& commit_state = get_volume_state(volume_id).commit_state;
+  commit_state = {};
+  commit_state.drop_seals(kMaxVersion);
   Status status = co_await context_.store.discard_blocks(get_object_id(volume_id), kMaxVersion);
   status.Update(co_await persist_seals(volume_id));
   if (!status.ok()) log_warning("cannot delete volume_id={}: {}", to_number(volume_id), get_message(status));

@@ -97,6 +97,14 @@ bool ShardQuorum::is_write_quorum(MemberSet members) const {
 
 bool ShardQuorum::is_sync_quorum(MemberSet current) const { return has_majority(current, voters_); }
 
+bool ShardQuorum::intersects_write_quorums(MemberSet members) const {
+  const auto intersects = [&](MemberSet replicas) {
+    return ((replicas | standbys_) & ~members).count() < replicas.count();
+  };
+  return !config_.has_dropped_member() && !config_.has_lost_majority() && (members & replicas_).any() &&
+         intersects(replicas_) && intersects(next_replicas_);
+}
+
 bool ShardQuorum::is_recovery_quorum(size_t member_index, MemberSet sources) const {
   if (!replicas_[member_index]) return false;
   if (FEDPOOL_PLANTED_BUG("restart_merge_from_one") && (sources & replicas_).any()) return true;

@@ -44,6 +44,8 @@ class ShardQuorum {
   [[nodiscard]] bool is_write_quorum(MemberSet members) const;
   // Whether a replica that has merged the `current` members holds every write that reached a majority.
   [[nodiscard]] bool is_sync_quorum(MemberSet current) const;
+  // Whether `members` includes a holder of every write that has reached a write quorum.
+  [[nodiscard]] bool intersects_write_quorums(MemberSet members) const;
   // Whether the restarted replica `member_index` has recovered, by merging `sources`, every acknowledged write that it
   // would have lost if its disk is old.
   [[nodiscard]] bool is_recovery_quorum(size_t member_index, MemberSet sources) const;

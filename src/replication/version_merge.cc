@@ -51,10 +51,12 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
                                const ShardQuorum& quorum, MemberSet current) {
   const auto can_ignore = [&](Version void_version, MemberSet others) {
     FEDPOOL_COVER("replication.void_version_reported");
+    others &= current;
+    const Version converged_through = get_config_start(quorum.get_config().converged_number());
     // After convergence, each replica holds whatever a void version from an earlier config has overwritten.
-    const bool has_converged = void_version < get_config_start(quorum.get_config().converged_number());
-    return quorum.is_sync_quorum(others & current) ||
-           (has_converged && (others & current & quorum.get_replicas()).any());
+    if (void_version < converged_through && (others & quorum.get_replicas()).any()) return true;
+    return quorum.is_sync_quorum(others) ||
+           (commit_state.get_incomplete_through() < converged_through && quorum.intersects_write_quorums(others));
   };
   return merge_versions(blocks, reports, [&](Version version) { return commit_state.is_void(version); }, can_ignore);
 }

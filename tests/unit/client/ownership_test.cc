@@ -11,6 +11,7 @@ class Takeover : public ShardFixture {
     create_shard(3, 1);
     Gateway& crashed = add_gateway();
     ASSERT_OK(write_blocks(crashed, 0, 1));
+    ASSERT_OK(write_blocks(crashed, 1, 1));  // Takes block 0 out of the tail, so that no successor stores it again.
     cut_links(crashed, {0, 1, 3});
     start_write(crashed, 0, 2);
     simulation.advance_time(2ms);
@@ -62,6 +63,15 @@ TEST_F(Takeover, AbandonedWriteDoesNotAppearAfterItsHolderReturns) {
   converge_shard();
   stop_server(0);
   EXPECT_EQ(read_block(add_gateway(), 0), 1);
+}
+
+TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileAReplicaAndTheStandbyKnowTheOldContents) {
+  abandon_write_on_one_replica();
+  Gateway& second = add_gateway();
+  ASSERT_EQ(read_block(second, 0), 1);
+  stop_server(0);
+  servers[2].process.resume();
+  EXPECT_EQ(read_block(second, 0), 1);
 }
 
 TEST_F(Takeover, IdleOwnerOverwritesVoidVersionsAndDropsTheSeal) {

@@ -12,6 +12,8 @@ namespace {
 
 // A loop that has waited this long without input counts as idle.
 constexpr Duration kIdleTime = 10ms;
+// The loop polls until a nearer deadline, because stopping and waking the CPU would take longer than that.
+constexpr Duration kMinSleepTime = 20us;
 
 }  // namespace
 
@@ -57,6 +59,7 @@ TimePoint EventLoop::wait_for_events() {
   const TimePoint now = get_time();
   const bool has_flushes = !device_flushes_.empty() || !network_flushes_.empty();
   TimePoint deadline = has_flushes ? now : std::max(now, get_next_deadline().value_or(now + 1h));
+  if (deadline < now + kMinSleepTime) deadline = now;
   if (deadline > now && polling_policy_.should_poll(now)) {
     // The kernel often wakes the receiver of a message on the sender's CPU, expecting the sender to sleep.
     std::this_thread::yield();

@@ -49,35 +49,36 @@ Task<Status> delete_pool(Session session) {
   co_return print_on_success(co_await session.admin.delete_pool(name), "Pool {} deleted", name);
 }
 
+std::vector<Parameter> make_target_parameters(const Parameter& name, bool is_new) {
+  return {name,
+          {.name = "--capacity",
+           .type = ValueType::kSize,
+           .help = "Total size of the pool's volumes",
+           .is_required = is_new},
+          {.name = "--iops",
+           .type = ValueType::kCount,
+           .help = "Requests per second; one above 16 KiB counts as its size / 16 KiB",
+           .is_required = is_new},
+          {.name = "--p99",
+           .type = ValueType::kDuration,
+           .help = "Latency that 99% of the requests stay within",
+           .is_required = is_new},
+          {.name = "--copies",
+           .type = ValueType::kCount,
+           .help = "Copies of each block, in distinct racks: 1 to 5",
+           .default_value = is_new ? std::to_string(admin::kDefaultCopies) : "",
+           .max_count = 5},
+          {.name = "--write-percent",
+           .type = ValueType::kPercent,
+           .help = "Expected share of writes in --iops",
+           .default_value = is_new ? std::to_string(admin::kDefaultWritePercent) : ""}};
+}
+
 }  // namespace
 
 CommandGroup make_pool_commands() {
   const Parameter name{.name = "NAME", .type = ValueType::kName, .help = "Name of the pool", .is_required = true};
-  const auto make_target_parameters = [&](bool is_new) -> std::vector<Parameter> {
-    return {name,
-            {.name = "--capacity",
-             .type = ValueType::kSize,
-             .help = "Total size of the pool's volumes",
-             .is_required = is_new},
-            {.name = "--iops",
-             .type = ValueType::kCount,
-             .help = "Requests per second; one above 16 KiB counts as its size / 16 KiB",
-             .is_required = is_new},
-            {.name = "--p99",
-             .type = ValueType::kDuration,
-             .help = "Latency that 99% of the requests stay within",
-             .is_required = is_new},
-            {.name = "--copies",
-             .type = ValueType::kCount,
-             .help = "Copies of each block, in distinct racks: 1 to 5",
-             .default_value = is_new ? std::to_string(admin::kDefaultCopies) : "",
-             .max_count = 5},
-            {.name = "--write-percent",
-             .type = ValueType::kPercent,
-             .help = "Expected share of writes in --iops",
-             .default_value = is_new ? std::to_string(admin::kDefaultWritePercent) : ""}};
-  };
-  std::vector<Parameter> create_parameters = make_target_parameters(true);
+  std::vector<Parameter> create_parameters = make_target_parameters(name, true);
   create_parameters.push_back({.name = "--dry-run", .help = "Only report whether the target fits, and what is short"});
   return {"pool",
           "Create, inspect and change pools",
@@ -92,7 +93,7 @@ CommandGroup make_pool_commands() {
             .summary = "Change the target of a pool online",
             .details = "Returns once the change is recorded. The pool is degraded while the target cannot be met.",
             .example = "db --iops 9000",
-            .parameters = make_target_parameters(false),
+            .parameters = make_target_parameters(name, false),
             .run = run_in_session<set_pool_target>},
            {.name = "list",
             .summary = "List the pools against their targets",

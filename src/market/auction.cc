@@ -155,6 +155,37 @@ Request make_request(const proto::ManagerStamp& stamp, const Assignment& assignm
   return request;
 }
 
+void add_first_candidates(BidCollector& collector, membership::Membership& membership, PlacementRequest& request,
+                          size_t sample_size, Random& random) {
+  const std::set<std::string> preferred_racks =
+      choose_preferred_racks(request, membership.get_rack_summaries(), random);
+  if (request.destination) {
+    collector.add_candidate(*request.destination);
+  } else if (request.purpose == Purpose::kRebalance) {
+    collector.add_sample(membership, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
+  } else {
+    collector.add_sample(membership, {.count = sample_size, .is_rack_permitted = [&](const std::string& rack) {
+                                        return preferred_racks.contains(rack);
+                                      }});
+    std::shuffle(request.members.begin(), request.members.end(), random);
+    for (size_t index = 0; index < std::min(request.members.size(), sample_size / 2); ++index)
+      collector.add_candidate(request.members[index]);
+  }
+}
+
+// Ignores failures: the next auction repeats the requests. `evictions` must outlive the task.
+Task<> request_evictions(Scheduler& scheduler, rpc::Endpoint& endpoint, const std::vector<Assignment>& evictions,
+                         Purpose purpose) {
+  co_await run_per_server(scheduler, evictions,
+                          [&](const proto::ServerRef& server, const std::vector<size_t>& indices) -> Task<> {
+                            proto::EvictionRequest eviction;
+                            eviction.set_priority(get_priority(purpose));
+                            for (const size_t index : indices)
+                              eviction.add_grant_ids(evictions[index].grant.grant_id());
+                            (co_await endpoint.call(server.address(), eviction, kBidTimeout)).IgnoreError();
+                          });
+}
+
 }  // namespace
 
 Auction::Auction(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership)
@@ -178,10 +209,10 @@ uint32_t Auction::choose_shard_count(const proto::PoolTarget& target) const {
 
 Task<Placement> Auction::plan_placement(PlacementRequest request) {
   Random& random = runtime_.get_random();
-  const bool may_make_room =
+  const bool may_evict =
       request.miss_count > 0 && (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain ||
                                  request.purpose == Purpose::kResize);
-  BidCollector collector(runtime_, endpoint_, request.excluded_servers, may_make_room);
+  BidCollector collector(runtime_, endpoint_, request.excluded_servers, may_evict);
   size_t grant_count = 0;
   for (const ShardDemand& shard : request.shards) {
     grant_count += shard.replica_count + shard.standby_count;
@@ -190,20 +221,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
 
   size_t sample_size =
       std::min(kMaxFirstSampleSize, (kCandidatesPerGrant * grant_count) << std::min(request.miss_count, 2U));
-  const std::set<std::string> preferred_racks =
-      choose_preferred_racks(request, membership_.get_rack_summaries(), random);
-  if (request.destination) {
-    collector.add_candidate(*request.destination);
-  } else if (request.purpose == Purpose::kRebalance) {
-    collector.add_sample(membership_, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
-  } else {
-    collector.add_sample(membership_, {.count = sample_size, .is_rack_permitted = [&](const std::string& rack) {
-                                         return preferred_racks.contains(rack);
-                                       }});
-    std::shuffle(request.members.begin(), request.members.end(), random);
-    for (size_t index = 0; index < std::min(request.members.size(), sample_size / 2); ++index)
-      collector.add_candidate(request.members[index]);
-  }
+  add_first_candidates(collector, membership_, request, sample_size, random);
 
   Plan plan;
   for (uint32_t round = 0; round == 0 || collector.has_candidates(); ++round) {
@@ -225,14 +243,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     if (collector.get_bids().size() > bid_count) plan = make_plan(request, collector.get_bids(), random);
   }
 
-  co_await run_per_server(runtime_, plan.evictions,
-                          [&](const proto::ServerRef& server, const std::vector<size_t>& indices) -> Task<> {
-                            proto::EvictionRequest eviction;
-                            eviction.set_priority(get_priority(request.purpose));
-                            for (const size_t index : indices)
-                              eviction.add_grant_ids(plan.evictions[index].grant.grant_id());
-                            (co_await endpoint_.call(server.address(), eviction, kBidTimeout)).IgnoreError();
-                          });
+  co_await request_evictions(runtime_, endpoint_, plan.evictions, request.purpose);
   co_return std::move(plan.placement);
 }
 

@@ -10,6 +10,7 @@
 #include "pool/layout_collection.h"
 #include "pool/pool_status.h"
 #include "pool/recovery.h"
+#include "rpc/call_errors.h"
 #include "runtime/timeout.h"
 
 namespace fedpool::pool {
@@ -92,8 +93,7 @@ Task<Status> Lifecycle::wait_for_placement() {
 
 Task<> Lifecycle::finish_creation(Status outcome) {
   // The caller would retry these two codes, but this outcome is final.
-  if (absl::IsUnavailable(outcome) || absl::IsDeadlineExceeded(outcome))
-    outcome = absl::AbortedError(outcome.message());
+  if (rpc::is_outcome_unknown(outcome)) outcome = absl::AbortedError(outcome.message());
   co_await commit_until_applied([&] {
     proto::PoolCommand command;
     if (!is_in_phase(PoolHeader::CREATING)) return command;

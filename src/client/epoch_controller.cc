@@ -23,7 +23,7 @@ constexpr Duration kMaxSealCleanupDelay = 60s;
 EpochController::EpochController(ShardLocator& locator, VolumeId volume_id)
     : state_{locator, volume_id}, epoch_opened_(state_.gateway.runtime), requests_finished_(state_.gateway.runtime) {
   state_.gateway.router.add_owner(state_.owner_id, [this](uint64_t epoch) { return handle_release_request(epoch); });
-  tasks_.spawn(run());
+  tasks_.spawn(run_epochs());
 }
 
 EpochController::~EpochController() { state_.gateway.router.remove_owner(state_.owner_id); }
@@ -44,7 +44,7 @@ Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoin
   co_return Admission{ownership_, ScopedIncrement(active_count_, &requests_finished_)};
 }
 
-Task<> EpochController::run() {
+Task<> EpochController::run_epochs() {
   Runtime& runtime = state_.gateway.runtime;
   while (!state_.is_volume_deleted) {
     if (waiting_count_ == 0 && !is_seal_cleanup_due_) {

@@ -23,7 +23,7 @@ class EpochController {
   Settlement& get_settlement() { return settlement_; }
 
  private:
-  Task<> run();
+  Task<> run_epochs();
   Task<bool> acquire_epoch();
   Task<> serve_epoch();
   Task<> wait_for_requests();

@@ -25,7 +25,7 @@ class FenceRound {
     result_.tails.resize(route_.get_members().size());
   }
 
-  Task<FenceResult> run() {
+  Task<FenceResult> run_round() {
     Runtime& runtime = ownership_.get_runtime();
     const std::vector<VersionRange> sent_seals = state_.commit_state.get_seals();
     const TimePoint start_time = runtime.get_time();
@@ -89,7 +89,7 @@ class FenceRound {
 }  // namespace
 
 Task<FenceResult> fence_members(Ownership& ownership, FenceOptions options) {
-  co_return co_await FenceRound(ownership, options).run();
+  co_return co_await FenceRound(ownership, options).run_round();
 }
 
 Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state) {

@@ -45,7 +45,7 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
       batch.push_back(servers[index++].server().address());
     auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions);
     if (!response.ok() || !response->has_layout()) continue;
-    remember_location(pool.name(), response->layout(), {});
+    cache_location(pool.name(), response->layout(), {});
     LayoutAnswer answer = co_await query_known_servers(pool.name());
     if (answer && answer->layout().revision() >= response->layout().revision()) co_return answer;
     co_return *std::move(response);
@@ -63,12 +63,12 @@ Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location l
     return std::pair(entry.second.is_from_manager(), entry.second.layout().revision());
   });
   if (best == result.responses.end() || !best->second.has_layout()) co_return std::nullopt;
-  remember_location(pool_name, best->second.layout(), best->first);
+  cache_location(pool_name, best->second.layout(), best->first);
   co_return std::move(best->second);
 }
 
-void LayoutFinder::remember_location(const std::string& pool_name, const proto::PoolLayout& layout,
-                                     const Address& responder_address) {
+void LayoutFinder::cache_location(const std::string& pool_name, const proto::PoolLayout& layout,
+                                  const Address& responder_address) {
   Location& location = locations_by_name_[pool_name] = {layout.pool_id()};
   for (const proto::ServerRef& voter : layout.voters()) {
     location.addresses.push_back(voter.address());

@@ -33,8 +33,7 @@ class LayoutFinder {
   };
 
   Task<LayoutAnswer> query_servers(std::string pool_name, Location location);
-  void remember_location(const std::string& pool_name, const proto::PoolLayout& layout,
-                         const Address& responder_address);
+  void cache_location(const std::string& pool_name, const proto::PoolLayout& layout, const Address& responder_address);
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;

@@ -80,7 +80,7 @@ double get_queued_iops(const Load& load) {
   return std::lerp(load.write_iops(), load.iops(), kUnsteeredReadFraction);
 }
 
-bool keeps_latency(const proto::Bid& bid, const proto::Grant& grant) {
+bool meets_latency_targets(const proto::Bid& bid, const proto::Grant& grant) {
   const auto is_met = [&](uint64_t p99_us) {
     return predict_p99(bid, grant, p99_us) <= std::chrono::microseconds(p99_us);
   };
@@ -202,7 +202,7 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
   }
   if (is_repair) return Rejection::kNone;
   if (bid.is_repair_pending()) return Rejection::kRepairPending;
-  return keeps_latency(bid, grant) ? Rejection::kNone : Rejection::kLatency;
+  return meets_latency_targets(bid, grant) ? Rejection::kNone : Rejection::kLatency;
 }
 
 // Under deadline scheduling a request waits for the classes up to its own. They form an M/D/1 queue, for which
@@ -232,7 +232,7 @@ double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
 double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
   const double price =
       grant.is_standby() ? compute_standby_price(bid, grant) : compute_replica_price(bid, grant, iops_per_byte);
-  return price + (keeps_latency(bid, grant) ? 0 : kLatencyRiskPrice) + (bid.is_slow() ? kSlowDevicePrice : 0);
+  return price + (meets_latency_targets(bid, grant) ? 0 : kLatencyRiskPrice) + (bid.is_slow() ? kSlowDevicePrice : 0);
 }
 
 }  // namespace fedpool::market

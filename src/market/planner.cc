@@ -232,10 +232,10 @@ class Planner {
   bool handle_shortage(size_t missing_count) {
     if (request_.purpose == Purpose::kRebalance) return false;
     if (shortage_cause_.empty()) shortage_cause_ = describe_shortage(missing_count);
-    const bool is_room_expected =
-        eviction_search_count_++ < kMaxEvictionSearches ? make_room() : !plan_.evictions.empty();
+    const bool is_eviction_planned =
+        eviction_search_count_++ < kMaxEvictionSearches ? search_evictions() : !plan_.evictions.empty();
     const bool is_assigned =
-        request_.purpose == Purpose::kRepair && should_reduce_iops(is_room_expected) && place_reduced_replica();
+        request_.purpose == Purpose::kRepair && should_reduce_iops(is_eviction_planned) && place_reduced_replica();
     const size_t short_count = is_assigned ? 1 : missing_count;
     short_replica_count_ += short_count;
     short_bytes_ += short_count * shard_->grant.capacity_bytes();
@@ -243,11 +243,11 @@ class Planner {
     return is_assigned;
   }
 
-  [[nodiscard]] bool should_reduce_iops(bool is_room_expected) const {
+  [[nodiscard]] bool should_reduce_iops(bool is_eviction_planned) const {
     double spare_iops = 0;
     for (const Bidder& bidder : bidders_) spare_iops += bidder.bid.is_closed() ? 0 : get_repair_iops(bidder.bid);
     if (spare_iops < shard_->grant.iops()) return request_.miss_count > 0;
-    return request_.miss_count >= (is_room_expected ? kMaxMissesWithEvictions : kMaxMissesWithoutEvictions);
+    return request_.miss_count >= (is_eviction_planned ? kMaxMissesWithEvictions : kMaxMissesWithoutEvictions);
   }
 
   bool place_reduced_replica() {
@@ -263,7 +263,7 @@ class Planner {
     return true;
   }
 
-  bool make_room() {
+  bool search_evictions() {
     for (size_t victim_limit = 1; victim_limit <= kMaxEvictionsPerReplica; victim_limit *= 2) {
       for (Bidder& source : bidders_) {
         const bool is_full = source.rejection == Rejection::kCapacity || source.rejection == Rejection::kIops;
@@ -298,9 +298,9 @@ class Planner {
       moves.emplace_back(victim, &*destination);
       if (moves.size() == victim_limit || can_admit(source, shard_->grant)) break;
     }
-    const bool has_room = can_admit(source, shard_->grant);
+    const bool is_admissible = can_admit(source, shard_->grant);
     for (const auto& [victim, destination] : moves) {
-      if (has_room) {
+      if (is_admissible) {
         plan_.evictions.push_back({source.bid.server(), *victim});
         std::erase(source.movable_grants, victim);
         update_price(*destination);
@@ -309,7 +309,7 @@ class Planner {
       }
       add_grant(source.bid, *victim);  // It holds its resources until its move is complete.
     }
-    return has_room;
+    return is_admissible;
   }
 
   void place_standbys() {

@@ -13,7 +13,7 @@ using proto::ServerRecord;
 
 constexpr Duration kDirectTimeout = 200ms;
 constexpr Duration kIndirectTimeout = 300ms;
-constexpr int kHelperCount = 3;
+constexpr int kRelayCount = 3;
 constexpr int kMaxTimeoutMultiplier = 4;
 
 constexpr Duration kMinSuspicionTimeout = 1500ms;
@@ -75,9 +75,9 @@ Task<> FailureDetector::probe_server(ServerId server_id) {
   target = find_target(server_id);
   if (!is_answered && target != nullptr) {
     sender_.send_ping(target, probe.sequence);
-    const bool has_helpers = request_indirect_pings(target->server(), probe.sequence);
+    const bool has_relays = request_indirect_pings(target->server(), probe.sequence);
     is_answered = co_await probe.answered.wait_for(kIndirectTimeout * timeout_multiplier_);
-    if (!is_answered && has_helpers && !probe.has_helper_answered) {
+    if (!is_answered && has_relays && !probe.has_relay_answered) {
       timeout_multiplier_ = std::min(timeout_multiplier_ + 1, kMaxTimeoutMultiplier);
     }
     target = find_target(server_id);
@@ -97,14 +97,14 @@ bool FailureDetector::request_indirect_pings(const proto::ServerRef& target, uin
     return !is_alive(*peer) || get_server_id(*peer) == view_.get_own_id() ||
            peer->server().server_id() == target.server_id();
   });
-  RecordPointers helpers;
-  std::sample(peers.begin(), peers.end(), std::back_inserter(helpers), kHelperCount, runtime_.get_random());
+  RecordPointers relays;
+  std::sample(peers.begin(), peers.end(), std::back_inserter(relays), kRelayCount, runtime_.get_random());
   GossipDatagram request;
   request.set_kind(GossipDatagram::PING_REQUEST);
   request.set_sequence(sequence);
   *request.mutable_target() = target;
-  for (const ServerRecord* helper : helpers) sender_.send_datagram(helper->server(), request);
-  return !helpers.empty();
+  for (const ServerRecord* relay : relays) sender_.send_datagram(relay->server(), request);
+  return !relays.empty();
 }
 
 void FailureDetector::handle_datagram(const GossipDatagram& datagram) {
@@ -113,7 +113,7 @@ void FailureDetector::handle_datagram(const GossipDatagram& datagram) {
   } else if (datagram.kind() == GossipDatagram::PING) {
     send_ack(datagram);
   } else if (datagram.kind() == GossipDatagram::PING_REQUEST && is_valid_server(datagram.target())) {
-    // This acknowledgment has the role of Lifeguard's nack, and needs no timer in the helper.
+    // This acknowledgment has the role of Lifeguard's nack, and needs no timer in the relay.
     send_ack(datagram);
     GossipDatagram ping;
     ping.set_sequence(datagram.sequence());
@@ -149,7 +149,7 @@ void FailureDetector::handle_ack(const GossipDatagram& ack) {
     if (server_id == get_server_id(peer) || server_id == ServerId{ack.target().server_id()}) {
       probe.answered.notify_all();
     } else {
-      probe.has_helper_answered = true;
+      probe.has_relay_answered = true;
     }
   }
 }

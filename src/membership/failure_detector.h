@@ -32,7 +32,7 @@ class FailureDetector {
 
     uint64_t sequence;
     Condition answered;
-    bool has_helper_answered = false;
+    bool has_relay_answered = false;
   };
 
   struct Suspicion {
@@ -46,7 +46,7 @@ class FailureDetector {
   // Returns the record of a server of the own rack that is not down, or nullptr.
   [[nodiscard]] const proto::ServerRecord* find_target(ServerId server_id) const;
   Task<> probe_server(ServerId server_id);
-  // Returns whether any helper was asked.
+  // Returns whether any relay was asked.
   bool request_indirect_pings(const proto::ServerRef& target, uint64_t sequence);
   void send_ack(const proto::GossipDatagram& request);
   void handle_ack(const proto::GossipDatagram& ack);

@@ -56,7 +56,7 @@ Task<> Rebalancer::run_arrival() {
     co_await sleep_for(context_.server.runtime, delay);
   }
   co_await sleep_for(context_.server.runtime, kArrivalDelay);
-  co_await attract_replicas(sum_over_racks(membership, &proto::RackSummary::down_count) > 0 ? kRepairDelay : 0s);
+  co_await offer_capacity(sum_over_racks(membership, &proto::RackSummary::down_count) > 0 ? kRepairDelay : 0s);
 }
 
 void Rebalancer::handle_abandonment() {
@@ -64,10 +64,10 @@ void Rebalancer::handle_abandonment() {
   if (now < abandonment_time_ + kOutageReportTime) return;
   abandonment_time_ = now;
   task_.cancel_all();
-  task_.spawn(attract_replicas(kFirstProbationTime * (1 << std::min(outage_count_++, kMaxProbationDoublingCount))));
+  task_.spawn(offer_capacity(kFirstProbationTime * (1 << std::min(outage_count_++, kMaxProbationDoublingCount))));
 }
 
-Task<> Rebalancer::attract_replicas(Duration delay) {
+Task<> Rebalancer::offer_capacity(Duration delay) {
   const ServerContext& server = context_.server;
   co_await sleep_for(server.runtime, delay);
   proto::OfferCapacityRequest offer;

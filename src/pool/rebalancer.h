@@ -18,7 +18,7 @@ class Rebalancer {
 
  private:
   Task<> run_arrival();
-  Task<> attract_replicas(Duration delay);
+  Task<> offer_capacity(Duration delay);
   // Returns the servers that a move to this one would relieve, the most loaded first.
   [[nodiscard]] std::vector<proto::ServerRecord> find_loaded_servers() const;
   [[nodiscard]] size_t count_incomplete_replicas() const;

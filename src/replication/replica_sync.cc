@@ -24,7 +24,7 @@ class SyncPass {
     sources_.current[sources_.own_index] = member.is_current();
   }
 
-  Task<Status> run() {
+  Task<Status> run_pass() {
     co_await contact_sources();
     // A new replica copies even a minority of survivors, so that their data does not remain in one copy.
     const bool is_new_replica = !sources_.quorum->get_replicas()[sources_.own_index];
@@ -96,7 +96,7 @@ class SyncPass {
 Task<> sync_under_config(Member& member, uint64_t config_number) {
   Runtime& runtime = member.get_context().runtime;
   for (Duration delay = kMinRetryDelay; member.has_config(config_number); delay = std::min(2 * delay, kMaxRetryDelay)) {
-    const Status status = co_await SyncPass(member).run();
+    const Status status = co_await SyncPass(member).run_pass();
     log_debug("sync of shard_index={} grant_id={:016x} under config_number={}: {}", member.get_config().shard_index(),
               to_number(member.get_grant_id()), config_number, status.ToString());
     if (status.ok()) co_return;

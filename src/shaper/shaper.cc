@@ -106,7 +106,7 @@ class DeadlineShaper final : public Shaper {
     const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
     if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
       co_await join_write_batch(now + delay);
-    } else if (find_first_tier() > tier && has_room(tier) && get_paced_time(tier, now) <= now) {
+    } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
       delivered_units += units;
       co_return issue_permit(service_time);
     }
@@ -239,7 +239,7 @@ class DeadlineShaper final : public Shaper {
   [[nodiscard]] Duration get_pending_time() const { return std::max(permitted_time_, meter_.get_pending_time()); }
 
   // By Little's law, the device is full when the service time in flight equals its idle latency.
-  [[nodiscard]] bool has_room(Tier tier) const {
+  [[nodiscard]] bool has_window_capacity(Tier tier) const {
     const bool may_queue = tier < kRepair || meter_.is_faster_than_declared();
     const double cost_scale = meter_.is_faster_than_declared() ? std::min(1.0, meter_.get_recent_slowdown()) : 1;
     return get_pending_time() * cost_scale <=
@@ -265,7 +265,7 @@ class DeadlineShaper final : public Shaper {
 
   void dispatch_requests() {
     const TimePoint now = scheduler_.get_time();
-    for (Tier tier = find_first_tier(); tier != kTierCount && has_room(tier); tier = find_first_tier()) {
+    for (Tier tier = find_first_tier(); tier != kTierCount && has_window_capacity(tier); tier = find_first_tier()) {
       if (const TimePoint paced_time = get_paced_time(tier, now); paced_time > now) {
         dispatch_timer_.start_at(paced_time);
         return;

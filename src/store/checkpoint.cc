@@ -55,7 +55,7 @@ void CheckpointEncoder::encode_next_extents() {
 
   ExtentsRecord record{.object_id = object_id, .watermark = object->watermark};
   std::vector<BlockAddress> addresses;
-  const auto has_room = [&] {
+  const auto has_capacity = [&] {
     return record.extents.size() * kEncodedExtentBytes + addresses.size() * kEncodedChecksumBytes < kExtentsRecordBytes;
   };
   object->extents.visit_extents(remainder, Version{}, [&](const StoredExtent& extent) {
@@ -63,7 +63,7 @@ void CheckpointEncoder::encode_next_extents() {
     for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address) {
       addresses.push_back(address);
     }
-    return has_room();
+    return has_capacity();
   });
   // In a loop of its own, so that the cache misses overlap.
   record.checksums.resize(addresses.size());
@@ -71,7 +71,7 @@ void CheckpointEncoder::encode_next_extents() {
                          [&](BlockAddress address) { return state_.index.get_checksum(address); });
   encode_record(record, pending_);
   object_id_ = object_id;
-  next_block_index_ = has_room() ? kAllBlocks.end : record.extents.back().blocks.end;
+  next_block_index_ = has_capacity() ? kAllBlocks.end : record.extents.back().blocks.end;
 }
 
 void CheckpointEncoder::encode_next_metadata() {

@@ -27,7 +27,7 @@ class JournalReplay {
             std::max(superblock.checkpoint.end_position, superblock.first_page_number * kPagePayloadBytes)),
         applied_position_(superblock.checkpoint.start_position) {}
 
-  Task<Result<JournalEnd>> run() {
+  Task<Result<JournalEnd>> replay_records() {
     const uint64_t page_number = std::max(superblock_.first_page_number, applied_position_ / kPagePayloadBytes);
     if (page_number > kMaxPageNumber) {
       co_return absl::DataLossError(fmt::format("the superblock is corrupt: it names page_number={}", page_number));
@@ -212,7 +212,7 @@ class JournalReplay {
 Task<Result<JournalEnd>> replay_journal(Scheduler& scheduler, Device& device, const Geometry& geometry,
                                         const Superblock& superblock, StoreState& state) {
   JournalReplay replay(scheduler, device, geometry, superblock, state);
-  co_return co_await replay.run();
+  co_return co_await replay.replay_records();
 }
 
 }  // namespace fedpool::store

@@ -47,12 +47,9 @@ class SimulatedDevice final : public Device, private ProcessResource {
 
   DeviceOptions& get_options() { return options_; }
   DeviceCounters& get_counters() { return counters_; }
-  [[nodiscard]] size_t get_in_flight_count() const { return operations_.size(); }
 
   // A stalled device completes no operation.
   void set_stalled(bool is_stalled);
-  // Cuts the power of the device alone. Tasks with an operation in flight never resume.
-  void lose_power() { handle_crash(CrashKind::kPowerLoss); }
   // Inverts one random bit in [offset, offset + length).
   void corrupt_bytes(uint64_t offset, uint64_t length);
 

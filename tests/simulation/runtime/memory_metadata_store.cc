@@ -56,7 +56,7 @@ void MemoryMetadataStore::handle_crash(CrashKind /*kind*/) {
 void MemoryMetadataStore::schedule_batch() {
   if (is_stalled_ || batch_timer_.is_pending() || pending_commits_.empty()) return;
   batch_size_ = pending_commits_.size();
-  batch_timer_.start_after(process_.get_simulation().get_random().add_jitter(mean_latency_));
+  batch_timer_.start_after(process_.get_simulation().get_random().add_jitter(kMeanLatency));
 }
 
 void MemoryMetadataStore::complete_commits(size_t count) {

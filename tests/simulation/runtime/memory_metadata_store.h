@@ -22,7 +22,6 @@ class MemoryMetadataStore final : public store::MetadataStore, private ProcessRe
   [[nodiscard]] uint64_t get_metadata_used_bytes() const override { return used_bytes_; }
 
   void set_capacity_bytes(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
-  void set_mean_latency(Duration latency) { mean_latency_ = latency; }
   // A stalled store completes no commit.
   void set_stalled(bool is_stalled);
   // Commits fail with `status` and change nothing, until it is set to OK.
@@ -51,7 +50,7 @@ class MemoryMetadataStore final : public store::MetadataStore, private ProcessRe
   uint64_t used_bytes_ = 0;
   uint64_t capacity_bytes_ = 64 * kMiB;
   uint64_t commit_count_ = 0;
-  Duration mean_latency_ = 200us;
+  static constexpr Duration kMeanLatency = 200us;
   bool is_stalled_ = false;
   Status commit_error_;
   std::list<std::shared_ptr<Commit>> pending_commits_;

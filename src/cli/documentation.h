@@ -1,5 +1,8 @@
 #pragma once
 
+// Generates the help texts, the man page (roff) and the Bash completion script from the command definitions that the
+// parser also uses. Performs no I/O.
+
 #include "cli/command.h"
 
 namespace fedpool::cli {

@@ -16,7 +16,9 @@ struct EndpointOptions {
   // Links to this address or to listen_address stay inside the process.
   std::optional<Address> advertised_address;
   // Links that leave the host always use TLS 1.3. This encrypts the others too, which protects against a local process
-  // that can capture or redirect loopback traffic. Off because such a process usually can read the secret as well.
+  // that can capture or redirect loopback traffic. Off because such a process usually can read the secret as well,
+  // and a TLS handshake costs milliseconds of CPU (journal/pool-listing.md). Turn it on if an untrusted local process
+  // has CAP_NET_RAW or CAP_NET_ADMIN. See "Local authentication" in journal/event-loop.md.
   bool encrypts_local_links = false;
 };
 

@@ -68,9 +68,9 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       FEDPOOL_COVER("client.write_conflict");
       co_return absl::AbortedError("another gateway wrote the same block; the outcome of the write is unknown");
     }
-    if (may_be_stored) {
-      FEDPOOL_COVER("client.write_sent_again");
-    } else if (write.is_partial()) {
+    if (may_be_stored) FEDPOOL_COVER("client.write_sent_again");
+    // The settlement of a new epoch can change the rest of a block, so each attempt reads it again.
+    if (write.is_partial()) {
       Result<Buffer> whole_blocks = co_await fill_partial_blocks(*admission->ownership, write, options);
       if (absl::IsCancelled(whole_blocks.status())) continue;
       if (!whole_blocks.ok()) co_return whole_blocks.status();

@@ -83,7 +83,7 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
   for (const proto::ServerRef& server : node_.get_requested_voters()) {
     const ServerId server_id = get_server_id(server);
     if (is_voter(node_.get_log().get_config(), server_id)) continue;
-    if (is_eligible(server_id) && (now < request_time_ + kCatchUpTimeout || node_.is_caught_up(server_id))) {
+    if (is_eligible(server) && (now < request_time_ + kCatchUpTimeout || node_.is_caught_up(server_id))) {
       candidates.push_back(server);
     } else {
       FEDPOOL_COVER("consensus.new_voter_abandoned");
@@ -91,7 +91,7 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
     }
   }
   for (const proto::ServerRef& server : preferred_servers_) {
-    if (is_eligible(get_server_id(server))) candidates.push_back(server);
+    if (is_eligible(server)) candidates.push_back(server);
   }
   const auto get_rank = [&](const proto::ServerRef& server) {
     const ServerId server_id = get_server_id(server);
@@ -166,7 +166,7 @@ void VoterMaintainer::add_sampled_servers(ServerList& candidates) {
         .is_server_permitted =
             [&](const proto::ServerRecord& record) {
               const ServerId server_id = get_server_id(record.server());
-              return is_eligible(server_id) && !contains_server(candidates, server_id);
+              return is_eligible(record.server()) && !contains_server(candidates, server_id);
             },
     });
     if (sample.empty()) {
@@ -178,7 +178,12 @@ void VoterMaintainer::add_sampled_servers(ServerList& candidates) {
 }
 
 // Whether the server is not a voter and may become one.
-bool VoterMaintainer::is_eligible(ServerId server_id) const {
+bool VoterMaintainer::is_eligible(const proto::ServerRef& server) const {
+  const ServerId server_id = get_server_id(server);
+  // A new disk replaces the server's former identity. Beside it, the next failure of that server would cost two votes.
+  for (const proto::ServerRef& voter : node_.get_log().get_config().voters()) {
+    if (voter.name() == server.name() && !excluded_until_.contains(get_server_id(voter))) return false;
+  }
   return !is_voter(node_.get_log().get_config(), server_id) && !excluded_until_.contains(server_id) &&
          !is_leaving(server_id) && node_.is_follower_healthy(server_id);
 }

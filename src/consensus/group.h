@@ -46,6 +46,8 @@ class Group {
   [[nodiscard]] virtual StateMachine& get_state_machine() = 0;
   // True from start_leading() until stop_leading().
   [[nodiscard]] virtual bool is_leader() const = 0;
+  // After a start, until this replica has caught up and counts toward a majority.
+  [[nodiscard]] virtual bool is_recovering() const = 0;
   [[nodiscard]] virtual uint64_t get_term() const = 0;
   // During apply_command(), the index of that command.
   [[nodiscard]] virtual uint64_t get_applied_index() const = 0;

@@ -61,6 +61,7 @@ class GroupReplica final : public Group {
   [[nodiscard]] GroupId get_id() const override { return group_id_; }
   StateMachine& get_state_machine() override { return *state_machine_; }
   [[nodiscard]] bool is_leader() const override { return leadership_ && leadership_->is_started; }
+  [[nodiscard]] bool is_recovering() const override { return node_.is_recovering(); }
   [[nodiscard]] uint64_t get_term() const override { return leadership_ ? leadership_->term : node_.get_term(); }
   [[nodiscard]] uint64_t get_applied_index() const override { return applied_index_; }
   [[nodiscard]] std::optional<proto::ServerRef> get_leader() const override { return node_.get_leader(); }

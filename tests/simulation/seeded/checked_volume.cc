@@ -122,7 +122,7 @@ Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation o
   FEDPOOL_COVER("workload.acknowledged_write");
   operation.kind = Kind::kWrite;
   for (const uint64_t sector : list_first_sectors(operation)) {
-    FEDPOOL_CHECK(find_holders(operation, sector, TimePoint::max()).has_write_quorum,
+    FEDPOOL_CHECK(find_holders(operation, sector, TimePoint::max()).quorum_version != Version(),
                   "under-replicated write: {} acknowledged value={} of sector={}", operation.client,
                   operation.values.front(), sector);
   }
@@ -166,7 +166,7 @@ void CheckedVolume::forget_rolled_back_reads(TimePoint rollback_time, const Simu
   for (const HistoryOperation& write : history_) {
     if (write.kind == Kind::kRead || (write.kind == Kind::kWrite && write.end_time <= time)) continue;
     const Holders holders = find_holders(write, write.first_sector, rollback_time);
-    if (holders.has_write_quorum || !holders.server_names.contains(server.get_name())) continue;
+    if (!holders.has_version_above_quorum(server.get_name())) continue;
     // The remaining holder may return the write after the rollback too, but not once it is overwritten.
     const int64_t last_start_time = std::max(time, find_overwrite_time(history_, write));
     for (HistoryOperation& read : history_) {
@@ -196,13 +196,14 @@ CheckedVolume::Holders CheckedVolume::find_holders(const HistoryOperation& write
           pool_id_, shard_index, replication::get_config_number(stored->version.epoch));
       const auto index = quorum == nullptr ? std::nullopt : quorum->find_member(stored->object_id.grant_id);
       if (!index) continue;
-      holders.server_names.insert(server.get_name());
+      Version& highest_version = holders.version_by_server[server.get_name()];
+      highest_version = std::max(highest_version, stored->version);
       if (!(quorum->get_next_replicas() | quorum->get_standbys())[*index]) continue;
       std::set<std::string_view>& racks = racks_by_version[stored->version];
       racks.insert(server.get_rack());
       const proto::ShardConfig& config = quorum->get_config();
       const size_t copy_count = config.next_replicas().empty() ? config.copies() : config.next_replicas_size();
-      holders.has_write_quorum |= racks.size() >= copy_count;
+      if (racks.size() >= copy_count) holders.quorum_version = std::max(holders.quorum_version, stored->version);
     }
   }
   return holders;

@@ -34,9 +34,14 @@ class CheckedVolume {
   [[nodiscard]] client::ShardRange map_block(uint64_t block) const { return map_.map_stripe({block, block + 1}); }
 
  private:
+  // The highest versions with one value. Several writes can have the value 0.
   struct Holders {
-    std::set<std::string_view> server_names;
-    bool has_write_quorum = false;
+    std::map<std::string_view, Version> version_by_server;
+    Version quorum_version;  // Zero if none has a write quorum.
+
+    [[nodiscard]] bool has_version_above_quorum(std::string_view server_name) const {
+      return version_by_server.contains(server_name) && version_by_server.at(server_name) > quorum_version;
+    }
   };
 
   Task<Status> run_read(client::Volume& volume, HistoryOperation operation);

@@ -30,8 +30,8 @@ Status check_group(RunContext& context, GroupId group_id) {
   for (const proto::ServerRef& voter : leader_group.get_voters()) {
     const SimulatedServer& server = context.cluster.get_server(voter.name());
     const consensus::Group* group = server.find_group(group_id);
-    if (group == nullptr || server.get_instance()->get_ref().server_id() != voter.server_id() || !group->get_leader() ||
-        group->get_term() != leader_group.get_term() ||
+    if (group == nullptr || server.get_instance()->get_ref().server_id() != voter.server_id() ||
+        group->is_recovering() || !group->get_leader() || group->get_term() != leader_group.get_term() ||
         group->get_applied_index() != leader_group.get_applied_index()) {
       return make_error("lagging voter: {} in group_id={:x}", voter.name(), to_number(group_id));
     }
@@ -188,6 +188,11 @@ Status check_recovery(RunContext& context) {
     }
   }
   for (const GroupId group_id : list_groups(context)) FEDPOOL_RETURN_IF_ERROR(check_group(context, group_id));
+  for (const SimulatedServer* server : context.list_servers()) {
+    for (const PoolId pool_id : server->get_instance()->list_managed_pools()) {
+      if (!context.pools.contains(pool_id)) FEDPOOL_RETURN_IF_ERROR(check_group(context, GroupId{to_number(pool_id)}));
+    }
+  }
   for (const auto& [pool_id, pool] : context.pools) {
     for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
       FEDPOOL_RETURN_IF_ERROR(check_shard(context, config));

@@ -6,7 +6,7 @@
 
 namespace fedpool::simulation {
 
-// Every server serves; every voter of the directory and the tested pools has caught up; every shard has converged, on
+// Every server serves; every voter of the directory and the pools has caught up; every tested shard has converged, on
 // members that are all running.
 Status check_recovery(RunContext& context);
 

@@ -157,6 +157,9 @@ bool has_shard_without_majority(RunContext& context) {
 }
 
 void log_cluster_state(RunContext& context) {
+  for (const auto& [pool_id, pool] : context.pools) {
+    log_info("state of {}: {}", pool.name, fmt::join(context.cluster.get_pool_status(pool_id).reasons(), "; "));
+  }
   for (const SimulatedServer* server : context.list_servers()) {
     if (!server->is_serving()) continue;
     for (const GroupId group_id : list_groups(context)) {

@@ -256,7 +256,7 @@ void GroupReplica::apply_entry(const proto::RaftEntry& entry) {
   applied_bytes_ += entry.ByteSizeLong() + kEntryOverheadBytes;
   if (entry.destroys_group()) stop_reason_ = StopReason::kDestroyed;
   // A proposal from inside apply_command() invalidates `entry`.
-  const std::string command = entry.command();
+  const std::string command = entry.command();  // NOLINT(performance-unnecessary-copy-initialization)
   Result<std::string> result = entry.has_command() ? state_machine_->apply_command(command) : std::string();
   if (!leadership_) return;
   const auto slot = leadership_->results_by_index.find(applied_index_);

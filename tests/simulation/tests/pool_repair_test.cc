@@ -293,6 +293,7 @@ TEST(Rebalancing, UnevenFleetWithoutArrivalsMovesNothing) {
 TEST(Rebalancing, NewServerRelievesTheLoadedOnesAndThenNothingMoves) {
   LoadedCluster cluster({.rack_count = 5});
   std::vector<PoolId> pool_ids;
+  pool_ids.reserve(5);
   for (int index = 0; index < 5; ++index) {
     pool_ids.push_back(cluster.create_loaded_pool({.name = fmt::format("db-{}", index), .capacity_bytes = 130 * kMiB}));
   }

@@ -13,11 +13,11 @@ set(FEDPOOL_MODULES base runtime rpc store shaper membership consensus market re
                     client nbd admin cli)
 add_modules(${FEDPOOL_MODULES})
 
+enable_testing()
 file(GLOB subdirectory_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt bench/CMakeLists.txt packaging/CMakeLists.txt
      tools/CMakeLists.txt)
 add_listed_subdirectories(${subdirectory_lists})
 
 if(FEDPOOL_BUILD_TESTS)
-  enable_testing()
   add_subdirectory(tests)
 endif()

@@ -77,7 +77,8 @@ def measure_cluster(cluster: LocalCluster, pool_count: int) -> dict[str, float]:
     server_count = len(cluster.server_names)
     start = partial(cluster.start_processes, f"--base-port={BASE_PORT}", f"--racks={max(6, server_count // RACK_SIZE)}")
     figures = {"up_1000_servers_s": measure_duration(partial(start, "--servers=1000"))}
-    figures["up_remaining_servers_s"] = measure_duration(partial(start, f"--servers={server_count}"))
+    for count in range(1000, server_count, 500):
+        start(f"--servers={min(server_count, count + 500)}")
     figures |= measure_idle_server(cluster, "empty")
     figures["create_pools_s"] = measure_duration(partial(create_pools, cluster, pool_count))
     figures |= measure_idle_server(cluster, "with_pools")

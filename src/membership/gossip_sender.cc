@@ -144,6 +144,7 @@ void GossipSender::start_burst(int& remaining_round_count) {
 
 void GossipSender::run_burst_round() {
   if (rack_burst_round_count_ == 0 && fleet_burst_round_count_ == 0) return;
+  if (!burst_budget_.try_consume(1, runtime_.get_time())) return;
   if (rack_burst_round_count_ > 0) {
     --rack_burst_round_count_;
     send_ping(view_.get_own_rack().draw_live_record(runtime_.get_random(), view_.get_own_id()));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/token_bucket.h"
 #include "membership/fleet_view.h"
 #include "membership/update_queue.h"
 #include "rpc/cluster_secret.h"
@@ -47,6 +48,8 @@ class GossipSender {
   UpdateQueue fleet_updates_;  // For other racks.
   int rack_burst_round_count_ = 0;
   int fleet_burst_round_count_ = 0;
+  // On overloaded hosts, bursts cause false suspicions and those cause more bursts. One token is one round.
+  TokenBucket burst_budget_{1, 100};
   Timer burst_timer_;
 };
 

@@ -1,0 +1,65 @@
+# Reaching 18,000 servers
+
+## A simulator that is fast enough
+
+The seeded simulator runs on one thread, and the control plane of 18,000 servers costs about 11 CPU-seconds per
+simulated second. A stub for gossip would have been cheaper, but would have hidden the sample bias below. Instead
+`bench/scale` runs partitions of the servers in parallel, in windows of one network latency.
+
+That alone did not suffice: the repair of a rack takes hours of simulated time, so the copy phase runs 100 times as fast.
+Under the idle scheduling class on a busy host the barriers nearly stop it; it needs cores of its own.
+
+## Found in simulation
+
+| Problem | Change | Simulated result |
+|---|---|---|
+| The manager of a 40 TB pool exchanged 1,274 messages a second while idle | Heartbeats to members every 1.6 s instead of 0.4 s | 416; mean 75 to 33 (1,000 servers) |
+| The same manager used 11% of a core: each periodic report caused a pass over 1,095 shards | A pass only if a report changes state; passes spaced by shard count | 2.8%, together with the row above (busy host) |
+| 4 of 4,000 pools were refused before the fleet was 80% sold. All gossip samples of a rack still held its first servers. | Resample a rack after it has grown by a quarter; the benchmark also waits 10 s longer | 0 refused |
+| After a rack failure a manager sent 7.8 MB/s: each member change sent the roster to 700 members | Large rosters at most once a minute | 1.1 MB/s, together with the row above |
+
+**Not adopted: a price on one pool's share of a server.** Repair is slow because a pool fills few servers. At 1,800
+servers:
+
+| Price per share | Servers per pool | Estimated repair of a server, mean (worst) | Loss per year |
+|---|---|---|---|
+| 0 | 29 | 1,942 s (11,757) | 1.7e-9 |
+| 0.3 | 35 | 1,450 s (10,459) | 1.1e-9 |
+| 1 | 44 | 1,148 s (7,342) | 7.6e-10 |
+| 3 | 53 | 952 s (3,897) | 5.4e-10 |
+
+The change is one line in `Planner::update_price`: add the price times the utilization planned so far. At 1 it failed the
+market's packing test. It also left the simulated rack repair at 11,965 s against 12,200 s, so sources are not the only
+limit. The untested guess is the destinations: free capacity sits on the slowest disks. A bid should state its pending
+backfill time.
+
+## Found on real hosts
+
+The simulator models no connections and no CPU limit, and missed all of these. All figures are measured.
+
+1. **An empty fleet refused a large pool** for lack of reachable racks: hundreds of simultaneous TLS handshakes exceeded
+   the 400 ms bid timeout. Bids are now limited to 16 in flight.
+2. **Hosts with 133 servers stayed saturated after the pools were created.** Half of 14 stack samples were in
+   elliptic-curve arithmetic: the system's OpenSSL configuration preferred P-384. With X25519 first, creating 441 pools
+   took 31 s instead of 80 s.
+3. **Under load, hosts with 80 servers reached 40,000 connections.** The first guess was false failure alarms, so the
+   silence timeout now grows with the mean round trip; the count stayed at 40,000. The cause was the layout lookup. After
+   25 ms it asked seven members too, and each collected the layout from all other members. Asking members only if no
+   voter answers left 5,300 connections. That rehearsal (1,200 servers on 15 hosts, three times the final load per
+   pool) still saturated the hosts during the rack failure, with 98 write errors.
+4. **The directory stopped at about 3,700 pools, three times.** The first guess was overload by member reports. Their
+   directory calls are now limited per fleet, and the hosts were no longer saturated in the next run, which also had
+   smaller pools. The second guess was the metadata capacity. Only then did we read the servers' logs, which named the
+   cause: the snapshot exceeded the largest commit of a 128 MiB disk. The directory now refuses new pools before either
+   limit, and the scenario uses disks of 1 GiB.
+5. **The cold start at 80% sold did not settle.** One host sent 27,000 datagrams a second, against about 400 in a steady
+   rehearsal. The likely loop is that late acknowledgments cause suspicions, whose bursts delay more acknowledgments.
+   Bursts now draw on a budget of one round a second. That cut `cluster up` of 1,000 servers on 8 vCPUs from 25 s
+   to 16 s (one run each), but also slows refutations, and has not been run at full size. Leaderless voters still
+   collect layouts from all members when gateways attach.
+6. **4,000 servers did not start on 8 vCPUs.** Before the burst budget, `cluster up` had started 3,400 when it timed
+   out; they later idled at 35% of the host. With it, steps of 500 were not ready at 2,000. Counting a server as ready
+   once it had been seen alive got to 2,500, and was not kept.
+
+Unexplained: 1,571 moves in untouched pools at 80% sold. Rebalancing onto the emptied rack after its return would
+produce them, but the events were not kept.

@@ -192,7 +192,8 @@ class ScenarioRun {
         if (status.state() == proto::POOL_STATE_HEALTHY &&
             std::none_of(status.members().begin(), status.members().end(), is_impaired))
           continue;
-        last_reason_ = fmt::format("{}: {}", status.name(), fmt::join(status.reasons(), "; "));
+        last_reason_ = fmt::format("{}: {}", status.name(),
+                                   fmt::join(status.reasons().empty() ? status.warnings() : status.reasons(), "; "));
         return false;
       }
     }

@@ -186,8 +186,8 @@ CheckedVolume::Holders CheckedVolume::find_holders(const HistoryOperation& write
   std::map<Version, std::set<std::string_view>> racks_by_version;
   for (const SimulatedServer& server : context_.cluster.get_servers()) {
     const std::vector<StoredWrite>& writes = context_.durability.get_writes(server.get_name());
-    for (auto stored = writes.rbegin(); stored != writes.rend(); ++stored) {
-      if (to_history_time(stored->completion_time) < write.start_time) break;
+    for (auto stored = writes.rbegin();
+         stored != writes.rend() && to_history_time(stored->completion_time) >= write.start_time; ++stored) {
       if (stored->completion_time > time || stored->object_id.volume_id != VolumeId{layout_.volume_id()} ||
           !has_sector_value(*stored, blocks.begin, sector % kSectorsPerBlock, write.values.front())) {
         continue;

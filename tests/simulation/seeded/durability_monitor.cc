@@ -1,5 +1,8 @@
 #include "simulation/seeded/durability_monitor.h"
 
+#include <fmt/format.h>
+
+#include "base/log.h"
 #include "replication/replica_service.h"
 
 namespace fedpool::simulation {
@@ -17,6 +20,9 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
       record.sector_values.push_back(SectorCodec::peek_value(write.data.data() + codec_.get_offset(sector)));
     }
     FEDPOOL_CO_RETURN_IF_ERROR(co_await store_.write_blocks(std::move(write)));
+    log_debug("stored grant_id={:016x} blocks [{}, {}) version {:x}.{}: {}", to_number(record.object_id.grant_id),
+              record.blocks.begin, record.blocks.end, record.version.epoch, record.version.sequence,
+              fmt::join(record.sector_values, " "));
     record.completion_time = simulation_.get_time();
     disk_.writes.push_back(std::move(record));
     co_return absl::OkStatus();

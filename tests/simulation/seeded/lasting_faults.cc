@@ -97,7 +97,8 @@ void replace_lost_servers(RunContext& context) {
     FEDPOOL_COVER("lasting.server_removed");
     context.cluster.add_server(server->get_rack());
     const TimePoint deadline = context.simulation.get_time() + kRemovalTimeout;
-    for (Status status = absl::UnavailableError(""); !status.ok();) {
+    // A server that no survivor knows of needs no removal.
+    for (Status status = absl::UnavailableError(""); !status.ok() && !absl::IsNotFound(status);) {
       FEDPOOL_CHECK(context.simulation.get_time() < deadline, "liveness: failed removal: {}", status.ToString());
       context.cluster.advance_time(context.random.add_jitter(1s));
       status = context.cluster.run_task(context.cluster.get_admin().remove_server(server->get_name()));

@@ -33,7 +33,8 @@ struct MemberContext {
 struct VolumeState {
   uint64_t epoch = 0;
   uint64_t owner_id = 0;
-  rpc::LinkPtr owner_link;  // Null once the owner has released the epoch.
+  rpc::LinkPtr owner_link;           // Null once the owner has released the epoch.
+  uint64_t earlier_write_count = 0;  // Member::get_write_count() when the epoch began.
   CommitState commit_state;
 };
 
@@ -83,6 +84,11 @@ class Member {
   Task<Status> write_detached(std::vector<store::BlockWrite> writes);
   // Returns once the writes that have started are complete.
   Task<> wait_for_writes();
+  [[nodiscard]] uint64_t get_write_count() const { return write_count_; }
+  // Considers the first `write_count` writes that have started.
+  [[nodiscard]] bool is_any_write_running(uint64_t write_count) const {
+    return !running_writes_.empty() && running_writes_.front().number <= write_count;
+  }
   Task<Status> persist_seals(VolumeId volume_id);
   Task<> delete_volume(VolumeId volume_id);
 

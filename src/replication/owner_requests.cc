@@ -29,7 +29,8 @@ ReplyStatus check_epoch(Member& member, const RequestHeader& header) {
   return check_epoch(member, header.volume_id, header.version.epoch);
 }
 
-void set_owner(VolumeState& state, uint64_t epoch, uint64_t owner_id, const rpc::LinkPtr& link) {
+void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_t owner_id, const rpc::LinkPtr& link) {
+  if (epoch != state.epoch) state.earlier_write_count = member.get_write_count();
   state.epoch = epoch;
   state.owner_id = owner_id;
   if (state.owner_link != link) state.owner_link = link;
@@ -149,8 +150,16 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   if (status == ReplyStatus::kOk) {
     // Only the gateway that won the epoch sends I/O, so a member that missed its fence follows it.
     VolumeState& state = member->get_volume_state(header.volume_id);
-    set_owner(state, header.version.epoch, header.owner_id, link);
+    set_owner(*member, state, header.version.epoch, header.owner_id, link);
     state.commit_state.advance_watermark(header.watermark);
+    // A running write of an earlier owner will still count toward that owner's quorum, so this owner must see it.
+    if (header.type != FrameType::kWrite && member->is_any_write_running(state.earlier_write_count)) {
+      FEDPOOL_COVER("replication.read_waits_for_earlier_owner");
+      co_await member->wait_for_writes();
+      status = check_epoch(*member, header);
+    }
+  }
+  if (status == ReplyStatus::kOk) {
     if (header.type == FrameType::kWrite) {
       status = co_await serve_write(*member, request);
     } else if (header.type == FrameType::kProbe) {
@@ -180,7 +189,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   VolumeState& state = member.get_volume_state(volume_id);
   bool is_granted = co_await wait_for_handover(member, state, request);
   if (is_granted) {
-    set_owner(state, request.epoch(), request.owner_id(), link);
+    set_owner(member, state, request.epoch(), request.owner_id(), link);
     if (!FEDPOOL_PLANTED_BUG("fence_ignores_running_writes")) co_await member.wait_for_writes();
     is_granted = can_grant_epoch(member, request);
   }

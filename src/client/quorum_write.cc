@@ -36,6 +36,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     if (route_.is_majority(requests_.get_succeeded()) && is_write_quorum_delayed(timer)) {
       FEDPOOL_COVER("client.readable_without_write_quorum");
       if (goal == Goal::kReadable || FEDPOOL_PLANTED_BUG("acknowledge_on_majority")) break;
+      if (!uncommitted_.is_readable) report_missed_quorum();
       ownership_->mark_readable(uncommitted_);
     }
     send_requests(timer.get_late_members());
@@ -52,7 +53,8 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
   co_return absl::OkStatus();
 }
 
-// No later epoch revisits a settled write, so the members must complete its copies. The replies are not needed.
+// The write may be read, and no later epoch need revisit it, so the members must complete its copies. The replies are
+// not needed.
 void QuorumWrite::report_missed_quorum() {
   ownership_->get_state().commit_state.mark_incomplete(get_version());
   replication::RequestHeader header = ownership_->make_header(replication::FrameType::kProbe);

@@ -39,7 +39,7 @@ enum class ReplyStatus : uint8_t {
 struct RequestHeader {
   static constexpr uint8_t kAboveBudget = 1;
   static constexpr uint8_t kReplicaSkipped = 2;  // To a standby: a replica will not receive this write.
-  static constexpr uint8_t kQuorumMissed = 4;    // In a probe: a write was settled without a write quorum.
+  static constexpr uint8_t kQuorumMissed = 4;    // In a probe: a write is readable without a write quorum.
 
   FrameType type{};
   uint8_t flags = 0;

@@ -29,7 +29,11 @@ Vacancy take_vacancy(std::vector<Vacancy>& vacancies, const proto::ServerRef& se
 proto::PoolCommand make_intent_command(const ReplicatedState& state, const std::vector<Demand>& demands,
                                        std::span<const market::Assignment> assignments) {
   std::map<uint32_t, std::vector<Vacancy>> vacancies;
-  for (const Demand& demand : demands) vacancies[demand.shard.grant.shard_index()] = demand.vacancies;
+  std::map<uint32_t, GrantAmounts> demanded_amounts;
+  for (const Demand& demand : demands) {
+    vacancies[demand.shard.grant.shard_index()] = demand.vacancies;
+    demanded_amounts[demand.shard.grant.shard_index()] = get_amounts(demand.shard.grant);
+  }
   proto::PoolCommand command;
   std::map<uint32_t, proto::ShardRecord*> shards;
   for (const market::Assignment& assignment : assignments) {
@@ -43,6 +47,9 @@ proto::PoolCommand make_intent_command(const ReplicatedState& state, const std::
     const Vacancy vacancy = take_vacancy(vacancies[shard_index], assignment.server);
     if (vacancy.cause == proto::MOVE_CAUSE_NONE) continue;
     intent.set_cause(vacancy.cause);
+    if (assignment.grant.iops() < demanded_amounts[shard_index].iops) {
+      *intent.mutable_unreduced_grant() = replace_amounts({}, demanded_amounts[shard_index]);
+    }
     intent.set_replaced_grant_id(to_number(vacancy.replaced_grant_id));
     for (const auto& ranked_bid : assignment.bids) {
       proto::EventBid& bid = *intent.add_bids();
@@ -136,6 +143,11 @@ void AuctionRunner::record_outcome(const Demand& demand, const std::string& shor
   const proto::ShardRecord& shard = context_.state.get_shards()[demand.shard.grant.shard_index()];
   const size_t earlier_intent_count = shard.has_config() ? 0 : demand.shard.replicas.size();
   if (list_replica_intents(shard).size() >= earlier_intent_count + demand.vacancies.size()) {
+    // A server that rejected a resize may have won the auction, and so has room now.
+    for (auto& [server_id, member] : context_.observations.members) {
+      const auto rejection = member.rejections.find(demand.vacancies.front().replaced_grant_id);
+      if (rejection != member.rejections.end()) rejection->second.retry_time = TimePoint::min();
+    }
     return backoff.reason.clear();
   }
   backoff.reason = shortfall;

@@ -49,9 +49,12 @@ void resize_grant(ShardEditor& editor, const proto::GrantRecord& record, const G
   if (retained != held) {
     get_ledger_steps(editor, record).repair_awards.push_back(replace_amounts(record.grant(), retained));
   } else if (!covers_amounts(held, goals.requested) && is_award_due(editor.get_observations(), record)) {
-    const GrantAmounts& goal = covers_amounts(held, goals.required) ? goals.requested : goals.required;
-    get_ledger_steps(editor, record)
-        .growth_awards.push_back(replace_amounts(record.grant(), get_higher_amounts(held, goal)));
+    const GrantAmounts repair_amounts = editor.get_repair_amounts(record);
+    const bool is_for_repair = !covers_amounts(held, repair_amounts);
+    const GrantAmounts& growth_amounts = covers_amounts(held, goals.required) ? goals.requested : goals.required;
+    const GrantAmounts raised = get_higher_amounts(held, is_for_repair ? repair_amounts : growth_amounts);
+    LedgerSteps& steps = get_ledger_steps(editor, record);
+    (is_for_repair ? steps.repair_awards : steps.growth_awards).push_back(replace_amounts(record.grant(), raised));
   }
   if (retained != get_amounts(record.grant())) editor.set_amounts(get_grant_id(record), retained);
 }

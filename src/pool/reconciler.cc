@@ -102,7 +102,10 @@ int get_max_shards_per_command(const ReplicatedState& state, const Observations&
 
 market::Purpose get_purpose(proto::MoveCause cause) {
   if (is_repair(cause)) return market::Purpose::kRepair;
-  if (cause == proto::MOVE_CAUSE_DRAIN || cause == proto::MOVE_CAUSE_SLOW) return market::Purpose::kDrain;
+  if (cause == proto::MOVE_CAUSE_DRAIN || cause == proto::MOVE_CAUSE_SLOW ||
+      cause == proto::MOVE_CAUSE_REDUCED_REPAIR) {
+    return market::Purpose::kDrain;
+  }
   if (cause == proto::MOVE_CAUSE_EVICTION) return market::Purpose::kEviction;
   if (cause == proto::MOVE_CAUSE_RESIZE) return market::Purpose::kResize;
   return cause == proto::MOVE_CAUSE_REBALANCE ? market::Purpose::kRebalance : market::Purpose::kGrowth;

@@ -154,7 +154,11 @@ proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::Gr
   if (const auto rejection = rejections.find(get_grant_id(replica)); rejection != rejections.end()) {
     const GrantAmounts required = get_amounts(editor.get_state().make_required_grant(editor.get_index()));
     const bool is_too_small = !covers_amounts(get_amounts(replica.grant()), required);
-    if (is_too_small && rejection->second.failure_count >= kRejectionsUntilMove) return proto::MOVE_CAUSE_RESIZE;
+    if (is_too_small && rejection->second.failure_count >= kRejectionsUntilMove) {
+      return covers_amounts(get_amounts(replica.grant()), editor.get_repair_amounts(replica))
+                 ? proto::MOVE_CAUSE_RESIZE
+                 : proto::MOVE_CAUSE_REDUCED_REPAIR;
+    }
   }
   const auto request = observations.move_requests.find(get_grant_id(replica));
   if (request == observations.move_requests.end()) return proto::MOVE_CAUSE_NONE;
@@ -191,15 +195,14 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   // A server that rejected a resize bids too, so that a shortfall names the resource that it lacks.
   if (first.replaced_grant_id == GrantId{} || first.cause == proto::MOVE_CAUSE_RESIZE) return;
   const proto::GrantRecord& replaced = get_record(shard, first.replaced_grant_id);
-  demand.shard.leaving_server = observations.get_member(replaced).peer.server;
+  if (first.cause != proto::MOVE_CAUSE_REDUCED_REPAIR) {
+    demand.shard.leaving_server = observations.get_member(replaced).peer.server;
+  }
   if (first.cause == proto::MOVE_CAUSE_REBALANCE) {
     demand.destination = observations.move_requests.at(first.replaced_grant_id).destination;
   }
   // A raised target that does not fit must neither block a repair nor gain the priority of one.
-  GrantAmounts amounts = get_lower_amounts(get_amounts(demand.shard.grant), get_amounts(replaced.grant()));
-  amounts.capacity_bytes =
-      std::max(amounts.capacity_bytes, editor.get_state().get_allocated_bytes()[editor.get_index()]);
-  demand.shard.grant = replace_amounts(std::move(demand.shard.grant), amounts);
+  demand.shard.grant = replace_amounts(std::move(demand.shard.grant), editor.get_repair_amounts(replaced));
 }
 
 bool is_auction_due(const ShardEditor& editor) {

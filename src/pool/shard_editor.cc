@@ -56,6 +56,14 @@ proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) 
   return member.is_slow ? proto::MOVE_CAUSE_SLOW : proto::MOVE_CAUSE_NONE;
 }
 
+GrantAmounts ShardEditor::get_repair_amounts(const proto::GrantRecord& record) const {
+  GrantAmounts amounts = get_amounts(record.grant());
+  if (record.has_unreduced_grant()) amounts = get_higher_amounts(amounts, get_amounts(record.unreduced_grant()));
+  amounts = get_lower_amounts(amounts, get_amounts(context_.state.make_required_grant(get_index())));
+  amounts.capacity_bytes = std::max(amounts.capacity_bytes, context_.state.get_allocated_bytes()[get_index()]);
+  return amounts;
+}
+
 replication::MemberList ShardEditor::make_members(const RecordList& records) const {
   replication::MemberList members;
   for (const proto::GrantRecord* record : records) {

@@ -50,6 +50,8 @@ class ShardEditor {
   [[nodiscard]] bool is_evacuating(const proto::GrantRecord& record) const {
     return find_evacuation(record) != proto::MOVE_CAUSE_NONE;
   }
+  // Returns the amounts that the replica may acquire with the priority of a repair: what it had, within the target.
+  [[nodiscard]] GrantAmounts get_repair_amounts(const proto::GrantRecord& record) const;
   // Returns the members, with their present addresses and incarnations.
   [[nodiscard]] replication::MemberList make_members(const RecordList& records) const;
 

@@ -96,6 +96,8 @@ std::string_view describe_cause(proto::MoveCause cause) {
       return "the disk is slower than advertised";
     case proto::MOVE_CAUSE_RESIZE:
       return "the server cannot meet the new target";
+    case proto::MOVE_CAUSE_REDUCED_REPAIR:
+      return "its repair found too few IOPS there";
     case proto::MOVE_CAUSE_EVICTION:
       return "a repair needs the server's resources";
     case proto::MOVE_CAUSE_REBALANCE:

@@ -26,18 +26,25 @@ finish stays.
 | Run | Managers bidding | Decision to grant, worst | Rejected awards per replica | Unused grants | Moved per lost byte |
 |---|---|---|---|---|---|
 | Limit | at least 600 | 2 s | 0.2 | 1% | 1.1 |
-| Simulated, 540 servers, rack killed | 653 | 0.46 s | 0.001 | 0 | 1.00 |
-| Simulated, 540 servers, rack silent | 653 | 1.56 s | 0.022 | 0 | 1.00 |
+| Simulated, 540 servers, rack killed | 844 | 0.08 s | 0 | 0 | 1.00 |
+| Simulated, 540 servers, rack silent | 844 | 0.54 s | 0 | 0 | 1.00 |
 | Measured, 240 processes, rack silent; 32 cores at a load average of 150 | 711 | 3.26 s | 0.12 | 0 | 0.99 |
 
-The simulated runs are `fedpool_storm --fault kill` and `--fault pause`; no replica moved twice in them. They predate a
-change to the auction: each of its rounds then waited 400 ms for the silent rack, which gossip still listed. The measured
-runs are `tests/scenarios/bidding_storm.json`.
+The simulated runs are `fedpool_storm --fault kill` and `--fault pause`; no replica moved twice in them. With the first
+auction they took 0.46 s and 1.56 s (653 managers): each round waited 400 ms for the silent rack, which gossip still
+listed. The measured run is one of `tests/scenarios/bidding_storm.json`, and misses the 2 s limit on its overloaded host.
 
 At 90% sold, with one of 32 servers lost (measured), the copies came back but one to three pools stayed short of IOPS. Half
 of the servers had about 4 MiB and 118 IOPS to spare and the others 22 MiB and 20 IOPS, while a replica needed 4.9 MiB and
 23 IOPS, so no eviction fitted either. Replicas of 1.25% instead of 2% of a server did not help. Letting repairs draw on
-the IOPS reserve did: all pools were healthy after 8 s.
+the IOPS reserve did: in four of five runs of `full_fleet_repair.json` all pools were healthy after 7 to 8 s. In the
+fifth, one pool had all its copies but stayed degraded.
+
+Simulated at 90% sold, the loss of one rack in 45 (92% sold afterwards) leaves every pool healthy (two seeds). After the
+loss of one in 24 (94%), every copy returns but some grants stay below their IOPS target, in five of five seeds. Giving
+the later raise the priority of a repair did not change that, nor did dropping the price that spreads backfills (0 of 3
+seeds healthy); giving repairs the whole IOPS reserve made it 2 of 3. Servers with spare capacity have no IOPS and the
+reverse, so a cure needs an exchange of two replicas, for which neither has room.
 
 ## What members store
 

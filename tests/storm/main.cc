@@ -18,6 +18,7 @@ struct StormOptions {
   double sold_fraction = 0.8;
   size_t arrival_count = 3;
   std::string fault = "pause";
+  bool accepts_reduced_grants = false;
 };
 
 struct Generation {
@@ -33,6 +34,8 @@ constexpr double kIopsDensitySigma = 0.5;
 // The tenants write this fraction of their capacity, which reaches every shard.
 constexpr uint64_t kDataDivisor = 64;
 constexpr size_t kConcurrentCreationCount = 8;
+// Above this, a new pool may be refused.
+constexpr double kMinAdmittedFraction = 0.85;
 // The limits on awards and moves hold up to this; above it, repairs make room by moving other replicas.
 constexpr double kMaxLimitedSoldFraction = 0.8;
 
@@ -62,6 +65,7 @@ class Storm {
       cluster_.get_tenant(pool_id).start_traffic(1s);
     }
     monitor_ledgers();
+    if (options_.accepts_reduced_grants) cluster_.accept_reduced_grants();
     const TimePoint fault_time = cluster_.get_simulation().get_time();
     fail_rack();
     cluster_.advance_time(4s);
@@ -124,7 +128,7 @@ class Storm {
                         [&](size_t index) -> Task<> { status.Update(co_await create_pool(pools[index])); }));
     fmt::print("servers={} pools={} refused_pools={} ", cluster_.get_servers().size(), pool_ids_.size(),
                pools.size() - pool_ids_.size());
-    return status;
+    return absl::IsResourceExhausted(status) && options_.sold_fraction > kMinAdmittedFraction ? Status() : status;
   }
 
   // Sums the grants of a server after each of its steps that changed their number.
@@ -178,7 +182,11 @@ class Storm {
         {"moves_per_replica", sum_increase(&proto::PoolCounters::started_move_count) / replica_count, 1},
         {"moved_per_lost_byte", sum_increase(&proto::PoolCounters::moved_bytes) / static_cast<double>(lost_bytes_),
          1.1}};
-    fmt::print("bidding_managers={} lost_replicas={}", affected_pool_ids_.size(), lost_replica_count_);
+    const auto is_degraded = [&](PoolId pool_id) {
+      return cluster_.get_pool_status(pool_id).state() != proto::POOL_STATE_HEALTHY;
+    };
+    fmt::print("degraded_pools={} bidding_managers={} lost_replicas={}", std::ranges::count_if(pool_ids_, is_degraded),
+               affected_pool_ids_.size(), lost_replica_count_);
     Status status;
     for (const auto& [name, value, limit] : figures_and_limits) {
       fmt::print(" {}={:.3f}", name, value);
@@ -212,6 +220,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.1, 1.0));
   app.add_option("--arrivals", options.arrival_count, "empty servers that arrive during the grace period");
   app.add_option("--fault", options.fault)->check(CLI::IsMember({"kill", "pause"}));
+  app.add_flag("--accept-reduced-grants", options.accepts_reduced_grants,
+               "require every copy, but not every IOPS grant");
   CLI11_PARSE(app, argc, argv);
   const fedpool::Status status = fedpool::simulation::Storm(options).run_storm();
   fmt::print("\n{}\n", status.ToString());

@@ -15,6 +15,14 @@ constexpr Duration kMaxStandbyBackoff = 30s;
 // A server that has had an outage gets no new grant this soon after it, unless nothing else fits.
 constexpr Duration kOutageExclusionTime = 5min;
 
+// A replica that is only too small stops making room at last, so that a lasting shortage does not keep moving data.
+market::Purpose choose_purpose(proto::MoveCause cause, const ShardProgress& progress) {
+  const bool is_too_small = cause == proto::MOVE_CAUSE_RESIZE || cause == proto::MOVE_CAUSE_REDUCED_REPAIR;
+  if (is_too_small && progress.replica_auctions.failure_count >= 2 * kFrequentAttemptCount)
+    return market::Purpose::kGrowth;
+  return get_purpose(cause);
+}
+
 // A replica that stays until a later auction must not share a rack with the new one, so racks are matched first.
 Vacancy take_vacancy(std::vector<Vacancy>& vacancies, const proto::ServerRef& server) {
   auto vacancy = std::ranges::find(vacancies, server.rack(), &Vacancy::replaced_rack);
@@ -64,8 +72,9 @@ proto::PoolCommand make_intent_command(const ReplicatedState& state, const std::
 void AuctionRunner::start_auctions(std::vector<Demand> demands) {
   std::map<Kind, std::vector<Demand>> demands_by_kind;
   for (Demand& demand : demands) {
-    const Kind kind = demand.vacancies.empty() ? Kind{market::Purpose::kRepair, true}
-                                               : Kind{get_purpose(demand.vacancies.front().cause)};
+    const Kind kind = demand.vacancies.empty()
+                          ? Kind{market::Purpose::kRepair, true}
+                          : Kind{choose_purpose(demand.vacancies.front().cause, get_progress(demand))};
     ShardProgress& progress = get_progress(demand);
     if (kind == Kind{market::Purpose::kRepair} && !progress.repair_time) {
       progress.repair_time = context_.get_time();

@@ -95,6 +95,26 @@ TEST_F(Takeover, DeposedGatewayDoesNotRepeatAWriteThatWasOverwritten) {
   EXPECT_EQ(read_block(successor, 0), 3);
 }
 
+TEST_F(Takeover, SuccessorSeesAWriteThatCompletesItsQuorumAfterTheFence) {
+  constexpr uint8_t kRoundCount = 32;  // Only some read quorums omit server 1.
+  create_shard(3, 1);
+  Gateway& deposed = add_gateway();
+  Gateway& successor = add_gateway();
+  cut_links(deposed, {2});
+  for (uint8_t value = 1; value <= kRoundCount; ++value) {
+    ASSERT_OK(write_blocks(deposed, 1, value));
+    servers[0].device.set_stalled(true);
+    deposed.started_write_status.reset();
+    start_write(deposed, 0, value);
+    simulation.advance_time(2ms);
+    deposed.process.pause();
+    simulation.schedule_callback(3s, [this] { servers[0].device.set_stalled(false); });
+    ASSERT_NE(read_block(successor, 1), kFailedRead);
+    simulation.advance_time(3s);
+    if (resume_write(deposed).ok()) ASSERT_EQ(read_block(successor, 0), value);
+  }
+}
+
 TEST_F(Takeover, DeposedGatewayCompletesAWriteThatNobodyOverwrote) {
   Gateway& deposed = pause_during_write();
   ASSERT_OK(write_blocks(add_gateway(), 1, 3));

@@ -1,0 +1,96 @@
+# Seeded simulation
+
+All figures are simulated, except CPU times.
+
+## Problem
+
+The design's model covered one block, three copies and an atomic log. It left out seals, concurrent requests, other copy
+counts, partial blocks, trims, standby replacement, handover and Raft. The production code needed a check of all of these
+together, cheap enough for a million runs.
+
+## Choices
+
+**Whole servers instead of modules.** Bugs 1, 2, 7, 8 and 12 below each arise between two modules.
+
+**Bursts instead of steady load.** Tenants are nearly idle except around each fault and config change. A seed then has
+about 29,000 events in 28 simulated seconds and costs 0.14 to 0.25 s of CPU, depending on the host. The profile is flat
+(`malloc` and `free` take 18%), so we did not tune further.
+
+**One process per seed.** A failed assertion, a crash or an endless loop then fails one seed, and LeakSanitizer checks each.
+
+**A search instead of a per-sector register check.** Checking each sector alone is linear, but accepts a torn block, and
+trims make values repeat. The checker searches over whole blocks, with five reductions that `block_search.cc` lists.
+
+**Durability in two steps.** Opening a copy of every disk at each acknowledgment would cost a store recovery per write.
+Instead, each acknowledgment is compared with what the stores reported durable, and each reopened store with its reports.
+
+**Directed fault sequences.** The first version drew independent faults. It passed 6,000 seeds without a safety
+violation, and that meant little:
+
+| | Independent faults | With quorum sequences |
+|---|---|---|
+| `no_restart_merge` | missed in 600 seeds | seed 12 |
+| `consensus.skip_recovery` | missed in 600 seeds | seed 153 |
+| `restart_merge_from_one` | no safety violation in 491 seeds | 7 of 1,000 seeds |
+| Real safety bugs | none in 6,000 seeds | bugs 1 and 3 within 4,000 seeds |
+
+`restart_merge_from_one` also needed partial partitions: with two members fully isolated, the pool's group had no quorum
+to readmit the restarted one.
+
+## Bugs found
+
+| | Effect | Cause | Fix |
+|---|---|---|---|
+| 1 | **Acknowledged writes lost** with two copies (2 of 4,000 seeds) | The manager dropped a standby that only it could not reach. The standby held the second copy; then the first disk was rolled back. | The standby first loses its vote, stays a recovery source, and leaves with the next convergence. |
+| 2 | **A write took effect twice** (1 of 180,000) | A failed device write was reported as not stored, but survived the restart. The gateway sent it again without a conflict check. | Such a write is reported as possibly stored. |
+| 3 | **An unacknowledged write appeared late** with no member down | A reset or retransmission made a healthy member look silent for 50 ms, so a read accepted a void version. | The read waits 3 s for every member. |
+| 4 | `server remove` removed a running server | One probe failed on a stale link; an identity that gossip lacked was not probed at all. | Three attempts, for every identity. |
+| 5 | Directory and pool logs on one disk | Draining voters left without replacements. | Three voters stay. |
+| 6 | A shard unavailable for good | One member had a corrupt, unacknowledged version, which restarted replicas insisted on copying. | A version that no majority can hold is skipped. |
+| 7 | A pool's group stuck for good | An infeasible target filled the metadata map with log entries, so nothing could commit or compact. | Shard count and proposals are bounded by the free space. |
+| 8 | A restarted member never rejoined | The manager retried one oversized command. | It then commits one shard at a time. |
+| 9 | No leader, or a lagging voter, for good | Two single-server racks changed addresses and missed each other's updates. | Digests relay a record of a third rack. |
+| 10 | The manager aborted | Removing four of five replicas one by one produced 13 standbys. | No move starts above the member limit. |
+| 11 | Requests took 11 s | Two gateways kept restarting the timeout for deposing a dead third. | The timeout does not restart. |
+| 12 | Requests took 10 s | With a stalled disk, hedging and takeover both began at 1 s, so gateways deposed each other. | Hedging begins at 0.5 s. |
+| 13 | A pool degraded for good | An evacuated disk got no traffic, so it stayed marked as slow. | A slow disk is probed. |
+| 14 | Leaked blocks | A write was in flight when its volume was deleted. | Reclaim waits for writes. |
+| 15 | Leaked Raft replicas, which block a drain | Their voters were erased, or their founder's disk predated the group. | Both count as evidence that the group is gone. |
+| 16 | **Acknowledged writes lost** with two copies (1 of 180,000) | The fix for 1 took a restarted standby for a new one. | Recovery needs every standby while none votes. |
+| 17 | **A value that had been read vanished** after two of three servers were destroyed | A write without a write quorum was never copied to the third replica, yet the pool was healthy. | The gateway makes the members request a sync. |
+| 18 | **A value that had been read vanished** (1 of a million) | A resent partial write carried the rest of its block from before the new epoch. | Each attempt reads the block again. |
+| 19 | **An acknowledged write lost** (2 of a million) | A member with a slow disk answered the new owner's read, and then acknowledged the deposed owner's running write. | Reads wait for the running writes of earlier epochs. |
+| 20 | No leader after one more failure | Groups shrank to two voters, or held two identities of one server. | Neither is left standing. |
+| 21 | No leader for good | A recovering voter probed stale addresses from the candidate's config. | Vote requests carry current addresses. |
+| 22 | A pool that could not be deleted | It was registered while its group had one voter, whose disk was then rolled back. | Such a creation fails. |
+
+The first fixes for 1, 14 and 17 were each incomplete; only the next, larger run showed it.
+
+| Run, each after the fixes for the previous one | Seeds | Safety failures | Liveness failures |
+|---|---|---|---|
+| 1 | 180,000 | 4, of which 2 in the checker | 29 |
+| 2 | 987,000 | 2, of which 1 in the checker | 16 |
+| 3 | 1,008,000 | 3 | 6 |
+| 4 | 987,000 | 0 | 14, listed in [testing.md](../docs/testing.md) |
+
+Any change of the code gives every seed another schedule. Run 3 found a bug that run 2 had missed, so run 4 does not rule
+out one of similar rarity.
+
+## Mistakes in the simulator
+
+- Four planted bugs first counted as caught because they changed a seed's schedule, which then hit an unrelated liveness
+  bug. A bug now counts only if it violates safety in a seed that passes without it.
+- A host without power retransmitted its lost segments once a partition healed. That completed a dead gateway's partial
+  writes, and hid bug 3. It showed as `no_seal` failing only 1 of 1,000 seeds.
+- The first exemption for rolled-back, unacknowledged writes also dropped later reads, and could have hidden a lost write.
+  A review by a second model found that, and that single failures were allowed an operator's help. Both are narrowed.
+- The narrowed exemption was then too tight: the other holder can return the write just after the rollback. It now ends at
+  the block's next acknowledged write.
+
+## Limits that the runs showed
+
+- A member with a void version has overwritten the block's previous contents. If the other holders of those contents fail
+  before a gateway has cleaned up, a read must return the void version or nothing, and it returns the version. So the bound on late writes
+  is checked only when faults do not overlap. Keeping the previous version on disk would close this gap.
+- A restarted server may have an old disk. If another disk of a two-copy shard or a three-voter group is lost as well,
+  recovery waits for `server remove`.

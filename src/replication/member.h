@@ -24,8 +24,8 @@ struct MemberContext {
   store::MetadataStore& metadata;
   shaper::Shaper& shaper;
   Incarnation incarnation;
-  // Returns the used share of the capacity for standbys.
-  std::function<double()> get_standby_usage;
+  // Returns the share of the capacity for standbys that all standbys use, or only those that vote.
+  std::function<double(bool counts_voters_only)> get_standby_usage;
   std::function<void(PoolId, GrantId)> status_listener;
 };
 
@@ -60,6 +60,9 @@ class Member {
   [[nodiscard]] const proto::ShardConfig& get_config() const { return quorum_->get_config(); }
   [[nodiscard]] size_t get_index() const { return *index_; }
   [[nodiscard]] bool is_standby() const { return is_active() && quorum_->get_standbys()[*index_]; }
+  [[nodiscard]] bool is_voting_standby() const {
+    return is_standby() && get_config().is_standby_voter() && get_config().replicas_size() % 2 == 0;
+  }
   [[nodiscard]] bool is_current() const;
   // Records that the replica has caught up under the present config, since its restart or creation.
   void mark_recovered();

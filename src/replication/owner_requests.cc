@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kMaxWait = 10s;
 // Hedged writes leave the rest of the standby space to writes that have no other way to a quorum.
 constexpr double kMaxHedgeUsage = 0.5;
+constexpr double kGuaranteedVoterUsage = 0.5;
 
 TimePoint get_wait_deadline(const Member& member, uint32_t wait_ms) {
   return member.get_context().runtime.get_time() + std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
@@ -56,12 +57,19 @@ ReplyStatus to_reply_status(const Status& status) {
   }
 }
 
+// A voter needs every write until its shard's move ends, so the data of the other standbys must not lock it out.
+bool has_standby_space(const Member& member, bool is_failover) {
+  const auto& get_usage = member.get_context().get_standby_usage;
+  return get_usage(false) < (is_failover ? 1 : kMaxHedgeUsage) ||
+         (is_failover && member.is_voting_standby() && get_usage(true) < kGuaranteedVoterUsage);
+}
+
 Task<ReplyStatus> serve_write(Member& member, Request& request) {
   const RequestHeader& header = request.header;
   if (compute_block_checksums(request.data) != request.checksums) co_return ReplyStatus::kCorrupt;
   if (member.is_standby()) {
     const bool is_failover = (header.flags & RequestHeader::kReplicaSkipped) != 0;
-    if (!request.data.empty() && member.get_context().get_standby_usage() >= (is_failover ? 1 : kMaxHedgeUsage)) {
+    if (!request.data.empty() && !has_standby_space(member, is_failover)) {
       co_return ReplyStatus::kOverloaded;
     }
     if (is_failover) member.mark_replica_skipped();

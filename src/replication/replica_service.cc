@@ -29,7 +29,7 @@ GrantId get_grant_id(const Request& request) {
 class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
  public:
   explicit ReplicaService(MemberContext context) : context_(std::move(context)) {
-    context_.get_standby_usage = [this] { return get_standby_usage(); };
+    context_.get_standby_usage = [this](bool counts_voters_only) { return get_standby_usage(counts_voters_only); };
     context_.endpoint.set_frame_handler(this);
     serve_method<proto::FenceRequest>(serve_fence);
     serve_method<proto::SealRequest>(serve_seal);
@@ -143,10 +143,11 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
 
   void handle_link_close(const rpc::LinkPtr& /*link*/) override {}
 
-  [[nodiscard]] double get_standby_usage() const {
+  [[nodiscard]] double get_standby_usage(bool counts_voters_only) const {
     uint64_t used_bytes = 0;
     for (const auto& [grant_id, entry] : entries_) {
-      if (entry.member->is_standby()) used_bytes += context_.store.get_used_bytes(grant_id);
+      const bool is_counted = counts_voters_only ? entry.member->is_voting_standby() : entry.member->is_standby();
+      if (is_counted) used_bytes += context_.store.get_used_bytes(grant_id);
     }
     const uint64_t store_bytes = context_.store.get_capacity_bytes();
     const bool may_borrow = context_.store.get_used_bytes() < store_bytes / 100 * kMaxBorrowingFillPercent;

@@ -54,7 +54,7 @@ void HandOffPolicy::check_standby(Member& member) {
   const TimePoint now = context.runtime.get_time();
   if (std::exchange(config_number_, member.get_config().number()) != member.get_config().number()) holding_since_ = now;
   if (member.get_skipped_number() >= member.get_config().converged_number() || now - holding_since_ >= kMaxHoldTime ||
-      context.get_standby_usage() >= kStandbyUsageThreshold) {
+      context.get_standby_usage(false) >= kStandbyUsageThreshold) {
     member.request_sync();
   }
 }

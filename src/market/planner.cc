@@ -275,7 +275,8 @@ class Planner {
   }
 
   // Chooses grants that fit elsewhere and whose departure lets the replica fit on `source`. Their managers choose the
-  // actual destinations, under rack constraints that are unknown here.
+  // actual destinations. The only rack constraint known here is that a shard with a replica in every rack keeps its
+  // racks.
   bool plan_evictions(Bidder& source, size_t victim_limit) {
     const auto can_admit = [&](const Bidder& bidder, const proto::Grant& grant) {
       const Purpose purpose = &bidder == &source ? request_.purpose : Purpose::kEviction;
@@ -290,8 +291,10 @@ class Planner {
           shard_->grant.iops() > get_repair_iops(source.bid) + static_cast<double>(remaining_count) * victim->iops()) {
         continue;
       }
-      const auto destination = std::ranges::find_if(
-          bidders_, [&](const Bidder& other) { return &other != &source && can_admit(other, *victim); });
+      const bool can_leave_rack = victim->copy_count() < racks_.size();
+      const auto destination = std::ranges::find_if(bidders_, [&](const Bidder& other) {
+        return &other != &source && (can_leave_rack || other.rack == source.rack) && can_admit(other, *victim);
+      });
       if (destination == bidders_.end()) continue;
       remove_grant(source.bid, *victim);
       add_grant(destination->bid, *victim);

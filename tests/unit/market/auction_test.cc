@@ -1,3 +1,4 @@
+#include "market/bid.h"
 #include "market/planner.h"
 #include "market_model/model_pools.h"
 #include "market_model/workloads.h"
@@ -115,6 +116,34 @@ TEST_F(AuctionTest, RepairMakesRoomWhenOnlyAForbiddenRackHasSpace) {
   const RepairReport report = pools.repair_rack("rack-0");
   EXPECT_EQ(report.unplaced_count, 0);
   EXPECT_GT(report.evicted_count, 0);
+}
+
+TEST_F(AuctionTest, EvictsAReplicaWithACopyInEveryRackOnlyIfItFitsInItsOwnRack) {
+  BidList bids;
+  const auto add_bid = [&](const std::string& rack) {
+    *bids.emplace_back().mutable_bid() = fleet.get_ledger(fleet.add_server(kGeneration, rack)).get_bid();
+  };
+  for (const char* rack : {"rack-0", "rack-1", "rack-2"}) add_bid(rack);
+  for (const uint32_t copies : {3, 2}) {
+    proto::Grant& grant = *bids[0].add_movable_grants() = make_demand(kMiB, 450, copies).grant;
+    grant.set_grant_id(copies);
+    add_grant(*bids[0].mutable_bid(), grant);
+  }
+  ShardDemand demand = make_demand(600 * kMiB, 400, 3);
+  demand.replica_count = 1;
+  demand.replicas = {bids[1].bid().server(), bids[2].bid().server()};
+  const auto list_evicted_grant_ids = [&] {
+    const PlacementRequest request{.purpose = Purpose::kRepair, .shards = {demand}, .miss_count = 1};
+    std::vector<uint64_t> grant_ids;
+    for (const Assignment& eviction : make_plan(request, bids, fleet.get_simulation().get_random()).evictions)
+      grant_ids.push_back(eviction.grant.grant_id());
+    return grant_ids;
+  };
+  EXPECT_THAT(list_evicted_grant_ids(), testing::ElementsAre(2));
+  // This server has capacity for an evicted replica, but not for the repair.
+  add_bid("rack-0");
+  add_grant(*bids.back().mutable_bid(), make_demand(600 * kMiB, 1, 1).grant);
+  EXPECT_THAT(list_evicted_grant_ids(), testing::ElementsAre(3));
 }
 
 TEST(Packing, MixedFleetsSellTheirTargetsAndAbsorbARackFailure) {

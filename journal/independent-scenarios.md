@@ -37,13 +37,32 @@ bursts to 98.6% of its budget, with 5% of its requests at 128 KiB (8 units). Its
 12.6 ms. `predict_p99` models a queue of one-unit requests, which is the probable cause. With bursts to 87%, one run
 missed no window.
 
-**Three racks: the copies return, but not the grants.** The rack that loses a 3,600 IOPS server keeps 9,900 IOPS, and the
-three-copy pools need 8,314 of them. That fits only if most two-copy replicas move to the other racks. The repair ends
-with reduced grants for 1 to 8 shards of a pool, which stays degraded although it meets its p99. Two causes follow from
-reading the code; neither was tested alone:
+**Three racks: the copies return, but not the grants.** The repair ended with reduced grants for some shards of a pool,
+which stayed degraded although it met its p99. A third of all grants is 10,764 IOPS and 2,357 MiB. The three-copy pools'
+part, 8,314 IOPS and 1,904 MiB, cannot leave the rack. The killed server is random, and differs between builds for one seed:
 
-- `plan_evictions` does not know its victims' racks, so it may choose three-copy replicas, which cannot leave the rack.
-- A reduced grant is raised at growth priority, whose limit the other repairs have already exceeded.
+| Killed server, IOPS | The rack's repair limits, IOPS and MiB | Holds a third | Holds the three-copy part |
+|---:|---|---|---|
+| 1,400 | 11,858 and 2,603 | yes | yes |
+| 2,400 | 10,878 and 2,509 | yes, by 1% | yes |
+| 3,600 | 9,702 and 2,321 | no | yes |
+
+`plan_evictions` counted room in other racks as a destination for three-copy replicas, so it requested moves that their
+managers could not make. Grants now carry `copy_count`, and a victim with a copy in every rack needs room in its own
+rack. Simulated, one run per seed, with no missed window; seconds from the fault until healthy, and in parentheses the
+killed server's IOPS where the output names it:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | Heal |
+|---|---|---|---|---|---|---|---|---|
+| 87b618a | 7 | over 47 (2,400) | over 47 (2,400) | 7 | over 47 (1,400) | 7 | over 47 (2,400) | 3 of 7 |
+| With `copy_count` | 9 (2,400) | 7 | over 47 (3,600) | 7 | 7 | 9 (1,400) | 7 | 6 of 7 |
+
+The columns are not pairs, because the builds kill different servers. The change was not run on real processes.
+
+The loss of the 3,600 IOPS server still leaves pools degraded, one with 10 of 45 shards below the target. The status is
+true, but the totals permit a full repair: at least 1,062 IOPS of two-copy replicas would have to end up in the other
+racks. Why the evictions do not reach that within 47 s is unknown. An earlier suspect, that a reduced grant was raised
+at growth priority, was removed in 3edf258, which both builds include.
 
 **A slow disk beside noisy tenants.** Three of five runs pass. In one, a pool still had a replica on the disk after 56 s,
 with no missed window. The cause is unknown: the benchmark did not yet print warnings, and the run with them took another

@@ -1,0 +1,24 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, what failed, and the choice. Current figures
+are in [docs/](../docs).
+
+| Area | Entry | Subject |
+|---|---|---|
+| Data path | [data-path](data-path.md) | Replication without failover; unacknowledged writes of a former owner |
+| | [store-layout](store-layout.md) | Four disk layouts and their device cost |
+| | [shaper](shaper.md) | Scheduling, hedging and latency admission |
+| | [nbd-server](nbd-server.md) | The NBD front end |
+| Control plane | [market](market.md) | Bids, prices and packing |
+| | [pool-manager](pool-manager.md) | Repair, moves and bidding storms |
+| | [consensus](consensus.md) | Raft on disks that may be old or cloned |
+| | [membership](membership.md) | Gossip within and between racks |
+| | [scale](scale.md) | What failed on the way to 18,000 servers |
+| Speed | [baseline](baseline.md) | The commit that later versions are measured against |
+| | [event-loop](event-loop.md) | The event loop and peer links |
+| | [data-path-speed](data-path-speed.md) | The roofline, and each optimization by itself |
+| Operation | [command-line](command-line.md) | Command line, configuration and HTTP |
+| | [pool-listing](pool-listing.md) | Listing thousands of pools |
+| Verification | [simulation](simulation.md) | The seeded simulator and the bugs that it found |
+| | [history-check](history-check.md) | Recorded client histories on real processes |
+| | [independent-scenarios](independent-scenarios.md) | Scenarios written after the tuning |

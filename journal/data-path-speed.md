@@ -96,3 +96,6 @@ So `--allocation zeroed` is an option. Block devices are not affected.
 - Sequential I/O. A gateway thread receives each written byte once and sends it three times, and on loopback it also runs
   the receivers' TCP stack. The roofline gives each of those copies its own core. Not tried: several threads per volume,
   and `MSG_ZEROCOPY`, which copies anyway on loopback.
+
+A first comparison with Vitastor, on a machine at a load average above 100, gave total IOPS factors of 1.0, 0.6 and 0.8 for
+writes, reads and the mix on tmpfs. On the idle machine they are 2.7, 1.5 and 3.0. Interleaving does not cancel an overload.

@@ -123,12 +123,19 @@ class Storm {
     cluster_.advance_time(15s);  // The servers no longer count as new.
     const std::vector<PoolOptions> pools = draw_pools();
     Status status;
+    double requested_bytes = 0;
+    double admitted_bytes = 0;
     cluster_.run_task(
-        run_in_parallel(cluster_.get_simulation(), pools.size(), kConcurrentCreationCount,
-                        [&](size_t index) -> Task<> { status.Update(co_await create_pool(pools[index])); }));
+        run_in_parallel(cluster_.get_simulation(), pools.size(), kConcurrentCreationCount, [&](size_t index) -> Task<> {
+          const Status creation = co_await create_pool(pools[index]);
+          status.Update(creation);
+          requested_bytes += pools[index].capacity_bytes;
+          if (creation.ok()) admitted_bytes += pools[index].capacity_bytes;
+        }));
     fmt::print("servers={} pools={} refused_pools={} ", cluster_.get_servers().size(), pool_ids_.size(),
                pools.size() - pool_ids_.size());
-    return absl::IsResourceExhausted(status) && options_.sold_fraction > kMinAdmittedFraction ? Status() : status;
+    const double admitted_fraction = options_.sold_fraction * admitted_bytes / requested_bytes;
+    return absl::IsResourceExhausted(status) && admitted_fraction > kMinAdmittedFraction ? Status() : status;
   }
 
   // Sums the grants of a server after each of its steps that changed their number.

@@ -167,6 +167,8 @@ void CheckedVolume::forget_rolled_back_reads(TimePoint rollback_time, const Simu
     if (write.kind == Kind::kRead || (write.kind == Kind::kWrite && write.end_time <= time)) continue;
     const Holders holders = find_holders(write, write.first_sector, rollback_time);
     if (!holders.has_version_above_quorum(server.get_name())) continue;
+    // A nonzero value is unique, so any write quorum with it belongs to this write.
+    if (write.values.front() != 0 && holders.quorum_version != Version()) continue;
     // The remaining holder may return the write after the rollback too, but not once it is overwritten.
     const int64_t last_start_time = std::max(time, find_overwrite_time(history_, write));
     for (HistoryOperation& read : history_) {

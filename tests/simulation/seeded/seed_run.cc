@@ -70,11 +70,7 @@ class SeedRun {
 
   // The directory and the tested pools must recover from a single failure unaided, unless a shard has lost its
   // majority.
-  // A pool that was being created meanwhile may have lost its first voter.
-  bool may_need_operator() {
-    return !context_.scenario.is_single_failure() || has_shard_without_majority(context_) ||
-           (context_.scenario.overlap == FaultOverlap::kOneServer && check_recovery(context_).ok());
-  }
+  bool may_need_operator() { return !context_.scenario.is_single_failure() || has_shard_without_majority(context_); }
 
   // Only a gateway resolves an unacknowledged write, and so a corrupt block that no other member holds.
   void read_volumes() {

@@ -29,6 +29,7 @@ finish stays.
 | Simulated, 540 servers, rack killed | 844 | 0.08 s | 0 | 0 | 1.00 |
 | Simulated, 540 servers, rack silent | 844 | 0.54 s | 0 | 0 | 1.00 |
 | Measured, 240 processes, rack silent; 32 cores at a load average of 150 | 711 | 3.26 s | 0.12 | 0 | 0.99 |
+| The same, alone on the host; it still misses the 2 s | 773 | 2.31 s | 0.15 | 0 | 1.00 |
 
 The simulated runs are `fedpool_storm --fault kill` and `--fault pause`; no replica moved twice in them. With the first
 auction they took 0.46 s and 1.56 s (653 managers): each round waited 400 ms for the silent rack, which gossip still

@@ -70,4 +70,13 @@ Simulated, six runs gave 0.977 to 1.0. Measured, it has not passed. In two of th
 stalled, most likely on a standby that other shards had filled. With half of the standby space guaranteed to voting
 standbys, two further runs had no stall above 1.2 s. But they shared a host that was 70% to 79% busy and scored 0.68 and
 0.84, with the 10 ms pools getting later after the repair. The simulation shows the devices at 84% to 94% by then, so
-hedges caused by host jitter may be enough to saturate them. Next: run it alone, and stop hedging on saturated devices.
+hedges caused by host jitter may be enough to saturate them.
+
+| Measured alone | `busy_repair` attainment | Healthy after, s | `rack_failure` attainment |
+|---|---|---|---|
+| 3fb2d6d | 0.977, 0.966, 0.974 | 64, 33, 69 | 1.0, 0.980, 0.946 |
+| 5a4797a, with the space for voting standbys and other changes | 0.991, 0.880, 1.0 | 77, over 85, 50 | 0.951, 1.0, 0.889 |
+
+The longest request in `busy_repair` fell from 25 s to 5.2 s. The second set had almost no steal, so the host does not
+explain it. Its third run failed the read gate for the noisy tenant; the runner does not distinguish an error from a read
+that is unanswered 45 s after the load. Next: diagnose that, and stop hedging on saturated devices.

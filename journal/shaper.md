@@ -80,3 +80,6 @@ hedges caused by host jitter may be enough to saturate them.
 The longest request in `busy_repair` fell from 25 s to 5.2 s. The second set had almost no steal, so the host does not
 explain it. Its third run failed the read gate for the noisy tenant; the runner does not distinguish an error from a read
 that is unanswered 45 s after the load. Next: diagnose that, and stop hedging on saturated devices.
+
+A fourth run, with 431 s of steal, scored 0.814, and its longest scored request took 13 s. It had no read error, but the
+noisy tenant's requests took up to 17.5 s. So the likely cause is that requests above the budget reach the 25 s deadline.

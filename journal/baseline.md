@@ -29,3 +29,15 @@ The method is that of `docs/benchmarks.md`: median (minimum-maximum) of three 3 
 
 The baseline already has the gateway threads and the memory cache, which landed a few minutes before it.
 `data-path-speed.md` gives their gains, and discusses the slower QD1 write of d49b316.
+
+## `steady.json` under CPU steal
+
+Measured on disk. Commit de07bc8 passed its one run (attainment 1.0, 5 s of steal). Commit df2a79e then failed its first
+(0.0, 97 s), so it ran alternately with the baseline:
+
+| Attainment (steal, summed over 32 vCPUs) | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `baseline` | 1.0 (6 s) | 0.0 (180 s) | 0.25 (70 s) |
+| df2a79e | 0.33 (85 s) | 0.67 (71 s) | 0.67 (41 s) |
+
+Both fail under steal, and no safety gate failed. df2a79e had no run with low steal, so it has no pass of its own.

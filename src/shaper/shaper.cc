@@ -13,7 +13,7 @@ namespace fedpool::shaper {
 namespace {
 
 // In order of priority. kGranted is ordered by deadline; the others by start-time fair queueing among the pools.
-enum Tier : size_t { kGranted, kAboveGrant, kRepair, kBestEffort, kTierCount };
+enum Tier : size_t { kGranted, kAboveGrant, kMaintenance, kRepair, kBestEffort, kTierCount };
 
 // How much tenant work may wait in the device, where it can no longer be reordered.
 constexpr Duration kDeviceQueueTime = 2ms;
@@ -192,6 +192,7 @@ class DeadlineShaper final : public Shaper {
   }
 
   Tier classify_request(Pool& pool, IoClass io_class, double units, TimePoint now) {
+    if (io_class == IoClass::kMaintenance) return kMaintenance;
     if (io_class == IoClass::kRepair) return kRepair;
     if (io_class == IoClass::kScrub) return kBestEffort;
     if (io_class == IoClass::kAboveBudget) {
@@ -240,7 +241,7 @@ class DeadlineShaper final : public Shaper {
 
   // By Little's law, the device is full when the service time in flight equals its idle latency.
   [[nodiscard]] bool has_window_capacity(Tier tier) const {
-    const bool may_queue = tier < kRepair || meter_.is_faster_than_declared();
+    const bool may_queue = tier < kMaintenance || meter_.is_faster_than_declared();
     const double cost_scale = meter_.is_faster_than_declared() ? std::min(1.0, meter_.get_recent_slowdown()) : 1;
     return get_pending_time() * cost_scale <=
            (may_queue ? meter_.get_idle_latency() + kDeviceQueueTime : profile_.latency);
@@ -249,7 +250,7 @@ class DeadlineShaper final : public Shaper {
   // Background requests start only when the declared device is idle, which leaves a device's burst allowance to the
   // tenants. Pacing is suspended on a faster device, and for two measurement periods now and then to detect one.
   [[nodiscard]] TimePoint get_paced_time(Tier tier, TimePoint now) {
-    if (tier < kRepair || meter_.is_faster_than_declared()) return now;
+    if (tier < kMaintenance || meter_.is_faster_than_declared()) return now;
     const TimePoint idle_time = meter_.get_declared_idle_time();
     if (idle_time > now && now >= probe_end_time_ + kSpeedProbeInterval) {
       probe_end_time_ = now + 2 * MeteredDevice::kMeasurementPeriod;

@@ -12,9 +12,9 @@
 
 namespace fedpool::shaper {
 
-// The gateway marks a tenant request as within or above its pool's budget.
-enum class IoClass { kWithinBudget, kRepair, kAboveBudget, kScrub };
-inline constexpr size_t kIoClassCount = 4;
+// The gateway marks a tenant request as within or above its pool's budget. kMaintenance is the store's own work.
+enum class IoClass { kWithinBudget, kRepair, kAboveBudget, kScrub, kMaintenance };
+inline constexpr size_t kIoClassCount = 5;
 
 struct IoRequest {
   PoolId pool_id{};

@@ -12,12 +12,12 @@ constexpr Duration kReportTimeout = 5s;
 }  // namespace
 
 void RaftRecovery::add_report(const proto::RaftMessage& message) {
-  const Report report{to_position(message.position()), message.is_recovering()};
-  Report& stored = reports_.try_emplace(get_server_id(message.sender()), report).first->second;
-  // Every report is a valid bound. Keeping the lowest lets recovery finish while the log grows.
-  if (report.is_recovering == stored.is_recovering ? report.position < stored.position : stored.is_recovering) {
-    stored = report;
-  }
+  const LogPosition position = to_position(message.position());
+  Report& report = reports_.try_emplace(get_server_id(message.sender()), Report{position}).first->second;
+  // Every report is a valid bound. Keeping the lowest lets recovery finish while the log grows, and after the sender
+  // has lost an uncommitted entry with an old disk.
+  report.position = std::min(report.position, position);
+  if (!message.is_recovering()) report.recovered_position = std::min(report.recovered_position, position);
 }
 
 bool RaftRecovery::is_log_complete(LogPosition position, const proto::RaftConfig& config, TimePoint now) const {
@@ -33,7 +33,7 @@ bool RaftRecovery::is_log_complete(LogPosition position, const proto::RaftConfig
     });
   };
   if (intersects_every_majority(config, local_id_, [&](ServerId server_id) {
-        return is_covered(server_id) && !reports_.at(server_id).is_recovering;
+        return is_covered(server_id) && reports_.at(server_id).recovered_position <= position;
       })) {
     return true;
   }

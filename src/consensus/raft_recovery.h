@@ -39,7 +39,7 @@ class RaftRecovery {
  private:
   struct Report {
     LogPosition position;
-    bool is_recovering = false;
+    LogPosition recovered_position{UINT64_MAX, UINT64_MAX};  // Of the messages that were sent after a recovery.
   };
 
   ServerId local_id_;

@@ -171,7 +171,9 @@ class HeartbeatMonitor final : public PeerMonitor {
     const TimePoint start_time = runtime_.get_time();
     const auto response = co_await endpoint_.call(address, request, kHeartbeatTimeout);
     const bool is_answered = response.ok() && response->state().server_id() == request.recipient_id();
+    const bool is_successor = response.ok() && !is_answered && response->name() == peer.state.server.name();
     if (address != peer.state.server.address()) {
+      if (is_successor && peer.is_silent) update_field(peer, peer.state.is_replaced, true);
       if (!is_answered || (peer.is_reachable && !peer.is_silent)) co_return;
       FEDPOOL_COVER("consensus.peer_address_changed");
       update_field(peer, *peer.state.server.mutable_address(), address);
@@ -181,7 +183,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     if (!response.ok()) co_return;
     mean_round_trip_ +=
         (std::min(runtime_.get_time() - start_time, kMaxRoundTripSample) - mean_round_trip_) / kRoundTripSampleCount;
-    update_field(peer, peer.state.is_replaced, !is_answered && response->name() == peer.state.server.name());
+    if (is_answered || is_successor) update_field(peer, peer.state.is_replaced, is_successor);
     if (is_answered) accept_heartbeat(peer, response->state());
   }
 
@@ -201,6 +203,11 @@ class HeartbeatMonitor final : public PeerMonitor {
       const auto record = co_await membership_.locate_server(peer.state.server);
       if (record.ok() && record->server().address() != peer.state.server.address()) {
         start_heartbeat(peer, record->server().address());
+      }
+      // The server may have both a new disk and a new address.
+      const auto successor = membership_.find_server_by_name(peer.state.server.name());
+      if (successor && successor->server().server_id() != peer.state.server.server_id() && !peer.state.is_replaced) {
+        start_heartbeat(peer, successor->server().address());
       }
       co_await sleep_for(runtime_, runtime_.get_random().add_jitter(interval));
     }

@@ -18,7 +18,7 @@ struct PeerState {
   // stalled. A peer starts as responsive when it is first watched.
   bool is_responsive = true;
   TimePoint silent_since;    // Valid while is_responsive is false.
-  bool is_replaced = false;  // A server with the same name and another identity answers at its address.
+  bool is_replaced = false;  // A server with the same name and another identity answers instead.
   bool is_removed = false;   // The operator has declared it permanently gone. Implies !is_responsive.
   bool is_draining = false;
 };

@@ -9,6 +9,7 @@
 #include "base/quantity.h"
 #include "base/server_ref.h"
 #include "consensus/leader_client.h"
+#include "directory/cluster_record.h"
 #include "pool/status_relay.h"
 #include "rpc/call_errors.h"
 #include "rpc/hedged_call.h"
@@ -53,7 +54,16 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
   request.set_pool_id(pool->pool_id());
   consensus::LeaderClient client(runtime_, endpoint_, consensus::GroupId{pool->pool_id()},
                                  {pool->voters().begin(), pool->voters().end()});
-  auto response = co_await client.call_leader(std::move(request), kManagerTimeout);
+  const TimePoint deadline = runtime_.get_time() + kManagerTimeout;
+  auto response = co_await client.call_leader(request, kManagerTimeout);
+  // An early failure means that none of these servers has the group: the directory's entry may lag behind its voters.
+  if (absl::IsUnavailable(response.status()) && runtime_.get_time() < deadline - kManagerTimeout / 2) {
+    const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_name);
+    if (layout.ok() && runtime_.get_time() < deadline) {
+      client.add_voters({layout->voters().begin(), layout->voters().end()});
+      response = co_await client.call_leader(std::move(request), deadline - runtime_.get_time());
+    }
+  }
   if (!absl::IsUnavailable(response.status())) co_return response;
   co_return absl::UnavailableError(
       fmt::format("no manager of pool '{}' confirmed the change, which may still take effect: {}", pool_name,
@@ -177,21 +187,33 @@ Task<std::vector<proto::ServerRef>> AdminClient::find_referenced_identities(std:
       }
     }
   };
+  std::map<consensus::GroupId, std::vector<proto::ServerRef>> voters_by_group;
+  const auto add_voters = [&](consensus::GroupId group_id, const auto& voters) {
+    std::ranges::copy(voters, std::back_inserter(voters_by_group[group_id]));
+  };
   if (const auto record = co_await fleet_.get_cluster_record(); record.ok()) {
-    add_matches(record->cluster().directory_voters());
+    add_voters(directory::get_directory_group_id(record->cluster()), record->cluster().directory_voters());
   }
-  const Result<std::vector<std::string>> pool_names = co_await directory_.list_pool_names();
-  const Status status =
-      co_await visit_layouts(pool_names.value_or(std::vector<std::string>()), [&](const proto::PoolLayout& layout) {
-        add_matches(layout.voters());
-        for (const proto::ShardConfig& shard : layout.shards()) {
-          for (const auto* members : {&shard.replicas(), &shard.next_replicas(), &shard.standbys()}) {
-            add_matches(*members | std::views::transform(&proto::ShardMember::server));
-          }
-        }
-      });
+  std::vector<std::string> pool_names;
+  for (const proto::PoolRef& pool : (co_await directory_.list_pools()).value_or(std::vector<proto::PoolRef>())) {
+    pool_names.push_back(pool.name());
+    add_voters(consensus::GroupId{pool.pool_id()}, pool.voters());
+  }
+  const Status status = co_await visit_layouts(std::move(pool_names), [&](const proto::PoolLayout& layout) {
+    add_voters(consensus::GroupId{layout.pool_id()}, layout.voters());
+    for (const proto::ShardConfig& shard : layout.shards()) {
+      for (const auto* members : {&shard.replicas(), &shard.next_replicas(), &shard.standbys()}) {
+        add_matches(*members | std::views::transform(&proto::ShardMember::server));
+      }
+    }
+  });
   // A removal is the remedy for an unavailable pool or directory, so it must not depend on them.
   status.IgnoreError();
+  auto next_group = voters_by_group.begin();
+  co_await run_paced_queries(runtime_, voters_by_group.size(), kLayoutWindowSize, [&](size_t /*index*/) -> Task<> {
+    const auto group = next_group++;
+    add_matches(co_await consensus::collect_voters(runtime_, endpoint_, group->first, group->second));
+  });
   co_return matches;
 }
 

@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "consensus/consensus.pb.h"
 #include "rpc/call_errors.h"
+#include "rpc/gathered_call.h"
 #include "runtime/condition.h"
 
 namespace fedpool::consensus {
@@ -18,6 +19,7 @@ constexpr Duration kMaxPollInterval = 500ms;
 constexpr Duration kLeaderCheckDelay = 500ms;
 // Finding the leader again also refreshes the voters.
 constexpr Duration kLeaderCacheDuration = 5s;
+constexpr Duration kCollectionTimeout = 1s;
 constexpr size_t kMaxKnownVoterCount = 12;
 
 }  // namespace
@@ -106,6 +108,29 @@ Task<Result<Address>> LeaderClient::find_leader(TimePoint deadline, std::optiona
     co_await progress.wait_until(deadline);
   }
   co_return result;
+}
+
+Task<std::vector<proto::ServerRef>> collect_voters(Runtime& runtime, rpc::Endpoint& endpoint, GroupId group_id,
+                                                   std::vector<proto::ServerRef> voters) {
+  proto::FindLeaderRequest request;
+  request.set_group_id(to_number(group_id));
+  const auto is_leader = [](const proto::FindLeaderRequest::Response& response) { return response.is_leader(); };
+  std::set<Address> asked_addresses;
+  for (bool has_leader = false; !has_leader;) {
+    std::vector<Address> addresses;
+    for (const proto::ServerRef& voter : voters) {
+      if (asked_addresses.insert(voter.address()).second) addresses.push_back(voter.address());
+    }
+    if (addresses.empty()) break;
+    const auto result = co_await rpc::gather_responses(
+        runtime, endpoint, std::move(addresses), request,
+        {.hedge_delay = kHedgeDelay, .grace_period = kCollectionTimeout, .timeout = kCollectionTimeout}, is_leader);
+    for (const auto& [address, response] : result.responses) {
+      has_leader |= response.is_leader();
+      voters.insert(voters.end(), response.voters().begin(), response.voters().end());
+    }
+  }
+  co_return voters;
 }
 
 }  // namespace fedpool::consensus

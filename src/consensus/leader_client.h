@@ -52,4 +52,9 @@ class LeaderClient {
   TimePoint leader_expiry_time_;
 };
 
+// Returns `voters` and every identity that a reachable one of them, directly or not, has in its config. Without a
+// leader, the voters may differ in their configs, and nothing else may know the latest.
+Task<std::vector<proto::ServerRef>> collect_voters(Runtime& runtime, rpc::Endpoint& endpoint, GroupId group_id,
+                                                   std::vector<proto::ServerRef> voters);
+
 }  // namespace fedpool::consensus

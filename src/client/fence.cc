@@ -39,7 +39,10 @@ class FenceRound {
       co_await calls.wait_until([&] { return ownership_.has_ended() || (calls.get_pending() & ~unresponsive).none(); },
                                 runtime.get_time() + delay);
     }
-    for (const size_t index : MemberIndices(calls.get_pending())) route_.get_channel(index).maybe_ping();
+    for (const size_t index : MemberIndices(calls.get_pending())) {
+      route_.get_channel(index).maybe_ping();
+      ownership_.set_stalled(index, true);
+    }
     result_.has_quorum = has_quorum() && !ownership_.has_ended();
     result_.has_all_void_versions = sent_seals == state_.commit_state.get_seals();
     co_return std::move(result_);

@@ -39,6 +39,7 @@ void MemberRequests::reset_members(MemberSet members) {
 void MemberRequests::handle_reply(size_t member_index, replication::Reply reply) {
   if (member_index >= pending_.size() || !pending_[member_index]) return;
   ownership_.set_current(member_index, reply.header.is_current != 0);
+  ownership_.set_stalled(member_index, false);
   if (observer_ != nullptr) observer_->observe_reply(header_.type, member_index, reply);
   const ReplyStatus status = reply.header.status;
   if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;

@@ -57,6 +57,11 @@ class Ownership : private RouteListener {
   [[nodiscard]] MemberSet get_current_members() const { return current_members_; }
   void set_current(size_t member_index, bool is_current) { current_members_[member_index] = is_current; }
 
+  // The members that have answered neither the fence nor a later request. Such a member may still answer pings, while
+  // its disk is stalled.
+  [[nodiscard]] MemberSet get_stalled_members() const { return stalled_members_; }
+  void set_stalled(size_t member_index, bool is_stalled) { stalled_members_[member_index] = is_stalled; }
+
   // Assigns the next version. The caller must either commit the write or end the epoch.
   void start_write(UncommittedWrite& write);
   void mark_readable(UncommittedWrite& write);
@@ -73,6 +78,7 @@ class Ownership : private RouteListener {
   RoutePtr route_;
   uint64_t epoch_;
   MemberSet current_members_;
+  MemberSet stalled_members_;
   bool has_ended_ = false;
   bool is_settled_ = false;
   uint64_t last_sequence_ = 0;

@@ -38,7 +38,7 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
   HedgeTimer timer(ownership_.get_runtime(), ownership_.get_hedge_policy(), route_, options_);
   const uint32_t shard_index = route_.get_config().shard_index();
   while (!ownership_.has_ended()) {
-    const MemberSet late = timer.get_late_members();
+    const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members();
     if (required_.empty()) maybe_resolve_versions(timer.get_elapsed_time());
     if (!required_.empty()) {
       if (std::optional<BlockContents> contents = assemble_contents()) co_return *std::move(contents);

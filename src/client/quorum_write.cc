@@ -39,7 +39,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
       if (!uncommitted_.is_readable) report_missed_quorum();
       ownership_->mark_readable(uncommitted_);
     }
-    send_requests(timer.get_late_members());
+    send_requests(timer.get_late_members() | ownership_->get_stalled_members());
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (timer.is_past_deadline()) co_return make_write_quorum_error(route_);
     timer.advance(requests_.get_pending());

@@ -61,12 +61,16 @@ class Group {
   [[nodiscard]] virtual uint64_t get_rebuild_count() const = 0;
   // On the leader: the least free metadata space among the responsive voters, as last reported.
   [[nodiscard]] virtual uint64_t get_free_bytes() const = 0;
+  // On the leader: the largest command that the free metadata space of a majority allows.
+  [[nodiscard]] virtual uint64_t get_max_command_bytes() const = 0;
+  // Whether the committed config has more than one voter.
+  [[nodiscard]] virtual bool is_replicated() const = 0;
 
   // The following tasks fail with kUnavailable if this server is not the leader or stops being it. The outcome is then
   // unknown.
 
   // Returns the result of apply_command(). Commands are applied in the order in which the tasks started. Fails with
-  // kResourceExhausted, and has no effect, if the command is too large for the free metadata space.
+  // kResourceExhausted, and has no effect, if the command exceeds get_max_command_bytes().
   virtual Task<Result<std::string>> propose_command(std::string command) = 0;
   // Returns once the state machine includes every command that was committed before the call. Writes nothing.
   virtual Task<Status> confirm_leadership() = 0;

@@ -40,13 +40,13 @@ class Host final : public GroupHost, private ReplicaOwner {
   }
 
   Task<Status> create_group(GroupId group_id, GroupKind kind, std::string snapshot,
-                            std::vector<proto::ServerRef> preferred_voters) override {
+                            std::vector<proto::ServerRef> preferred_voters, Bootstrap bootstrap) override {
     if (stopping_groups_.contains(group_id) ||
         (!replicas_.contains(group_id) && get_tombstone(group_id).group_id() != 0)) {
       co_return absl::FailedPreconditionError(fmt::format("group {:016x} has left this server", to_number(group_id)));
     }
     if (!replicas_.contains(group_id)) {
-      start_replica(group_id, kind).bootstrap_group(std::move(snapshot), std::move(preferred_voters));
+      start_replica(group_id, kind).bootstrap_group(std::move(snapshot), std::move(preferred_voters), bootstrap);
     }
     co_return co_await replicas_.at(group_id)->wait_for_voters();
   }

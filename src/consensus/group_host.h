@@ -26,7 +26,7 @@ class GroupHost {
   // (include this server to keep it the leader). Returns after start_leading() and Group::wait_for_voters(). If this
   // server already has the group, it only waits. Never create one `group_id` on two servers.
   virtual Task<Status> create_group(GroupId group_id, GroupKind kind, std::string snapshot,
-                                    std::vector<proto::ServerRef> preferred_voters) = 0;
+                                    std::vector<proto::ServerRef> preferred_voters, Bootstrap bootstrap) = 0;
 
   // nullptr if this server has no replica. Valid until the caller's next suspension point.
   [[nodiscard]] virtual Group* find_group(GroupId group_id) = 0;

@@ -13,7 +13,7 @@ using StopReason = ReplicaOwner::StopReason;
 constexpr uint64_t kMinCompactionBytes = 4 * kKiB;
 constexpr uint64_t kEntryOverheadBytes = 64;
 // A command up to this size may use the last of the metadata space, because it may be the one that frees space.
-constexpr uint64_t kMaxSmallCommandBytes = 2 * kKiB;
+constexpr uint64_t kMaxSmallCommandBytes = 8 * kKiB;
 
 Status make_not_leader_error() { return absl::UnavailableError("this server is not the leader of the group"); }
 
@@ -42,8 +42,9 @@ GroupReplica::GroupReplica(const HostContext& context, ReplicaOwner& owner, Grou
 
 GroupReplica::~GroupReplica() { end_leadership(); }
 
-void GroupReplica::bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters) {
-  node_.bootstrap_group(std::move(snapshot));
+void GroupReplica::bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters,
+                                   Bootstrap bootstrap) {
+  node_.bootstrap_group(std::move(snapshot), bootstrap);
   begin_leadership();
   set_preferred_voters(std::move(preferred_voters));
 }
@@ -85,6 +86,19 @@ uint64_t GroupReplica::get_free_bytes() const {
   return free_bytes;
 }
 
+// An entry that a majority cannot store would block the group for good.
+uint64_t GroupReplica::get_max_command_bytes() const {
+  const uint64_t majority_bytes = get_majority_value(node_.get_log().get_config(), [&](ServerId server_id) {
+    const auto entry = free_bytes_by_voter_.find(server_id);
+    return entry == free_bytes_by_voter_.end() ? UINT64_MAX : entry->second;
+  });
+  return std::max(kMaxSmallCommandBytes, std::min(get_local_free_bytes(), majority_bytes) / 2);
+}
+
+bool GroupReplica::is_replicated() const {
+  return list_voters(node_.get_log().get_config_at(node_.get_commit_index())).size() > 1;
+}
+
 bool GroupReplica::transfer_leadership() {
   iteration_timer_.post();
   return !node_.is_leader() || get_voters().size() == 1 || node_.transfer_leadership();
@@ -117,11 +131,10 @@ bool GroupReplica::is_active(const LeadershipPtr& leadership) {
 
 Task<Result<std::string>> GroupReplica::propose_entry(LeadershipPtr leadership, proto::RaftEntry entry) {
   if (!is_active(leadership)) co_return make_not_leader_error();
-  const uint64_t free_bytes = leadership->replica->get_local_free_bytes();
-  if (entry.command().size() > std::max(kMaxSmallCommandBytes, free_bytes / 2)) {
+  if (const uint64_t max_bytes = leadership->replica->get_max_command_bytes(); entry.command().size() > max_bytes) {
     co_return absl::ResourceExhaustedError(
-        fmt::format("a command of {} bytes exceeds half of the {} bytes of free metadata space", entry.command().size(),
-                    free_bytes));
+        fmt::format("a command of {} bytes exceeds the {} bytes that the voters' free metadata space allows",
+                    entry.command().size(), max_bytes));
   }
   const uint64_t index = leadership->replica->node_.propose_entry(std::move(entry));
   leadership->replica->iteration_timer_.post();

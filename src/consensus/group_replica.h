@@ -43,7 +43,7 @@ class GroupReplica final : public Group {
 
   // Creates the state machine, unless the replica is empty, and applies the entries known to be committed.
   void apply_committed_entries();
-  void bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters);
+  void bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters, Bootstrap bootstrap);
   void handle_message(const proto::RaftMessage& message);
   // Another server has reported that the end of the group is committed.
   void handle_destruction();
@@ -69,6 +69,8 @@ class GroupReplica final : public Group {
   [[nodiscard]] uint64_t get_rebuild_count() const override { return node_.get_log().get_config().rebuild_count(); }
 
   [[nodiscard]] uint64_t get_free_bytes() const override;
+  [[nodiscard]] uint64_t get_max_command_bytes() const override;
+  [[nodiscard]] bool is_replicated() const override;
 
   Task<Result<std::string>> propose_command(std::string command) override;
   Task<Status> confirm_leadership() override { return await_confirmation(leadership_); }

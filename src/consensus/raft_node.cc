@@ -33,17 +33,19 @@ RaftNode::RaftNode(proto::ServerRef local_server, DurableRaftState state, const 
       random_(random),
       now_(now),
       hard_state_(std::move(state.hard_state)),
-      log_(std::move(state.snapshot), std::move(state.entries)) {
+      log_(std::move(state.snapshot), std::move(state.entries)),
+      is_dismissed_(log_.get_config().is_provisional() && is_voter(log_.get_config(), local_id_)) {
   start_session(get_session(hard_state_.sessions(), local_id_));
   election_time_ = now;
   leader_message_time_ = now;
 }
 
-void RaftNode::bootstrap_group(std::string state) {
+void RaftNode::bootstrap_group(std::string state, Bootstrap bootstrap) {
   proto::RaftSnapshot snapshot;
   snapshot.set_index(1);
   snapshot.set_term(1);
   *snapshot.mutable_config()->add_voters() = local_server_;
+  snapshot.mutable_config()->set_is_provisional(bootstrap == Bootstrap::kProvisional);
   snapshot.set_state(std::move(state));
   log_.install_snapshot(std::move(snapshot));
   hard_state_.set_commit_index(1);

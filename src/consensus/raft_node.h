@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "base/units.h"
+#include "consensus/group_id.h"
 #include "consensus/raft_recovery.h"
 
 namespace fedpool::consensus {
@@ -44,7 +45,7 @@ class RaftNode {
            TimePoint now);
 
   // Makes an empty replica the only voter and the leader of a new group.
-  void bootstrap_group(std::string state);
+  void bootstrap_group(std::string state, Bootstrap bootstrap);
 
   void handle_message(const proto::RaftMessage& message, TimePoint now);
   // Makes a follower check that its leader still has the replica that it was elected with.

@@ -133,6 +133,7 @@ void RaftNode::advance_voter_change() {
   };
   if (!requested_voters_.empty() && std::all_of(requested_voters_.begin(), requested_voters_.end(), is_ready)) {
     proto::RaftConfig config = log_.get_config();
+    config.clear_is_provisional();
     config.mutable_next_voters()->Assign(requested_voters_.begin(), requested_voters_.end());
     requested_voters_.clear();
     append_config(std::move(config));

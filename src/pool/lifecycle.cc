@@ -38,7 +38,7 @@ Task<> Lifecycle::start_managing() {
   if (is_in_phase(PoolHeader::CREATING)) {
     co_await run_with_timeout(context_.server.runtime, kVoterTimeout, context_.group.wait_for_voters());
     // If the only voter lost its disk, nobody could free the name and the grants.
-    const bool is_replicated = context_.group.get_voters().size() > 1 || context_.state.get_target().copies() == 1;
+    const bool is_replicated = context_.group.is_replicated() || context_.state.get_target().copies() == 1;
     Status status = absl::UnavailableError("no second server has joined the pool's group");
     if (is_replicated) status = co_await claim_name();
     for (int count = 1; is_replicated && count < kMaxRegistrationAttemptCount && absl::IsUnavailable(status); ++count) {
@@ -57,13 +57,31 @@ Task<> Lifecycle::recover_state() {
       co_await collect_layout(context_.server, state.make_layout(), context_.roster, kRecoveryCallTimeout);
   // A silent member may be the only one that has a shard's latest config.
   if (!collected.silent_servers.empty() && !is_in_phase(PoolHeader::DELETING)) {
-    recovery_obstacle_ = fmt::format(": restart or remove {}", fmt::join(collected.silent_servers, ", "));
-    co_await sleep_for(context_.server.runtime, kRetryDelay);
-    co_return;
+    co_return co_await delay_recovery(fmt::format("restart or remove {}", fmt::join(collected.silent_servers, ", ")));
   }
   FEDPOOL_COVER("pool.recover_state");
-  co_await commit_until_applied(
-      [&] { return make_recovery_command(state, collected.layout, context_.group.get_rebuild_count()); });
+  proto::PoolCommand command = make_recovery_command(state, collected.layout);
+  google::protobuf::RepeatedPtrField<proto::ShardRecord> shards;
+  shards.Swap(command.mutable_shards());
+  // The shards may need several commands. The catalog is in the first, because after that one a successor prefers the
+  // group's catalog to those of the members. The last ends the recovery.
+  do {
+    const uint64_t max_bytes = context_.group.get_max_command_bytes() / 2;
+    for (uint64_t byte_count = command.ByteSizeLong(); !shards.empty() && byte_count < max_bytes; shards.RemoveLast()) {
+      byte_count += (*command.add_shards() = *shards.rbegin()).ByteSizeLong();
+    }
+    if (shards.empty()) {
+      if (!command.has_header()) *command.mutable_header() = state.get_header();
+      command.mutable_header()->set_rebuild_count(context_.group.get_rebuild_count());
+    }
+    const Status status = co_await context_.log.commit_command([&] { return std::exchange(command, {}); });
+    if (!status.ok()) co_return co_await delay_recovery(get_message(status));
+  } while (!shards.empty());
+}
+
+Task<> Lifecycle::delay_recovery(std::string obstacle) {
+  recovery_obstacle_ = ": " + obstacle;
+  co_await sleep_for(context_.server.runtime, kRetryDelay);
 }
 
 Task<> Lifecycle::run_phases() {

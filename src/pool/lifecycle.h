@@ -28,6 +28,7 @@ class Lifecycle {
 
  private:
   Task<> recover_state();
+  Task<> delay_recovery(std::string obstacle);
   Task<> run_phases();
   Task<Status> wait_for_placement();
   Task<> finish_creation(Status outcome);

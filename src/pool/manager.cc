@@ -113,8 +113,6 @@ Task<> Manager::run_reconciler() {
       }
       return steps.command;
     });
-    bool& is_metadata_short = context_.observations.is_metadata_short;
-    is_metadata_short = absl::IsResourceExhausted(status) || (is_metadata_short && !steps.command.shards().empty());
     if (!status.ok()) {
       log_warning("pool {}: cannot commit: {}", context_.state.get_header().name(), get_message(status));
       co_await sleep_for(runtime, kCommitRetryDelay);
@@ -132,6 +130,7 @@ Task<> Manager::run_reconciler() {
 void Manager::refresh_observations() {
   Observations& observations = context_.observations;
   const TimePoint now = observations.now = context_.get_time();
+  observations.max_command_bytes = context_.group.get_max_command_bytes();
   std::erase_if(observations.move_requests, [&](const auto& entry) { return now > entry.second.expiry_time; });
   std::erase_if(observations.blocking_grants, [&](const auto& entry) { return now > entry.second; });
   for (const proto::ShardRecord& shard : context_.state.get_shards()) {

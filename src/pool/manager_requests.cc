@@ -56,7 +56,12 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
   FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&]() -> Result<proto::PoolCommand> {
     const proto::PoolTarget& target = *response.mutable_target() = merge_target(context_.state.get_target(), request);
     FEDPOOL_RETURN_IF_ERROR(validate_target(target));
-    return make_target_command(context_.state, target, context_.server.choose_shard_count(target));
+    // Another voter may have a smaller metadata map than this server.
+    const uint64_t max_shard_count =
+        std::ranges::count_if(context_.state.get_shards(), &proto::ShardRecord::has_config) +
+        context_.group.get_free_bytes() / kMetadataBytesPerShard;
+    return make_target_command(context_.state, target,
+                               std::clamp<uint64_t>(max_shard_count, 1, context_.server.choose_shard_count(target)));
   }));
   for (auto& [server_id, member] : context_.observations.members) member.rejections.clear();
   for (ShardProgress& progress : context_.observations.shards) progress.replica_auctions = {};

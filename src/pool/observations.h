@@ -69,8 +69,7 @@ struct Observations {
   TimePoint now;
   TimePoint restart_time = TimePoint::min();  // See ServerContext.
   size_t rack_count = 0;                      // Racks with a server that is up, by gossip.
-  // A command was too large for the free metadata space, and the pending changes are not all committed yet.
-  bool is_metadata_short = false;
+  uint64_t max_command_bytes = UINT64_MAX;    // See consensus::Group.
   // Has every server with a grant record.
   std::map<ServerId, MemberView> members;
   std::vector<ShardProgress> shards;

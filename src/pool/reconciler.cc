@@ -10,6 +10,8 @@ namespace {
 // A shard record takes about 1 KiB. The lower limit suits the smallest metadata map, and the upper one a single commit.
 constexpr int kMinShardsPerCommand = 24;
 constexpr int kMaxShardsPerCommand = 256;
+// A record with the most members, and with the bids and events of a move.
+constexpr uint64_t kMaxCommandBytesPerShard = 8 * kKiB;
 // Each command costs a pass over all shards, so a change of every shard should take few commands.
 constexpr int kCommandsPerPool = 8;
 constexpr int kMinVoluntaryMoveLimit = 16;
@@ -97,7 +99,7 @@ Steps reconcile_pool(const ReplicatedState& state, const Observations& observati
 int get_max_shards_per_command(const ReplicatedState& state, const Observations& observations) {
   const int limit =
       std::clamp(state.get_shards().size() / kCommandsPerPool, kMinShardsPerCommand, kMaxShardsPerCommand);
-  return observations.is_metadata_short ? 1 : limit;
+  return static_cast<int>(std::clamp<uint64_t>(observations.max_command_bytes / kMaxCommandBytesPerShard, 1, limit));
 }
 
 market::Purpose get_purpose(proto::MoveCause cause) {

@@ -63,15 +63,13 @@ bool are_all_removed(const ServerContext& server, const google::protobuf::Repeat
 
 }  // namespace
 
-proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected,
-                                         uint64_t rebuild_count) {
+proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected) {
   proto::PoolCommand command;
   const uint64_t revision = state.get_snapshot().revision();
   command.set_skipped_revision_count(std::max(revision, collected.revision()) - revision + kSkippedRevisionCount);
   proto::PoolHeader& header = *command.mutable_header() = state.get_header();
   header.set_pool_id(collected.pool_id());
   header.set_name(collected.name());
-  header.set_rebuild_count(rebuild_count);
   header.set_next_volume_id(collected.next_volume_id() + kSkippedVolumeIdCount);
   *header.mutable_target() = collected.target();
   *header.mutable_credentials() = collected.credentials();
@@ -106,13 +104,13 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part)
   }
   FEDPOOL_COVER("pool.recreate_group");
   ReplicatedState state;
-  proto::PoolCommand command = make_recovery_command(state, collected.layout, 0);
+  proto::PoolCommand command = make_recovery_command(state, collected.layout);
   command.mutable_header()->set_term_offset(collected.term + kSkippedTermCount);
   Status status = state.apply_command(command);
   if (status.ok()) {
-    status =
-        co_await server.group_host.create_group(get_group_id(pool_id), consensus::GroupKind::kPool,
-                                                state.get_snapshot().SerializeAsString(), {server.get_local_server()});
+    status = co_await server.group_host.create_group(get_group_id(pool_id), consensus::GroupKind::kPool,
+                                                     state.get_snapshot().SerializeAsString(),
+                                                     {server.get_local_server()}, consensus::Bootstrap::kDurable);
   }
   log_warning("pool {}: every voter is removed; creating a new group: {}", collected.layout.name(), status.ToString());
 }

@@ -10,8 +10,7 @@ namespace fedpool::pool {
 
 // Returns the command that adopts whatever `collected` has that is newer than `state`, and raises every revision,
 // config number and volume identifier above those that the lost commits may have used.
-proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected,
-                                         uint64_t rebuild_count);
+proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected);
 
 // Creates the pool's group anew on this server if the operator has removed every voter, every other member answers, and
 // this server has the lowest identifier among the members. `part` is this server's.

@@ -37,7 +37,8 @@ class GroupHostTest : public HostFleetTest {
 
   void create_group(size_t server_count, size_t rack_count) {
     add_servers(server_count, rack_count);
-    ASSERT_OK(simulation.run_task(servers.back().host->create_group(kGroupId, GroupKind::kPool, "", {})));
+    ASSERT_OK(simulation.run_task(
+        servers.back().host->create_group(kGroupId, GroupKind::kPool, "", {}, Bootstrap::kDurable)));
     append_text("a");
   }
 

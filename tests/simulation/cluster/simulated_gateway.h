@@ -37,6 +37,8 @@ class SimulatedGateway {
 
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
   [[nodiscard]] const std::vector<Address>& get_join_addresses() const { return join_addresses_; }
+  // Takes effect at the next start().
+  void add_join_address(Address address) { join_addresses_.push_back(std::move(address)); }
   client::VolumeCatalog& get_catalog() { return *catalog_; }
   // For tenant code that runs on this host.
   TaskScope& get_tasks() { return tasks_; }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
+#include "consensus/raft_config.h"
 #include "consensus/voter_maintainer.h"
 #include "replication/config_transitions.h"
 
@@ -32,7 +33,8 @@ Status check_group(RunContext& context, GroupId group_id) {
     const consensus::Group* group = server.find_group(group_id);
     if (group == nullptr || server.get_instance()->get_ref().server_id() != voter.server_id() ||
         group->is_recovering() || !group->get_leader() || group->get_term() != leader_group.get_term() ||
-        group->get_applied_index() != leader_group.get_applied_index()) {
+        group->get_applied_index() != leader_group.get_applied_index() ||
+        !consensus::contains_server(group->get_voters(), get_server_id(voter))) {
       return make_error("lagging voter: {} in group_id={:x}", voter.name(), to_number(group_id));
     }
   }

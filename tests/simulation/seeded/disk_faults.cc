@@ -125,13 +125,15 @@ DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server)
     : context_(context),
       server_(server),
       image_(server.get_device().get_image()),
-      is_corrupt_(context.has_latent_corruption && context.damaged_server == &server) {}
+      is_corrupt_(context.has_latent_corruption && context.damaged_server == &server),
+      may_be_unformatted_(server.get_instance() == nullptr) {}
 
 bool DiskSnapshot::try_restore() {
   if (!try_damage_disk(context_, server_)) return false;
   FEDPOOL_COVER("disk.rolled_back");
   context_.rollbacks.emplace_back(context_.simulation.get_time(), &server_);
   context_.has_latent_corruption = is_corrupt_;
+  if (may_be_unformatted_) context_.erased_server_names.insert(server_.get_name());
   server_.crash(CrashKind::kPowerLoss);
   server_.get_device().restore_image(std::move(image_));
   return true;

@@ -43,6 +43,7 @@ class DiskSnapshot {
   SimulatedServer& server_;
   DiskImage image_;
   bool is_corrupt_;
+  bool may_be_unformatted_;  // The server then returns with a new identity.
 };
 
 std::vector<FaultKind> list_process_faults();

@@ -52,6 +52,8 @@ class FaultInjector {
     for (const FaultKind& kind : list_fault_kinds()) {
       if (scopes.contains(kind.scope)) kinds.insert(kinds.end(), kind.weight, kind);
     }
+    const auto is_focused = [&](const FaultKind& kind) { return scenario_.focused_faults.contains(kind.name); };
+    if (std::ranges::any_of(kinds, is_focused)) std::erase_if(kinds, std::not_fn(is_focused));
     std::ranges::shuffle(kinds, random_);
     kinds.resize(std::min<size_t>(kinds.size(), draw_value(random_, {1, 2, 3, 3, 5, 8, 100})));
     return kinds;

@@ -12,8 +12,8 @@ namespace fedpool::simulation {
 namespace {
 
 bool simulate_seeds(const RunnerOptions& options) {
-  const RunTotals totals = run_seeds(options, [](uint64_t seed, std::string_view output) {
-    fmt::print("seed {} failed ({}): {}", seed, describe_scenario(draw_scenario(seed)), output);
+  const RunTotals totals = run_seeds(options, [&](uint64_t seed, std::string_view output) {
+    fmt::print("seed {} failed ({}): {}", seed, describe_scenario(draw_scenario(seed, options.focus)), output);
     return true;
   });
   size_t covered_count = 0;
@@ -21,7 +21,8 @@ bool simulate_seeds(const RunnerOptions& options) {
     fmt::print("{:>14} {}\n", count, name);
     if (count > 0) ++covered_count;
   }
-  if (totals.failure_count > 0) fmt::print("replay a seed with: FEDPOOL_LOG=debug fedpool_simulate --replay SEED\n");
+  if (totals.failure_count > 0)
+    fmt::print("replay a seed with: FEDPOOL_LOG=debug fedpool_simulate [--focus NAME] --replay SEED\n");
   fmt::print(
       "seeds={} failed={} replayed={} covered={}/{} events={} simulated_hours={:.1f} cpu_seconds_per_seed={:.3f}\n",
       totals.seed_count, totals.failure_count, totals.replay_count, covered_count, totals.coverage_counts.size(),
@@ -41,7 +42,8 @@ std::optional<std::string> find_planted_bug(RunnerOptions options, bool& is_enab
     });
     is_enabled = false;
     for (const auto& [seed, message] : messages) {
-      const RunTotals control = run_seeds({.first_seed = seed}, [](uint64_t, std::string_view) { return false; });
+      const RunTotals control =
+          run_seeds({.first_seed = seed, .focus = options.focus}, [](uint64_t, std::string_view) { return false; });
       if (control.failure_count == 0) return fmt::format("caught by seed {}: {}", seed, message);
     }
     options.first_seed += totals.seed_count;
@@ -79,6 +81,14 @@ int main(int argument_count, char** arguments) {
   app.add_option("--replay-interval", options.replay_interval, "Check the determinism of every Nth seed")
       ->check(CLI::PositiveNumber);
   app.add_option("--replay", replay_seed, "Run one seed in this process; FEDPOOL_LOG=debug or info prints its log");
+  using enum simulation::Focus;
+  const std::map<std::string, simulation::Focus> focus_by_name{{"none", kNone},
+                                                               {"small_groups", kSmallGroups},
+                                                               {"small_metadata", kSmallMetadata},
+                                                               {"contention", kContention},
+                                                               {"identities", kIdentities}};
+  app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
+      ->transform(CLI::CheckedTransformer(focus_by_name));
   app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));
   app.add_option("--find-planted-bugs", bugs_to_find,
                  "Require that each of these bugs violates safety in one of the seeds")
@@ -88,7 +98,7 @@ int main(int argument_count, char** arguments) {
   simulation::register_fault_counters();
   if (!planted_bug.empty()) test_hooks::get_planted_bugs().at(planted_bug) = true;
   if (replay_seed) {
-    const simulation::SeedResult result = simulation::run_seed(*replay_seed);
+    const simulation::SeedResult result = simulation::run_seed(*replay_seed, options.focus);
     fmt::print("seed {} passed: trace_hash={:016x} events={}\n", *replay_seed, result.trace_hash, result.event_count);
     return EXIT_SUCCESS;
   }

@@ -21,12 +21,23 @@ Task<> crash_repeatedly(Fault fault) {
   }
 }
 
+// No gateway can start while the only server that it knows is down.
+void keep_two_join_addresses(const Fault& fault, SimulatedGateway& gateway) {
+  const auto is_join_server = [&](SimulatedServer* server) {
+    return std::ranges::count(gateway.get_join_addresses(), server->get_options().listen_address) > 0;
+  };
+  if (std::ranges::count_if(fault.context.list_servers(), is_join_server) < 2) {
+    gateway.add_join_address(fault.server.get_options().listen_address);
+  }
+}
+
 Task<> change_address(Fault fault) {
   fault.server.crash();
   // One join address stays valid.
   if (&fault.server != &fault.context.cluster.get_servers().front()) {
     fault.server.get_options().listen_address =
         fmt::format("{}:{}", fault.server.get_name(), fault.context.cluster.get_network().allocate_port());
+    for (SimulatedGateway& gateway : fault.context.cluster.get_gateways()) keep_two_join_addresses(fault, gateway);
   }
   return crash_server<CrashKind::kKill>(fault);
 }

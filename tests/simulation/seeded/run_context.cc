@@ -17,8 +17,8 @@ ClusterOptions attach_monitor(ClusterOptions options, DurabilityMonitor& monitor
 
 }  // namespace
 
-RunContext::RunContext(uint64_t seed)
-    : scenario(draw_scenario(seed)),
+RunContext::RunContext(uint64_t seed, Focus focus)
+    : scenario(draw_scenario(seed, focus)),
       random(std::rotl(seed, 32)),
       cluster(attach_monitor(scenario.cluster, durability)) {
   log_info("scenario: {}", describe_scenario(scenario));

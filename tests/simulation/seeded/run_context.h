@@ -11,7 +11,7 @@ namespace fedpool::simulation {
 // The monitored cluster of one seed, and what its workloads, faults and checks need to know of each other.
 struct RunContext {
   // Starts the cluster and creates the pools of the scenario.
-  explicit RunContext(uint64_t seed);
+  RunContext(uint64_t seed, Focus focus);
 
   // Returns the servers that are not removed.
   std::vector<SimulatedServer*> list_servers();

@@ -23,9 +23,52 @@ PoolOptions draw_pool(Random& random, size_t pool_index) {
   return pool;
 }
 
+void limit_copy_counts(Scenario& scenario, uint32_t min_count, uint32_t max_count) {
+  scenario.allows_single_copy = false;
+  for (PoolOptions& pool : scenario.pools) pool.copy_count = std::clamp(pool.copy_count, min_count, max_count);
+}
+
+void apply_focus(Scenario& scenario, Focus focus) {
+  ClusterOptions& cluster = scenario.cluster;
+  switch (focus) {
+    case Focus::kNone:
+      break;
+    case Focus::kSmallGroups:
+      cluster.rack_count = 3;
+      cluster.servers_per_rack = cluster.gateway_count = 1;
+      limit_copy_counts(scenario, 2, 3);
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.removal_probability = 0.5;
+      scenario.focused_faults = {"empty_disk", "old_disk",    "repeated_crashes",   "cluster_power_loss",
+                                 "isolation",  "new_address", "voter_quorum_shift", "shard_quorum_shift",
+                                 "drain",      "new_server",  "scratch_pools"};
+      break;
+    case Focus::kSmallMetadata:
+      cluster.rack_count = 5;
+      cluster.servers_per_rack = 2;
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.removal_probability = 1;
+      scenario.focused_faults = {"resource_change", "copy_count_change"};
+      break;
+    case Focus::kContention:
+      cluster.rack_count = 5;
+      cluster.gateway_count = 3;
+      limit_copy_counts(scenario, 3, 4);
+      scenario.overlap = std::min(scenario.overlap, FaultOverlap::kOneServer);
+      scenario.max_fault_duration = 40s;
+      scenario.focused_faults = {"stalled_disk", "slow_disk"};
+      break;
+    case Focus::kIdentities:
+      cluster.servers_per_rack = 1;
+      limit_copy_counts(scenario, 2, 5);
+      scenario.focused_faults = {"new_address", "empty_disk", "corruption", "gateway_crash", "copy_count_change"};
+      break;
+  }
+}
+
 }  // namespace
 
-Scenario draw_scenario(uint64_t seed) {
+Scenario draw_scenario(uint64_t seed, Focus focus) {
   using enum FaultOverlap;
   Random random(~seed);
   Scenario scenario{.cluster = {.seed = seed,
@@ -47,6 +90,7 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.allows_single_copy |= pool.copy_count == 1;
     scenario.cluster.rack_count = std::max(scenario.cluster.rack_count, pool.copy_count + random.draw_below(2));
   }
+  apply_focus(scenario, focus);
   scenario.cluster.configure_server = [random](size_t, server::ServerOptions&, ServerHardware& hardware) mutable {
     hardware = draw_hardware(random);
   };

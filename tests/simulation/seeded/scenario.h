@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace fedpool::simulation {
@@ -9,6 +11,15 @@ enum class FaultOverlap {
   kNone,       // The cluster recovers after each fault and each operator action.
   kOneServer,  // It recovers after each fault of a server. Gateway faults and operator actions occur at any time.
   kAny,
+};
+
+// Narrows the scenarios to a combination that is rare among all seeds.
+enum class Focus {
+  kNone,
+  kSmallGroups,    // Three voters that crash, lose their disks and are replaced, also while a pool is created.
+  kSmallMetadata,  // Pools that outgrow the metadata map of the smallest disks, and then lose servers.
+  kContention,     // Three gateways on one volume, with a stalled or slow disk.
+  kIdentities,     // New addresses, empty disks and changes of the copy count.
 };
 
 // The parameters that a seed draws before its run starts.
@@ -23,11 +34,15 @@ struct Scenario {
   Duration fault_phase_duration{};
   Duration mean_fault_interval{};
   Duration max_fault_duration{};
+  // Of servers being destroyed and removed after overlapping faults.
+  double removal_probability = 0.2;
+  // If it names fault kinds of a scope, the run draws only these.
+  std::set<std::string_view> focused_faults;
 
   [[nodiscard]] bool is_single_failure() const { return overlap != FaultOverlap::kAny; }
 };
 
-Scenario draw_scenario(uint64_t seed);
+Scenario draw_scenario(uint64_t seed, Focus focus);
 std::string describe_scenario(const Scenario& scenario);
 
 }  // namespace fedpool::simulation

@@ -14,7 +14,7 @@ constexpr Duration kConvergenceTimeout = 10min;
 
 class SeedRun {
  public:
-  explicit SeedRun(uint64_t seed) : context_(seed) {
+  SeedRun(uint64_t seed, Focus focus) : context_(seed, focus) {
     for (const auto& [pool_id, pool] : context_.pools) workloads_.emplace_back(context_, pool_id);
     for (SimulatedGateway& gateway : cluster_.get_gateways()) {
       gateway.run_at_each_start([this, &gateway] {
@@ -134,6 +134,6 @@ class SeedRun {
 
 }  // namespace
 
-SeedResult run_seed(uint64_t seed) { return SeedRun(seed).run_phases(); }
+SeedResult run_seed(uint64_t seed, Focus focus) { return SeedRun(seed, focus).run_phases(); }
 
 }  // namespace fedpool::simulation

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "simulation/seeded/scenario.h"
 
 namespace fedpool::simulation {
 
@@ -11,6 +12,6 @@ struct SeedResult {
 };
 
 // Runs the scenario of `seed` with all checks. Aborts the process on a violation.
-SeedResult run_seed(uint64_t seed);
+SeedResult run_seed(uint64_t seed, Focus focus);
 
 }  // namespace fedpool::simulation

@@ -46,21 +46,21 @@ struct Child {
   CapturedOutput errors;
 };
 
-[[noreturn]] void run_child(const Child& child, bool should_replay) {
+[[noreturn]] void run_child(const Child& child, Focus focus, bool should_replay) {
   child.report.replace_descriptor(STDOUT_FILENO);
   child.errors.replace_descriptor(STDERR_FILENO);
   const rlimit no_core_file{};
   const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds + 1};
   check_system_call("setrlimit", setrlimit(RLIMIT_CORE, &no_core_file));
   check_system_call("setrlimit", setrlimit(RLIMIT_CPU, &cpu_limit));
-  const SeedResult result = run_seed(child.seed);
+  const SeedResult result = run_seed(child.seed, focus);
   fmt::print("{}", nlohmann::json{{"event_count", result.event_count},
                                   {"simulated_seconds", to_seconds(result.simulated_time)},
                                   {"replay_count", should_replay ? 1 : 0},
                                   {"coverage_counts", test_hooks::get_coverage_counts()}}
                        .dump());
   // The second run has other heap addresses, and so other hash table orders.
-  FEDPOOL_CHECK(!should_replay || run_seed(child.seed).trace_hash == result.trace_hash,
+  FEDPOOL_CHECK(!should_replay || run_seed(child.seed, focus).trace_hash == result.trace_hash,
                 "nondeterministic: the replay has another trace");
   std::exit(EXIT_SUCCESS);
 }
@@ -91,7 +91,7 @@ RunTotals run_seeds(const RunnerOptions& options, const FailureHandler& handle_f
       Child child{.seed = options.first_seed + totals.seed_count++};
       check_system_call("fflush", std::fflush(stdout));
       const pid_t process_id = check_system_call("fork", fork());
-      if (process_id == 0) run_child(child, child.seed % options.replay_interval == 0);
+      if (process_id == 0) run_child(child, options.focus, child.seed % options.replay_interval == 0);
       children.emplace(process_id, std::move(child));
     }
     if (children.empty()) return totals;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "simulation/seeded/scenario.h"
 
 namespace fedpool::simulation {
 
@@ -14,6 +15,7 @@ struct RunnerOptions {
   size_t job_count = 1;
   // Each seed that is a multiple of this runs twice, and fails if the two traces differ.
   uint64_t replay_interval = 32;
+  Focus focus = Focus::kNone;
 };
 
 struct RunTotals {

@@ -39,20 +39,27 @@ std::future<Status> start_thread(const Arguments& arguments, std::function<Task<
   });
 }
 
-// The NBD server of one thread. Threads share no state: to the cluster, each is a gateway of its own.
+// All that the threads share. Otherwise each is a gateway of its own to the cluster.
+struct PoolLimits {
+  client::BudgetRegistry budgets;
+  SharedRegistry<std::string, nbd::PoolUsage> usage_by_pool;
+};
+
+// The NBD server of one thread.
 struct NbdService {
-  NbdService(const Session& session, nbd::ServerOptions options)
+  NbdService(const Session& session, const PoolLimits& limits, nbd::RouteFunction route_export = nullptr)
       : directory(session.runtime, session.endpoint, session.arguments.get_items("--join")),
-        catalog(client::make_volume_catalog(session.runtime, session.endpoint, directory)),
-        server(nbd::create_server(session.runtime, *catalog, std::move(options))) {}
+        catalog(client::make_volume_catalog(session.runtime, session.endpoint, directory, limits.budgets)),
+        server(nbd::create_server(session.runtime, *catalog,
+                                  {.usage_by_pool = limits.usage_by_pool, .route_export = std::move(route_export)})) {}
 
   directory::DirectoryClient directory;
   std::unique_ptr<client::VolumeCatalog> catalog;
   std::unique_ptr<nbd::Server> server;
 };
 
-Task<Status> serve_transferred_connections(Session session, Mailbox& mailbox) {
-  const NbdService service(session, {});
+Task<Status> serve_transferred_connections(Session session, const PoolLimits& limits, Mailbox& mailbox) {
+  const NbdService service(session, limits);
   TaskScope adoption;
   adoption.spawn([&]() -> Task<> {
     while (true) {
@@ -80,7 +87,8 @@ Task<Status> serve_volumes(Session session) {
   destinations.reserve(mailboxes.size() + 1);
   for (Mailbox& mailbox : mailboxes) destinations.emplace_back(std::bind_front(&Mailbox::send_message, &mailbox));
   destinations.emplace_back(nullptr);  // This thread.
-  const NbdService service(session, {.route_export = nbd::ExportRouter(std::move(destinations))});
+  const PoolLimits limits;
+  const NbdService service(session, limits, nbd::ExportRouter(std::move(destinations)));
   for (const auto& [flag, prefix] : {std::pair("--nbd-listen", ""), std::pair("--nbd-socket", "unix:")}) {
     if (!arguments.contains(flag)) continue;
     const Result<Address> address = service.server->listen(prefix + arguments.get_text(flag));
@@ -90,8 +98,8 @@ Task<Status> serve_volumes(Session session) {
 
   std::list<std::future<Status>> threads;
   for (Mailbox& mailbox : mailboxes) {
-    threads.push_back(
-        start_thread(arguments, [&mailbox](Session own) { return serve_transferred_connections(own, mailbox); }));
+    threads.push_back(start_thread(
+        arguments, [&limits, &mailbox](Session own) { return serve_transferred_connections(own, limits, mailbox); }));
   }
   // HTTP has its own thread, so that a listing of a large fleet does not delay block I/O.
   if (arguments.contains("--http-listen")) threads.push_back(start_thread(arguments, serve_http));

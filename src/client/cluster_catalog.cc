@@ -15,8 +15,8 @@ constexpr Duration kKeyLifetime = 1s;
 class ClusterCatalog final : public VolumeCatalog {
  public:
   ClusterCatalog(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
-                 Duration request_timeout)
-      : gateway_(runtime, endpoint), directory_(directory), request_timeout_(request_timeout) {
+                 BudgetRegistry budgets, Duration request_timeout)
+      : gateway_(runtime, endpoint, std::move(budgets)), directory_(directory), request_timeout_(request_timeout) {
     tasks_.spawn(evict_unused_sessions());
   }
 
@@ -101,8 +101,9 @@ class ClusterCatalog final : public VolumeCatalog {
 }  // namespace
 
 std::unique_ptr<VolumeCatalog> make_volume_catalog(Runtime& runtime, rpc::Endpoint& endpoint,
-                                                   directory::DirectoryClient& directory, Duration request_timeout) {
-  return std::make_unique<ClusterCatalog>(runtime, endpoint, directory, request_timeout);
+                                                   directory::DirectoryClient& directory, BudgetRegistry budgets,
+                                                   Duration request_timeout) {
+  return std::make_unique<ClusterCatalog>(runtime, endpoint, directory, std::move(budgets), request_timeout);
 }
 
 }  // namespace fedpool::client

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "client/pool_budget.h"
 #include "client/volume.h"
 #include "directory/directory_client.h"
 #include "rpc/endpoint.h"
@@ -13,9 +14,10 @@ namespace fedpool::client {
 inline constexpr Duration kDefaultRequestTimeout = 25s;
 
 // Returns a gateway's access to the cluster's volumes. It becomes the frame handler of `endpoint`. A request fails if
-// it has no quorum for `request_timeout`. The referenced objects must outlive the result.
+// it has no quorum for `request_timeout`. The catalogs of one gateway get copies of the same `budgets`.
+// The referenced objects must outlive the result.
 std::unique_ptr<VolumeCatalog> make_volume_catalog(Runtime& runtime, rpc::Endpoint& endpoint,
-                                                   directory::DirectoryClient& directory,
+                                                   directory::DirectoryClient& directory, BudgetRegistry budgets = {},
                                                    Duration request_timeout = kDefaultRequestTimeout);
 
 }  // namespace fedpool::client

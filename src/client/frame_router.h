@@ -7,6 +7,7 @@
 
 #include "base/intrusive_list.h"
 #include "client/peer_channel.h"
+#include "client/pool_budget.h"
 #include "replication/wire.h"
 #include "runtime/runtime.h"
 
@@ -59,12 +60,13 @@ class FrameRouter : private rpc::FrameHandler {
 
 // What all pools of one gateway share.
 struct GatewayContext {
-  GatewayContext(Runtime& runtime, rpc::Endpoint& endpoint)
-      : runtime(runtime), endpoint(endpoint), router(runtime, endpoint) {}
+  GatewayContext(Runtime& runtime, rpc::Endpoint& endpoint, BudgetRegistry budgets = {})
+      : runtime(runtime), endpoint(endpoint), router(runtime, endpoint), budgets(std::move(budgets)) {}
 
   Runtime& runtime;
   rpc::Endpoint& endpoint;
   FrameRouter router;
+  BudgetRegistry budgets;
   uint64_t gateway_id = runtime.get_random().draw_id<uint64_t>();
   uint64_t fence_count = 0;
 };

@@ -5,9 +5,9 @@
 namespace fedpool::client {
 namespace {
 
-constexpr double kBurstSeconds = 1;
+constexpr Duration kBurstTime = 1s;
 // The grants serve a larger burst only at the promised rate, so its requests do not count against the p99.
-constexpr double kTimelyBurstSeconds = 0.1;
+constexpr Duration kTimelyBurstTime = 100ms;
 constexpr size_t kMaxAboveBudgetUnits = 2048;
 // An older request shows that a device has no idle time. More of them would hold block locks until writes time out.
 constexpr Duration kMaxAboveBudgetAge = 500ms;
@@ -29,18 +29,23 @@ Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_writ
   while (&waiting_requests_.front() != &request) co_await request.became_first.wait();
   while (true) {
     if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
-    co_await above_budget_finished_.wait_for(from_seconds(spent_units_ / units_per_second_ - kBurstSeconds) + 1us);
+    co_await above_budget_finished_.wait_until(balance_->refill_time.load() - kBurstTime + 1us);
   }
+}
+
+bool PoolBudget::try_spend_tokens(double cost, TimePoint now) {
+  const Duration cost_time = from_seconds(cost / units_per_second_);
+  TimePoint refill_time = balance_->refill_time.load();
+  if (refill_time > now + kTimelyBurstTime) exceeded_time_ = now;
+  while (refill_time < now + kBurstTime) {
+    if (balance_->refill_time.compare_exchange_weak(refill_time, std::max(refill_time, now) + cost_time)) return true;
+  }
+  return false;
 }
 
 std::optional<PoolBudget::Ticket> PoolBudget::try_admit(double cost) {
   const TimePoint now = scheduler_.get_time();
-  spent_units_ = std::max(0.0, spent_units_ - to_seconds(now - std::exchange(refill_time_, now)) * units_per_second_);
-  if (spent_units_ > kTimelyBurstSeconds * units_per_second_) exceeded_time_ = now;
-  if (spent_units_ < kBurstSeconds * units_per_second_) {
-    spent_units_ += cost;
-    return Ticket{};
-  }
+  if (try_spend_tokens(cost, now)) return Ticket{};
   if (above_budget_units_ >= kMaxAboveBudgetUnits) return std::nullopt;
   if (!above_budget_requests_.empty() && now - above_budget_requests_.front().start_time > kMaxAboveBudgetAge) {
     return std::nullopt;

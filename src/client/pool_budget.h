@@ -1,12 +1,22 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
+#include "base/ids.h"
+#include "base/shared_registry.h"
 #include "base/task.h"
 #include "base/types.pb.h"
 #include "client/scoped_increment.h"
 
 namespace fedpool::client {
+
+// The tokens of one pool, which all threads of a gateway share.
+struct BudgetBalance {
+  std::atomic<TimePoint> refill_time = TimePoint::min();  // When the bucket is full again.
+};
+
+using BudgetRegistry = SharedRegistry<PoolId, BudgetBalance>;
 
 // A pool's token bucket in a gateway, in device units. Requests beyond it may still use idle devices, but only a
 // bounded amount at a time, so that the tokens of the following moments go to the oldest requests.
@@ -23,7 +33,8 @@ class PoolBudget {
     std::unique_ptr<AboveBudgetRequest> request;
   };
 
-  explicit PoolBudget(Scheduler& scheduler) : scheduler_(scheduler), above_budget_finished_(scheduler) {}
+  explicit PoolBudget(Scheduler& scheduler, std::shared_ptr<BudgetBalance> balance = std::make_shared<BudgetBalance>())
+      : scheduler_(scheduler), balance_(std::move(balance)), above_budget_finished_(scheduler) {}
 
   void set_target(const proto::PoolTarget& target);
   // Admits requests in FIFO order. A write costs `io_units` for each copy.
@@ -43,13 +54,13 @@ class PoolBudget {
     Condition became_first;
   };
 
+  bool try_spend_tokens(double cost, TimePoint now);
   std::optional<Ticket> try_admit(double cost);
 
   Scheduler& scheduler_;
   double units_per_second_ = 0;
   double copies_ = 1;
-  double spent_units_ = 0;  // Not yet refilled.
-  TimePoint refill_time_ = scheduler_.get_time();
+  std::shared_ptr<BudgetBalance> balance_;
   TimePoint exceeded_time_ = TimePoint::min();
   size_t above_budget_units_ = 0;
   IntrusiveList<AboveBudgetRequest> above_budget_requests_;  // Oldest first.

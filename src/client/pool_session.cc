@@ -19,7 +19,7 @@ constexpr Duration kErrorLogInterval = 5s;
 PoolSession::PoolSession(GatewayContext& gateway, proto::PoolLayout layout, LayoutFetcher fetch_layout)
     : context_{gateway},
       fetch_layout_(std::move(fetch_layout)),
-      budget_(gateway.runtime),
+      budget_(gateway.runtime, gateway.budgets.acquire_value(PoolId{layout.pool_id()})),
       layout_changed_(gateway.runtime),
       report_changed_(gateway.runtime) {
   context_.request_layout = [this] {

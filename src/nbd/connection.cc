@@ -7,15 +7,6 @@
 
 namespace fedpool::nbd {
 
-Connection::PoolReference::PoolReference(ServerContext& context, const std::string& pool_name)
-    : context_(context), entry_(context.usage_by_pool.try_emplace(pool_name).first) {
-  ++get_usage().connection_count;
-}
-
-Connection::PoolReference::~PoolReference() {
-  if (--get_usage().connection_count == 0) context_.usage_by_pool.erase(entry_);
-}
-
 Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
                        std::function<void()> destroy)
     : context_(context), channel_(context.scheduler), destroy_timer_(context.scheduler, std::move(destroy)) {
@@ -85,6 +76,7 @@ Task<> Connection::run_transmission(Attachment attachment) {
 Task<> Connection::transfer_connection(Attachment attachment, TransferFunction transfer) {
   if (!co_await channel_.flush_output()) co_return;
   attachment.volume.reset();
+  pool_.reset();
   std::string input(to_text(channel_.get_input().take_bytes(channel_.get_input().size())));
   DetachedStream stream = channel_.detach_stream()->detach_connection();
   if (stream) transfer({std::move(stream), std::move(input), std::move(attachment), credential_});

@@ -1,15 +1,8 @@
 #pragma once
 
-#include <map>
-
 #include "nbd/transmission.h"
 
 namespace fedpool::nbd {
-
-struct PoolUsage {
-  size_t connection_count = 0;
-  uint64_t in_flight_bytes = 0;
-};
 
 class Connection;
 
@@ -18,8 +11,7 @@ struct ServerContext {
   Scheduler& scheduler;
   client::VolumeCatalog& catalog;
   ServerOptions options;
-  std::map<std::string, PoolUsage> usage_by_pool;  // Only pools with a connection.
-  IntrusiveList<Connection> unauthenticated;       // The oldest first.
+  IntrusiveList<Connection> unauthenticated;  // The oldest first.
   Throttle refusal_log{10s};
 };
 
@@ -47,19 +39,21 @@ class Connection : public ListHook {
   Task<Result<std::string>> authenticate_client();
   Task<> watch_credential(std::string identity, std::string key);
 
-  // Keeps the entry of a pool in ServerContext::usage_by_pool.
+  // Counts a connection in the usage of its pool.
   class PoolReference {
    public:
-    PoolReference(ServerContext& context, const std::string& pool_name);
+    PoolReference(const ServerContext& context, const std::string& pool_name)
+        : usage_(context.options.usage_by_pool.acquire_value(pool_name)) {
+      ++usage_->connection_count;
+    }
     PoolReference(const PoolReference&) = delete;
     PoolReference& operator=(const PoolReference&) = delete;
-    ~PoolReference();
+    ~PoolReference() { --usage_->connection_count; }
 
-    PoolUsage& get_usage() { return entry_->second; }
+    PoolUsage& get_usage() { return *usage_; }
 
    private:
-    ServerContext& context_;
-    std::map<std::string, PoolUsage>::iterator entry_;
+    std::shared_ptr<PoolUsage> usage_;
   };
 
   ServerContext& context_;

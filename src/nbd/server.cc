@@ -1,5 +1,7 @@
 #include "nbd/server.h"
 
+#include <map>
+
 #include "nbd/connection.h"
 
 namespace fedpool::nbd {

@@ -1,13 +1,20 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
+#include "base/shared_registry.h"
 #include "client/volume.h"
 #include "nbd/transfer.h"
 #include "runtime/runtime.h"
 
 namespace fedpool::nbd {
+
+struct PoolUsage {
+  std::atomic<size_t> connection_count = 0;
+  std::atomic<uint64_t> in_flight_bytes = 0;
+};
 
 struct ServerOptions {
   // From the connection to the end of option negotiation, not counting time spent waiting for the catalog.
@@ -21,11 +28,12 @@ struct ServerOptions {
   size_t max_unauthenticated_connections = 256;
   // Per pool, over TLS. Further connections are refused.
   size_t max_connections_per_pool = 256;
+  // The limits per pool apply to the total of all servers that have a copy of this registry.
+  SharedRegistry<std::string, PoolUsage> usage_by_pool;
   // How often the credential of a TLS connection is checked for revocation.
   Duration credential_check_interval = 2s;
-  // Optional. Returns how to reach the server that serves an export, or null for this server. The limits above apply
-  // to each server separately.
-  std::function<TransferFunction(const std::string& export_name)> route_export;
+  // Optional. Returns how to reach the server that serves an export, or null for this server.
+  RouteFunction route_export;
 };
 
 // Exports each volume of a catalog as "POOL/VOLUME". Destruction closes all connections and cancels their requests.

@@ -18,5 +18,6 @@ struct TransferredConnection {
 };
 
 using TransferFunction = std::function<void(TransferredConnection)>;
+using RouteFunction = std::function<TransferFunction(const std::string& export_name)>;
 
 }  // namespace fedpool::nbd

@@ -4,6 +4,8 @@ namespace fedpool::nbd {
 namespace {
 
 constexpr uint64_t kGuaranteedBytes = 2 * kMiB;
+// Charges are rounded down to this, so that small requests rarely write the counter that the threads share.
+constexpr uint64_t kChargeUnitBytes = 256 * kKiB;
 // Other connections free the pool's budget without a notification.
 constexpr Duration kAdmissionPollInterval = 20ms;
 
@@ -33,7 +35,7 @@ bool contains_disconnect_request(ByteQueue input, uint64_t payload_bytes) {
 }  // namespace
 
 Transmission::Transmission(Scheduler& scheduler, Channel& channel, Attachment attachment, const ServerOptions& options,
-                           uint64_t& pool_bytes)
+                           std::atomic<uint64_t>& pool_bytes)
     : scheduler_(scheduler),
       channel_(channel),
       options_(options),
@@ -94,17 +96,20 @@ Task<> Transmission::inspect_final_input(uint64_t unread_payload_bytes) {
   if (is_disconnected()) set_state(State::kAborted);
 }
 
+uint64_t Transmission::get_in_flight_bytes() const {
+  return request_bytes_ + channel_.get_stream().get_pending_write_bytes();
+}
+
 void Transmission::update_charge() {
-  pool_bytes_ -= charged_bytes_;
-  charged_bytes_ = request_bytes_ + channel_.get_stream().get_pending_write_bytes();
-  pool_bytes_ += charged_bytes_;
+  const uint64_t byte_count = get_in_flight_bytes() / kChargeUnitBytes * kChargeUnitBytes;
+  if (byte_count != charged_bytes_) pool_bytes_ += byte_count - std::exchange(charged_bytes_, byte_count);
 }
 
 bool Transmission::can_admit(uint64_t byte_count) {
   update_charge();
-  const uint64_t total_bytes = charged_bytes_ + byte_count;
+  const uint64_t total_bytes = get_in_flight_bytes() + byte_count;
   return request_count_ < options_.max_in_flight_requests &&
-         (charged_bytes_ == 0 || total_bytes <= options_.max_in_flight_bytes) &&
+         (total_bytes == byte_count || total_bytes <= options_.max_in_flight_bytes) &&
          (total_bytes <= kGuaranteedBytes || pool_bytes_ + byte_count <= options_.max_in_flight_bytes_per_pool);
 }
 

@@ -14,7 +14,7 @@ class Transmission final : private client::RequestOrigin {
  public:
   // `pool_bytes` is the in-flight total that all connections to the pool share.
   Transmission(Scheduler& scheduler, Channel& channel, Attachment attachment, const ServerOptions& options,
-               uint64_t& pool_bytes);
+               std::atomic<uint64_t>& pool_bytes);
   ~Transmission() override { pool_bytes_ -= charged_bytes_; }
 
   // Returns when the connection is to be closed. Destruction then cancels the remaining requests.
@@ -30,6 +30,8 @@ class Transmission final : private client::RequestOrigin {
   [[nodiscard]] bool check_peer_closed();
   Task<> inspect_final_input(uint64_t unread_payload_bytes);
 
+  // Returns request_bytes_ plus the unsent replies.
+  [[nodiscard]] uint64_t get_in_flight_bytes() const;
   void update_charge();
   [[nodiscard]] bool can_admit(uint64_t byte_count);
   Task<> wait_for_admission(uint64_t byte_count, uint64_t unread_payload_bytes);
@@ -50,8 +52,8 @@ class Transmission final : private client::RequestOrigin {
 
   size_t request_count_ = 0;
   uint64_t request_bytes_ = 0;
-  uint64_t charged_bytes_ = 0;  // This connection's part of pool_bytes_: request_bytes_ and unsent replies.
-  uint64_t& pool_bytes_;
+  uint64_t charged_bytes_ = 0;  // This connection's part of pool_bytes_.
+  std::atomic<uint64_t>& pool_bytes_;
   bool is_waiting_for_completion_ = false;
   TaskScope requests_;
 };

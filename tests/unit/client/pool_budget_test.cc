@@ -11,7 +11,6 @@ namespace {
 class PoolBudgetTest : public testing::Test {
  protected:
   PoolBudgetTest() {
-    proto::PoolTarget target;
     target.set_iops(100);
     target.set_copies(3);
     target.set_write_percent(50);
@@ -21,7 +20,9 @@ class PoolBudgetTest : public testing::Test {
   PoolBudget::Ticket admit_write(double io_units) { return simulation.run_task(budget.admit_request(io_units, true)); }
 
   simulation::Simulation simulation;
-  PoolBudget budget{simulation};
+  proto::PoolTarget target;
+  BudgetRegistry budgets;
+  PoolBudget budget{simulation, budgets.acquire_value(PoolId{1})};
 };
 
 TEST_F(PoolBudgetTest, AllowsABurstOfOneSecondAndChargesEachCopy) {
@@ -30,6 +31,15 @@ TEST_F(PoolBudgetTest, AllowsABurstOfOneSecondAndChargesEachCopy) {
   EXPECT_TRUE(admit_write(1).is_above_budget);
   simulation.advance_time(10ms);
   EXPECT_FALSE(admit_write(1).is_above_budget);
+}
+
+TEST_F(PoolBudgetTest, ThreadsShareTheTokensOfOnePool) {
+  admit_write(67);
+  for (const PoolId pool_id : {PoolId{1}, PoolId{2}}) {
+    PoolBudget other_budget(simulation, BudgetRegistry(budgets).acquire_value(pool_id));
+    other_budget.set_target(target);
+    EXPECT_EQ(simulation.run_task(other_budget.admit_request(1, true)).is_above_budget, pool_id == PoolId{1});
+  }
 }
 
 TEST_F(PoolBudgetTest, WaitsForTokensWhileARequestAboveTheBudgetIsOverdue) {

@@ -121,6 +121,14 @@ TEST_F(TlsTest, StalledHandshakesDisplaceOnlyEachOther) {
   EXPECT_EQ(authenticate_client().run_option(encode_go("a/disk")).type, kReplyAck);
 }
 
+TEST_F(TlsTest, CountsTheConnectionsOfOtherThreads) {
+  const std::shared_ptr<PoolUsage> usage = options.usage_by_pool.acquire_value("a");
+  usage->connection_count = options.max_connections_per_pool;
+  EXPECT_EQ(authenticate_client().run_option(encode_go("a/disk")).type, kReplyPolicy);
+  --usage->connection_count;
+  EXPECT_EQ(authenticate_client().run_option(encode_go("a/disk")).type, kReplyAck);
+}
+
 TEST_F(TlsTest, LimitsConnectionsPerPool) {
   options.max_connections_per_pool = 1;
   TestClient& first = authenticate_client();

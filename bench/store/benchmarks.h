@@ -20,6 +20,9 @@ struct IoUnitsOptions {
   double device_iops = 1000;
   uint64_t device_latency_us = 700;
   uint64_t batch_interval_us = 0;
+  uint64_t shaper_p99_ms = 0;  // 0: no shaper.
+  bool starts_fragmented = false;
+  uint64_t idle_seconds = 0;
   StoreOptions store;
 };
 

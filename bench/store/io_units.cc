@@ -2,6 +2,7 @@
 
 #include "benchmarks.h"
 #include "runtime/emulated_device.h"
+#include "shaper/store_pacing.h"
 #include "simulation/runtime/simulation.h"
 #include "support.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr int kPhaseCount = 6;
 constexpr uint64_t kPrefillBlocks = 16;
 constexpr uint64_t kBackfillBlocks = 4;
+constexpr uint64_t kScanBlocks = 16;
+constexpr PoolId kPoolId{1};
 
 double get_percentile_ms(std::vector<Duration>& samples, size_t percent) {
   std::ranges::sort(samples);
@@ -22,8 +25,7 @@ class IoUnitsBenchmark {
   explicit IoUnitsBenchmark(const IoUnitsOptions& options)
       : options_(options),
         memory_(options.device_mib * kMiB),
-        device_(process_, memory_,
-                {options.device_iops, options.device_iops * 2 * kIoUnitBytes, options.device_latency_us * 1us}),
+        profile_{options.device_iops, options.device_iops * 2 * kIoUnitBytes, options.device_latency_us * 1us},
         blocks_by_rank_(static_cast<size_t>(options.fill_fraction * memory_.get_size_bytes() / kBlockBytes)),
         draw_size_(options.size_weights.begin(), options.size_weights.end()) {
     std::iota(blocks_by_rank_.begin(), blocks_by_rank_.end(), 0);
@@ -31,14 +33,20 @@ class IoUnitsBenchmark {
     std::vector<double> weights(blocks_by_rank_.size());
     for (size_t rank = 0; rank < weights.size(); ++rank) weights[rank] = std::pow(rank + 1, -options.zipf_theta);
     draw_rank_ = {weights.begin(), weights.end()};
+    shaper_->set_share(kPoolId, {options.device_iops, options.shaper_p99_ms * 1ms});
   }
 
   void run() {
     reopen_store();
-    for (uint64_t begin = 0; begin < blocks_by_rank_.size(); begin += kPrefillBlocks) {
-      check_status(simulation_.run_task(store_->write_blocks(writes_.make_write({begin, begin + kPrefillBlocks}))));
-    }
+    options_.starts_fragmented ? prefill_randomly() : prefill_sequentially();
     for (int phase = 0; phase < kPhaseCount; ++phase) run_phase();
+    measure_scan();
+    if (options_.idle_seconds > 0) {
+      memory_.io_units = 0;
+      simulation_.advance_time(options_.idle_seconds * 1s);
+      fmt::print("idle_units_per_block={:.2f}\n", memory_.io_units / blocks_by_rank_.size());
+      measure_scan();
+    }
     const TimePoint start_time = simulation_.get_time();
     reopen_store();
     fmt::print("restart_s={:.2f}\n", to_seconds(simulation_.get_time() - start_time));
@@ -47,30 +55,61 @@ class IoUnitsBenchmark {
  private:
   void reopen_store() {
     store_.reset();
-    store_ = simulation_.run_task(open_store(process_, device_, options_.store)).value();
+    StoreOptions options = options_.store;
+    if (options_.shaper_p99_ms > 0) options.pacing = shaper::make_store_pacing(*shaper_);
+    options.pacing.acquire_permit = [this, acquire_permit = options.pacing.acquire_permit](uint64_t byte_count) {
+      paced_units_ += count_io_units(byte_count);
+      return acquire_permit(byte_count);
+    };
+    store_ = simulation_.run_task(open_store(process_, shaper_->get_metered_device(), options)).value();
+  }
+
+  void write_blocks(BlockRange blocks) {
+    check_status(simulation_.run_task(store_->write_blocks(writes_.make_write(blocks))));
+  }
+
+  void prefill_sequentially() {
+    for (uint64_t begin = 0; begin < blocks_by_rank_.size(); begin += kPrefillBlocks) {
+      write_blocks({begin, begin + kPrefillBlocks});
+    }
+  }
+
+  void prefill_randomly() {
+    std::vector<uint64_t> order = blocks_by_rank_;
+    for (int pass = 0; pass < 2; ++pass) {
+      std::ranges::shuffle(order, random_);
+      for (const uint64_t block_index : order) write_blocks({block_index, block_index + 1});
+    }
+  }
+
+  // Reads all data in order, as a backfill does. The cost is 1 if the data is contiguous.
+  void measure_scan() {
+    memory_.read_units = 0;
+    for (uint64_t begin = 0; begin < blocks_by_rank_.size(); begin += kScanBlocks) {
+      check_status(simulation_.run_task(store_->read_blocks(kBenchmarkObject, {begin, begin + kScanBlocks})).status());
+    }
+    fmt::print("scan_cost={:.2f}\n", memory_.read_units / count_io_units(to_byte_count(blocks_by_rank_.size())));
   }
 
   void run_phase() {
-    memory_.io_units = read_units_ = 0;
+    memory_.io_units = memory_.read_units = paced_units_ = 0;
     read_latencies_.clear();
     write_latencies_.clear();
     std::exponential_distribution<> draw_interval(options_.request_rate);
     TaskScope requests;
     for (uint64_t count = 0; count < options_.request_count / kPhaseCount; ++count) {
       simulation_.advance_time(from_seconds(draw_interval(random_)));
-      // Only a read reaches the device before it first suspends.
-      const double units_before = memory_.io_units;
       requests.spawn(run_request());
-      read_units_ += memory_.io_units - units_before;
       backfill_credit_ += options_.backfill_fraction * memory_.get_size_bytes() / kBlockBytes / options_.request_count;
       if (backfill_credit_ >= kBackfillBlocks) requests.spawn(run_backfill_write());
     }
     FEDPOOL_CHECK(simulation_.wait_until([&] { return requests.is_empty(); }, 1h), "requests are unfinished");
     fmt::print(
-        "units_per_write={:.3f} units_per_read={:.3f} write_p50_ms={:.2f} write_p99_ms={:.2f} read_p99_ms={:.2f}\n",
-        (memory_.io_units - read_units_) / write_latencies_.size(), read_units_ / read_latencies_.size(),
-        get_percentile_ms(write_latencies_, 50), get_percentile_ms(write_latencies_, 99),
-        get_percentile_ms(read_latencies_, 99));
+        "units_per_write={:.3f} of_which_paced={:.3f} units_per_read={:.3f} write_p50_ms={:.2f} write_p99_ms={:.2f} "
+        "read_p99_ms={:.2f}\n",
+        (memory_.io_units - memory_.read_units) / write_latencies_.size(), paced_units_ / write_latencies_.size(),
+        memory_.read_units / read_latencies_.size(), get_percentile_ms(write_latencies_, 50),
+        get_percentile_ms(write_latencies_, 99), get_percentile_ms(read_latencies_, 99));
   }
 
   Task<> run_backfill_write() {
@@ -85,7 +124,13 @@ class IoUnitsBenchmark {
     const uint64_t begin = std::min(blocks_by_rank_[draw_rank_(random_)], blocks_by_rank_.size() - block_count);
     const BlockRange blocks{begin, begin + block_count};
     const TimePoint start_time = simulation_.get_time();
-    if (random_.draw_bool(options_.read_fraction)) {
+    const bool is_read = random_.draw_bool(options_.read_fraction);
+    shaper::Permit permit;
+    if (options_.shaper_p99_ms > 0) {
+      const shaper::IoRequest request{kPoolId, shaper::IoClass::kWithinBudget, to_byte_count(block_count), !is_read};
+      permit = (co_await shaper_->acquire_permit(request)).value();
+    }
+    if (is_read) {
       check_status((co_await store_->read_blocks(kBenchmarkObject, blocks)).status());
       read_latencies_.push_back(simulation_.get_time() - start_time);
     } else {
@@ -103,7 +148,9 @@ class IoUnitsBenchmark {
   Runtime& process_ = simulation_.add_process("server");
   Random random_{1};
   CountingDevice memory_;
-  EmulatedDevice device_;
+  DeviceProfile profile_;
+  EmulatedDevice device_{process_, memory_, profile_};
+  std::unique_ptr<shaper::Shaper> shaper_ = shaper::make_shaper(process_, device_, profile_);
   std::unique_ptr<Store> store_;
   WriteFactory writes_;
   std::vector<uint64_t> blocks_by_rank_;
@@ -113,7 +160,7 @@ class IoUnitsBenchmark {
   Timer batch_timer_{process_, [this] { batch_released_.notify_all(); }};
   double backfill_credit_ = 0;
   uint64_t backfill_begin_ = kAllBlocks.end;
-  double read_units_ = 0;
+  double paced_units_ = 0;
   std::vector<Duration> read_latencies_;
   std::vector<Duration> write_latencies_;
 };

@@ -24,6 +24,9 @@ int main(int argc, char** argv) {
   units->add_option("--separate-cold-data", options.store.separates_cold_data);
   units->add_option("--write-back", options.store.uses_write_back);
   units->add_option("--batch-interval-us", options.batch_interval_us, "Submit writes only at multiples of this time");
+  units->add_option("--shaper-p99-ms", options.shaper_p99_ms, "Run the requests through a shaper with this target");
+  units->add_flag("--fragmented", options.starts_fragmented, "Start with all data and free space in single blocks");
+  units->add_option("--idle-s", options.idle_seconds, "Time without requests before the second scan");
   units->callback([&] { store::measure_io_units(options); });
 
   uint64_t data_gib = 20;

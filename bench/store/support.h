@@ -23,6 +23,7 @@ class CountingDevice final : public Device {
 
   Task<Result<Buffer>> read(uint64_t offset, size_t length) override {
     io_units += count_io_units(length);
+    read_units += count_io_units(length);
     read_bytes += length;
     Buffer data = Buffer::allocate_zeroed(length);
     for (size_t position = 0; position < length; position += kBlockBytes) {
@@ -45,6 +46,7 @@ class CountingDevice final : public Device {
   }
 
   double io_units = 0;
+  double read_units = 0;
   uint64_t read_bytes = 0;
 
  private:

@@ -9,6 +9,7 @@
 #include "pool/pool_service.h"
 #include "pool/status_relay.h"
 #include "replication/replica_service.h"
+#include "shaper/store_pacing.h"
 
 namespace fedpool::server {
 namespace {
@@ -57,8 +58,9 @@ class StorageServer final : public Server {
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.name));
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.rack));
     shaper_ = shaper::make_shaper(runtime_, device, options_.profile);
-    auto store = co_await options_.factories.open_store(runtime_, shaper_->get_metered_device(),
-                                                        {.handle_fatal_error = options_.handle_fatal_error});
+    auto store = co_await options_.factories.open_store(
+        runtime_, shaper_->get_metered_device(),
+        {.handle_fatal_error = options_.handle_fatal_error, .pacing = shaper::make_store_pacing(*shaper_)});
     FEDPOOL_CO_RETURN_IF_ERROR(store.status());
     store_ = *std::move(store);
     ref_.set_server_id(to_number(store_->get_server_id()));

@@ -1,6 +1,7 @@
 #include "store/checkpointer.h"
 
 #include "base/test_hooks.h"
+#include "runtime/timeout.h"
 #include "store/checkpoint.h"
 
 namespace fedpool::store {
@@ -12,13 +13,15 @@ constexpr uint64_t kStateBytesPerJournalByte = 6;
 constexpr uint64_t kMaxPieceBytes = 128 * kKiB;
 constexpr uint64_t kTargetPieceCount = 1024;
 // As a multiple of the duration of the previous request.
-constexpr double kMaxPauseFactor = 16;
+constexpr int kMaxPauseFactor = 16;
 constexpr Duration kMaxPause = 100ms;
+// Commits that wait for journal space may themselves delay a permit.
+constexpr Duration kPermitTimeout = 100ms;
 
 }  // namespace
 
 Checkpointer::Checkpointer(Scheduler& scheduler, Device& device, const Geometry& geometry, const Superblock& superblock,
-                           const StoreState& state, JournalWriter& journal,
+                           const StoreState& state, JournalWriter& journal, const BackgroundPacing& pacing,
                            std::function<void(const Status&)> handle_result)
     : scheduler_(scheduler),
       device_(device),
@@ -26,6 +29,7 @@ Checkpointer::Checkpointer(Scheduler& scheduler, Device& device, const Geometry&
       superblock_(superblock),
       state_(state),
       journal_(journal),
+      pacing_(pacing),
       handle_result_(std::move(handle_result)),
       forced_(scheduler) {}
 
@@ -36,11 +40,11 @@ uint64_t Checkpointer::get_threshold_bytes() const {
 }
 
 // Reaches zero when the journal is at 1.5 times the threshold.
-Duration Checkpointer::compute_pause(Duration piece_duration) const {
+Duration Checkpointer::scale_delay(Duration delay) const {
   if (is_forced_) return 0s;
   const double fill = static_cast<double>(journal_.get_used_bytes()) / static_cast<double>(get_threshold_bytes());
   const double slack = std::clamp(3 - 2 * fill, 0.0, 1.0);
-  return from_seconds(slack * std::min(to_seconds(kMaxPause), kMaxPauseFactor * to_seconds(piece_duration)));
+  return from_seconds(slack * to_seconds(delay));
 }
 
 void Checkpointer::maybe_start_checkpoint() {
@@ -85,21 +89,28 @@ Task<Status> Checkpointer::write_checkpoint() {
   co_return absl::OkStatus();
 }
 
+Task<Status> Checkpointer::write_piece(BlockAddress address, Buffer piece) {
+  std::optional<BackgroundPermit> permit =
+      co_await run_with_timeout(scheduler_, scale_delay(kPermitTimeout), pacing_.acquire_permit(piece.size()));
+  const TimePoint start_time = scheduler_.get_time();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device_, address, std::move(piece)));
+  permit.reset();
+  const Duration pause = scale_delay(std::min(kMaxPause, kMaxPauseFactor * (scheduler_.get_time() - start_time)));
+  if (pause > 0s) co_await forced_.wait_for(pause);
+  co_return absl::OkStatus();
+}
+
 Task<Result<bool>> Checkpointer::write_pieces(CheckpointLocation& location) {
   const BlockRun region = geometry_.checkpoints[location.region_index];
   const uint64_t piece_bytes =
       std::min(round_up(state_.index.get_encoded_bytes() / kTargetPieceCount + 1, kIoUnitBytes), kMaxPieceBytes);
   CheckpointEncoder encoder(state_);
   for (uint64_t address = region.address;;) {
-    const TimePoint start_time = scheduler_.get_time();
-    Buffer piece = encoder.encode_piece(piece_bytes);
+    Buffer piece = encoder.encode_piece(std::min(piece_bytes, pacing_.get_max_request_bytes()));
     if (piece.empty()) break;
     const uint64_t end_address = address + piece.size() / kBlockBytes;
     if (end_address > region.get_end()) co_return false;
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device_, std::exchange(address, end_address), std::move(piece)));
-    if (const Duration pause = compute_pause(scheduler_.get_time() - start_time); pause > 0s) {
-      co_await forced_.wait_for(pause);
-    }
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_piece(std::exchange(address, end_address), std::move(piece)));
   }
   location.byte_count = encoder.get_byte_count();
   location.checksum = encoder.get_checksum();

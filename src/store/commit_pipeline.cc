@@ -73,9 +73,9 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
                        // The callback may destroy this object.
                        if (const auto callback = std::move(options_.handle_fatal_error)) callback(Status(failure_));
                      }),
-      checkpointer_(scheduler, device, geometry, superblock, state, journal_,
+      checkpointer_(scheduler, device, geometry, superblock, state, journal_, options_.pacing,
                     std::bind_front(&CommitPipeline::handle_background_result, this)),
-      write_back_(scheduler, device, geometry, state.index, allocator_, reclaimer_,
+      write_back_(scheduler, device, geometry, state.index, allocator_, reclaimer_, options_.pacing,
                   std::bind_front(&CommitPipeline::handle_background_result, this)) {}
 
 Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
@@ -206,7 +206,7 @@ void CommitPipeline::add_data_writes(Commit& commit) {
     if (!change.data.empty()) records.push_back(&std::get<WriteRecord>(change.record));
   }
   if (records.empty()) return;
-  commit.inline_tail = allocator_.allocate_commit(records, get_cache().get_block_count() > 0);
+  commit.inline_tail = allocator_.allocate_commit(records, get_cache().has_homes());
   for (Change& change : commit.changes) {
     if (change.data.empty()) continue;
     uint32_t first_block = 0;

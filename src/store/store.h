@@ -5,6 +5,7 @@
 
 #include "runtime/device.h"
 #include "runtime/runtime.h"
+#include "store/background_pacing.h"
 #include "store/block_store.h"
 #include "store/metadata_store.h"
 
@@ -17,6 +18,7 @@ struct StoreOptions {
   // Called at most once, from the event loop, when a device write or sync fails after open_store() has returned. The
   // server must stop: every pending and later change fails with kUnavailable. The callback may destroy the store.
   std::function<void(const Status&)> handle_fatal_error;
+  BackgroundPacing pacing;
   // If false, the journal tail is always a request of its own, which doubles the I/O units of a single small write but
   // leaves recovery no areas to scan. For comparisons only; see journal/store-layout.md.
   bool uses_inline_tails = true;

@@ -28,11 +28,12 @@ void WriteBackCache::set_state(Entry& entry, State state) {
 
 void WriteBackCache::erase_entry(Entry& entry) {
   --counts_[entry.state];
+  if (entry.home != kNoAddress) --home_count_;
   entries_.erase(Key(entry.key));
 }
 
 void WriteBackCache::drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs) {
-  freed_runs.push_back({entry.home, 1});
+  if (entry.home != kNoAddress) freed_runs.push_back({entry.home, 1});
   erase_entry(entry);
 }
 
@@ -56,7 +57,7 @@ WriteBackCache::Entry* WriteBackCache::find_neighbor(const Entry& entry, int ste
                                                                                                      : nullptr;
 }
 
-void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number,
+void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number, bool reserves_home,
                                std::vector<BlockRun>& freed_runs) {
   // Unless the write replaced data in every block, it freed fewer blocks or some of its own.
   const AddressList replaced = list_addresses(freed_runs);
@@ -68,13 +69,17 @@ void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uin
   for (size_t offset = 0; offset < replaced.size(); ++offset) {
     const auto [position, is_new] = entries_.try_emplace({write.object_id, write.blocks.begin + offset});
     Entry& entry = position->second;
-    if (is_new) {
-      entry.key = position->first;
+    if (reserves_home && entry.home == kNoAddress) {
+      ++home_count_;
       entry.home = replaced[offset];
       entry.reserving_commit_number = commit_number;
-      set_state(entry, kWrittenOnce);
     } else {
       freed_runs.push_back({replaced[offset], 1});
+    }
+    if (is_new) {
+      entry.key = position->first;
+      set_state(entry, kWrittenOnce);
+    } else {
       const bool has_write_in_flight = entry.state == kWritingBack || entry.state == kWritingBackOldData;
       set_state(entry, has_write_in_flight ? kWritingBackOldData : kRewritten);
     }
@@ -84,35 +89,39 @@ void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uin
   }
 }
 
-std::optional<WriteBackCache::WriteBack> WriteBackCache::start_write_back(size_t max_blocks, uint64_t reusable_number,
-                                                                          std::vector<BlockRun>& freed_runs) {
+WriteBackCache::Entry& WriteBackCache::get_next_victim(size_t max_blocks) {
+  return queues_[counts_[kWrittenOnce] > max_blocks / kWrittenOnceDivisor ? kWrittenOnce : kRewritten].front();
+}
+
+bool WriteBackCache::prepare_write_back(size_t max_blocks, uint64_t reusable_number,
+                                        std::vector<BlockRun>& freed_runs) {
+  while (get_idle_block_count() > max_blocks) {
+    Entry& entry = get_next_victim(max_blocks);
+    if (entry.home != kNoAddress && is_current(entry)) return entry.reserving_commit_number <= reusable_number;
+    drop_entry(entry, freed_runs);
+  }
+  return false;
+}
+
+WriteBackCache::WriteBack WriteBackCache::start_write_back(size_t max_blocks, uint64_t reusable_number) {
   const auto is_ready = [&](const Entry* entry) {
     return entry != nullptr && entry->reserving_commit_number <= reusable_number;
   };
-  while (get_idle_block_count() > max_blocks) {
-    Entry* entry =
-        &queues_[counts_[kWrittenOnce] > max_blocks / kWrittenOnceDivisor ? kWrittenOnce : kRewritten].front();
-    if (!is_ready(entry)) break;
-    if (!is_current(*entry)) {
-      drop_entry(*entry, freed_runs);
-      continue;
-    }
-    absl::InlinedVector<Entry*, kMaxWriteBlocks> group{entry};
-    while (group.size() < kMaxWriteBlocks && is_ready(entry = find_neighbor(*group.back(), 1))) group.push_back(entry);
-    while (group.size() < kMaxWriteBlocks && is_ready(entry = find_neighbor(*group.front(), -1))) {
-      group.insert(group.begin(), entry);
-    }
-    const auto [object_id, begin] = group.front()->key;
-    WriteBack write_back{
-        object_id, {begin, begin + group.size()}, {group.front()->home, Buffer::allocate(to_byte_count(group.size()))}};
-    uint8_t* output = write_back.write.data.data();
-    for (Entry* member : group) {
-      output = std::ranges::copy(member->data, output).out;
-      set_state(*member, kWritingBack);
-    }
-    return write_back;
+  Entry* entry = &get_next_victim(max_blocks);
+  absl::InlinedVector<Entry*, kMaxWriteBlocks> group{entry};
+  while (group.size() < kMaxWriteBlocks && is_ready(entry = find_neighbor(*group.back(), 1))) group.push_back(entry);
+  while (group.size() < kMaxWriteBlocks && is_ready(entry = find_neighbor(*group.front(), -1))) {
+    group.insert(group.begin(), entry);
   }
-  return std::nullopt;
+  const auto [object_id, begin] = group.front()->key;
+  WriteBack write_back{
+      object_id, {begin, begin + group.size()}, {group.front()->home, Buffer::allocate(to_byte_count(group.size()))}};
+  uint8_t* output = write_back.write.data.data();
+  for (Entry* member : group) {
+    output = std::ranges::copy(member->data, output).out;
+    set_state(*member, kWritingBack);
+  }
+  return write_back;
 }
 
 void WriteBackCache::finish_write_back(const WriteBack& write_back) {

@@ -13,7 +13,7 @@ namespace fedpool::store {
 // A small overwrite is committed to free blocks like any other. The cache then keeps a copy of its data, and reserves
 // the blocks that it replaced: its home. Further overwrites and reads hit the cache. On eviction the data is written to
 // its home, and a relocation record frees the other blocks. The cache holds nothing that is not durable, so dropping an
-// entry only costs contiguity.
+// entry only costs contiguity. An entry without a home serves reads only.
 class WriteBackCache {
  public:
   static constexpr uint64_t kMaxWriteBlocks = 4;
@@ -26,14 +26,16 @@ class WriteBackCache {
 
   explicit WriteBackCache(const BlockIndex& index) : index_(index) {}
 
-  // Caches `write`, which has just been applied, if it replaced data, and removes its home from its `freed_runs`.
-  void add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number,
+  // Caches `write`, which has just been applied, if it replaced data. If `reserves_home`, removes its home from its
+  // `freed_runs`.
+  void add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number, bool reserves_home,
                  std::vector<BlockRun>& freed_runs);
 
-  // Returns the next write that brings get_idle_block_count() toward `max_blocks`. It uses only homes that were
-  // reserved up to commit `reusable_number`. Appends the homes of obsolete entries to `freed_runs`.
-  std::optional<WriteBack> start_write_back(size_t max_blocks, uint64_t reusable_number,
-                                            std::vector<BlockRun>& freed_runs);
+  // Evicts entries until get_idle_block_count() is `max_blocks` or the next one needs a write, and appends unused homes
+  // to `freed_runs`. Returns whether that write can start: its home was reserved up to commit `reusable_number`.
+  bool prepare_write_back(size_t max_blocks, uint64_t reusable_number, std::vector<BlockRun>& freed_runs);
+  // Call directly after prepare_write_back() has returned true for the same arguments.
+  WriteBack start_write_back(size_t max_blocks, uint64_t reusable_number);
   void finish_write_back(const WriteBack& write_back);
   // Offers a relocation record for the finished write-backs. If `commit_record` returns true, the record owns the home,
   // and must be applied before any other change of its blocks. Otherwise the blocks stay cached.
@@ -44,6 +46,7 @@ class WriteBackCache {
   // Calls `visitor` in order with the block index and the current data of each cached block in `blocks`.
   void visit_blocks(ObjectId object_id, BlockRange blocks, absl::FunctionRef<void(uint64_t, ByteSpan)> visitor) const;
   [[nodiscard]] size_t get_block_count() const { return entries_.size(); }
+  [[nodiscard]] bool has_homes() const { return home_count_ > 0; }
   // Returns the number of blocks whose write-back has not started.
   [[nodiscard]] size_t get_idle_block_count() const { return counts_[kWrittenOnce] + counts_[kRewritten]; }
   [[nodiscard]] bool has_relocations() const { return counts_[kAtHome] > 0; }
@@ -65,6 +68,7 @@ class WriteBackCache {
 
   // Moves `entry` to the end of the queue of `state`.
   void set_state(Entry& entry, State state);
+  Entry& get_next_victim(size_t max_blocks);
   void erase_entry(Entry& entry);
   void drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs);
   // Other changes than cached writes do not update the cache, so each use of an entry checks this.
@@ -75,6 +79,7 @@ class WriteBackCache {
   const BlockIndex& index_;
   std::array<IntrusiveList<Entry>, kStateCount> queues_;
   std::array<size_t, kStateCount> counts_{};
+  size_t home_count_ = 0;
   std::map<Key, Entry> entries_;
 };
 

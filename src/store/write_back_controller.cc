@@ -11,11 +11,13 @@ constexpr double kMinAdjacentShare = 0.3;
 constexpr double kShareSmoothing = 1.0 / 256;
 // Each cached block occupies two device blocks, and the remaining free ones must form runs.
 constexpr uint64_t kFreeBlocksPerCachedBlock = 3;
-constexpr uint64_t kDeviceBlocksPerCachedBlock = 64;
+constexpr uint64_t kDeviceBlocksPerCachedBlock = 16;
 constexpr uint64_t kMaxCachedBlocks = 64 * kMiB / kBlockBytes;
 // One more write-back runs concurrently for this many blocks above the target.
 constexpr size_t kExcessBlocksPerWriteBack = 16;
 constexpr size_t kMaxExcessBlocks = 1024;
+// Paced write-backs keep this part of the cache free for bursts.
+constexpr size_t kHeadroomDivisor = 4;
 // The cache is emptied once no write has entered it for one to two of these periods.
 constexpr Duration kIdlePeriod = 1s;
 
@@ -23,38 +25,42 @@ constexpr Duration kIdlePeriod = 1s;
 
 WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, const Geometry& geometry,
                                          const BlockIndex& index, const BlockAllocator& allocator,
-                                         BlockReclaimer& reclaimer, std::function<void(const Status&)> handle_result)
+                                         BlockReclaimer& reclaimer, const BackgroundPacing& pacing,
+                                         std::function<void(const Status&)> handle_result)
     : device_(device),
       geometry_(geometry),
       index_(index),
       allocator_(allocator),
       reclaimer_(reclaimer),
+      pacing_(pacing),
       handle_result_(std::move(handle_result)),
       cache_(index),
       idle_timer_(scheduler, [this] { check_idleness(); }) {}
 
-bool WriteBackController::is_caching_useful() const {
+bool WriteBackController::is_write_back_useful() const {
   return index_.get_data_block_count() >= kMinFillFraction * geometry_.capacity_blocks &&
-         multi_block_share_ >= kMinMultiBlockShare && allocator_.compute_adjacent_share() >= kMinAdjacentShare;
+         allocator_.compute_adjacent_share() >= kMinAdjacentShare;
 }
 
-size_t WriteBackController::get_target_blocks() const {
+size_t WriteBackController::get_limit_blocks() const {
   const uint64_t free_blocks = geometry_.data.block_count - index_.get_data_block_count();
   return std::min({free_blocks / kFreeBlocksPerCachedBlock, geometry_.data.block_count / kDeviceBlocksPerCachedBlock,
                    kMaxCachedBlocks});
 }
 
 bool WriteBackController::is_backlogged() const {
-  return cache_.get_block_count() >= get_target_blocks() + kMaxExcessBlocks / 2 &&
-         (in_flight_count_ > 0 || reclaimer_.is_delayed_by_reads());
+  return cache_.get_block_count() >= get_limit_blocks() + kMaxExcessBlocks / 2 &&
+         (urgent_count_ > 0 || reclaimer_.is_delayed_by_reads());
 }
 
 void WriteBackController::handle_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number,
                                        std::vector<BlockRun>& freed_runs) {
   if (write.blocks.size() > WriteBackCache::kMaxWriteBlocks) return;
   multi_block_share_ += kShareSmoothing * ((write.blocks.size() > 1 ? 1 : 0) - multi_block_share_);
-  if (!is_caching_useful() || cache_.get_block_count() >= get_target_blocks() + kMaxExcessBlocks) return;
-  cache_.add_write(write, data, commit_number, freed_runs);
+  if (multi_block_share_ < kMinMultiBlockShare || cache_.get_block_count() >= get_limit_blocks() + kMaxExcessBlocks) {
+    return;
+  }
+  cache_.add_write(write, data, commit_number, is_write_back_useful(), freed_runs);
   has_recent_write_ = true;
   is_draining_ = false;
   if (!idle_timer_.is_pending()) idle_timer_.start_after(kIdlePeriod);
@@ -65,22 +71,49 @@ void WriteBackController::check_idleness() {
   is_draining_ ? start_write_backs() : idle_timer_.start_after(kIdlePeriod);
 }
 
-void WriteBackController::start_write_backs() {
-  const size_t target_blocks = get_target_blocks();
-  std::vector<BlockRun> freed_runs;
-  while (std::optional<WriteBackCache::WriteBack> write_back = cache_.start_write_back(
-             is_draining_ && in_flight_count_ == 0 ? 0 : target_blocks + in_flight_count_ * kExcessBlocksPerWriteBack,
-             reclaimer_.get_reusable_number(), freed_runs)) {
-    tasks_.spawn(run_write_back(*std::move(write_back)));
-  }
-  reclaimer_.defer_frees(freed_runs);
+size_t WriteBackController::get_paced_threshold() const {
+  if (is_draining_ && paced_count_ == 0) return 0;
+  const size_t limit_blocks = get_limit_blocks();
+  return limit_blocks - limit_blocks / kHeadroomDivisor + paced_count_ * kExcessBlocksPerWriteBack;
 }
 
-Task<> WriteBackController::run_write_back(WriteBackCache::WriteBack write_back) {
+size_t WriteBackController::get_urgent_threshold() const {
+  return get_limit_blocks() + urgent_count_ * kExcessBlocksPerWriteBack;
+}
+
+bool WriteBackController::prepare_write_back(size_t max_blocks) {
+  std::vector<BlockRun> freed_runs;
+  const bool is_ready = cache_.prepare_write_back(max_blocks, reclaimer_.get_reusable_number(), freed_runs);
+  reclaimer_.defer_frees(freed_runs);
+  return is_ready;
+}
+
+void WriteBackController::start_write_backs() {
+  if (cache_.get_idle_block_count() == 0) return;
+  while (prepare_write_back(get_urgent_threshold())) {
+    tasks_.spawn(run_write_back(get_urgent_threshold(), urgent_count_, nullptr));
+  }
+  if (!is_awaiting_permit_) tasks_.spawn(run_paced_write_backs());
+}
+
+// Entries are chosen after the wait, so that no commit can depend on a permit.
+Task<> WriteBackController::run_paced_write_backs() {
+  is_awaiting_permit_ = true;
+  while (prepare_write_back(get_paced_threshold())) {
+    BackgroundPermit permit = co_await pacing_.acquire_permit(to_byte_count(WriteBackCache::kMaxWriteBlocks));
+    if (prepare_write_back(get_paced_threshold())) {
+      tasks_.spawn(run_write_back(get_paced_threshold(), paced_count_, std::move(permit)));
+    }
+  }
+  is_awaiting_permit_ = false;
+}
+
+Task<> WriteBackController::run_write_back(size_t max_blocks, size_t& in_flight_count, BackgroundPermit /*permit*/) {
   FEDPOOL_COVER("store.write_back");
-  ++in_flight_count_;
+  WriteBackCache::WriteBack write_back = cache_.start_write_back(max_blocks, reclaimer_.get_reusable_number());
+  ++in_flight_count;
   const Status status = co_await write_durably(device_, write_back.write.address, std::move(write_back.write.data));
-  --in_flight_count_;
+  --in_flight_count;
   if (status.ok()) cache_.finish_write_back(write_back);
   handle_result_(status);
 }

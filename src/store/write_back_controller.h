@@ -10,13 +10,16 @@ namespace fedpool::store {
 
 // Decides which writes enter a WriteBackCache and how large it is, and runs its write-backs.
 //
-// Caching costs a second device write unless a block is soon overwritten again. It pays only if redirection would
+// Write-back costs a second device write unless a block is soon overwritten again. It pays only if redirection would
 // exhaust the adjacent free blocks, some writes span several blocks, and the free space is not yet fragmented.
+// Otherwise the cache only serves reads, which would need one request for each redirected block.
+//
+// Write-backs wait for a permit until the cache is almost full.
 class WriteBackController {
  public:
   // `handle_result` runs after each write-back, with the status of its device write.
   WriteBackController(Scheduler& scheduler, Device& device, const Geometry& geometry, const BlockIndex& index,
-                      const BlockAllocator& allocator, BlockReclaimer& reclaimer,
+                      const BlockAllocator& allocator, BlockReclaimer& reclaimer, const BackgroundPacing& pacing,
                       std::function<void(const Status&)> handle_result);
 
   // Call after applying a write with data; see WriteBackCache::add_write.
@@ -29,9 +32,17 @@ class WriteBackController {
   [[nodiscard]] bool is_backlogged() const;
 
  private:
-  [[nodiscard]] bool is_caching_useful() const;
-  [[nodiscard]] size_t get_target_blocks() const;
-  Task<> run_write_back(WriteBackCache::WriteBack write_back);
+  [[nodiscard]] bool is_write_back_useful() const;
+  // Returns the size above which write-backs start without a permit.
+  [[nodiscard]] size_t get_limit_blocks() const;
+  // Both return the size above which one more write-back starts.
+  [[nodiscard]] size_t get_paced_threshold() const;
+  [[nodiscard]] size_t get_urgent_threshold() const;
+  // See WriteBackCache::prepare_write_back.
+  bool prepare_write_back(size_t max_blocks);
+  Task<> run_paced_write_backs();
+  // Counts itself in `in_flight_count`.
+  Task<> run_write_back(size_t max_blocks, size_t& in_flight_count, BackgroundPermit permit);
   void check_idleness();
 
   Device& device_;
@@ -39,11 +50,15 @@ class WriteBackController {
   const BlockIndex& index_;
   const BlockAllocator& allocator_;
   BlockReclaimer& reclaimer_;
+  const BackgroundPacing& pacing_;
   std::function<void(const Status&)> handle_result_;
   WriteBackCache cache_;
   // Among the recent small writes.
   double multi_block_share_ = 0;
-  size_t in_flight_count_ = 0;
+  // Write-backs in flight with and without a permit.
+  size_t paced_count_ = 0;
+  size_t urgent_count_ = 0;
+  bool is_awaiting_permit_ = false;
   bool has_recent_write_ = false;
   bool is_draining_ = false;
   Timer idle_timer_;

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/test_hooks.h"
+#include "runtime/condition.h"
 #include "unit/store/store_harness.h"
 
 namespace fedpool::store {
@@ -63,7 +64,7 @@ class CrashTester : StoreHarness {
   ~CrashTester() { tasks.cancel_all(); }
 
   void run() {
-    ASSERT_OK(open());
+    ASSERT_OK(open(draw_options()));
     // In some runs the objects together exceed the capacity.
     object_blocks_ = 4 + random_.draw_below(store->get_capacity_bytes() / kBlockBytes / (draw_bool(0.3) ? 100 : 1));
     is_nearly_full_ = draw_bool(0.5);
@@ -82,6 +83,19 @@ class CrashTester : StoreHarness {
   bool draw_bool(double probability) { return random_.draw_bool(probability); }
   ObjectId draw_object() { return kObjects[random_.draw_below(kObjects.size())]; }
   CrashKind draw_crash_kind() { return draw_bool(0.7) ? CrashKind::kPowerLoss : CrashKind::kKill; }
+
+  Task<BackgroundPermit> delay_permit(Duration max_delay, uint64_t /*byte_count*/) {
+    co_await sleep_for(process, simulation.draw_duration(0s, max_delay));
+    co_return nullptr;
+  }
+
+  StoreOptions draw_options() {
+    StoreOptions options;
+    if (draw_bool(0.5)) {
+      options.pacing.acquire_permit = std::bind_front(&CrashTester::delay_permit, this, draw_bool(0.8) ? 2ms : 1h);
+    }
+    return options;
+  }
 
   BlockRange draw_range(uint64_t max_blocks) {
     const uint64_t begin = random_.draw_below(draw_bool(0.3) ? object_blocks_ / 16 + 1 : object_blocks_);
@@ -186,7 +200,7 @@ class CrashTester : StoreHarness {
           [&] { return tasks.is_empty() || device.get_counters().write_count > write_count; }, 10s));
       crash(draw_crash_kind());
     }
-    ASSERT_OK(open());
+    ASSERT_OK(open(draw_options()));
     check_and_adopt_state();
   }
 

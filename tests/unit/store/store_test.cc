@@ -214,6 +214,26 @@ TEST(StoreTest, MixedOverwritesKeepANearlyFullDeviceContiguous) {
   EXPECT_LT(harness.device.get_counters().read_units, 1.05 * count_io_units(to_byte_count(block_count)));
 }
 
+TEST(StoreTest, WriteBacksWaitForAPermitUntilTheCacheIsFull) {
+  StoreHarness harness;
+  Condition permit_granted(harness.process);
+  ASSERT_OK(harness.open({.pacing = {.acquire_permit = [&](uint64_t /*byte_count*/) -> Task<BackgroundPermit> {
+                            co_await permit_granted.wait();
+                            co_return nullptr;
+                          }}}));
+  ASSERT_OK(harness.fill_blocks(harness.store->get_capacity_bytes() / kBlockBytes * 85 / 100, {1, 1}));
+  const auto count_requests = [&](uint64_t write_count, Version version) {
+    harness.device.get_counters() = {};
+    for (uint64_t index = 0; index < write_count; ++index) {
+      EXPECT_OK(harness.write(make_write({3 * index, 3 * index + 2}, version)));
+    }
+    harness.simulation.advance_time(5s);
+    return harness.device.get_counters().write_count;
+  };
+  EXPECT_LT(count_requests(300, {1, 2}), 330);
+  EXPECT_GT(count_requests(3000, {1, 3}), 5000);
+}
+
 TEST(StoreTest, ConcurrentWritesShareOneRequest) {
   StoreHarness harness;
   ASSERT_OK(harness.open());

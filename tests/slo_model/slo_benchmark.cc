@@ -67,6 +67,7 @@ class ScenarioRun {
         if (event.at("at_s").get<int>() * 1s == time) apply_event(event);
       }
       cluster_.advance_time(1s);
+      end_stalls();
       if (!has_converged()) converged_time_ = time + 2s;
       if ((time + 1s) % kWindowTime == 0s) window_descriptions_.push_back(describe_devices());
     }
@@ -138,7 +139,14 @@ class ScenarioRun {
       if (impaired_servers_.contains(process.get_name())) break;
       process.pause();
       co_await sleep_for(simulation, draw_duration(kMeanStallSeconds));
-      if (!impaired_servers_.contains(process.get_name())) process.resume();
+      if (process.is_paused() && !impaired_servers_.contains(process.get_name())) process.resume();
+    }
+  }
+
+  // The cluster's queries ignore a paused server.
+  void end_stalls() {
+    for (SimulatedServer& server : cluster_.get_servers()) {
+      if (server.get_process().is_paused() && !impaired_servers_.contains(server.get_name())) server.resume();
     }
   }
 

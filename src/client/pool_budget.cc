@@ -8,9 +8,12 @@ namespace {
 constexpr Duration kBurstTime = 1s;
 // The grants serve a larger burst only at the promised rate, so its requests do not count against the p99.
 constexpr Duration kTimelyBurstTime = 100ms;
-constexpr size_t kMaxAboveBudgetUnits = 2048;
-// An older request shows that a device has no idle time. More of them would hold block locks until writes time out.
-constexpr Duration kMaxAboveBudgetAge = 500ms;
+// The window of requests above the budget is halved when one of them is older than kMaxAboveBudgetAge, which shows that
+// a device has no idle time. A long queue there would hold block locks until the pool's other requests time out.
+constexpr double kMinWindowUnits = 4;
+constexpr double kMaxWindowUnits = 4096;
+constexpr Duration kMaxAboveBudgetAge = 100ms;
+constexpr double kWindowGrowthPerUnit = 0.1;
 
 }  // namespace
 
@@ -43,13 +46,25 @@ bool PoolBudget::try_spend_tokens(double cost, TimePoint now) {
   return false;
 }
 
+bool PoolBudget::try_enter_window(double cost, TimePoint now) {
+  if (!above_budget_requests_.empty() && now - above_budget_requests_.front().start_time > kMaxAboveBudgetAge) {
+    if (now >= next_reduction_time_) {
+      window_units_ = std::max(kMinWindowUnits, std::min<double>(window_units_, above_budget_units_) / 2);
+      next_reduction_time_ = now + kMaxAboveBudgetAge;
+    }
+    return false;
+  }
+  if (above_budget_units_ >= window_units_) return false;
+  if (2 * (above_budget_units_ + cost) > window_units_) {
+    window_units_ = std::min(kMaxWindowUnits, window_units_ + kWindowGrowthPerUnit * cost);
+  }
+  return true;
+}
+
 std::optional<PoolBudget::Ticket> PoolBudget::try_admit(double cost) {
   const TimePoint now = scheduler_.get_time();
   if (try_spend_tokens(cost, now)) return Ticket{};
-  if (above_budget_units_ >= kMaxAboveBudgetUnits) return std::nullopt;
-  if (!above_budget_requests_.empty() && now - above_budget_requests_.front().start_time > kMaxAboveBudgetAge) {
-    return std::nullopt;
-  }
+  if (!try_enter_window(cost, now)) return std::nullopt;
   auto request = std::make_unique<AboveBudgetRequest>(ListHook(), now);
   above_budget_requests_.push_back(*request);
   return Ticket{true, ScopedIncrement(above_budget_units_, &above_budget_finished_, std::ceil(cost)),

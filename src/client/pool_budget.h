@@ -55,6 +55,7 @@ class PoolBudget {
   };
 
   bool try_spend_tokens(double cost, TimePoint now);
+  bool try_enter_window(double cost, TimePoint now);
   std::optional<Ticket> try_admit(double cost);
 
   Scheduler& scheduler_;
@@ -63,6 +64,8 @@ class PoolBudget {
   std::shared_ptr<BudgetBalance> balance_;
   TimePoint exceeded_time_ = TimePoint::min();
   size_t above_budget_units_ = 0;
+  double window_units_ = 64;  // Limits above_budget_units_.
+  TimePoint next_reduction_time_ = TimePoint::min();
   IntrusiveList<AboveBudgetRequest> above_budget_requests_;  // Oldest first.
   IntrusiveList<WaitingRequest> waiting_requests_;
   Condition above_budget_finished_;

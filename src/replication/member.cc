@@ -120,6 +120,14 @@ ExtentList Member::list_extents(VolumeId volume_id, BlockRange blocks, VersionRa
   return context_.store.list_extents(get_object_id(volume_id), blocks, versions, kMaxListedExtents);
 }
 
+uint64_t Member::count_missing_blocks(VolumeId volume_id, BlockRange blocks, Version version) const {
+  uint64_t missing_count = blocks.size();
+  for (const Extent& stored : list_extents(volume_id, blocks)) {
+    if (stored.version >= version) missing_count -= stored.blocks.size();
+  }
+  return missing_count;
+}
+
 Task<Status> Member::write_blocks(store::BlockWrite write) {
   RunningWrite running{.number = ++write_count_};
   running_writes_.push_back(running);

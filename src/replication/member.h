@@ -81,6 +81,10 @@ class Member {
   // Returns at most kMaxListedExtents extents.
   [[nodiscard]] ExtentList list_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions = {}) const;
 
+  // Returns how many of `blocks` have a lower version than `version`. Blocks beyond kMaxListedExtents extents count
+  // too.
+  [[nodiscard]] uint64_t count_missing_blocks(VolumeId volume_id, BlockRange blocks, Version version) const;
+
   // Requires a permit. The caller must not be cancelled while the member exists; see write_detached().
   Task<Status> write_blocks(store::BlockWrite write);
   // Runs `writes` concurrently and to completion, even if the caller is cancelled.

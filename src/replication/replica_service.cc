@@ -5,6 +5,7 @@
 #include "replication/replica_sync.h"
 #include "replication/scrub.h"
 #include "replication/space_reclaim.h"
+#include "replication/standby_hand_off.h"
 #include "replication/sync_requests.h"
 
 namespace fedpool::replication {
@@ -36,6 +37,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     serve_method<proto::ExchangeConfigRequest>(serve_exchange_config);
     serve_method<proto::StartSyncRequest>(serve_start_sync);
     serve_method<proto::ListExtentsRequest>(serve_list_extents);
+    serve_method<proto::ConfirmExtentsRequest>(serve_confirm_extents);
     serve_method<proto::FetchBlocksRequest>(serve_fetch_blocks);
     tasks_.spawn(check_standbys());
     tasks_.spawn(scrub_members());
@@ -98,7 +100,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
  private:
   struct Entry {
     MemberPtr member;
-    HandOffPolicy hand_off_policy;
+    StandbyHandOff hand_off;
     TaskScope tasks;
   };
 
@@ -160,7 +162,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   Task<> check_standbys() {
     while (true) {
       co_await sleep_for(context_.runtime, kStandbyCheckInterval);
-      for (auto& [grant_id, entry] : entries_) entry.hand_off_policy.check_standby(*entry.member);
+      for (auto& [grant_id, entry] : entries_) entry.hand_off.check_standby(*entry.member);
     }
   }
 

@@ -1,15 +1,10 @@
 #include "replication/space_reclaim.h"
 
-#include <algorithm>
-
 #include "base/test_hooks.h"
-#include "replication/config_transitions.h"
 
 namespace fedpool::replication {
 namespace {
 
-constexpr Duration kMaxHoldTime = 5min;
-constexpr double kStandbyUsageThreshold = 0.25;
 constexpr Duration kReclaimInterval = 10ms;
 
 bool has_blocks(const Member& member, VolumeId volume_id, VersionRange versions) {
@@ -40,22 +35,6 @@ Task<> run_space_reclaim(Member& member) {
   while (true) {
     co_await member.get_change_condition().wait();
     while (co_await reclaim_space(member)) co_await sleep_for(member.get_context().runtime, kReclaimInterval);
-  }
-}
-
-void HandOffPolicy::check_standby(Member& member) {
-  if (!member.is_standby() || is_sync_pending(member.get_config())) return;
-  const MemberContext& context = member.get_context();
-  if (std::ranges::none_of(context.store.list_volumes(member.get_grant_id()), [&](VolumeId volume_id) {
-        return has_blocks(member, volume_id, {.after = member.get_handed_off_version()});
-      })) {
-    return;
-  }
-  const TimePoint now = context.runtime.get_time();
-  if (std::exchange(config_number_, member.get_config().number()) != member.get_config().number()) holding_since_ = now;
-  if (member.get_skipped_number() >= member.get_config().converged_number() || now - holding_since_ >= kMaxHoldTime ||
-      context.get_standby_usage(false) >= kStandbyUsageThreshold) {
-    member.request_sync();
   }
 }
 

@@ -69,6 +69,21 @@ Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& mem
   co_return response;
 }
 
+Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Member& member,
+                                                                           proto::ConfirmExtentsRequest request) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, request.range(), kAllBlocks.size()));
+  const VolumeId volume_id{request.range().volume_id()};
+  const std::optional<ExtentList> extents = decode_extents(to_bytes(request.extents()));
+  if (!extents) co_return absl::InvalidArgumentError("malformed extent list");
+  proto::ConfirmExtentsRequest::Response response;
+  response.set_is_confirmed(std::ranges::all_of(*extents, [&](const Extent& extent) {
+    return member.count_missing_blocks(volume_id, extent.blocks, extent.version) == 0;
+  }));
+  const Version watermark = member.get_volume_state(volume_id).commit_state.get_watermark();
+  *response.mutable_watermark() = to_text(get_object_bytes(watermark));
+  co_return response;
+}
+
 Task<Result<proto::FetchBlocksRequest::Response>> serve_fetch_blocks(Member& member,
                                                                      proto::FetchBlocksRequest request) {
   const proto::SyncRange& range = request.range();
@@ -117,6 +132,15 @@ Task<Result<ExtentListing>> PeerMembers::list_extents(size_t member_index, Volum
     co_return absl::InternalError("malformed extent list from " + get_address(member_index));
   }
   co_return ExtentListing{response->is_equal(), response->has_too_many_extents(), *std::move(extents)};
+}
+
+Task<Result<proto::ConfirmExtentsRequest::Response>> PeerMembers::confirm_extents(size_t member_index,
+                                                                                  VolumeId volume_id,
+                                                                                  const ExtentList& extents) {
+  proto::ConfirmExtentsRequest request;
+  *request.mutable_range() = make_range(member_index, volume_id, kAllBlocks);
+  request.set_extents(encode_extents(extents));
+  return endpoint_.call(get_address(member_index), request, kListTimeout);
 }
 
 Task<Result<store::BlockData>> PeerMembers::fetch_blocks(size_t member_index, VolumeId volume_id, BlockRange blocks) {

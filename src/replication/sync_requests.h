@@ -9,6 +9,8 @@ namespace fedpool::replication {
 
 Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member, proto::StartSyncRequest request);
 Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& member, proto::ListExtentsRequest request);
+Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Member& member,
+                                                                           proto::ConfirmExtentsRequest request);
 Task<Result<proto::FetchBlocksRequest::Response>> serve_fetch_blocks(Member& member, proto::FetchBlocksRequest request);
 
 struct ExtentListing {
@@ -25,6 +27,8 @@ class PeerMembers {
 
   Task<Result<proto::StartSyncRequest::Response>> start_sync(size_t member_index);
   Task<Result<ExtentListing>> list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks, uint64_t digest);
+  Task<Result<proto::ConfirmExtentsRequest::Response>> confirm_extents(size_t member_index, VolumeId volume_id,
+                                                                       const ExtentList& extents);
   // Verifies the checksums.
   Task<Result<store::BlockData>> fetch_blocks(size_t member_index, VolumeId volume_id, BlockRange blocks);
 

@@ -102,10 +102,7 @@ Task<Status> VolumeSync::compare_range(size_t source_index, BlockRange blocks, u
 void VolumeSync::record_missing_blocks(const Extent& remote, uint64_t& missing_bytes) {
   for (uint64_t region = remote.blocks.begin / kRegionBlocks; region * kRegionBlocks < remote.blocks.end; ++region) {
     const BlockRange blocks = remote.blocks.intersect(get_region_blocks(region));
-    uint64_t missing_count = blocks.size();
-    for (const Extent& local : store_.list_extents(object_id_, blocks, {}, kRegionBlocks)) {
-      if (local.version >= remote.version) missing_count -= local.blocks.size();
-    }
+    const uint64_t missing_count = member_.count_missing_blocks(object_id_.volume_id, blocks, remote.version);
     if (missing_count > 0) differing_regions_.insert(region);
     if (!remote.is_zero) missing_bytes += missing_count * kBlockBytes;
   }

@@ -52,5 +52,17 @@ TEST_F(PoolBudgetTest, WaitsForTokensWhileARequestAboveTheBudgetIsOverdue) {
   EXPECT_NEAR(to_seconds(simulation.get_time() - start_time), 1, 0.01);
 }
 
+TEST_F(PoolBudgetTest, OverdueRequestReducesTheWindowAboveTheBudget) {
+  admit_write(200);
+  std::optional<PoolBudget::Ticket> ticket = admit_write(2);
+  EXPECT_TRUE(admit_write(1).is_above_budget);
+  simulation.advance_time(200ms);
+  admit_write(200);
+  ticket.reset();
+  ticket = admit_write(2);
+  EXPECT_TRUE(ticket->is_above_budget);
+  EXPECT_FALSE(admit_write(1).is_above_budget);
+}
+
 }  // namespace
 }  // namespace fedpool::client

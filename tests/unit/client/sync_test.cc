@@ -30,6 +30,30 @@ TEST_F(Sync, ReturningReplicaCopiesOnlyWhatItMissedAndFreesTheStandby) {
   EXPECT_EQ(servers[3].get_status().used_bytes, 0);
 }
 
+TEST_F(Sync, StandbyDiscardsAHedgeThatEveryReplicaHasReceived) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  servers[2].process.pause();
+  ASSERT_OK(write_blocks(gateway, 0, 2));
+  ASSERT_GT(servers[3].get_status().used_bytes, 0);
+  servers[2].process.resume();
+  simulation.advance_time(10s);
+  EXPECT_EQ(servers[3].get_status().used_bytes, 0);
+  EXPECT_FALSE(servers[3].get_status().needs_sync);
+}
+
+TEST_F(Sync, StandbyKeepsAHedgeThatAReplicaLacks) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  cut_links(gateway, {2});
+  ASSERT_OK(write_blocks(gateway, 0, 2));
+  ASSERT_EQ(read_block(gateway, 0), 2);
+  simulation.advance_time(10s);
+  EXPECT_EQ(servers[3].get_status().used_bytes, kBlockBytes);
+}
+
 TEST_F(Sync, OldDiskAnswersOnlyAfterItHasMergedAHolderOfEveryWrite) {
   write_without_third_replica();
   stop_server(0);

@@ -1,0 +1,86 @@
+#include "replication/standby_hand_off.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "replication/config_transitions.h"
+#include "replication/sync_requests.h"
+#include "replication/wire.h"
+
+namespace fedpool::replication {
+namespace {
+
+constexpr Duration kMaxHoldTime = 5min;
+constexpr double kStandbyUsageThreshold = 0.25;
+
+// Returns whether every replica stores `extents`. Also fetches their watermarks, which an idle standby gets from no
+// gateway.
+Task<bool> confirm_extents(Member& member, std::shared_ptr<const ShardQuorum> quorum, VolumeId volume_id,
+                           const ExtentList& extents) {
+  PeerMembers peers(member.get_context().endpoint, quorum);
+  for (const size_t index : MemberIndices(quorum->get_replicas())) {
+    const auto response = co_await peers.confirm_extents(index, volume_id, extents);
+    if (!response.ok() || !response->is_confirmed()) co_return FEDPOOL_PLANTED_BUG("discard_unconfirmed_hedges");
+    if (member.is_deleted(volume_id)) co_return false;
+    member.get_volume_state(volume_id).commit_state.advance_watermark(
+        decode_object<Version>(to_bytes(response->watermark())));
+  }
+  co_return true;
+}
+
+// Discards the versions up to the watermark if all replicas store them, and returns whether they do. Such a version is
+// committed, so a copy of it that arrives after the listing counts toward no quorum.
+Task<bool> discard_replicated_writes(Member& member, std::shared_ptr<const ShardQuorum> quorum, VolumeId volume_id) {
+  const VersionRange versions{.through = member.get_volume_state(volume_id).commit_state.get_watermark()};
+  BlockRange rest = kAllBlocks;
+  ExtentList extents;
+  do {
+    extents = member.list_extents(volume_id, rest, versions);
+    if (!co_await confirm_extents(member, quorum, volume_id, extents) || member.get_quorum() != quorum) co_return false;
+    if (!extents.empty()) rest.begin = extents.back().blocks.end;
+  } while (extents.size() == kMaxListedExtents);
+  if (rest == kAllBlocks) co_return true;
+  FEDPOOL_COVER("replication.hedges_discarded");
+  store::BlockStore& store = member.get_context().store;
+  co_return (co_await store.discard_blocks(member.get_object_id(volume_id), versions.through)).ok();
+}
+
+bool has_writes(const Member& member) {
+  return std::ranges::any_of(member.get_context().store.list_volumes(member.get_grant_id()),
+                             [&](VolumeId volume_id) { return !member.list_extents(volume_id, kAllBlocks).empty(); });
+}
+
+}  // namespace
+
+void StandbyHandOff::check_standby(Member& member) {
+  if (!member.is_standby() || is_sync_pending(member.get_config()) || !has_writes(member)) {
+    holding_since_ = TimePoint::max();
+  } else if (member.get_skipped_number() >= member.get_config().converged_number()) {
+    member.request_sync();
+  } else if (task_.is_empty()) {
+    task_.spawn(hand_off_writes(member));
+  }
+}
+
+Task<> StandbyHandOff::hand_off_writes(Member& member) {
+  const MemberContext& context = member.get_context();
+  const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
+  // Spreads the discards of one server's standbys.
+  co_await sleep_for(context.runtime, from_seconds(context.runtime.get_random().draw_fraction()));
+  if (member.get_quorum() != quorum) co_return;
+  // A read could combine a voter's reply after the discard with a replica's reply from before the write.
+  bool is_replicated = !member.is_voting_standby();
+  for (const VolumeId volume_id : context.store.list_volumes(member.get_grant_id())) {
+    is_replicated = is_replicated && co_await discard_replicated_writes(member, quorum, volume_id);
+  }
+  if (member.get_quorum() != quorum) co_return;
+  const TimePoint now = context.runtime.get_time();
+  holding_since_ = has_writes(member) ? std::min(holding_since_, now) : TimePoint::max();
+  if (holding_since_ <= now - kMaxHoldTime ||
+      (!is_replicated && context.get_standby_usage(false) >= kStandbyUsageThreshold)) {
+    holding_since_ = TimePoint::max();
+    member.request_sync();
+  }
+}
+
+}  // namespace fedpool::replication

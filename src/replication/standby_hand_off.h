@@ -1,0 +1,22 @@
+#pragma once
+
+#include "replication/member.h"
+
+namespace fedpool::replication {
+
+// Frees a standby's space. Most of its writes are hedges that the replicas have received too, and are discarded once
+// these confirm that. The others need a synchronization, which costs two config changes.
+class StandbyHandOff {
+ public:
+  // Call every few seconds, always with the same member, which must outlive this object.
+  void check_standby(Member& member);
+
+ private:
+  Task<> hand_off_writes(Member& member);
+
+  // Since when the standby has held writes that it could not discard.
+  TimePoint holding_since_ = TimePoint::max();
+  TaskScope task_;
+};
+
+}  // namespace fedpool::replication

@@ -59,7 +59,7 @@ TEST_F(PoolBudgetTest, OverdueRequestReducesTheWindowAboveTheBudget) {
   simulation.advance_time(200ms);
   admit_write(200);
   ticket.reset();
-  ticket = admit_write(2);
+  ticket.emplace(admit_write(2));
   EXPECT_TRUE(ticket->is_above_budget);
   EXPECT_FALSE(admit_write(1).is_above_budget);
 }

@@ -38,6 +38,8 @@ TEST_F(Sync, StandbyDiscardsAHedgeThatEveryReplicaHasReceived) {
   ASSERT_OK(write_blocks(gateway, 0, 2));
   ASSERT_GT(servers[3].get_status().used_bytes, 0);
   servers[2].process.resume();
+  simulation.advance_time(100ms);
+  ASSERT_OK(write_blocks(gateway, 1, 3));  // Carries the watermark.
   simulation.advance_time(10s);
   EXPECT_EQ(servers[3].get_status().used_bytes, 0);
   EXPECT_FALSE(servers[3].get_status().needs_sync);
@@ -49,9 +51,9 @@ TEST_F(Sync, StandbyKeepsAHedgeThatAReplicaLacks) {
   ASSERT_OK(write_blocks(gateway, 0, 1));
   cut_links(gateway, {2});
   ASSERT_OK(write_blocks(gateway, 0, 2));
-  ASSERT_EQ(read_block(gateway, 0), 2);
+  ASSERT_OK(write_blocks(gateway, 1, 3));
   simulation.advance_time(10s);
-  EXPECT_EQ(servers[3].get_status().used_bytes, kBlockBytes);
+  EXPECT_EQ(servers[3].get_status().used_bytes, 2 * kBlockBytes);
 }
 
 TEST_F(Sync, OldDiskAnswersOnlyAfterItHasMergedAHolderOfEveryWrite) {

@@ -44,6 +44,7 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
   const ReplyStatus status = reply.header.status;
   if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;
   finish_request(member_index, status == ReplyStatus::kOk);
+  if (reply.header.is_standby_nearly_full != 0) ownership_.get_state().locator.report_silent_members();
   if (status == ReplyStatus::kVolumeDeleted) ownership_.get_state().is_volume_deleted = true;
   if (status == ReplyStatus::kVolumeDeleted || status == ReplyStatus::kSuperseded) ownership_.end_epoch();
 }

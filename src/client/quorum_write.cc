@@ -76,9 +76,11 @@ void QuorumWrite::send_requests(MemberSet late) {
   for (const size_t index : MemberIndices(standbys)) {
     if (route_.is_write_quorum(expected | MemberSet(standbys).reset(index))) standbys.reset(index);
   }
-  if ((requests_.get_failed() & ~route_.get_standbys()).any()) {
-    requests_.get_header().flags |= replication::RequestHeader::kReplicaSkipped;
-  }
+  uint8_t& flags = requests_.get_header().flags;
+  const MemberSet replicas = ~route_.get_standbys();
+  if ((replicas & requests_.get_failed()).any()) flags |= replication::RequestHeader::kReplicaSkipped;
+  if ((replicas & (requests_.get_failed() | route_.find_unresponsive(kStallTime))).any())
+    flags |= replication::RequestHeader::kFailover;
   FEDPOOL_COVER("client.standby_write");
   for (const size_t index : MemberIndices(standbys)) requests_.send_request(index, checksums_, data_);
 }

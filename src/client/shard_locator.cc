@@ -27,9 +27,12 @@ void ShardLocator::search_config() {
 
 void ShardLocator::handle_stalled_write(MemberSet failed) {
   search_config();
-  const MemberSet unresponsive = route_->find_unresponsive(kBlockingSilence);
-  if (route_->is_write_quorum(~(unresponsive | failed))) return;
-  for (const size_t index : MemberIndices(unresponsive)) pool_.report_blocking_member(route_->get_grant_id(index));
+  if (!route_->is_write_quorum(~(route_->find_unresponsive(kBlockingSilence) | failed))) report_silent_members();
+}
+
+void ShardLocator::report_silent_members() {
+  for (const size_t index : MemberIndices(route_->find_unresponsive(kBlockingSilence)))
+    pool_.report_blocking_member(route_->get_grant_id(index));
 }
 
 Task<> ShardLocator::exchange_configs(RoutePtr route) {

@@ -43,6 +43,8 @@ class ShardLocator {
   // As search_config(), and reports the unresponsive members if they prevent a write quorum.
   // `failed` holds the members that refused the write, such as a full standby.
   void handle_stalled_write(MemberSet failed = {});
+  // Asks the manager to replace the silent members without a grace period.
+  void report_silent_members();
 
  private:
   Task<> exchange_configs(RoutePtr route);

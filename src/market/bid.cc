@@ -25,6 +25,12 @@ constexpr Duration kPathLatency = 500us;
 constexpr double kUnsteeredReadFraction = 0.25;
 constexpr double kTailProbability = 0.01;
 
+// A standby stores the writes of a grace period. Later grants may take all but a fraction of the capacity.
+constexpr double kStandbyBytesPerIops = 10 * kIoUnitBytes;
+constexpr double kMinStandbyFraction = 0.02;
+constexpr double kMaxStandbyFraction = 0.1;
+constexpr double kSlowStandbyFactor = 4;
+
 // Weights relative to the scarcity price, which is 1 on a full server.
 constexpr double kStrandingPrice = 1.5;
 constexpr double kCongestionPrice = 3;
@@ -98,7 +104,7 @@ double get_iops_utilization(const proto::Bid& bid, const proto::Grant& replica) 
   return (bid.granted_iops() + replica.iops()) / bid.sellable_iops();
 }
 
-// Returns the fraction of the ungranted IOPS that the worst failure of one covered rack would use.
+// Returns the fraction of the ungranted IOPS or capacity that the worst failure of one covered rack would use.
 double compute_standby_price(const proto::Bid& bid, const proto::Grant& grant) {
   double failover_iops = 0;
   for (const auto& load : bid.standby_loads()) {
@@ -106,7 +112,13 @@ double compute_standby_price(const proto::Bid& bid, const proto::Grant& grant) {
       failover_iops = std::max(failover_iops, load.write_iops());
     }
   }
-  return (failover_iops + grant.write_iops()) / std::max(1.0, bid.device_iops() - bid.granted_iops());
+  failover_iops += grant.write_iops();
+  const auto sellable_bytes = static_cast<double>(bid.sellable_bytes());
+  const double standby_bytes = std::clamp(sellable_bytes - static_cast<double>(bid.granted_bytes()),
+                                          kMinStandbyFraction * sellable_bytes, kMaxStandbyFraction * sellable_bytes);
+  const double price = std::max(failover_iops / std::max(1.0, bid.device_iops() - bid.granted_iops()),
+                                failover_iops * kStandbyBytesPerIops / standby_bytes);
+  return has_little_slack(bid, grant) ? kSlowStandbyFactor * price : price;
 }
 
 double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {

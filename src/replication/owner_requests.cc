@@ -14,6 +14,8 @@ constexpr Duration kMaxWait = 10s;
 // Hedged writes leave the rest of the standby space to writes that have no other way to a quorum.
 constexpr double kMaxHedgeUsage = 0.5;
 constexpr double kGuaranteedVoterUsage = 0.5;
+// From here on, the replica that a standby stands in for is replaced without a grace period.
+constexpr double kNearlyFullUsage = 0.6;
 
 TimePoint get_wait_deadline(const Member& member, uint32_t wait_ms) {
   return member.get_context().runtime.get_time() + std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
@@ -64,15 +66,20 @@ bool has_standby_space(const Member& member, bool is_failover) {
          (is_failover && member.is_voting_standby() && get_usage(true) < kGuaranteedVoterUsage);
 }
 
+bool is_standby_nearly_full(const Member& member, const RequestHeader& header) {
+  return (header.flags & RequestHeader::kFailover) != 0 && member.is_standby() &&
+         member.get_context().get_standby_usage(false) >= kNearlyFullUsage;
+}
+
 Task<ReplyStatus> serve_write(Member& member, Request& request) {
   const RequestHeader& header = request.header;
   if (compute_block_checksums(request.data) != request.checksums) co_return ReplyStatus::kCorrupt;
   if (member.is_standby()) {
-    const bool is_failover = (header.flags & RequestHeader::kReplicaSkipped) != 0;
+    const bool is_failover = (header.flags & RequestHeader::kFailover) != 0;
     if (!request.data.empty() && !has_standby_space(member, is_failover)) {
       co_return ReplyStatus::kOverloaded;
     }
-    if (is_failover) member.mark_replica_skipped();
+    if ((header.flags & RequestHeader::kReplicaSkipped) != 0) member.mark_replica_skipped();
   }
   const store::BlockWrite write{member.get_object_id(header.volume_id), header.blocks, header.version,
                                 std::move(request.data), std::move(request.checksums)};
@@ -184,6 +191,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   send_reply(*link,
              {.status = status,
               .is_current = member->is_current(),
+              .is_standby_nearly_full = is_standby_nearly_full(*member, header),
               .request_id = header.request_id,
               .expected_latency_ns = static_cast<uint64_t>(latency.count())},
              blocks);

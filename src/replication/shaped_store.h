@@ -12,6 +12,7 @@ class ShapedStore {
   ShapedStore(Scheduler& scheduler, store::BlockStore& store, shaper::Shaper& shaper, PoolId pool_id)
       : scheduler_(scheduler), store_(store), shaper_(shaper), pool_id_(pool_id) {}
 
+  void set_repair_urgent(bool is_urgent) { is_repair_urgent_ = is_urgent; }
   [[nodiscard]] uint64_t get_max_piece_blocks(shaper::IoClass io_class) const;
 
   // As BlockStore::read_blocks, but each piece is read at its own instant. Fails with kUnavailable on a full queue.
@@ -39,6 +40,7 @@ class ShapedStore {
   store::BlockStore& store_;
   shaper::Shaper& shaper_;
   PoolId pool_id_;
+  bool is_repair_urgent_ = false;
 };
 
 // Returns the part of `write` that covers `blocks`.

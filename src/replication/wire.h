@@ -40,6 +40,7 @@ struct RequestHeader {
   static constexpr uint8_t kAboveBudget = 1;
   static constexpr uint8_t kReplicaSkipped = 2;  // To a standby: a replica will not receive this write.
   static constexpr uint8_t kQuorumMissed = 4;    // In a probe: a write is readable without a write quorum.
+  static constexpr uint8_t kFailover = 8;        // To a standby: a replica is unreachable, so the write depends on it.
 
   FrameType type{};
   uint8_t flags = 0;
@@ -57,7 +58,8 @@ struct RequestHeader {
 struct ReplyHeader {
   FrameType type = FrameType::kReply;
   ReplyStatus status{};
-  uint16_t is_current = 0;
+  uint8_t is_current = 0;
+  uint8_t is_standby_nearly_full = 0;
   uint32_t extent_count = 0;
   uint64_t request_id = 0;
   uint64_t expected_latency_ns = 0;

@@ -35,6 +35,7 @@ constexpr double kGrantBurstUnits = 8;
 constexpr double kGrantBurstSeconds = 0.02;
 // The fraction of device time that each background tier gets even if higher tiers could use all of it.
 constexpr double kBackgroundFloor = 0.02;
+constexpr int kUrgentRepairWeight = 8;
 // A background request claims the floor after this wait.
 constexpr Duration kStarvationTime = 100ms;
 constexpr Duration kSpeedProbeInterval = 20s;
@@ -122,7 +123,8 @@ class DeadlineShaper final : public Shaper {
     // Half of the target is left for the device and the network.
     const Duration tag = tier == kGranted ? now.time_since_epoch() + pool->share.p99 / 2
                                           : std::max(pool_queue.finish_tag, tier_queue.virtual_time);
-    pool_queue.finish_tag = tag + service_time;
+    pool_queue.finish_tag =
+        tag + (tier == kRepair && request.is_urgent ? service_time / kUrgentRepairWeight : service_time);
     const auto count_request = [&](int sign) {
       pool_queue.request_count += sign;
       pool_queue.byte_count += sign * request.byte_count;

@@ -21,6 +21,7 @@ struct IoRequest {
   IoClass io_class = IoClass::kWithinBudget;
   uint64_t byte_count = 0;
   bool is_write = false;
+  bool is_urgent = false;  // Gives a repair a larger share than other repairs.
 };
 
 // The sum of one pool's grants on this server.

@@ -17,6 +17,9 @@ struct OwnerState {
   uint64_t highest_epoch = 0;
   replication::CommitState commit_state;
   bool is_volume_deleted = false;
+  // The period for which reads, of any epoch, have waited for a member before they accept a void version.
+  TimePoint void_wait_start_time = TimePoint::min();
+  TimePoint void_wait_end_time = TimePoint::min();
   // Notified when an epoch ends.
   Condition changed{gateway.runtime};
 };

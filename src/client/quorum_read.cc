@@ -18,6 +18,9 @@ using replication::ReplyStatus;
 constexpr Duration kStallTime = 50ms;
 // Outlasts a reconnection or retransmission to a healthy member.
 constexpr Duration kVoidVersionTimeout = 3s;
+// Waits that follow each other within kMaxVoidWaitGap share that timeout, but each lasts at least kMinVoidWait.
+constexpr Duration kMaxVoidWaitGap = 5s;
+constexpr Duration kMinVoidWait = 100ms;
 
 bool is_void_required(const MergedExtent& extent) { return (extent.holders & extent.void_holders).any(); }
 
@@ -95,11 +98,20 @@ void QuorumRead::maybe_resolve_versions(Duration elapsed_time) {
   }
   required_ = resolve_versions(covered, reports, ownership_.get_state().commit_state, route_, current_);
   // A void version is accepted only if no further member can show what it has overwritten.
-  if (reported_ != route_.get_all() && elapsed_time < kVoidVersionTimeout &&
-      std::ranges::any_of(required_, is_void_required)) {
+  if (reported_ == route_.get_all()) {
+    ownership_.get_state().void_wait_end_time = TimePoint::min();
+  } else if (std::ranges::any_of(required_, is_void_required) && extend_void_wait(elapsed_time)) {
     needs_all_versions_ = true;
     required_.clear();
   }
+}
+
+// The timeout outlasts an epoch, because a competing gateway ends each epoch after a second.
+bool QuorumRead::extend_void_wait(Duration elapsed_time) {
+  OwnerState& state = ownership_.get_state();
+  const TimePoint now = ownership_.get_runtime().get_time();
+  if (std::exchange(state.void_wait_end_time, now) + kMaxVoidWaitGap < now) state.void_wait_start_time = now;
+  return elapsed_time < (now < state.void_wait_start_time + kVoidVersionTimeout ? kVoidVersionTimeout : kMinVoidWait);
 }
 
 std::optional<size_t> QuorumRead::find_data_source(const MergedExtent& required, uint64_t block) const {

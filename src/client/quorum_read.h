@@ -29,6 +29,8 @@ class QuorumRead : private ReplyObserver {
  private:
   void observe_reply(replication::FrameType request_type, size_t member_index, replication::Reply& reply) override;
   void maybe_resolve_versions(Duration elapsed_time);
+  // Returns false once the read may accept a void version without the missing members.
+  bool extend_void_wait(Duration elapsed_time);
   // Returns the contents, or sets missing_holders_ if no reply has the data of a required version.
   std::optional<BlockContents> assemble_contents();
   [[nodiscard]] std::optional<size_t> find_data_source(const replication::MergedExtent& required, uint64_t block) const;

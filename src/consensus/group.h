@@ -48,6 +48,8 @@ class Group {
   [[nodiscard]] virtual bool is_leader() const = 0;
   // After a start, until this replica has caught up and counts toward a majority.
   [[nodiscard]] virtual bool is_recovering() const = 0;
+  // Whether this replica has a leader, and has applied all that the leader has reported as committed.
+  [[nodiscard]] virtual bool is_current() const = 0;
   [[nodiscard]] virtual uint64_t get_term() const = 0;
   // During apply_command(), the index of that command.
   [[nodiscard]] virtual uint64_t get_applied_index() const = 0;
@@ -79,6 +81,8 @@ class Group {
   // Commits the end of the group. Every voter then deletes its state, an unreachable one after it returns. A task that
   // the state machine owns is cancelled instead of resumed.
   virtual Task<Status> destroy_group() = 0;
+  // Deletes this replica without a commit. With `is_destroyed`, so does each voter that contacts this server later.
+  virtual void discard_replica(bool is_destroyed) = 0;
 
   // On the leader: servers that should be the voters, as far as rack diversity allows. A leader that is not among them
   // hands over to one that is. Reset when the leadership ends. The caller should watch them, so that a silent one is

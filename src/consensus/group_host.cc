@@ -159,7 +159,7 @@ class Host final : public GroupHost, private ReplicaOwner {
     GroupReplica* replica = find_replica(group_id);
     if (!response.ok() || replica == nullptr) co_return;
     if (response->has_free_metadata_bytes()) replica->record_free_bytes(recipient_id, response->free_metadata_bytes());
-    if (response->is_destroyed()) replica->handle_destruction();
+    if (response->is_destroyed()) replica->discard_replica(true);
   }
 
   Task<Result<DeliverRequest::Response>> handle_delivery(DeliverRequest request) {

@@ -58,8 +58,8 @@ void GroupReplica::handle_message(const proto::RaftMessage& message) {
   iteration_timer_.post();
 }
 
-void GroupReplica::handle_destruction() {
-  if (!stop_reason_) stop_reason_ = StopReason::kDestroyed;
+void GroupReplica::discard_replica(bool is_destroyed) {
+  if (!stop_reason_) stop_reason_ = is_destroyed ? StopReason::kDestroyed : StopReason::kDismissed;
   iteration_timer_.post();
 }
 
@@ -93,6 +93,10 @@ uint64_t GroupReplica::get_max_command_bytes() const {
     return entry == free_bytes_by_voter_.end() ? UINT64_MAX : entry->second;
   });
   return std::max(kMaxSmallCommandBytes, std::min(get_local_free_bytes(), majority_bytes) / 2);
+}
+
+bool GroupReplica::is_current() const {
+  return node_.is_leader() ? is_leader() : node_.get_leader() && applied_index_ >= node_.get_leader_commit_index();
 }
 
 bool GroupReplica::is_replicated() const {

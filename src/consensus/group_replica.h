@@ -45,8 +45,6 @@ class GroupReplica final : public Group {
   void apply_committed_entries();
   void bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters, Bootstrap bootstrap);
   void handle_message(const proto::RaftMessage& message);
-  // Another server has reported that the end of the group is committed.
-  void handle_destruction();
   void record_free_bytes(ServerId server_id, uint64_t free_bytes);
   // Returns false if this server still leads although another voter could.
   bool transfer_leadership();
@@ -62,6 +60,7 @@ class GroupReplica final : public Group {
   StateMachine& get_state_machine() override { return *state_machine_; }
   [[nodiscard]] bool is_leader() const override { return leadership_ && leadership_->is_started; }
   [[nodiscard]] bool is_recovering() const override { return node_.is_recovering(); }
+  [[nodiscard]] bool is_current() const override;
   [[nodiscard]] uint64_t get_term() const override { return leadership_ ? leadership_->term : node_.get_term(); }
   [[nodiscard]] uint64_t get_applied_index() const override { return applied_index_; }
   [[nodiscard]] std::optional<proto::ServerRef> get_leader() const override { return node_.get_leader(); }
@@ -76,6 +75,7 @@ class GroupReplica final : public Group {
   Task<Status> confirm_leadership() override { return await_confirmation(leadership_); }
   Task<Status> wait_for_voters() override { return await_settled_voters(leadership_); }
   Task<Status> destroy_group() override { return propose_destruction(leadership_); }
+  void discard_replica(bool is_destroyed) override;
   void set_preferred_voters(std::vector<proto::ServerRef> servers) override;
 
  private:

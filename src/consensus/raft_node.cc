@@ -336,6 +336,7 @@ void RaftNode::handle_append(const Message& message) {
   if (role_ != Role::kFollower) become_follower();
   leader_ = message.sender();
   leader_message_time_ = now_;
+  leader_commit_index_ = append.commit_index();
   peer_dismissal_positions_.clear();
   election_attempt_count_ = 0;
 

@@ -58,6 +58,8 @@ class RaftNode {
 
   [[nodiscard]] bool is_leader() const { return role_ == Role::kLeader; }
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
+  // The commit index in the latest append that this replica has received.
+  [[nodiscard]] uint64_t get_leader_commit_index() const { return leader_commit_index_; }
   // The group no longer needs this replica. The caller should delete it, and pass get_dismissal_position() in the hard
   // state of any later replica of the group on this server.
   [[nodiscard]] bool is_dismissed() const { return is_dismissed_; }
@@ -161,6 +163,7 @@ class RaftNode {
   Role role_ = Role::kFollower;
   std::optional<proto::ServerRef> leader_;
   TimePoint leader_message_time_;
+  uint64_t leader_commit_index_ = 0;
   TimePoint election_time_;
   uint32_t election_attempt_count_ = 0;
   std::vector<ServerId> granted_votes_;

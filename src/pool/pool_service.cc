@@ -105,8 +105,8 @@ Task<Result<proto::PoolLayout>> PoolService::find_layout(PoolId pool_id) {
   if (const PoolVoter* voter = find_voter(pool_id)) {
     if (voter->get_state().get_phase() == proto::PoolHeader::DELETING) co_return not_found;
     layout = voter->make_layout();
-    // Without a leader, a restarted voter has applied only its snapshot.
-    if (voter->get_group().get_leader()) co_return layout;
+    // A voter that has restarted or was cut off may lack a volume.
+    if (voter->get_group().is_current()) co_return layout;
   }
   proto::LayoutPart part = agent_.load_part(pool_id);
   if (layout.revision() == 0) layout = std::move(*part.mutable_catalog());

@@ -1,13 +1,21 @@
 #include "pool/pool_voter.h"
 
 #include "base/check.h"
+#include "base/test_hooks.h"
 #include "pool/pool_status.h"
 
 namespace fedpool::pool {
+namespace {
+
+constexpr Duration kOrphanCheckInterval = 60s;
+constexpr double kFleetOrphanChecksPerSecond = 20;
+
+}  // namespace
 
 PoolVoter::PoolVoter(const ServerContext& server, consensus::Group& group, Index& index)
     : server_(server), group_(group), index_(index), pool_id_{to_number(group.get_id())} {
   index_[pool_id_] = this;
+  tasks_.spawn(discard_if_orphaned());
 }
 
 PoolVoter::~PoolVoter() {
@@ -35,6 +43,22 @@ void PoolVoter::start_leading(uint64_t /*term*/) { manager_ = std::make_unique<M
 
 void PoolVoter::handle_voter_change() {
   if (manager_) manager_->handle_state_change();
+}
+
+// A group that the directory does not list may lack a quorum for good, and `server remove` cannot find its voters.
+Task<> PoolVoter::discard_if_orphaned() {
+  while (true) {
+    co_await sleep_for(server_.runtime,
+                       kOrphanCheckInterval + server_.get_directory_call_interval(kFleetOrphanChecksPerSecond));
+    if (group_.get_leader()) continue;
+    const Status status = (co_await server_.directory.find_pool_by_id(pool_id_)).status();
+    // A rebuilt directory may have lost the entry of an active pool.
+    const bool is_abandoned =
+        absl::IsFailedPrecondition(status) && !group_.get_leader() && state_.get_phase() != proto::PoolHeader::ACTIVE;
+    if (!is_abandoned && !absl::IsNotFound(status)) continue;
+    FEDPOOL_COVER("pool.orphaned_voter_discarded");
+    group_.discard_replica(absl::IsNotFound(status));
+  }
 }
 
 proto::PoolLayout PoolVoter::make_layout() const {

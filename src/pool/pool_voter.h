@@ -32,12 +32,15 @@ class PoolVoter final : public consensus::StateMachine {
   [[nodiscard]] proto::PoolStatus make_status() const;
 
  private:
+  Task<> discard_if_orphaned();
+
   const ServerContext& server_;
   consensus::Group& group_;
   Index& index_;
   PoolId pool_id_;
   ReplicatedState state_;
   std::unique_ptr<Manager> manager_;
+  TaskScope tasks_;
 };
 
 }  // namespace fedpool::pool

@@ -12,6 +12,7 @@ void SimulatedGateway::start() {
   FEDPOOL_CHECK(!catalog_, "gateway {} is already running", process_.get_name());
   if (process_.is_crashed()) process_.restart();
   endpoint_ = rpc::create_endpoint(process_, {.secret = secret_}).value();
+  join_addresses_ = next_join_addresses_;
   directory_.emplace(process_, *endpoint_, join_addresses_);
   catalog_ = client::make_volume_catalog(process_, *endpoint_, *directory_);
   if (start_callback_) start_callback_();

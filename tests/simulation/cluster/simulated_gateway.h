@@ -38,7 +38,7 @@ class SimulatedGateway {
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
   [[nodiscard]] const std::vector<Address>& get_join_addresses() const { return join_addresses_; }
   // Takes effect at the next start().
-  void add_join_address(Address address) { join_addresses_.push_back(std::move(address)); }
+  void add_join_address(Address address) { next_join_addresses_.push_back(std::move(address)); }
   client::VolumeCatalog& get_catalog() { return *catalog_; }
   // For tenant code that runs on this host.
   TaskScope& get_tasks() { return tasks_; }
@@ -47,6 +47,7 @@ class SimulatedGateway {
   SimulatedProcess& process_;
   rpc::ClusterSecret secret_;
   std::vector<Address> join_addresses_;
+  std::vector<Address> next_join_addresses_ = join_addresses_;
   std::function<void()> start_callback_;
   TenantConnection connection_;
   std::unique_ptr<rpc::Endpoint> endpoint_;

@@ -5,7 +5,7 @@ target_link_libraries(scale_benchmark PRIVATE fedpool_admin)
 if(FEDPOOL_BUILD_TESTS)
   # One thread, because the coverage counters of a test build are not atomic.
   add_test(NAME scale_benchmark_small_fleet
-           COMMAND scale_benchmark --servers 120 --rack-size 10 --sold 0.4 --churn-seconds 120 --threads 1 --no-targets)
+           COMMAND scale_benchmark --servers 120 --rack-size 10 --sold 0.4 --churn-seconds 120 --cold-start --threads 1 --no-targets)
 else()
   set_target_properties(scale_benchmark PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()

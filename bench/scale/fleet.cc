@@ -33,7 +33,10 @@ std::vector<double> distribute_total(std::vector<double> weights, double total, 
 
 }  // namespace
 
-Fleet::Fleet(const FleetOptions& options) : options_(options), simulation_(options.seed, options.thread_count) {
+Fleet::Fleet(const FleetOptions& options)
+    : options_(options),
+      simulation_(options.seed, options.thread_count, divide_rounding_up(options.server_count, kServersPerHost),
+                  options.host_core_count) {
   while (servers_.size() < options.server_count) add_server(servers_.size() % get_rack_count());
   for (size_t index = 0; index < kJoinAddressCount; ++index) join_addresses_.push_back(servers_[index].get_address());
 }

@@ -16,6 +16,7 @@ struct FleetOptions {
   size_t server_count = 18'000;
   size_t rack_size = 400;
   double sold_fraction = 0.8;
+  double host_core_count = 0;      // See ParallelSimulation.
   bool has_uniform_racks = false;  // One generation per rack.
 };
 
@@ -55,6 +56,7 @@ class Fleet {
   // Whether every pool is healthy, at rest, and has no member or voter on a server that is not serving.
   [[nodiscard]] bool are_pools_settled(const PoolViews& pools) const;
 
+  [[nodiscard]] const std::vector<Address>& get_join_addresses() const { return join_addresses_; }
   ParallelSimulation& get_simulation() { return simulation_; }
   std::deque<ModelServer>& get_servers() { return servers_; }
   [[nodiscard]] size_t get_pool_count() const { return pool_count_; }

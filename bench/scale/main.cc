@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
   scale::FleetOptions options;
   int churn_seconds = 0;
   bool fails_rack = true;
+  bool restarts_fleet = false;
   bool pauses_manager = false;
   bool ignores_targets = false;
   CLI::App app("Runs the production control plane on a simulated fleet, with data modelled by its size");
@@ -19,6 +20,10 @@ int main(int argc, char** argv) {
   app.add_option("--rack-size", options.rack_size)->check(CLI::Range(1, 4096));
   app.add_option("--sold", options.sold_fraction, "Sold fraction of capacity and IOPS")->check(CLI::Range(0.01, 0.95));
   app.add_flag("--uniform-racks", options.has_uniform_racks, "One hardware generation per rack");
+  app.add_option("--host-cores", options.host_core_count,
+                 fmt::format("Cores that {} servers share; 0 for no limit", scale::kServersPerHost))
+      ->check(CLI::NonNegativeNumber);
+  app.add_flag("--cold-start", restarts_fleet, "Restart every server at once, and attach every pool");
   app.add_flag("!--no-rack-failure", fails_rack);
   app.add_flag("--manager-pause", pauses_manager, "Pause a manager halfway through a 2 TB move");
   app.add_option("--churn-seconds", churn_seconds, "Duration of 30 server events an hour")
@@ -38,6 +43,7 @@ int main(int argc, char** argv) {
   if (fails_rack) scale::run_rack_failure(fleet, report);
   if (pauses_manager) scale::run_manager_pause(fleet, report);
   if (churn_seconds > 0) scale::run_churn(fleet, std::chrono::seconds(churn_seconds), report);
+  if (restarts_fleet) scale::run_cold_start(fleet, report);
   report.add_figure("simulated_s", fedpool::to_seconds(fleet.get_simulation().get_time().time_since_epoch()));
   report.add_figure("wall_s", fedpool::to_seconds(std::chrono::steady_clock::now() - start_time));
   const bool has_passed = report.print_summary(ignores_targets);

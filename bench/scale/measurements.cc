@@ -106,10 +106,7 @@ bool Report::print_summary(bool ignores_targets) const {
 }
 
 CostMeter::CostMeter(Fleet& fleet) : fleet_(fleet), start_time_(fleet.get_simulation().get_time()) {
-  for (const ModelServer& server : fleet.get_servers()) {
-    start_counters_.push_back(server.get_counters());
-    if (server.is_serving()) take_peer_count(*server.endpoint);
-  }
+  for (const ModelServer& server : fleet.get_servers()) start_counters_.push_back(server.get_counters());
 }
 
 void CostMeter::report_costs(const std::string& prefix, Report& report) const {
@@ -120,10 +117,14 @@ void CostMeter::report_costs(const std::string& prefix, Report& report) const {
     if (!server.is_serving()) continue;
     const NodeCounters& end = server.get_counters();
     const NodeCounters& start = start_counters_[index];
-    values_by_name["messages_per_s"].push_back(static_cast<double>(end.message_count - start.message_count) / seconds);
-    values_by_name["bytes_per_s"].push_back(static_cast<double>(end.byte_count - start.byte_count) / seconds);
+    for (const auto& [name, counter] : {std::pair("messages_per_s", &NodeCounters::message_count),
+                                        {"datagrams_per_s", &NodeCounters::datagram_count},
+                                        {"handshakes_per_s", &NodeCounters::handshake_count},
+                                        {"bytes_per_s", &NodeCounters::byte_count}}) {
+      values_by_name[name].push_back(static_cast<double>(end.*counter - start.*counter) / seconds);
+    }
     values_by_name["core_percent"].push_back(100 * to_seconds(end.host_time - start.host_time) / seconds);
-    values_by_name["peers"].push_back(static_cast<double>(take_peer_count(*server.endpoint)));
+    values_by_name["peers"].push_back(static_cast<double>(server.count_links_used_since(start_time_)));
     values_by_name["metadata_kib"].push_back(static_cast<double>(server.disk.metadata_bytes) / kKiB);
   }
   for (const auto& [name, values] : values_by_name) report.add_distribution(fmt::format("{}_{}", prefix, name), values);

@@ -1,6 +1,5 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include "model_server.h"
@@ -18,7 +17,6 @@ class ModelEndpoint final : public rpc::Endpoint {
 
   rpc::LinkPtr get_link(const Address& /*address*/) override { std::abort(); }
   void set_frame_handler(rpc::FrameHandler* /*handler*/) override { std::abort(); }
-  size_t take_peer_count() { return std::exchange(peer_indices_, {}).size(); }
 
  private:
   struct Method final : rpc::MethodRegistration {
@@ -47,7 +45,8 @@ class ModelEndpoint final : public rpc::Endpoint {
     pending_calls_[call_id] = &call;
     const absl::Cleanup erase_call = [&] { pending_calls_.erase(call_id); };
     const size_t byte_count = body.size();
-    send_to_endpoint(Node::parse_index(address), byte_count,
+    const size_t callee_index = Node::parse_index(address);
+    send_to_endpoint(callee_index, server_.use_link(callee_index), byte_count,
                      [=, caller_index = server_.get_index(), body = std::move(body)](ModelEndpoint& callee) {
                        Method& method = *callee.methods_.at(method_id);
                        method.tasks.spawn(callee.answer_call(method.handler(Buffer::copy_from(to_bytes(body)), nullptr),
@@ -62,7 +61,7 @@ class ModelEndpoint final : public rpc::Endpoint {
   Task<> answer_call(Task<Result<std::string>> handler, size_t caller_index, uint64_t call_id) {
     Result<std::string> response = co_await handler;
     const size_t byte_count = response.ok() ? response->size() : response.status().message().size();
-    send_to_endpoint(caller_index, byte_count,
+    send_to_endpoint(caller_index, MessageKind::kStream, byte_count,
                      [call_id, response = std::move(response)](ModelEndpoint& caller) mutable {
                        const auto call = caller.pending_calls_.find(call_id);
                        if (call == caller.pending_calls_.end()) return;
@@ -72,9 +71,8 @@ class ModelEndpoint final : public rpc::Endpoint {
   }
 
   template <typename Function>
-  void send_to_endpoint(size_t node_index, size_t byte_count, Function function) {
-    peer_indices_.insert(node_index);
-    server_.send_message(node_index, byte_count, [function = std::move(function)](Node& node) mutable {
+  void send_to_endpoint(size_t node_index, MessageKind kind, size_t byte_count, Function function) {
+    server_.send_message(node_index, kind, byte_count, [function = std::move(function)](Node& node) mutable {
       if (ModelEndpoint* endpoint = static_cast<ModelServer&>(node).endpoint) function(*endpoint);
     });
   }
@@ -83,13 +81,10 @@ class ModelEndpoint final : public rpc::Endpoint {
   uint64_t last_call_id_;
   absl::node_hash_map<uint32_t, Method*> methods_;
   absl::flat_hash_map<uint64_t, PendingCall*> pending_calls_;
-  absl::flat_hash_set<size_t> peer_indices_;
 };
 
 std::unique_ptr<rpc::Endpoint> make_model_endpoint(ModelServer& server) {
   return std::make_unique<ModelEndpoint>(server);
 }
-
-size_t take_peer_count(ModelEndpoint& endpoint) { return endpoint.take_peer_count(); }
 
 }  // namespace fedpool::scale

@@ -5,20 +5,20 @@
 namespace fedpool::scale {
 namespace {
 
-constexpr uint64_t kPieceBytes = 64 * kMiB;
-constexpr Duration kFetchTimeout = 1s;
+constexpr uint64_t kPieceBytes = 16 * kMiB;
+constexpr Duration kFetchTimeout = 2s;
 
 }  // namespace
 
-// Every shard is full. Under each new config, a replica asks a complete peer for the bytes that it lacks, a piece at a
-// time. A piece occupies the repair share of the source's device and of its own.
+// Every shard is full. Under each new config, a replica asks each complete peer for the bytes that it lacks, a piece at
+// a time, so the faster source supplies more. A piece occupies the repair share of the source's device and of its own.
 class ModelReplicaHost final : public replication::ReplicaHost {
  public:
   explicit ModelReplicaHost(ModelServer& server) : server_(server) { server.replica_host = this; }
   ~ModelReplicaHost() override { server_.replica_host = nullptr; }
 
-  void add_replica(PoolId /*pool_id*/, GrantId grant_id, uint64_t capacity_bytes) override {
-    replicas_.try_emplace(grant_id, capacity_bytes, Condition(server_));
+  void add_replica(PoolId pool_id, GrantId grant_id, uint64_t capacity_bytes) override {
+    replicas_.try_emplace(grant_id, pool_id, capacity_bytes, Condition(server_));
   }
 
   Task<> remove_replica(GrantId grant_id) override {
@@ -47,9 +47,11 @@ class ModelReplicaHost final : public replication::ReplicaHost {
 
  private:
   struct Replica {
+    PoolId pool_id;
     uint64_t capacity_bytes;
     Condition answered;
-    TimePoint source_done_time;
+    std::map<GrantId, TimePoint> source_done_times;  // The answers that are not processed yet.
+    uint64_t unrequested_bytes = 0;
     replication::ReplicaStatus status;
     TaskScope sync;
   };
@@ -66,50 +68,66 @@ class ModelReplicaHost final : public replication::ReplicaHost {
       uint64_t& stored_bytes = server_.disk.replica_bytes[grant_id];
       if (joined_number == 1) stored_bytes = replica.capacity_bytes;
       replica.status.used_bytes = stored_bytes;
-      if (replication::is_sync_pending(config)) replica.sync.spawn(run_sync(grant_id, replica, config));
+      replica.unrequested_bytes = replica.capacity_bytes - stored_bytes;
+      for (const proto::ShardMember& source : config.replicas()) {
+        if (replication::is_sync_pending(config) && GrantId{source.grant_id()} != grant_id) {
+          replica.sync.spawn(sync_from_source(grant_id, replica, source));
+        }
+      }
     }
     listener_(PoolId{config.pool_id()}, grant_id);
   }
 
-  Task<> run_sync(GrantId grant_id, Replica& replica, proto::ShardConfig config) {
-    std::vector<const proto::ShardMember*> sources;
-    while (true) {
-      if (sources.empty()) sources.assign(config.replicas().pointer_begin(), config.replicas().pointer_end());
-      const proto::ShardMember* source = sources[server_.get_random().draw_below(sources.size())];
+  Task<> sync_from_source(GrantId grant_id, Replica& replica, proto::ShardMember source) {
+    replication::ReplicaStatus& status = replica.status;
+    for (bool has_answered = false; status.synced_number != status.config_number;) {
       const uint64_t piece_bytes =
-          std::min(kPieceBytes * server_.copy_speedup, replica.capacity_bytes - replica.status.used_bytes);
-      if (GrantId{source->grant_id()} == grant_id || !co_await fetch_piece(grant_id, replica, *source, piece_bytes)) {
-        std::erase(sources, source);
+          has_answered ? std::min(kPieceBytes * server_.copy_speedup, replica.unrequested_bytes) : 0;
+      // Another source has the last piece, and may still fail.
+      if (has_answered && piece_bytes == 0) co_await sleep_for(server_, kFetchTimeout);
+      replica.unrequested_bytes -= piece_bytes;
+      has_answered = co_await fetch_piece(grant_id, replica, source, piece_bytes);
+      if (!has_answered) {
+        replica.unrequested_bytes += piece_bytes;
         continue;
       }
-      replica.status.copied_bytes += piece_bytes;
-      replica.status.used_bytes = server_.disk.replica_bytes[grant_id] += piece_bytes;
-      if (replica.status.used_bytes == replica.capacity_bytes) break;
+      status.copied_bytes += piece_bytes;
+      status.used_bytes = server_.disk.replica_bytes[grant_id] += piece_bytes;
+      if (status.used_bytes < replica.capacity_bytes || status.synced_number == status.config_number) continue;
+      status.synced_number = status.config_number;
+      status.is_current = true;
+      listener_(replica.pool_id, grant_id);
     }
-    replica.status.synced_number = config.number();
-    replica.status.is_current = true;
-    listener_(PoolId{config.pool_id()}, grant_id);
   }
 
   // Returns false if the source is silent or incomplete.
   Task<bool> fetch_piece(GrantId grant_id, Replica& replica, const proto::ShardMember& source, uint64_t piece_bytes) {
-    const auto serve_piece = [=, source_id = GrantId{source.grant_id()}, requester_index = server_.get_index()](
-                                 ModelReplicaHost& host, Replica& source_replica) {
+    const GrantId source_id{source.grant_id()};
+    const auto serve_piece = [=, requester_index = server_.get_index()](ModelReplicaHost& host,
+                                                                        Replica& source_replica) {
       if (host.server_.disk.replica_bytes[source_id] < source_replica.capacity_bytes) return;
-      host.send_to_replica(requester_index, grant_id,
-                           [done_time = host.reserve_device(piece_bytes)](ModelReplicaHost&, Replica& requester) {
-                             requester.source_done_time = done_time;
-                             requester.answered.notify_all();
-                           });
+      host.send_to_replica(
+          requester_index, MessageKind::kStream, grant_id,
+          [source_id, done_time = host.reserve_device(piece_bytes)](ModelReplicaHost&, Replica& requester) {
+            requester.source_done_times[source_id] = done_time;
+            requester.answered.notify_all();
+          });
     };
-    send_to_replica(Node::parse_index(source.server().address()), GrantId{source.grant_id()}, serve_piece);
-    if (!co_await replica.answered.wait_for(kFetchTimeout)) co_return false;
-    if (piece_bytes > 0) co_await sleep_until(server_, std::max(replica.source_done_time, reserve_device(piece_bytes)));
+    const size_t source_index = Node::parse_index(source.server().address());
+    replica.source_done_times.erase(source_id);
+    send_to_replica(source_index, server_.use_link(source_index), source_id, serve_piece);
+    const TimePoint deadline = server_.get_time() + kFetchTimeout;
+    const TimePoint own_done_time = reserve_device(piece_bytes);
+    while (!replica.source_done_times.contains(source_id)) {
+      if (!co_await replica.answered.wait_until(deadline)) co_return false;
+    }
+    if (piece_bytes > 0) co_await sleep_until(server_, std::max(replica.source_done_times[source_id], own_done_time));
     co_return true;
   }
 
-  void send_to_replica(size_t node_index, GrantId grant_id, std::function<void(ModelReplicaHost&, Replica&)> function) {
-    server_.send_message(node_index, 0, [grant_id, function = std::move(function)](Node& node) {
+  void send_to_replica(size_t node_index, MessageKind kind, GrantId grant_id,
+                       std::function<void(ModelReplicaHost&, Replica&)> function) {
+    server_.send_message(node_index, kind, 0, [grant_id, function = std::move(function)](Node& node) {
       ModelReplicaHost* host = static_cast<ModelServer&>(node).replica_host;
       if (host != nullptr && host->replicas_.contains(grant_id)) function(*host, host->replicas_.at(grant_id));
     });

@@ -52,7 +52,4 @@ std::unique_ptr<rpc::Endpoint> make_model_endpoint(ModelServer& server);
 std::unique_ptr<store::Store> make_model_store(ModelServer& server);
 std::unique_ptr<replication::ReplicaHost> make_model_replica_host(ModelServer& server);
 
-// Returns with how many servers the endpoint has exchanged calls since the previous call of this function.
-size_t take_peer_count(ModelEndpoint& endpoint);
-
 }  // namespace fedpool::scale

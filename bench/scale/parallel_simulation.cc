@@ -5,7 +5,11 @@
 namespace fedpool::scale {
 namespace {
 
-constexpr size_t kPartitionsPerThread = 8;
+// For the sender and the recipient together, with the cold caches of a process that mostly sleeps.
+constexpr Duration kMessageCpuTime = 150us;
+constexpr Duration kHandshakeCpuTime = 3ms;
+constexpr Duration kMaxDatagramQueueTime = 1s;
+constexpr Duration kLinkIdleTimeout = 45s;
 constexpr int kSequenceBits = 40;
 
 }  // namespace
@@ -16,9 +20,10 @@ class Node::Socket final : public DatagramSocket {
   ~Socket() override { node_.datagram_handler_ = nullptr; }
 
   void send_to(const Address& destination, ByteSpan datagram) override {
-    node_.send_message(parse_index(destination), datagram.size(), [bytes = std::string(to_text(datagram))](Node& node) {
-      if (node.datagram_handler_) node.datagram_handler_("", to_bytes(bytes));
-    });
+    node_.send_message(parse_index(destination), MessageKind::kDatagram, datagram.size(),
+                       [bytes = std::string(to_text(datagram))](Node& node) {
+                         if (node.datagram_handler_) node.datagram_handler_("", to_bytes(bytes));
+                       });
   }
 
  private:
@@ -39,17 +44,31 @@ size_t Node::parse_index(const Address& address) {
 
 void Node::set_state(State state) {
   state_ = state;
+  if (state == State::kPoweredOff) link_use_times_.clear();
   for (Delivery& delivery : std::exchange(backlog_, {})) handle_event(std::move(delivery), 0);
   handle_earlier_deadline();
 }
 
-void Node::send_message(size_t recipient_index, size_t byte_count, Delivery delivery) {
+MessageKind Node::use_link(size_t peer_index) {
+  const auto [entry, is_new] = link_use_times_.try_emplace(peer_index);
+  const bool is_open = get_time() < std::exchange(entry->second, get_time()) + kLinkIdleTimeout && !is_new;
+  return is_open || peer_index == index_ ? MessageKind::kStream : MessageKind::kStreamWithHandshake;
+}
+
+size_t Node::count_links_used_since(TimePoint time) const {
+  return std::ranges::count_if(link_use_times_, [&](const auto& entry) { return entry.second >= time; });
+}
+
+void Node::send_message(size_t recipient_index, MessageKind kind, size_t byte_count, Delivery delivery) {
+  counters_.datagram_count += kind == MessageKind::kDatagram ? 1 : 0;
+  counters_.handshake_count += kind == MessageKind::kStreamWithHandshake ? 1 : 0;
   ++counters_.message_count;
   counters_.byte_count += byte_count;
   Node* recipient = simulation_.nodes_.at(recipient_index);
   ParallelSimulation::Partition& partition = simulation_.get_partition(recipient_index);
   const std::scoped_lock lock(partition.inbox_mutex);
-  partition.inbox.push_back({get_time() + kNetworkLatency, ++sequence_, recipient, byte_count, std::move(delivery)});
+  partition.inbox.push_back(
+      {get_time() + kNetworkLatency, ++sequence_, recipient, byte_count, std::move(delivery), kind});
 }
 
 TimePoint Node::get_time() const { return simulation_.get_partition(index_).now; }
@@ -100,8 +119,8 @@ void Node::handle_event(Delivery delivery, size_t byte_count) {
   counters_.host_time += std::chrono::steady_clock::now() - start_time;
 }
 
-ParallelSimulation::ParallelSimulation(uint64_t seed, size_t thread_count)
-    : random_(seed), partitions_(thread_count * kPartitionsPerThread) {
+ParallelSimulation::ParallelSimulation(uint64_t seed, size_t thread_count, size_t host_count, double host_core_count)
+    : host_core_count_(host_core_count), random_(seed), partitions_(host_count) {
   while (workers_.size() + 1 < thread_count) workers_.emplace_back([this] { run_worker(); });
 }
 
@@ -143,9 +162,28 @@ void ParallelSimulation::run_partition(Partition& partition) const {
     Event event = std::move(heap.back());
     heap.pop_back();
     partition.now = event.time;
-    event.recipient->handle_event(std::move(event.delivery), event.byte_count);
+    if (event.kind && host_core_count_ > 0) {
+      queue_for_cpu(partition, std::move(event));
+    } else {
+      event.recipient->handle_event(std::move(event.delivery), event.byte_count);
+    }
   }
   partition.now = now_;
+}
+
+void ParallelSimulation::queue_for_cpu(Partition& partition, Event event) const {
+  const std::optional<MessageKind> kind = std::exchange(event.kind, std::nullopt);
+  TimePoint& process_idle_time = event.recipient->cpu_idle_time_;
+  const Duration queue_time = std::max(partition.cpu_idle_time, process_idle_time) - event.time;
+  if (kind == MessageKind::kDatagram && queue_time > kMaxDatagramQueueTime) return;
+  const Duration cpu_time = kind == MessageKind::kStreamWithHandshake ? kHandshakeCpuTime : kMessageCpuTime;
+  partition.cpu_idle_time =
+      std::max(partition.cpu_idle_time, event.time) + from_seconds(to_seconds(cpu_time) / host_core_count_);
+  // A busy process has warm caches, and does only the recipient's part.
+  process_idle_time = std::max(process_idle_time, event.time) + cpu_time / 6;
+  event.time = std::max(partition.cpu_idle_time, process_idle_time);
+  partition.heap.push_back(std::move(event));
+  std::ranges::push_heap(partition.heap, std::greater());
 }
 
 void ParallelSimulation::run_worker() {

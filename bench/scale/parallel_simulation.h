@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
@@ -20,13 +21,20 @@ inline constexpr Duration kNetworkLatency = 5ms;
 // Runs on the recipient's thread, so it must own what it uses.
 using Delivery = std::function<void(Node& recipient)>;
 
+// What a message costs its recipient's host, and whether an overloaded host drops it.
+enum class MessageKind { kDatagram, kStream, kStreamWithHandshake };
+
+inline constexpr size_t kServersPerHost = 133;
+
 struct NodeCounters {
+  uint64_t datagram_count = 0;  // Sent, as are the handshakes.
+  uint64_t handshake_count = 0;
   uint64_t message_count = 0;  // Sent and received, as are the bytes.
   uint64_t byte_count = 0;
   Duration host_time{};  // Real time spent in this node's code.
 };
 
-// One simulated host. It has datagrams but no streams; see ModelEndpoint.
+// One simulated process. It has datagrams but no streams; see ModelEndpoint.
 class Node : public Runtime, private Network {
  public:
   enum class State { kRunning, kPaused, kPoweredOff };
@@ -42,7 +50,10 @@ class Node : public Runtime, private Network {
 
   // A paused node queues its messages, and one without power drops them.
   void set_state(State state);
-  void send_message(size_t recipient_index, size_t byte_count, Delivery delivery);
+  void send_message(size_t recipient_index, MessageKind kind, size_t byte_count, Delivery delivery);
+  // Returns the kind of a request to the peer, which needs a handshake unless this process has called it lately.
+  MessageKind use_link(size_t peer_index);
+  [[nodiscard]] size_t count_links_used_since(TimePoint time) const;
 
   [[nodiscard]] TimePoint get_time() const override;
   Network& get_network() override { return *this; }
@@ -68,17 +79,20 @@ class Node : public Runtime, private Network {
   TimePoint wakeup_time_ = TimePoint::max();
   uint64_t sequence_ = 0;
   std::vector<Delivery> backlog_;
+  absl::flat_hash_map<size_t, TimePoint> link_use_times_;
+  TimePoint cpu_idle_time_;
   DatagramHandler datagram_handler_;
   NodeCounters counters_;
   Random random_;
 };
 
 // A conservative parallel discrete-event simulation: no message takes effect within the window of kNetworkLatency in
-// which it was sent, so partitions of the nodes run each window independently. The result depends on the seed, and not
+// which it was sent, so the hosts run each window independently. The result depends on the seed, and not
 // on the thread count. Between calls no thread runs, and the caller may access every node.
 class ParallelSimulation {
  public:
-  ParallelSimulation(uint64_t seed, size_t thread_count);
+  // The nodes of one host share `host_core_count` cores, for which their messages queue; 0 means unlimited cores.
+  ParallelSimulation(uint64_t seed, size_t thread_count, size_t host_count, double host_core_count);
   ~ParallelSimulation();
 
   [[nodiscard]] TimePoint get_time() const { return now_; }
@@ -95,15 +109,18 @@ class ParallelSimulation {
     uint64_t sender_sequence = 0;  // Unique, so that the order of events is total.
     Node* recipient = nullptr;
     size_t byte_count = 0;
-    Delivery delivery;  // Empty for a timer.
+    Delivery delivery;                // Empty for a timer.
+    std::optional<MessageKind> kind;  // Set until the message has queued for the CPU.
 
     bool operator>(const Event& other) const {
       return std::tie(time, sender_sequence) > std::tie(other.time, other.sender_sequence);
     }
   };
 
+  // The nodes of one host.
   struct alignas(64) Partition {
     TimePoint now;
+    TimePoint cpu_idle_time;
     std::vector<Event> heap;
     alignas(64) std::mutex inbox_mutex;
     std::vector<Event> inbox;
@@ -111,9 +128,11 @@ class ParallelSimulation {
 
   Partition& get_partition(size_t node_index) { return partitions_[node_index % partitions_.size()]; }
   void run_partition(Partition& partition) const;
+  void queue_for_cpu(Partition& partition, Event event) const;
   void run_worker();
   void run_jobs();
 
+  double host_core_count_;
   TimePoint now_;
   Random random_;
   std::vector<Node*> nodes_;

@@ -3,17 +3,20 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "runtime/condition.h"
 
 namespace fedpool::scale {
 namespace {
 
 constexpr Duration kSettleTimeout = 48h;
-constexpr uint32_t kCopySpeedup = 100;
+constexpr uint32_t kCopySpeedup = 50;
 constexpr Duration kProgressInterval = 30min;
 // Covers the longest period of any routine message.
 constexpr Duration kIdleDuration = 30s;
 constexpr Duration kDetectionDuration = 10s;
 constexpr Duration kEventInterval = 2min;
+constexpr Duration kStartupSpread = 3s;
+constexpr Duration kColdStartTimeout = 1min;
 
 double divide_counts(uint64_t dividend, uint64_t divisor) {
   return static_cast<double>(dividend) / static_cast<double>(std::max<uint64_t>(1, divisor));
@@ -110,6 +113,13 @@ ModelServer& draw_active_server(Fleet& fleet) {
     ModelServer& server = servers[1 + fleet.get_simulation().get_random().draw_below(servers.size() - 1)];
     if (server.is_serving() && !server.instance->get_ledger().is_draining()) return server;
   }
+}
+
+Task<> attach_pool(ModelServer& host, std::vector<Address> join_addresses, std::string pool_name,
+                   std::atomic<size_t>& attached_count) {
+  directory::DirectoryClient directory(host, host.instance->get_endpoint(), std::move(join_addresses));
+  while (!(co_await directory.fetch_layout(pool_name)).ok()) co_await sleep_for(host, 1s);
+  ++attached_count;
 }
 
 }  // namespace
@@ -213,6 +223,42 @@ void run_manager_pause(Fleet& fleet, Report& report) {
   report.add_figure("pause_move_tb", divide_counts(move_bytes, kTB));
   report.add_target("pause_moved_per_drained_byte", divide_counts(moved_bytes, move_bytes), 1);
   report.add_figure("pause_drain_s", get_seconds_since(fleet, start_time));
+}
+
+void run_cold_start(Fleet& fleet, Report& report) {
+  const PoolViews before = wait_until_settled(fleet, report);
+  std::vector<ModelServer*> servers;
+  for (ModelServer& server : fleet.get_servers()) {
+    if (server.is_serving()) servers.push_back(&server);
+    server.cut_power();
+  }
+  ParallelSimulation& simulation = fleet.get_simulation();
+  const TimePoint start_time = simulation.get_time();
+  const CostMeter meter(fleet);
+  for (size_t index = 0; index < servers.size(); ++index) {
+    simulation.advance_time(start_time + kStartupSpread * static_cast<int64_t>(index) / std::ssize(servers) -
+                            simulation.get_time());
+    fleet.start_server(*servers[index]);
+  }
+  std::atomic<size_t> attached_count = 0;
+  auto next_host = servers.rbegin();
+  for (const auto& [name, pool] : before) {
+    ModelServer& host = **next_host++;
+    host.tasks.spawn(attach_pool(host, fleet.get_join_addresses(), name, attached_count));
+  }
+  PoolViews after;
+  const auto is_serving = [&] {
+    after = fleet.inspect_pools();
+    print_progress(fleet, after);
+    return attached_count == before.size() && fleet.are_pools_settled(after);
+  };
+  const bool has_recovered = fleet.wait_until(is_serving, kColdStartTimeout - kStartupSpread, 3s);
+  report.add_target("cold_start_s", has_recovered ? to_seconds(simulation.get_time() - start_time) : INFINITY,
+                    to_seconds(kColdStartTimeout));
+  report.add_figure("cold_start_attached_pools", static_cast<double>(attached_count));
+  report.add_target("cold_start_moves", static_cast<double>(subtract_counters(after, before).started_move_count()), 0);
+  meter.report_costs("cold_start", report);
+  for (ModelServer* server : servers) server->tasks.cancel_all();
 }
 
 void run_churn(Fleet& fleet, Duration duration, Report& report) {

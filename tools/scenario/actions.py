@@ -95,6 +95,13 @@ class Actions:
         server.is_impaired = False
         partitions.heal_server(server.port)
 
+    def record_partition(self, server: Server) -> None:
+        """Record that the operator disconnects the hosts of the server's rack now, for example at a switch."""
+        server.is_impaired = True
+
+    def record_heal(self, server: Server) -> None:
+        server.is_impaired = False
+
     def drain(self, server: Server) -> None:
         server.is_draining = True
         self._run_command("server", "drain", server.name)

@@ -52,10 +52,22 @@ class Fleet:
         join_servers = list(self.servers.values())[:JOIN_ADDRESS_COUNT]
         self.cli = Cli(binary, ",".join(f"{server.host}:{server.port}" for server in join_servers), secret_file)
 
-    def define_server(self, generation: Generation, rack_index: int) -> Server:
-        """Assign a host and a port. A host serves a single rack if there are at least as many hosts as racks."""
+    def list_rack_hosts(self, rack_index: int) -> range:
+        """Return host indices. A host serves a single rack if there are at least as many hosts as racks."""
         host_count = len(self._hosts.addresses)
-        rack_hosts = range(rack_index % host_count, host_count, self._scenario.rack_count)
+        return range(rack_index % host_count, host_count, self._scenario.rack_count)
+
+    def list_load_hosts(self) -> list[int]:
+        """Return the indices of the hosts that run gateways and loads: those that no external partition cuts off."""
+        indices = set(range(len(self._hosts.addresses)))
+        for event in self._scenario.events:
+            if event.action == "record_partition" and event.select:
+                indices -= set(self.list_rack_hosts(event.select["rack_index"]))
+        return sorted(indices | {0})
+
+    def define_server(self, generation: Generation, rack_index: int) -> Server:
+        """Assign a host and a port."""
+        rack_hosts = self.list_rack_hosts(rack_index)
         host_index = rack_hosts[self._rack_sizes[rack_index] % len(rack_hosts)]
         self._rack_sizes[rack_index] += 1
         name, host = f"server-{len(self.servers)}", self._hosts.addresses[host_index]

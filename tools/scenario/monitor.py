@@ -3,10 +3,13 @@
 import threading
 import time
 from collections import Counter
+from contextlib import suppress
 
 from harness.cli import CommandError
 from scenario.fleet import Fleet
 from scenario.spec import MIB, Scenario
+
+MAX_EXPLAINED_POOL_COUNT = 40
 
 
 class Monitor:
@@ -56,6 +59,21 @@ class Monitor:
             self.pools[name]["counters"][counter_name] - self.initial_pools[name]["counters"][counter_name]
             for name in (names if pool_names is None else names & pool_names)
         )
+
+    def count_untouched_move_causes(self) -> Counter[str]:
+        """Count the causes in the event logs of up to MAX_EXPLAINED_POOL_COUNT untouched pools that started a move."""
+        names = [
+            name for name in self.pools.keys() - self.touched_pools if self.get_increase("started_move_count", {name})
+        ]
+        causes: Counter[str] = Counter()
+        for name in names[:MAX_EXPLAINED_POOL_COUNT]:
+            with suppress(CommandError):
+                causes.update(
+                    event["message"].rpartition(" because ")[2]
+                    for event in self._fleet.cli.run_json("pool", "events", name)
+                    if event["kind"] == "move_started"
+                )
+        return causes
 
     def poll_cluster(self) -> None:
         self._poll_pools(time.monotonic() - self._start_time)

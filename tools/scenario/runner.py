@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import inspect
+import itertools
 import json
 import math
 import time
@@ -50,7 +51,9 @@ class ScenarioRun:
         # Unthrottled transfers to all pools at once would saturate the network between hosts.
         self._is_sequential = len(hosts.addresses) > 1
         seeds = [(name, scenario.seed + index) for index, name in enumerate(scenario.pools)]
-        self._local_pool_seeds = dict(seeds[hosts.index :: len(hosts.addresses)])
+        self._local_pool_seeds = dict(
+            entry for entry, index in zip(seeds, itertools.cycle(fleet.list_load_hosts())) if index == hosts.index
+        )
         gateway_count = math.ceil(len(self._local_pool_seeds) / POOLS_PER_GATEWAY)
         self._sockets = [fleet.directory / f"gateway-{index}.sock" for index in range(gateway_count)]
 
@@ -63,6 +66,7 @@ class ScenarioRun:
             loads = self._prefill_volumes(cleanup)
             monitor = Monitor(self._scenario, self._fleet) if self._hosts.is_coordinator else None
             self._run_workloads(loads, monitor)
+            move_causes = monitor.count_untouched_move_causes() if monitor else None
             restart_time = time.monotonic()
             self._restart_processes()
             for load in loads.values():
@@ -75,7 +79,9 @@ class ScenarioRun:
             return None
         monitor.failures.update(*failures)
         raw_results = {name: result for share in results for name, result in share.items()}
-        return {"cold_start_s": cold_start_s} | self._build_report(monitor, raw_results)
+        return {"cold_start_s": cold_start_s, "untouched_move_causes": move_causes} | self._build_report(
+            monitor, raw_results
+        )
 
     def _log_progress(self, message: str) -> None:
         if self._hosts.is_coordinator:

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "rpc/peer_link.h"
+
 namespace fedpool::scale {
 namespace {
 
@@ -9,7 +11,6 @@ namespace {
 constexpr Duration kMessageCpuTime = 150us;
 constexpr Duration kHandshakeCpuTime = 3ms;
 constexpr Duration kMaxDatagramQueueTime = 1s;
-constexpr Duration kLinkIdleTimeout = 45s;
 constexpr int kSequenceBits = 40;
 
 }  // namespace
@@ -51,7 +52,7 @@ void Node::set_state(State state) {
 
 MessageKind Node::use_link(size_t peer_index) {
   const auto [entry, is_new] = link_use_times_.try_emplace(peer_index);
-  const bool is_open = get_time() < std::exchange(entry->second, get_time()) + kLinkIdleTimeout && !is_new;
+  const bool is_open = get_time() < std::exchange(entry->second, get_time()) + rpc::PeerLink::kIdleTimeout && !is_new;
   return is_open || peer_index == index_ ? MessageKind::kStream : MessageKind::kStreamWithHandshake;
 }
 

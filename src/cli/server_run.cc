@@ -42,7 +42,7 @@ Task<> follow_slowdown_file(Runtime& runtime, EmulatedDevice& device, DeviceProf
 Task<> wait_until_removed(Runtime& runtime, server::Server& server) {
   const auto is_removed = [&] { return server.get_membership().is_forgotten(ServerId{server.get_ref().server_id()}); };
   if (is_removed()) co_return;
-  while (!is_removed()) co_await sleep_for(runtime, kRemovalPollInterval);
+  while (!is_removed()) co_await sleep_until(runtime, runtime.get_next_tick(kRemovalPollInterval));
   // This server may be the only one that knows of the removal so far.
   co_await sleep_for(runtime, kRemovalPollInterval);
 }

@@ -1,15 +1,29 @@
 #include "consensus/group_peers.h"
 
+#include <ranges>
+
 namespace fedpool::consensus {
 
-void GroupPeers::set_watched_servers(const std::vector<proto::ServerRef>& servers, ServerId urgent_id) {
+void GroupPeers::set_watched_servers(const std::vector<proto::ServerRef>& servers) {
   auto previous_watches = std::exchange(watches_, {});
   for (const proto::ServerRef& server : servers) {
     watches_.insert(previous_watches.extract(get_server_id(server)));
     std::unique_ptr<PeerWatch>& watch = watches_[get_server_id(server)];
     if (!watch) watch = monitor_.watch_peer(server, listener_);
-    watch->set_urgent(get_server_id(server) == urgent_id);
+    watch->set_urgent(false);
+    watch->set_subscribers({});
   }
+}
+
+void GroupPeers::watch_leader(ServerId leader_id, const std::vector<proto::ServerRef>& voters) {
+  PeerWatch& watch = *watches_.at(leader_id);
+  if (!membership_.is_large_fleet()) return watch.set_urgent(true);
+  auto followers = voters | std::views::filter([&](const auto& voter) { return get_server_id(voter) != leader_id; });
+  if (followers.empty() || followers.front().server_id() != monitor_.get_local_state().server.server_id()) return;
+  std::vector<Address> addresses;
+  for (const proto::ServerRef& follower : followers | std::views::drop(1)) addresses.push_back(follower.address());
+  watch.set_urgent(true);
+  watch.set_subscribers(std::move(addresses));
 }
 
 const proto::ServerRef& GroupPeers::get_current_reference(const proto::ServerRef& server) const {

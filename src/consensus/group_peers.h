@@ -16,7 +16,9 @@ class GroupPeers final : public FailureDetector {
   GroupPeers(PeerMonitor& monitor, const membership::Membership& membership, std::function<void()> listener)
       : monitor_(monitor), membership_(membership), listener_(std::move(listener)) {}
 
-  void set_watched_servers(const std::vector<proto::ServerRef>& servers, ServerId urgent_id);
+  void set_watched_servers(const std::vector<proto::ServerRef>& servers);
+  // Makes the watch of `leader_id` urgent. In a large fleet only the first follower does so, for all of `voters`.
+  void watch_leader(ServerId leader_id, const std::vector<proto::ServerRef>& voters);
   [[nodiscard]] const PeerState* find_state(ServerId server_id) const { return monitor_.find_state(server_id); }
   [[nodiscard]] const proto::ServerRef& get_current_reference(const proto::ServerRef& server) const;
 

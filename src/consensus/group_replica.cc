@@ -245,7 +245,10 @@ void GroupReplica::update_watches() {
     add_servers(list_voters(node_.get_log().get_config()));
   }
   add_servers(node_.get_requested_voters());
-  peers_.set_watched_servers(servers, node_.get_leader() ? get_server_id(*node_.get_leader()) : ServerId{});
+  peers_.set_watched_servers(servers);
+  if (const auto& leader = node_.get_leader()) {
+    peers_.watch_leader(get_server_id(*leader), list_voters(node_.get_log().get_config()));
+  }
 }
 
 void GroupReplica::apply_committed_entries() {

@@ -27,6 +27,10 @@ constexpr uint32_t kLongSilenceTickCount = 25;
 constexpr uint32_t kSlowHeartbeatTickCount = 8;
 constexpr size_t kRoutineHeartbeatsPerTick = 8;
 constexpr uint64_t kMaxRoutineTickCount = 4;
+constexpr Duration kLargeFleetRoutineInterval = 10 * kTickInterval;
+// In the cold start of a large fleet, connections are slow before any round trip has shown it.
+constexpr Duration kLargeFleetInitialRoundTrip = 250ms;
+constexpr Duration kInitialRoundTripLifetime = 30s;
 constexpr Duration kHeartbeatTimeout = 2s;
 constexpr Duration kMaxLocateInterval = 8s;
 
@@ -37,6 +41,8 @@ class Watch final : public PeerWatch, public ListHook {
 
   [[nodiscard]] const PeerState& get_state() const override { return state_; }
   void set_urgent(bool is_urgent) override { is_urgent_ = is_urgent; }
+  void set_subscribers(std::vector<Address> addresses) override { subscribers_ = std::move(addresses); }
+  [[nodiscard]] const std::vector<Address>& get_subscribers() const { return subscribers_; }
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
   void notify_listener() { timer_.post(); }
 
@@ -44,13 +50,15 @@ class Watch final : public PeerWatch, public ListHook {
   const PeerState& state_;
   Timer timer_;
   bool is_urgent_ = false;
+  std::vector<Address> subscribers_;
 };
 
 struct Peer {
   PeerState state;
   IntrusiveList<Watch> watches;
   uint32_t missed_tick_count = 0;
-  uint64_t contact_tick = 0;  // When a message from the peer last caused a heartbeat.
+  uint32_t skipped_heartbeat_count = 0;  // Routine ones that a heartbeat from the peer has made unnecessary.
+  uint64_t contact_tick = 0;             // When a message from the peer last caused a heartbeat.
   bool is_silent = false;
   bool is_disk_stalled = false;
   bool is_call_pending = false;
@@ -59,6 +67,10 @@ struct Peer {
   bool has_recent_request = false;
   TaskScope locator;
   TaskScope calls;
+
+  [[nodiscard]] bool needs_every_tick() const {
+    return !has_recent_heartbeat || !is_reachable || is_call_pending || std::ranges::any_of(watches, &Watch::is_urgent);
+  }
 };
 
 class HeartbeatMonitor final : public PeerMonitor {
@@ -71,7 +83,12 @@ class HeartbeatMonitor final : public PeerMonitor {
         is_disk_stalled_(std::move(options.is_disk_stalled)),
         tick_timer_(runtime, [this] { handle_tick(); }),
         registration_(endpoint.serve<proto::HeartbeatRequest>(
-            [this](proto::HeartbeatRequest request) { return handle_heartbeat(std::move(request)); })) {
+            [this](proto::HeartbeatRequest request) { return handle_heartbeat(std::move(request)); })),
+        check_registration_(endpoint.serve<proto::CheckPeerRequest>(
+            [this](proto::CheckPeerRequest request) -> Task<Result<proto::CheckPeerRequest::Response>> {
+              check_peer(ServerId{request.server_id()});
+              co_return proto::CheckPeerRequest::Response();
+            })) {
     local_.state.server = std::move(options.server);
     local_.state.incarnation = options.incarnation;
   }
@@ -80,7 +97,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     Peer& peer = server.server_id() == local_.state.server.server_id() ? local_ : add_peer(server);
     auto watch = std::make_unique<Watch>(runtime_, peer.state, std::move(listener));
     peer.watches.push_back(*watch);
-    if (!tick_timer_.is_pending()) tick_timer_.start_after(kTickInterval);
+    resume_ticks();
     return watch;
   }
 
@@ -94,6 +111,13 @@ class HeartbeatMonitor final : public PeerMonitor {
     if (const auto peer = peers_.find(get_server_id(server)); peer != peers_.end()) {
       handle_contact(peer->second, server.address(), incarnation);
     }
+  }
+
+  void check_peer(ServerId server_id) override {
+    const auto entry = peers_.find(server_id);
+    if (entry == peers_.end() || entry->second.needs_every_tick()) return;
+    entry->second.has_recent_heartbeat = entry->second.has_recent_request = false;
+    start_heartbeat(entry->second, entry->second.state.server.address());
   }
 
   void set_draining(bool is_draining) override { update_field(local_, local_.state.is_draining, is_draining); }
@@ -110,19 +134,51 @@ class HeartbeatMonitor final : public PeerMonitor {
     return peer;
   }
 
+  void resume_ticks() {
+    if (std::exchange(are_ticks_skipped_, false)) tick_timer_.start_at(runtime_.get_next_tick(kTickInterval));
+  }
+
+  void schedule_tick() {
+    are_ticks_skipped_ = true;
+    if (peers_.empty() && local_.watches.empty()) return;
+    tick_timer_.start_at(routine_time_);
+    const auto needs_every_tick = [](const auto& entry) { return entry.second.needs_every_tick(); };
+    if (!membership_.is_large_fleet() || std::ranges::any_of(peers_, needs_every_tick)) resume_ticks();
+  }
+
+  // Returns whether the peers that are not urgent get a heartbeat in this tick.
+  bool try_start_routine_tick() {
+    if (!membership_.is_large_fleet()) {
+      const uint64_t tick_count = std::bit_ceil(divide_rounding_up(peers_.size(), kRoutineHeartbeatsPerTick));
+      return tick_count_ % std::min(tick_count, kMaxRoutineTickCount) == 0;
+    }
+    if (runtime_.get_time() < routine_time_) return false;
+    routine_time_ = runtime_.get_next_tick(kLargeFleetRoutineInterval);
+    return true;
+  }
+
+  [[nodiscard]] uint32_t get_missed_tick_limit() const {
+    const bool is_starting =
+        membership_.is_large_fleet() && runtime_.get_time() < start_time_ + kInitialRoundTripLifetime;
+    const Duration round_trip = std::max(mean_round_trip_, is_starting ? kLargeFleetInitialRoundTrip : 0s);
+    return kMaxMissedTickCount + kRoundTripFactor * round_trip / kTickInterval;
+  }
+
   void handle_tick() {
     std::erase_if(peers_, [](const auto& entry) { return entry.second.watches.empty(); });
     const bool is_slow_tick = ++tick_count_ % kSlowHeartbeatTickCount == 0;
-    const bool is_routine_tick =
-        tick_count_ % std::clamp<uint64_t>(std::bit_ceil(divide_rounding_up(peers_.size(), kRoutineHeartbeatsPerTick)),
-                                           1, kMaxRoutineTickCount) ==
-        0;
+    const bool is_routine_tick = try_start_routine_tick();
     for (auto& [server_id, peer] : peers_) {
-      const bool is_settled = peer.has_recent_heartbeat && peer.is_reachable && !peer.is_call_pending;
-      if (is_settled && !is_routine_tick && std::ranges::none_of(peer.watches, &Watch::is_urgent)) continue;
+      if (!peer.needs_every_tick()) {
+        if (!is_routine_tick) continue;
+        if (membership_.is_large_fleet() && std::exchange(peer.has_recent_request, false) &&
+            ++peer.skipped_heartbeat_count % kSlowHeartbeatTickCount != 0) {
+          continue;
+        }
+      }
       peer.missed_tick_count = std::exchange(peer.has_recent_heartbeat, false) ? 0 : peer.missed_tick_count + 1;
-      peer.is_silent |=
-          peer.missed_tick_count >= kMaxMissedTickCount + kRoundTripFactor * mean_round_trip_ / kTickInterval;
+      peer.is_silent |= peer.missed_tick_count >= get_missed_tick_limit();
+      if (peer.missed_tick_count == 1) notify_subscribers(peer);
       update_liveness(peer);
       const bool is_slow =
           std::exchange(peer.has_recent_request, false) || peer.missed_tick_count > kLongSilenceTickCount;
@@ -131,7 +187,21 @@ class HeartbeatMonitor final : public PeerMonitor {
     }
     local_.is_disk_stalled = get_local_heartbeat().is_disk_stalled();
     update_liveness(local_);
-    if (!peers_.empty() || !local_.watches.empty()) tick_timer_.start_after(kTickInterval);
+    schedule_tick();
+  }
+
+  void notify_subscribers(Peer& peer) {
+    // In an overload, heartbeats are late everywhere, and these calls need new connections.
+    if (get_missed_tick_limit() > 2 * kMaxMissedTickCount) return;
+    proto::CheckPeerRequest request;
+    request.set_server_id(peer.state.server.server_id());
+    for (const Watch& watch : peer.watches) {
+      for (const Address& address : watch.get_subscribers()) {
+        peer.calls.spawn([this, address, request]() -> Task<> {
+          (co_await endpoint_.call(address, request, kHeartbeatTimeout)).IgnoreError();
+        });
+      }
+    }
   }
 
   Task<Result<proto::HeartbeatRequest::Response>> handle_heartbeat(proto::HeartbeatRequest request) {
@@ -159,6 +229,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   void start_heartbeat(Peer& peer, const Address& address) {
+    resume_ticks();
     if (!peer.state.is_removed) peer.calls.spawn(send_heartbeat(peer, address));
   }
 
@@ -198,6 +269,9 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   Task<> locate_peer(Peer& peer) {
+    // It then takes a new connection, and most silences are short.
+    if (membership_.is_large_fleet())
+      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(kMaxLocateInterval));
     for (Duration interval = 1s; peer.is_silent && !peer.state.is_removed;
          interval = std::min(2 * interval, kMaxLocateInterval)) {
       const auto record = co_await membership_.locate_server(peer.state.server);
@@ -244,8 +318,12 @@ class HeartbeatMonitor final : public PeerMonitor {
   std::map<ServerId, Peer> peers_;
   uint64_t tick_count_ = 1;
   Duration mean_round_trip_{};
+  TimePoint start_time_ = runtime_.get_time();
+  TimePoint routine_time_;  // In a large fleet, of the next heartbeats to the peers that are not urgent.
+  bool are_ticks_skipped_ = true;
   Timer tick_timer_;
   rpc::Registration registration_;
+  rpc::Registration check_registration_;
 };
 
 }  // namespace

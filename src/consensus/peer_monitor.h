@@ -29,9 +29,11 @@ class PeerWatch {
   virtual ~PeerWatch() = default;
 
   [[nodiscard]] virtual const PeerState& get_state() const = 0;
-  // A server that watches more than eight peers sends fewer heartbeats to those that are not urgent, and notices their
-  // silence up to 1.2 s later.
+  // A peer that is not urgent gets fewer heartbeats. Its silence is noticed up to 1.2 s later by a server that watches
+  // more than eight peers, and up to 8 s later in a large fleet.
   virtual void set_urgent(bool is_urgent) = 0;
+  // These servers are asked to check the peer as soon as it misses a heartbeat, so their watches need not be urgent.
+  virtual void set_subscribers(std::vector<Address> addresses) = 0;
 };
 
 // Exchanges heartbeats with each watched server, once per server pair however many watches exist. It follows a server
@@ -48,6 +50,8 @@ class PeerMonitor {
   [[nodiscard]] virtual const PeerState* find_state(ServerId server_id) const = 0;
   // Reports that a message came from `server`. A silent peer or a new incarnation gets a heartbeat at once.
   virtual void report_contact(const proto::ServerRef& server, Incarnation incarnation) = 0;
+  // Reports that a watched server may have failed. It counts as urgent until it answers.
+  virtual void check_peer(ServerId server_id) = 0;
 
   // A draining server hands over its leaderships and is replaced as a voter. Not durable.
   virtual void set_draining(bool is_draining) = 0;

@@ -7,6 +7,7 @@
 #include "directory/cluster_record.h"
 #include "directory/directory.pb.h"
 #include "directory/layout_finder.h"
+#include "membership/membership.h"
 #include "rpc/hedged_call.h"
 
 namespace fedpool::directory {
@@ -18,6 +19,8 @@ constexpr Duration kPromptTimeout = 300ms;
 // The voters are looked up again at this interval.
 constexpr Duration kAttemptTimeout = 3s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kLayoutRetryDelay = 1s;
+constexpr Duration kLargeFleetSearchDelay = 30s;
 // How long the news of an initialization may take to reach a server.
 constexpr Duration kGossipTimeout = 2s;
 constexpr rpc::HedgeOptions kStaleReadOptions = {.delay = 25ms, .timeout = 500ms};
@@ -32,7 +35,20 @@ class DirectoryClient::Implementation {
         join_addresses_(std::move(join_addresses)),
         finder_(runtime, endpoint) {}
 
+  // Voters that are only overloaded look like lost ones. If all gateways then searched a large fleet, their connections
+  // would keep it overloaded.
   Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name) {
+    const TimePoint search_time = runtime_.get_time() + kLargeFleetSearchDelay;
+    while (true) {
+      const bool may_search_large_fleet = runtime_.get_time() >= search_time;
+      auto layout = co_await try_fetch_layout(pool_name, may_search_large_fleet);
+      if (layout) co_return *std::move(layout);
+      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(kLayoutRetryDelay));
+    }
+  }
+
+  // Returns nullopt if only a search that is not permitted could find the pool.
+  Task<std::optional<Result<proto::PoolLayout>>> try_fetch_layout(std::string pool_name, bool may_search_large_fleet) {
     LayoutAnswer answer = co_await finder_.query_known_servers(pool_name);
     if (answer && answer->is_from_manager()) co_return std::move(*answer->mutable_layout());
 
@@ -50,7 +66,12 @@ class DirectoryClient::Implementation {
       }
       proto::PoolRef name_only;
       name_only.set_name(pool_name);
-      if (!answer) answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only));
+      if (!answer) {
+        const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
+        if (server_count.value_or(0) > membership::kMaxSmallFleetSize && !may_search_large_fleet)
+          co_return std::nullopt;
+        if (server_count.ok()) answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only));
+      }
       if (answer) co_return std::move(*answer->mutable_layout());
       if (pool.ok()) co_return absl::UnavailableError(fmt::format("no server of pool '{}' answers", pool_name));
     }

@@ -36,11 +36,17 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
   FEDPOOL_COVER("directory.fleet_searched");
   auto servers = (co_await fleet.list_servers()).value_or(std::vector<proto::ServerRecord>());
   std::ranges::sort(servers, {}, [](const proto::ServerRecord& record) { return record.liveness(); });
+  // A search opens hundreds of connections at once, which the next one can use again.
+  Mutex::Guard lock;
+  if (servers.size() > kSearchBatchSize) lock = co_await search_mutex_.lock();
   proto::GetPoolLayoutRequest request;
   request.set_pool_id(pool.pool_id());
   request.set_name(pool.name());
   for (size_t index = 0; index < servers.size();) {
     std::vector<Address> batch;
+    if (index > 0) {
+      if (LayoutAnswer answer = co_await query_voters(pool)) co_return answer;
+    }
     while (index < servers.size() && batch.size() < kSearchBatchSize)
       batch.push_back(servers[index++].server().address());
     auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions);

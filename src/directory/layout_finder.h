@@ -7,6 +7,7 @@
 
 #include "membership/fleet_client.h"
 #include "pool/pool.pb.h"
+#include "runtime/mutex.h"
 
 namespace fedpool::directory {
 
@@ -37,6 +38,7 @@ class LayoutFinder {
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
+  Mutex search_mutex_{runtime_};
   std::map<std::string, Location> locations_by_name_;
 };
 

@@ -64,7 +64,8 @@ class Ledger {
   // The durable grants.
   [[nodiscard]] const std::map<GrantId, proto::Grant>& get_grants() const { return grants_; }
   [[nodiscard]] std::vector<proto::Grant> list_movable_grants() const;
-  // Has the sellable and granted totals.
+  // The amounts of get_bid(), without its flags.
+  [[nodiscard]] const proto::Bid& get_totals() const { return bid_; }
   [[nodiscard]] proto::Bid get_bid() const;
 
  private:

@@ -20,8 +20,13 @@ using RackListings = std::vector<ListRackRequest::Response>;
 
 constexpr rpc::HedgeOptions kJoinOptions = {.delay = 25ms, .timeout = 5s};
 constexpr rpc::HedgeOptions kInitializedJoinOptions = {.delay = 25ms, .timeout = 250ms};
+constexpr Duration kContactHedgeDelay = 100ms;
+constexpr Duration kContactTimeout = 1200ms;
+constexpr Duration kSummaryContactTimeout = 800ms;
+// For a rack that gossip already knows to be silent.
+constexpr Duration kSilentSummaryContactTimeout = 550ms;
 // The callee may take 600 ms to probe its rack.
-constexpr rpc::HedgeOptions kRackOptions = {.delay = 100ms, .timeout = 1200ms};
+constexpr rpc::HedgeOptions kRackOptions = {.delay = 700ms, .timeout = 1400ms};
 constexpr Duration kMirrorTimeout = 300ms;
 
 template <typename Request>
@@ -65,10 +70,25 @@ class RackCollector {
     return request;
   }
 
+  // Returns the addresses of the rack, a responsive one first, or none. Hedging the listing itself would make many
+  // servers probe the whole rack whenever one of its servers is silent.
+  Task<std::vector<Address>> find_contacts(size_t rack_index) {
+    const GetRacksRequest::Rack& rack = fleet_.racks(rack_index);
+    std::vector<Address> addresses(rack.addresses().begin(), rack.addresses().end());
+    Duration timeout = kContactTimeout;
+    if (omits_records_)
+      timeout = count_live_servers(rack.summary()) == 0 ? kSilentSummaryContactTimeout : kSummaryContactTimeout;
+    const auto contact = co_await rpc::call_any(runtime_, endpoint_, addresses, GetClusterRecordRequest(),
+                                                {.delay = kContactHedgeDelay, .timeout = timeout});
+    if (!contact.ok()) co_return std::vector<Address>();
+    std::ranges::partition(addresses, [&](const Address& address) { return address == contact->server().address(); });
+    co_return addresses;
+  }
+
   Task<> fetch_current_listing(size_t rack_index) {
-    const auto& addresses = fleet_.racks(rack_index).addresses();
-    auto listing = co_await rpc::call_any(runtime_, endpoint_, std::vector<Address>(addresses.begin(), addresses.end()),
-                                          make_request(rack_index, true), kRackOptions);
+    std::vector<Address> addresses = co_await find_contacts(rack_index);
+    auto listing =
+        co_await rpc::call_any(runtime_, endpoint_, std::move(addresses), make_request(rack_index, true), kRackOptions);
     if (listing.ok()) {
       listings_[rack_index] = *std::move(listing);
     } else {
@@ -161,6 +181,14 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::s
   if (identities.empty()) co_return absl::NotFoundError(fmt::format("server {} does not exist", quote_text(name)));
   std::ranges::sort(identities, is_newer_identity);
   co_return identities;
+}
+
+Task<Result<uint64_t>> FleetClient::estimate_server_count() {
+  const auto fleet = co_await call_join_address(runtime_, endpoint_, join_addresses_, GetRacksRequest());
+  FEDPOOL_CO_RETURN_IF_ERROR(fleet.status());
+  uint64_t count = 0;
+  for (const GetRacksRequest::Rack& rack : fleet->racks()) count += count_servers(rack.summary());
+  co_return count;
 }
 
 Task<Status> FleetClient::forget_servers(std::vector<ServerId> server_ids) {

@@ -28,6 +28,8 @@ class FleetClient {
   Task<Result<std::vector<proto::RackSummary>>> list_racks();
   // Returns every known identity with this name, the newest first, or kNotFound.
   Task<Result<std::vector<proto::ServerRecord>>> find_servers_by_name(std::string name);
+  // Returns the number of servers that a join address knows of. Calls no other server.
+  Task<Result<uint64_t>> estimate_server_count();
   // See Membership::forget_server.
   Task<Status> forget_servers(std::vector<ServerId> server_ids);
 

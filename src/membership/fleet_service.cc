@@ -33,12 +33,13 @@ auto FleetService::handle_request(GetClusterRecordRequest request) -> rpc::Respo
 }
 
 auto FleetService::handle_request(GetRacksRequest /*request*/) -> rpc::ResponseTask<GetRacksRequest> {
+  constexpr size_t kMaxAddressCount = 32;
   GetRacksRequest::Response response;
   *response.mutable_cluster() = view_.get_cluster().get_record();
   for (const proto::RackSummary& summary : summarize_racks(view_)) {
     GetRacksRequest::Rack& rack = *response.add_racks();
     *rack.mutable_summary() = summary;
-    for (Address& address : draw_addresses(*view_.find_rack(summary.rack()), runtime_.get_random())) {
+    for (Address& address : draw_addresses(*view_.find_rack(summary.rack()), kMaxAddressCount, runtime_.get_random())) {
       rack.add_addresses(std::move(address));
     }
   }

@@ -95,6 +95,12 @@ proto::RackSummary FleetView::get_own_summary() const {
   return *own_summary_;
 }
 
+uint64_t FleetView::count_known_servers() const {
+  uint64_t count = 0;
+  for (const auto& [name, rack] : racks_) count += std::max<uint64_t>(rack.records.size(), count_servers(rack.summary));
+  return count;
+}
+
 size_t FleetView::get_sample_limit() const { return std::max(kMinSampleSize, kTotalSampleSize / racks_.size()); }
 
 void FleetView::set_own_offer(const proto::ServerOffer& offer) {
@@ -137,7 +143,10 @@ void FleetView::merge_record(const ServerRecord& record, Rotation rotation) {
   if (known == nullptr) known = own_rack_.find_record(server_id);
   if (known == nullptr) {
     if (rotation == Rotation::kKeepSample && named_rack != nullptr && is_full(*named_rack)) return;
-    known = find_record(server_id);  // The server may have moved from another rack.
+    // The server may have moved from another rack. A sample drops the old record by its rotation.
+    for (auto rack = racks_.begin(); known == nullptr && rack != racks_.end(); ++rack) {
+      if (!rack->second.is_sampled()) known = rack->second.find_record(server_id);
+    }
   }
   if (known != nullptr && is_newer_record(*known, record)) return;
   if (!is_valid_record(record) || cluster_.is_forgotten(server_id)) return;

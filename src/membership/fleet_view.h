@@ -74,6 +74,8 @@ class FleetView {
   [[nodiscard]] const Rack* find_rack(std::string_view name) const;
   [[nodiscard]] const proto::ServerRecord* find_record(ServerId server_id) const;
   [[nodiscard]] proto::RackSummary get_own_summary() const;
+  // Includes those that are down, and those that only a summary counts.
+  [[nodiscard]] uint64_t count_known_servers() const;
   // The number of records kept of each other rack.
   [[nodiscard]] size_t get_sample_limit() const;
 

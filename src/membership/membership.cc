@@ -18,7 +18,10 @@ using proto::ServerRecord;
 
 // All periodic work shares one timer, so that an idle server wakes up rarely.
 constexpr Duration kProtocolPeriod = 1s;
-constexpr rpc::HedgeOptions kLocateOptions = {.delay = 100ms, .timeout = 1s};
+constexpr uint64_t kLargeFleetPeriodsPerProbe = 2;
+constexpr rpc::HedgeOptions kLocateOptions = {.delay = 400ms, .timeout = 1s};
+// Each call costs a connection, and in an overload all servers look for many peers at once.
+constexpr size_t kLocateAddressCount = 2;
 
 class GossipMembership final : public Membership, private FleetView::Observer {
  public:
@@ -45,7 +48,9 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     FEDPOOL_RETURN_IF_ERROR(socket.status());
     sender_.set_socket(*std::move(socket));
     period_timer_.start_after(runtime_.get_random().add_jitter(kProtocolPeriod / 2));
-    return storage_.load_view();
+    const Status status = storage_.load_view();
+    update_fleet_size();
+    return status;
   }
 
   void publish_offer(const proto::ServerOffer& offer) override { view_.set_own_offer(offer); }
@@ -55,6 +60,8 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   }
 
   std::vector<proto::RackSummary> get_rack_summaries() const override { return summarize_racks(view_); }
+
+  bool is_large_fleet() const override { return is_large_fleet_; }
 
   std::optional<ServerRecord> find_server(ServerId server_id) const override {
     return look_up_server(view_, server_id);
@@ -74,8 +81,9 @@ class GossipMembership final : public Membership, private FleetView::Observer {
       request.set_cluster_id(get_cluster_record().cluster_id());
       request.set_rack(server.rack());
       request.set_server_id(server.server_id());
-      const auto response = co_await rpc::call_any(runtime_, endpoint_, draw_addresses(*rack, runtime_.get_random()),
-                                                   request, kLocateOptions);
+      const auto response =
+          co_await rpc::call_any(runtime_, endpoint_, draw_addresses(*rack, kLocateAddressCount, runtime_.get_random()),
+                                 request, kLocateOptions);
       FEDPOOL_CO_RETURN_IF_ERROR(response.status());
       if (!response->records().empty()) record = response->records(0);
     }
@@ -109,11 +117,16 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     sender_.spread_header();
   }
 
+  void update_fleet_size() { is_large_fleet_ = view_.count_known_servers() > kMaxSmallFleetSize; }
+
   void run_period() {
-    period_timer_.start_after(kProtocolPeriod);
-    detector_.run_period();
+    period_timer_.start_at(runtime_.get_next_tick(kProtocolPeriod));
+    if (++period_count_ % kLargeFleetPeriodsPerProbe == 0 || !is_large_fleet_) {
+      update_fleet_size();
+      detector_.run_period();
+      synchronizer_.run_period();
+    }
     discovery_.run_period();
-    synchronizer_.run_period();
     mirror_.run_period();
   }
 
@@ -144,6 +157,8 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   rpc::Endpoint& endpoint_;
   rpc::ClusterSecret secret_;
   Throttle refusal_log_{60s};
+  uint64_t period_count_ = 0;
+  bool is_large_fleet_ = false;
   FleetView view_;
   GossipSender sender_;
   FailureDetector detector_;

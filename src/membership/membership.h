@@ -14,6 +14,10 @@
 
 namespace fedpool::membership {
 
+// Up to this size, the pools share their server pairs, and a server can afford a connection to every other. A larger
+// fleet detects failures later, with fewer messages (docs/scale.md).
+inline constexpr uint64_t kMaxSmallFleetSize = 720;
+
 struct CandidateQuery {
   enum class Weighting { kUniform, kSpareResources };
 
@@ -37,6 +41,8 @@ class Membership {
   virtual std::vector<proto::ServerRecord> sample_candidates(const CandidateQuery& query) = 0;
   // Sorted by rack. All servers of a silent rack count as down.
   [[nodiscard]] virtual std::vector<proto::RackSummary> get_rack_summaries() const = 0;
+  // Whether the fleet had more than kMaxSmallFleetSize servers a second ago. Costs nothing.
+  [[nodiscard]] virtual bool is_large_fleet() const = 0;
 
   // Both search the local view only. Of several identities with one name, the newest is returned.
   [[nodiscard]] virtual std::optional<proto::ServerRecord> find_server(ServerId server_id) const = 0;

@@ -8,8 +8,6 @@ namespace {
 
 using proto::ServerRecord;
 
-constexpr size_t kMaxAddressCount = 32;
-
 // The geometric mean of the spare resources, which is independent of their units. Positive even for a full server.
 double get_spare_weight(const proto::ServerOffer& offer) {
   const auto get_spare = [](uint64_t advertised, uint64_t granted) {
@@ -91,11 +89,11 @@ std::optional<ServerRecord> look_up_server(const FleetView& view, std::string_vi
   return newest;
 }
 
-std::vector<Address> draw_addresses(const Rack& rack, Random& random) {
+std::vector<Address> draw_addresses(const Rack& rack, size_t max_count, Random& random) {
   RecordPointers records = list_records(rack);
   std::shuffle(records.begin(), records.end(), random);
   std::partition(records.begin(), records.end(), [](const ServerRecord* record) { return is_alive(*record); });
-  std::vector<Address> addresses(std::min(records.size(), kMaxAddressCount));
+  std::vector<Address> addresses(std::min(records.size(), max_count));
   for (size_t index = 0; index < addresses.size(); ++index) addresses[index] = records[index]->server().address();
   return addresses;
 }

@@ -15,6 +15,6 @@ std::optional<proto::ServerRecord> look_up_server(const FleetView& view, ServerI
 std::optional<proto::ServerRecord> look_up_server(const FleetView& view, std::string_view name);
 
 // Returns up to 32 addresses in random order, those of live servers first.
-std::vector<Address> draw_addresses(const Rack& rack, Random& random);
+std::vector<Address> draw_addresses(const Rack& rack, size_t max_count, Random& random);
 
 }  // namespace fedpool::membership

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kMinSilenceCheckInterval = 100ms;
 constexpr Duration kIdleCheckInterval = 5s;
+constexpr Duration kLargeFleetIdleCheckInterval = 30s;
 // Lets the reports of several members share one pass and one log entry.
 constexpr Duration kBatchDelay = 2ms;
 // A pass takes about 10 us per shard, during which the server does no I/O. This limits passes to a tenth of its time.
@@ -131,6 +132,8 @@ void Manager::refresh_observations() {
   Observations& observations = context_.observations;
   const TimePoint now = observations.now = context_.get_time();
   observations.max_command_bytes = context_.group.get_max_command_bytes();
+  observations.is_large_fleet = context_.server.membership.is_large_fleet();
+  observations.is_fleet_starting = context_.server.is_fleet_starting();
   std::erase_if(observations.move_requests, [&](const auto& entry) { return now > entry.second.expiry_time; });
   std::erase_if(observations.blocking_grants, [&](const auto& entry) { return now > entry.second; });
   for (const proto::ShardRecord& shard : context_.state.get_shards()) {
@@ -182,7 +185,7 @@ void Manager::start_steps(Steps steps, const std::vector<uint32_t>& reconfigured
 TimePoint Manager::get_next_check_time() const {
   const Observations& observations = context_.observations;
   const TimePoint now = context_.get_time();
-  TimePoint check_time = now + kIdleCheckInterval;
+  TimePoint check_time = now + (observations.is_large_fleet ? kLargeFleetIdleCheckInterval : kIdleCheckInterval);
   const auto add_deadline = [&](TimePoint deadline) {
     if (deadline > observations.now) check_time = std::min(check_time, deadline);
   };
@@ -205,10 +208,11 @@ TimePoint Manager::get_next_check_time() const {
 // Members report changes of state by themselves, but not changes of byte counts.
 Task<> Manager::poll_members() {
   for (uint64_t poll_count = 1;; ++poll_count) {
-    co_await sleep_for(context_.server.runtime, kMovePollInterval);
+    co_await sleep_until(context_.server.runtime, context_.server.runtime.get_next_tick(kMovePollInterval));
     if (poll_count % kMovePollsPerUsagePoll == 0 && std::exchange(has_unpolled_writes_, false)) {
       for (auto& [server_id, session] : sessions_) session.request_report();
     }
+    if (poll_count % kMovePollsPerUsagePoll != 0 && context_.observations.is_large_fleet) continue;
     for (const proto::ShardRecord& shard : context_.state.get_shards()) {
       if (!is_moving(shard)) continue;
       for (const auto* replica : list_new_replicas(shard))
@@ -230,7 +234,7 @@ Task<> Manager::record_latency_state() {
     return command;
   };
   while (true) {
-    co_await sleep_for(context_.server.runtime, kLatencyCheckInterval);
+    co_await sleep_until(context_.server.runtime, context_.server.runtime.get_next_tick(kLatencyCheckInterval));
     (co_await context_.log.commit_command(make_command)).IgnoreError();
   }
 }
@@ -272,6 +276,9 @@ void Manager::record_traffic(const proto::ReportTrafficRequest& report) {
   has_unpolled_writes_ |= report.write_count() > 0;
   for (const uint64_t grant_id : report.blocking_grant_ids()) {
     context_.observations.blocking_grants[GrantId{grant_id}] = now + kBlockingReportLifetime;
+    for (const auto& [server_id, member] : context_.observations.members) {
+      if (member.grants.contains(GrantId{grant_id})) context_.server.monitor.check_peer(server_id);
+    }
   }
   if (!report.blocking_grant_ids().empty()) context_.notify_change();
 }

@@ -9,7 +9,7 @@ namespace fedpool::pool {
 namespace {
 
 constexpr Duration kStatusTimeout = 900ms;
-constexpr Duration kHedgeDelay = 400ms;
+constexpr Duration kHedgeDelay = 200ms;
 
 }  // namespace
 

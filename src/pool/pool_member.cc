@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kReportInterval = 30s;
 // A grant without a config may come from a late award that the manager has since given up.
 constexpr Duration kDoubtedGrantReportInterval = 3s;
+constexpr Duration kManagerCallTimeout = 30s;
 constexpr Duration kBatchDelay = 2ms;
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 4s;
@@ -145,6 +146,11 @@ Task<> PoolMember::run_reports() {
       co_await report_scheduled_.wait_for(runtime.get_random().add_jitter(interval));
     }
     co_await sleep_for(runtime, kBatchDelay);
+    // The manager calls its members. Searching for it would cost a connection to every voter.
+    if (manager_address_.empty() && context_.server.is_fleet_starting()) {
+      const TimePoint deadline = runtime.get_time() + runtime.get_random().add_jitter(kManagerCallTimeout);
+      while (manager_address_.empty() && runtime.get_time() < deadline) co_await report_scheduled_.wait_until(deadline);
+    }
     is_report_due_ = false;
     std::vector<Address> addresses;
     if (manager_address_.empty()) {

@@ -108,6 +108,8 @@ Task<Result<proto::PoolLayout>> PoolService::find_layout(PoolId pool_id) {
     // A voter that has restarted or was cut off may lack a volume.
     if (voter->get_group().is_current()) co_return layout;
   }
+  // Restarted members serve nothing before a manager has admitted them, so the layout can wait for it too.
+  if (server_.is_fleet_starting()) co_return make_no_manager_error();
   proto::LayoutPart part = agent_.load_part(pool_id);
   if (layout.revision() == 0) layout = std::move(*part.mutable_catalog());
   if (layout.revision() == 0) co_return not_found;

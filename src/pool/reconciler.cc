@@ -36,8 +36,9 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
     const MemberView& member = observations.members.at(server_id);
     silences[server_id] = {.duration = observations.now - member.peer.silent_since,
                            .grace_period = compute_grace_period(bytes, member.outage_count),
-                           .may_be_starting = member.peer.incarnation == Incarnation{} &&
-                                              observations.now < observations.restart_time + kStartupGracePeriod};
+                           .may_be_starting = observations.is_fleet_starting ||
+                                              (member.peer.incarnation == Incarnation{} &&
+                                               observations.now < observations.restart_time + kStartupGracePeriod)};
   }
   return silences;
 }

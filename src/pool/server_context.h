@@ -12,6 +12,7 @@ using rpc::ResponseTask;
 
 // A shard record takes about 1 KiB. The rest is for the log and for other pools.
 inline constexpr uint64_t kMetadataBytesPerShard = 8 * kKiB;
+inline constexpr Duration kColdStartDuration = 90s;
 
 // The methods of directory::DirectoryClient that pools need. The directory is a higher layer.
 class PoolDirectory {
@@ -37,6 +38,12 @@ struct ServerContext {
   TimePoint restart_time;  // When this process started; TimePoint::min() if its disk was empty then.
 
   [[nodiscard]] const proto::ServerRef& get_local_server() const { return monitor.get_local_state().server; }
+
+  // Whether a large fleet may be in a cold start. Its hosts are then busy with connections, so silence means little,
+  // and work that would open further connections should wait.
+  [[nodiscard]] bool is_fleet_starting() const {
+    return membership.is_large_fleet() && runtime.get_time() < restart_time + kColdStartDuration;
+  }
 
   // Returns the interval at which every server may call the directory for the fleet to make `calls_per_second`.
   [[nodiscard]] Duration get_directory_call_interval(double calls_per_second) const {

@@ -35,6 +35,15 @@ const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
   return nullptr;
 }
 
+// Each config makes the replicas synchronize again, so in a cold start all members of a shard rejoin in one.
+bool is_report_imminent(const ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  return observations.is_fleet_starting && std::ranges::any_of(editor.get_shard().grants(), [&](const auto& record) {
+           const MemberView& member = observations.get_member(record);
+           return !member.is_silent() && !member.has_report;
+         });
+}
+
 // Whether the replicas could synchronize if every server returned that is not removed.
 bool can_sync_without_removed(const Observations& observations, const replication::ShardQuorum& quorum) {
   const MemberSet survivors = quorum.select_members(
@@ -142,6 +151,7 @@ void admit_members(ShardEditor& editor) {
   const uint64_t committed_number = editor.get_config().number();
   // Uses the reports of the incarnations that the committed config names, and so comes before the rejoins.
   drop_removed_servers(editor);
+  if (is_report_imminent(editor)) return;
   while (const proto::ShardMember* member = find_restarted_member(editor)) {
     FEDPOOL_COVER("pool.rejoin");
     const consensus::PeerState& peer = editor.get_observations().members.at(get_server_id(member->server())).peer;

@@ -161,7 +161,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
 
   Task<> check_standbys() {
     while (true) {
-      co_await sleep_for(context_.runtime, kStandbyCheckInterval);
+      co_await sleep_until(context_.runtime, context_.runtime.get_next_tick(kStandbyCheckInterval));
       for (auto& [grant_id, entry] : entries_) entry.hand_off.check_standby(*entry.member);
     }
   }

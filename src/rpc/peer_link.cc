@@ -81,6 +81,11 @@ Task<Result<Buffer>> PeerLink::call(uint32_t method_id, std::string body, Durati
   pending_calls_.emplace(header.call_id, &call);
   const absl::Cleanup unregister_call = [&] { pending_calls_.erase(header.call_id); };
   if (!is_closed()) co_await call.completed.wait_for(timeout);
+  // An occasional call should not cost a second wake-up, only to find the link idle.
+  if (call.response && !is_closed() && !is_answer_expected_ && pending_calls_.size() == 1) {
+    is_idle_ = true;
+    liveness_timer_.start_after(kIdleTimeout);
+  }
   if (call.response) co_return *std::move(call.response);
   if (is_closed()) co_return close_error_;
   co_return absl::DeadlineExceededError(fmt::format("{}: no response within {} ms", peer_address_, timeout / 1ms));

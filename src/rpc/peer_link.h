@@ -21,7 +21,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
  public:
   static constexpr Duration kPingInterval = 500ms;
   static constexpr Duration kSilenceTimeout = 3s;
-  static constexpr Duration kIdleTimeout = 30s;
+  static constexpr Duration kIdleTimeout = 60s;  // Longer than the interval of any periodic call.
 
   // Holds exactly one reference to each open link. Callbacks run from the event loop.
   class Owner {

@@ -17,6 +17,19 @@ class Runtime : public Scheduler {
   virtual void fill_secure_random(std::span<uint8_t> output) = 0;
   // For display only: it may jump in either direction.
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
+
+  // Returns the deadline for work that repeats every `period`: a multiple of it, 0.5 to 1.5 periods from now. All
+  // periods count from one random origin, so their timers share wake-ups, which are most of the cost of an idle
+  // process.
+  TimePoint get_next_tick(Duration period) {
+    const TimePoint now = get_time();
+    if (!tick_origin_) tick_origin_ = now - get_random().add_jitter(1h);
+    const TimePoint latest = now + period * 3 / 2;
+    return latest - (latest - *tick_origin_) % period;
+  }
+
+ private:
+  std::optional<TimePoint> tick_origin_;
 };
 
 }  // namespace fedpool

@@ -153,7 +153,7 @@ class StorageServer final : public Server {
   }
 
   [[nodiscard]] proto::ServerOffer make_offer() const {
-    const proto::Bid bid = ledger_->get_bid();
+    const proto::Bid& bid = ledger_->get_totals();
     proto::ServerOffer offer;
     if (ledger_->is_draining()) {
       offer.set_state(agent_->is_drained() ? proto::ServerOffer::DRAINED : proto::ServerOffer::DRAINING);
@@ -176,7 +176,7 @@ class StorageServer final : public Server {
     const uint64_t capacity_bytes = offer.advertised_capacity_bytes();
     replica_host_->set_standby_capacity(capacity_bytes - std::min(capacity_bytes, offer.granted_capacity_bytes()));
     agent_->check_device();
-    offer_timer_.start_after(kOfferInterval);
+    offer_timer_.start_at(runtime_.get_next_tick(kOfferInterval));
   }
 
   Runtime& runtime_;

@@ -21,6 +21,7 @@ constexpr double kMaxSlowdown = 100;
 constexpr double kSlowRatio = 3;
 constexpr Duration kLatencyTolerance = 300us;
 constexpr int kSlowPeriodLimit = 50;
+constexpr Duration kDelaySampleWait = 10ms;
 constexpr Duration kProbeInterval = 500ms;
 
 }  // namespace
@@ -121,6 +122,11 @@ Task<> MeteredDevice::probe_while_slow() {
   }
 }
 
+void MeteredDevice::record_scheduling_delay() {
+  const Duration delay = std::min(scheduler_.get_time() - delay_sample_time_, kMeasurementPeriod);
+  scheduling_delay_ += (delay - scheduling_delay_) / 16;
+}
+
 void MeteredDevice::finish_period(TimePoint now) {
   const double period_seconds = to_seconds(now - period_start_);
   const double utilization = to_seconds(period_service_time_) / period_seconds;
@@ -130,8 +136,14 @@ void MeteredDevice::finish_period(TimePoint now) {
       std::min(1.0, period_seconds / kUtilizationSeconds));
   sustained_slowdown_ = period_min_slowdown_;
   slowdown_ = std::lerp(slowdown_, period_min_slowdown_, 1.0 / 16);
+  if (period_min_slowdown_ > kSlowRatio && !delay_sample_timer_.is_pending()) {
+    delay_sample_time_ = now + kDelaySampleWait;
+    delay_sample_timer_.start_at(delay_sample_time_);
+  }
+  const double slow_ratio =
+      kSlowRatio * (1 + to_seconds(scheduling_delay_) / to_seconds(profile_.latency + kLatencyTolerance));
   slow_period_count_ =
-      std::clamp(slow_period_count_ + (period_min_slowdown_ > kSlowRatio ? 1 : -1), 0, kSlowPeriodLimit);
+      std::clamp(slow_period_count_ + (period_min_slowdown_ > slow_ratio ? 1 : -1), 0, kSlowPeriodLimit);
   if (slow_period_count_ == kSlowPeriodLimit) is_slow_ = true;
   if (slow_period_count_ == 0) is_slow_ = false;
   if (is_slow_) probe_timer_.post();

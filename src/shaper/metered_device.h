@@ -60,6 +60,7 @@ class MeteredDevice final : public Device {
 
   void record_latency(Duration latency, Duration service_time, Duration queued_time);
   void finish_period(TimePoint now);
+  void record_scheduling_delay();
   // A slow device loses its traffic, so only these reads can show that it has recovered.
   Task<> probe_while_slow();
 
@@ -86,6 +87,10 @@ class MeteredDevice final : public Device {
   double slowdown_ = 1;
   int slow_period_count_ = 0;
   bool is_slow_ = false;
+  // The mean lateness of this process's timers, which a busy host adds to every latency. Sampled after slow periods.
+  Duration scheduling_delay_{};
+  TimePoint delay_sample_time_;
+  Timer delay_sample_timer_{scheduler_, [this] { record_scheduling_delay(); }};
   Timer probe_timer_;
   TaskScope probes_;
 };

@@ -62,6 +62,8 @@ Task<Result<Buffer>> Fleet::DirectEndpoint::call_method(Address address, uint32_
 
 class Fleet::OfferSnapshot final : public membership::Membership {
  public:
+  [[nodiscard]] bool is_large_fleet() const override { return records_.size() > membership::kMaxSmallFleetSize; }
+
   void replace_offers(std::vector<proto::Bid> bids) {
     const auto get_weight = [](const proto::Bid& bid) {
       return std::max(1e-4, 1 - get_utilization(bid)) * static_cast<double>(bid.sellable_bytes());

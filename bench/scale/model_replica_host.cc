@@ -106,18 +106,18 @@ class ModelReplicaHost final : public replication::ReplicaHost {
     const auto serve_piece = [=, requester_index = server_.get_index()](ModelReplicaHost& host,
                                                                         Replica& source_replica) {
       if (host.server_.disk.replica_bytes[source_id] < source_replica.capacity_bytes) return;
-      host.send_to_replica(
-          requester_index, MessageKind::kStream, grant_id,
-          [source_id, done_time = host.reserve_device(piece_bytes)](ModelReplicaHost&, Replica& requester) {
-            requester.source_done_times[source_id] = done_time;
-            requester.answered.notify_all();
-          });
+      host.send_to_replica(requester_index, MessageKind::kStream, grant_id,
+                           [source_id, done_time = host.reserve_device(piece_bytes, host.server_.repair_read_time)](
+                               ModelReplicaHost&, Replica& requester) {
+                             requester.source_done_times[source_id] = done_time;
+                             requester.answered.notify_all();
+                           });
     };
     const size_t source_index = Node::parse_index(source.server().address());
     replica.source_done_times.erase(source_id);
     send_to_replica(source_index, server_.use_link(source_index), source_id, serve_piece);
     const TimePoint deadline = server_.get_time() + kFetchTimeout;
-    const TimePoint own_done_time = reserve_device(piece_bytes);
+    const TimePoint own_done_time = reserve_device(piece_bytes, server_.repair_write_time);
     while (!replica.source_done_times.contains(source_id)) {
       if (!co_await replica.answered.wait_until(deadline)) co_return false;
     }
@@ -134,8 +134,9 @@ class ModelReplicaHost final : public replication::ReplicaHost {
   }
 
   // Returns when the transfer ends.
-  TimePoint reserve_device(uint64_t byte_count) {
+  TimePoint reserve_device(uint64_t byte_count, Duration& busy_time) {
     const Duration duration = from_seconds(static_cast<double>(byte_count) / server_.generation.get_repair_bandwidth());
+    busy_time += duration;
     return device_idle_time_ = std::max(device_idle_time_, server_.get_time()) + duration / server_.copy_speedup;
   }
 

@@ -39,7 +39,9 @@ struct ModelServer final : Node {
 
   size_t rack_index;
   Generation generation;
-  uint32_t copy_speedup = 1;  // See Fleet::set_copy_speedup.
+  uint32_t copy_speedup = 1;    // See Fleet::set_copy_speedup.
+  Duration repair_read_time{};  // Both are modelled device time.
+  Duration repair_write_time{};
   ModelDisk disk;
   // Both are null while the server is stopped.
   ModelEndpoint* endpoint = nullptr;

@@ -54,7 +54,7 @@ PoolViews wait_until_settled(
     return observe_pools(pools) && fleet.are_pools_settled(pools);
   };
   fleet.set_copy_speedup(kCopySpeedup);
-  FEDPOOL_CHECK(fleet.wait_until(is_settled, kSettleTimeout / kCopySpeedup, 2s), "the pools have not settled");
+  FEDPOOL_CHECK(fleet.wait_until(is_settled, kSettleTimeout / kCopySpeedup), "the pools have not settled");
   fleet.set_copy_speedup(1);
   return pools;
 }
@@ -105,6 +105,17 @@ double compute_repair_bound_seconds(Fleet& fleet, uint64_t byte_count) {
   for (const ModelServer& server : fleet.get_servers())
     bandwidth += server.is_serving() ? server.generation.get_repair_bandwidth() : 0;
   return 2 * static_cast<double>(byte_count) / bandwidth;
+}
+
+void report_copy_times(Fleet& fleet, Report& report) {
+  std::vector<double> read_seconds;
+  std::vector<double> write_seconds;
+  for (const ModelServer& server : fleet.get_servers()) {
+    read_seconds.push_back(to_seconds(server.repair_read_time));
+    write_seconds.push_back(to_seconds(server.repair_write_time));
+  }
+  report.add_distribution("rack_source_busy_s", read_seconds);
+  report.add_distribution("rack_destination_busy_s", write_seconds);
 }
 
 ModelServer& draw_active_server(Fleet& fleet) {
@@ -166,10 +177,11 @@ void run_rack_failure(Fleet& fleet, Report& report) {
   report.add_figure("rack_fault_to_last_grant_s", get_seconds_since(fleet, start_time));
   repair_meter.report_costs("rack_repair", report);
   std::optional<double> median_seconds;
+  std::optional<double> p99_seconds;
   const PoolViews after = wait_until_settled(fleet, report, [&](const PoolViews& pools) {
-    if (!median_seconds && 2 * subtract_counters(pools, before).completed_move_count() >= lost.replica_count) {
-      median_seconds = get_seconds_since(fleet, start_time);
-    }
+    const double fraction = divide_counts(subtract_counters(pools, before).completed_move_count(), lost.replica_count);
+    if (!median_seconds && fraction >= 0.5) median_seconds = get_seconds_since(fleet, start_time);
+    if (!p99_seconds && fraction >= 0.99) p99_seconds = get_seconds_since(fleet, start_time);
     return true;
   });
   const proto::PoolCounters counters = subtract_counters(after, before);
@@ -185,6 +197,8 @@ void run_rack_failure(Fleet& fleet, Report& report) {
                     1);
   report.add_target("rack_moved_per_lost_byte", divide_counts(counters.moved_bytes(), lost.byte_count), 1.1);
   report.add_figure("rack_fault_to_half_repaired_s", median_seconds.value_or(NAN));
+  report.add_figure("rack_fault_to_99_percent_repaired_s", p99_seconds.value_or(NAN));
+  report_copy_times(fleet, report);
   report.add_figure("rack_fault_to_redundancy_s", get_seconds_since(fleet, start_time));
   report.add_figure("rack_idle_device_bound_s", compute_repair_bound_seconds(fleet, lost.byte_count));
 }

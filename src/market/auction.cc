@@ -32,6 +32,11 @@ constexpr uint32_t kMaxRoundCount = 4;
 constexpr double kAcceptableUtilization = 0.95;
 // A pool gets more than kRacksPerPool racks if it would take more than this fraction of each.
 constexpr double kMaxRackFraction = 0.05;
+// When a rack fails, each server of a pool is a source for 2 x replicas / (servers x racks) of its shards. Heartbeats
+// follow the servers and touched pools follow the racks, so both grow with the square root of the replica count.
+constexpr double kRacksPerReplicaRoot = 0.4;
+constexpr double kCandidatesPerReplicaRoot = 12;
+constexpr size_t kMinLargeFleetRackLimit = 5;  // One per voter.
 
 // The fraction of a mean server, in either dimension, that one replica may take.
 constexpr double kReplicaFraction = 0.02;
@@ -42,6 +47,25 @@ constexpr uint32_t kMaxShardCount = 4096;
 double get_fraction(const proto::RackSummary& rack, double capacity_bytes, double iops) {
   return std::max(capacity_bytes / static_cast<double>(rack.advertised_capacity_bytes() + 1),
                   iops / static_cast<double>(rack.advertised_iops() + 1));
+}
+
+size_t count_replicas(const PlacementRequest& request) {
+  size_t count = 0;
+  for (const ShardDemand& shard : request.shards) count += shard.replica_count;
+  return count;
+}
+
+size_t choose_rack_limit(const PlacementRequest& request) {
+  if (!request.is_large_fleet || request.shards.empty()) return kRacksPerPool;
+  // The replicas, the standby, and a replacement for either.
+  const size_t shard_rack_count = request.shards.front().grant.copy_count() + 2;
+  return std::max({kMinLargeFleetRackLimit, shard_rack_count,
+                   static_cast<size_t>(1.5 + kRacksPerReplicaRoot * std::sqrt(count_replicas(request)))});
+}
+
+size_t get_max_first_sample_size(const PlacementRequest& request) {
+  const double size = request.is_large_fleet ? kCandidatesPerReplicaRoot * std::sqrt(count_replicas(request)) : 0;
+  return std::max(kMaxFirstSampleSize, static_cast<size_t>(size));
 }
 
 // Returns the pool's present racks, and the least utilized of a random sample of the others.
@@ -58,8 +82,8 @@ std::set<std::string> choose_preferred_racks(const PlacementRequest& request, st
     rack_fraction += static_cast<double>(shard.replica_count) *
                      get_fraction(racks.front(), static_cast<double>(shard.grant.capacity_bytes()), shard.grant.iops());
   }
-  const size_t rack_count =
-      std::max(kRacksPerPool, static_cast<size_t>(std::min<double>(kMaxSampleSize, rack_fraction / kMaxRackFraction)));
+  const size_t rack_count = std::max(
+      request.rack_limit, static_cast<size_t>(std::min<double>(kMaxSampleSize, rack_fraction / kMaxRackFraction)));
   racks.resize(std::min(racks.size(), 2 * rack_count));
   std::ranges::sort(racks, {}, [](const proto::RackSummary& rack) {
     return get_fraction(rack, static_cast<double>(rack.granted_capacity_bytes()),
@@ -209,6 +233,8 @@ uint32_t Auction::choose_shard_count(const proto::PoolTarget& target) const {
 
 Task<Placement> Auction::plan_placement(PlacementRequest request) {
   Random& random = runtime_.get_random();
+  request.is_large_fleet = membership_.is_large_fleet();
+  request.rack_limit = choose_rack_limit(request);
   const bool may_evict =
       request.miss_count > 0 && (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain ||
                                  request.purpose == Purpose::kResize);
@@ -219,8 +245,8 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     if (request.purpose == Purpose::kRebalance && shard.leaving_server) collector.add_candidate(*shard.leaving_server);
   }
 
-  size_t sample_size =
-      std::min(kMaxFirstSampleSize, (kCandidatesPerGrant * grant_count) << std::min(request.miss_count, 2U));
+  size_t sample_size = std::min(get_max_first_sample_size(request), (kCandidatesPerGrant * grant_count)
+                                                                        << std::min(request.miss_count, 2U));
   add_first_candidates(collector, membership_, request, sample_size, random);
 
   Plan plan;

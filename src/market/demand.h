@@ -10,6 +10,8 @@
 
 namespace fedpool::market {
 
+inline constexpr size_t kRacksPerPool = 7;
+
 enum class Purpose {
   kGrowth,     // A new pool or a higher target.
   kResize,     // Replaces a replica whose grant cannot grow where it is. Like kGrowth, but makes room.
@@ -46,6 +48,11 @@ struct PlacementRequest {
   uint32_t miss_count = 0;
   // If set, the only candidate.
   std::optional<proto::ServerRef> destination;
+
+  // The auction sets the remaining fields. Racks beyond rack_limit cost extra, so a rack failure touches few pools.
+  size_t rack_limit = kRacksPerPool;
+  // A small fleet spreads every pool over most servers anyway. In a large one, prices must do it.
+  bool is_large_fleet = false;
 };
 
 struct RankedBid {

@@ -173,6 +173,7 @@ proto::Bid Ledger::get_bid() const {
   const shaper::DeviceHealth health = shaper_.get_device_health();
   bid.set_is_closed(is_draining_ || health.is_stalled);
   bid.set_is_slow(health.is_slow);
+  if (hooks_.count_backfill_bytes) bid.set_backfill_bytes(hooks_.count_backfill_bytes());
   bid.set_is_repair_pending(scheduler_.get_time() < repair_pending_until_);
   return bid;
 }

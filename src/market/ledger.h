@@ -32,6 +32,7 @@ struct LedgerHooks {
   std::function<void()> on_change;
   // A repair needs the resources of the grant: ask its manager for a move with Purpose::kEviction.
   std::function<void(const proto::Grant&)> on_eviction_request;
+  std::function<uint64_t()> count_backfill_bytes;  // See proto::Bid.
 };
 
 // The durable record of what one server has granted, and the only authority on its resources.

@@ -26,6 +26,13 @@ constexpr double kBackfillPrice = 30;
 // If two servers share most of their shards, one is the only repair source when the other fails. This is the
 // price with two copies; more copies have more sources.
 constexpr double kSharedPeerPrice = 0.6;
+// In a large fleet: per shard that a server of mean speed would have to supply after the failure of one rack.
+constexpr double kExposurePrice = 0.05;
+// Two slow servers must not be the only sources of a shard.
+constexpr double kSlowPairPrice = 0.1;
+constexpr double kLargeFleetNewRackPrice = 1;
+// Bounds the time of a plan with hundreds of bidders.
+constexpr size_t kMaxStandbyBidderCount = 128;
 // A voluntary move must leave the destination this much less utilized than the source, so no move is ever reversed.
 constexpr double kRebalanceMargin = 0.25;
 constexpr double kMinRebalanceUtilization = 0.6;
@@ -46,6 +53,7 @@ struct Rack {
   bool has_member = false;
   bool has_replica = false;
   bool has_standby = false;
+  double exposure = 0;  // What the winners of the shard would have to supply after a failure of this rack.
 };
 
 struct Bidder {
@@ -55,6 +63,7 @@ struct Bidder {
   bool is_member = false;
   double offered_utilization = 0;
   uint64_t planned_bytes = 0;
+  double slowness = 1;  // The time of a copy, relative to that on the mean bidder.
   // Has an entry for each other replica of each shard that is planned here.
   std::vector<Bidder*> peers;
   size_t shared_peer_count = 0;  // The entries that hold a replica of the shard that is being planned.
@@ -87,6 +96,9 @@ class Planner {
       sellable_bytes += static_cast<double>(bid.sellable_bytes());
     }
     iops_per_byte_ = sellable_iops / sellable_bytes;
+    const auto bidder_count = static_cast<double>(bidders_.size());
+    for (Bidder& bidder : bidders_) bidder.slowness = sellable_iops / bidder_count / bidder.bid.sellable_iops();
+    mean_sellable_bytes_ = sellable_bytes / std::max(1.0, bidder_count);
     std::shuffle(bidders_.begin(), bidders_.end(), random);
   }
 
@@ -113,7 +125,7 @@ class Planner {
     if (!are_prices_current && shard.replica_count > 0) {
       for (Bidder& bidder : bidders_) update_price(bidder);
     }
-    for (auto& [name, rack] : racks_) rack.has_replica = rack.has_standby = false;
+    for (auto& [name, rack] : racks_) rack = {.has_member = rack.has_member};
     for (const proto::ServerRef& server : shard.replicas) racks_[server.rack()].has_replica = true;
     for (const proto::ServerRef& server : shard.standbys) racks_[server.rack()].has_standby = true;
     replicas_ = shard.replicas;
@@ -128,8 +140,35 @@ class Planner {
     if (get_priority(request_.purpose) == proto::GRANT_PRIORITY_GROWTH) return;
     const double claimed = get_utilization(bidder.bid, shard_->grant) - bidder.offered_utilization;
     bidder.price += kContentionPrice * claimed / std::max(claimed + 1e-9, 1 - bidder.offered_utilization);
-    bidder.price +=
-        kBackfillPrice * static_cast<double>(bidder.planned_bytes) / static_cast<double>(bidder.bid.sellable_bytes());
+    bidder.price += get_backfill_price(bidder);
+  }
+
+  [[nodiscard]] double get_new_rack_price() const {
+    return request_.is_large_fleet && request_.purpose == Purpose::kGrowth ? kLargeFleetNewRackPrice : kNewRackPrice;
+  }
+
+  [[nodiscard]] double get_backfill_price(const Bidder& bidder) const {
+    if (!request_.is_large_fleet) {
+      return kBackfillPrice * static_cast<double>(bidder.planned_bytes) /
+             static_cast<double>(bidder.bid.sellable_bytes());
+    }
+    const double byte_count = static_cast<double>(bidder.bid.backfill_bytes()) +
+                              static_cast<double>(bidder.planned_bytes + shard_->grant.capacity_bytes());
+    return kBackfillPrice * bidder.slowness * byte_count / mean_sellable_bytes_;
+  }
+
+  // Returns the price of the time that the bidder and the shard's winners would need as sources of a later repair.
+  [[nodiscard]] double get_source_price(const Bidder& bidder) const {
+    if (!request_.is_large_fleet) return 0;
+    const auto open_count = static_cast<double>(shard_->replica_count - winners_.size() - 1);
+    double shard_count =
+        open_count * static_cast<double>(bidder.peers.size()) / static_cast<double>(request_.rack_limit - 1);
+    for (const Bidder* peer : bidder.peers) shard_count += peer->rack->has_replica ? 1 : 0;
+    double price = kExposurePrice * (shard_count * bidder.slowness + bidder.rack->exposure);
+    for (const Bidder* winner : winners_) {
+      price += kSlowPairPrice * std::max(0.0, winner->slowness - 1) * std::max(0.0, bidder.slowness - 1);
+    }
+    return price;
   }
 
   [[nodiscard]] bool is_leaving(const Bidder& bidder) const {
@@ -144,7 +183,7 @@ class Planner {
   template <typename PriceFunction>
   Bidder* find_cheapest(PriceFunction get_price) {
     const size_t rack_count = std::ranges::count_if(racks_, [](const auto& entry) { return entry.second.has_member; });
-    const double new_rack_price = rack_count < kRacksPerPool ? 0 : kNewRackPrice;
+    const double new_rack_price = rack_count < request_.rack_limit ? 0 : get_new_rack_price();
     ranking_.clear();
     for (Bidder& bidder : bidders_) {
       const double price =
@@ -159,7 +198,10 @@ class Planner {
   }
 
   void record_peers(Bidder& bidder) {
-    for (Bidder* peer : bidder.peers) ++peer->shared_peer_count;
+    for (Bidder* peer : bidder.peers) {
+      ++peer->shared_peer_count;
+      peer->rack->exposure += bidder.slowness;
+    }
     for (Bidder* winner : winners_) {
       winner->peers.push_back(&bidder);
       bidder.peers.push_back(winner);
@@ -219,7 +261,8 @@ class Planner {
       const double shared_fraction =
           static_cast<double>(bidder.shared_peer_count) / static_cast<double>(bidder.peers.size() + 4);
       // A standby in the winner's rack would have to move to another.
-      return bidder.price + shared_peer_price * shared_fraction + (bidder.rack->has_standby ? 2 * kNewRackPrice : 0) +
+      return bidder.price + get_source_price(bidder) + shared_peer_price * shared_fraction +
+             (bidder.rack->has_standby ? 2 * kNewRackPrice : 0) +
              (has_little_slack(bidder.bid, shard_->grant) ? slow_replica_price : 0);
     });
     if (winner == nullptr) return false;
@@ -338,6 +381,7 @@ class Planner {
               ? !bidder.rack->has_replica
               : server.rack() == covered_replica->rack() && server.server_id() != covered_replica->server_id();
       if (!is_rack_permitted || bidder.rack->has_standby || is_leaving(bidder)) return INFINITY;
+      if (request_.is_large_fleet && random_.draw_below(bidders_.size()) >= kMaxStandbyBidderCount) return INFINITY;
       if (check_admission(bidder.bid, grant, get_priority(request_.purpose)) != Rejection::kNone) return INFINITY;
       return compute_price(bidder.bid, grant, iops_per_byte_);
     });
@@ -372,6 +416,7 @@ class Planner {
   std::map<std::string, Rack> racks_;
   std::vector<Bidder> bidders_;
   double iops_per_byte_ = 0;
+  double mean_sellable_bytes_ = 0;
   Plan plan_;
   std::vector<std::pair<double, Bidder*>> ranking_;  // The best prices of the last find_cheapest().
 

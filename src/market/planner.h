@@ -7,9 +7,6 @@
 
 namespace fedpool::market {
 
-// Bounds the number of pools that a rack failure touches.
-inline constexpr size_t kRacksPerPool = 7;
-
 using BidList = std::vector<proto::BidRequest::Response>;
 
 struct Plan {

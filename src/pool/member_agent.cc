@@ -25,6 +25,7 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   hooks.on_admit = [this](const proto::Grant& grant) { admit_grant(grant); };
   hooks.on_release = [this](proto::Grant grant) { return release_grant(std::move(grant)); };
   hooks.on_eviction_request = [this](const proto::Grant& grant) { request_move(grant, {}); };
+  hooks.count_backfill_bytes = [this] { return count_backfill_bytes(); };
   hooks.on_change = [this, handle_ledger_change = std::move(handle_ledger_change)] {
     prune_timer_.post();  // The release may run in a task of the membership that it ends.
     handle_ledger_change();
@@ -87,6 +88,16 @@ void MemberAgent::prune_pools() {
       pool = pools_.erase(pool);
     }
   }
+}
+
+uint64_t MemberAgent::count_backfill_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [grant_id, grant] : context_.ledger.get_grants()) {
+    const auto status = grant.is_standby() ? std::nullopt : context_.replica_host.get_status(grant_id);
+    if (status && !status->is_current)
+      byte_count += grant.capacity_bytes() - std::min(grant.capacity_bytes(), status->used_bytes);
+  }
+  return byte_count;
 }
 
 void MemberAgent::schedule_reports() {

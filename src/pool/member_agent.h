@@ -33,6 +33,7 @@ class MemberAgent {
   void admit_grant(const proto::Grant& grant);
   Task<> release_grant(proto::Grant grant);
   void prune_pools();
+  [[nodiscard]] uint64_t count_backfill_bytes() const;
   void schedule_reports();
   void request_move(const proto::Grant& grant, proto::MoveGrantRequest request);
   [[nodiscard]] Status check_server_id(uint64_t server_id) const;

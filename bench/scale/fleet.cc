@@ -19,7 +19,7 @@ const std::array<Generation, 5> kGenerations = {{
 constexpr double kMaxPoolBytes = 40 * kTB;
 constexpr size_t kJoinAddressCount = 4;
 constexpr Duration kStartupDuration = 10s;
-constexpr size_t kCreationConcurrency = 128;
+constexpr size_t kMinCreationConcurrency = 16;
 constexpr Duration kSetupTimeout = 10min;
 
 // Scales `weights` to add up to `total`, with none above `limit`.
@@ -99,8 +99,9 @@ std::vector<proto::PoolTarget> Fleet::draw_targets() {
 std::vector<std::string> Fleet::create_pools() {
   const std::vector<proto::PoolTarget> targets = draw_targets();
   std::vector<std::string> errors;
+  const size_t concurrency = std::max(kMinCreationConcurrency, servers_.size() / kServersPerHost);
   run_as_operator([&](Runtime& runtime, admin::AdminClient& client) {
-    return run_in_parallel(runtime, targets.size(), kCreationConcurrency, [&](size_t index) -> Task<> {
+    return run_in_parallel(runtime, targets.size(), concurrency, [&](size_t index) -> Task<> {
       const std::string name = fmt::format("pool-{}", index);
       Status status = (co_await client.create_pool(name, targets[index])).status();
       pool_count_ += status.ok() ? 1 : 0;

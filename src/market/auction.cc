@@ -99,10 +99,11 @@ std::set<std::string> choose_preferred_racks(const PlacementRequest& request, st
 class BidCollector {
  public:
   BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, std::set<ServerId> excluded_servers,
-               bool should_list_grants)
-      : scheduler_(scheduler), endpoint_(endpoint), known_servers_(std::move(excluded_servers)) {
-    request_.set_should_list_grants(should_list_grants);
-  }
+               proto::BidRequest request)
+      : scheduler_(scheduler),
+        endpoint_(endpoint),
+        request_(std::move(request)),
+        known_servers_(std::move(excluded_servers)) {}
 
   void add_candidate(const proto::ServerRef& server) {
     if (known_servers_.insert(ServerId{server.server_id()}).second) candidates_.push_back(server);
@@ -158,8 +159,8 @@ class BidCollector {
 };
 
 // Awaits `function(server, indices)` once per server, with the indices of its assignments.
-template <typename Function>
-Task<> run_per_server(Scheduler& scheduler, const std::vector<Assignment>& assignments, Function function) {
+template <typename Entry, typename Function>
+Task<> run_per_server(Scheduler& scheduler, const std::vector<Entry>& assignments, Function function) {
   std::map<uint64_t, std::vector<size_t>> indices_by_server;
   for (size_t index = 0; index < assignments.size(); ++index)
     indices_by_server[assignments[index].server.server_id()].push_back(index);
@@ -183,6 +184,7 @@ void add_first_candidates(BidCollector& collector, membership::Membership& membe
                           size_t sample_size, Random& random) {
   const std::set<std::string> preferred_racks =
       choose_preferred_racks(request, membership.get_rack_summaries(), random);
+  for (const Eviction& eviction : request.evictions) collector.add_candidate(eviction.server);
   if (request.destination) {
     collector.add_candidate(*request.destination);
   } else if (request.purpose == Purpose::kRebalance) {
@@ -197,15 +199,25 @@ void add_first_candidates(BidCollector& collector, membership::Membership& membe
   }
 }
 
-// Ignores failures: the next auction repeats the requests. `evictions` must outlive the task.
-Task<> request_evictions(Scheduler& scheduler, rpc::Endpoint& endpoint, const std::vector<Assignment>& evictions,
+proto::BidRequest make_bid_request(const PlacementRequest& request) {
+  proto::BidRequest bid_request;
+  bid_request.set_should_list_grants(request.miss_count > 0 &&
+                                     (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain ||
+                                      request.purpose == Purpose::kResize));
+  for (const Eviction& eviction : request.evictions) bid_request.add_listed_grant_ids(to_number(eviction.grant_id));
+  return bid_request;
+}
+
+// Ignores failures: the next auction repeats the requests.
+Task<> request_evictions(Scheduler& scheduler, rpc::Endpoint& endpoint, std::vector<Eviction> evictions,
                          Purpose purpose) {
+  std::erase_if(evictions, [](const Eviction& eviction) { return eviction.state == Eviction::State::kBlocked; });
   co_await run_per_server(scheduler, evictions,
                           [&](const proto::ServerRef& server, const std::vector<size_t>& indices) -> Task<> {
                             proto::EvictionRequest eviction;
                             eviction.set_priority(get_priority(purpose));
                             for (const size_t index : indices)
-                              eviction.add_grant_ids(evictions[index].grant.grant_id());
+                              eviction.add_grant_ids(to_number(evictions[index].grant_id));
                             (co_await endpoint.call(server.address(), eviction, kBidTimeout)).IgnoreError();
                           });
 }
@@ -235,10 +247,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
   Random& random = runtime_.get_random();
   request.is_large_fleet = membership_.is_large_fleet();
   request.rack_limit = choose_rack_limit(request);
-  const bool may_evict =
-      request.miss_count > 0 && (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain ||
-                                 request.purpose == Purpose::kResize);
-  BidCollector collector(runtime_, endpoint_, request.excluded_servers, may_evict);
+  BidCollector collector(runtime_, endpoint_, request.excluded_servers, make_bid_request(request));
   size_t grant_count = 0;
   for (const ShardDemand& shard : request.shards) {
     grant_count += shard.replica_count + shard.standby_count;
@@ -269,7 +278,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     if (collector.get_bids().size() > bid_count) plan = make_plan(request, collector.get_bids(), random);
   }
 
-  co_await request_evictions(runtime_, endpoint_, plan.evictions, request.purpose);
+  co_await request_evictions(runtime_, endpoint_, plan.placement.evictions, request.purpose);
   co_return std::move(plan.placement);
 }
 

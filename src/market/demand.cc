@@ -17,7 +17,6 @@ proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const prot
   grant.set_iops(round_iops(write_iops + (shard_iops - write_iops) / target.copies()));
   grant.set_write_iops(std::min(grant.iops(), round_iops(write_iops)));
   grant.set_p99_us(target.p99_us());
-  grant.set_copy_count(target.copies());
   return grant;
 }
 

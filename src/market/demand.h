@@ -21,6 +21,26 @@ enum class Purpose {
   kRebalance,  // Assigns a server only if the move from ShardDemand::leaving_server is a clear gain.
 };
 
+struct RankedBid {
+  std::string server_name;
+  double price = 0;
+};
+
+struct Assignment {
+  proto::ServerRef server;
+  proto::Grant grant;
+  std::vector<RankedBid> bids;  // For display: the winner, then the next best.
+};
+
+// A grant that should leave its server, to make room for another.
+struct Eviction {
+  enum class State { kBlocked, kReady, kMoving };  // A blocked grant fits nowhere until another eviction is complete.
+
+  proto::ServerRef server;
+  GrantId grant_id{};
+  State state = State::kReady;
+};
+
 // The new members that one shard needs.
 struct ShardDemand {
   // Template for the new grants, from make_replica_grant().
@@ -35,6 +55,8 @@ struct ShardDemand {
   std::vector<proto::ServerRef> standbys;
   // The server of the replica that is being replaced. It gets no new grant of this shard.
   std::optional<proto::ServerRef> leaving_server;
+  // The replica that is being replaced only because its server has refused to raise its grant.
+  std::optional<Assignment> undersized_replica;
 };
 
 struct PlacementRequest {
@@ -48,6 +70,8 @@ struct PlacementRequest {
   uint32_t miss_count = 0;
   // If set, the only candidate.
   std::optional<proto::ServerRef> destination;
+  // Placement::evictions of the previous attempt.
+  std::vector<Eviction> evictions;
 
   // The auction sets the remaining fields. Racks beyond rack_limit cost extra, so a rack failure touches few pools.
   size_t rack_limit = kRacksPerPool;
@@ -55,22 +79,15 @@ struct PlacementRequest {
   bool is_large_fleet = false;
 };
 
-struct RankedBid {
-  std::string server_name;
-  double price = 0;
-};
-
-struct Assignment {
-  proto::ServerRef server;
-  proto::Grant grant;
-  std::vector<RankedBid> bids;  // For display: the winner, then the next best.
-};
-
 struct Placement {
   // Each grant has a new grant_id, and the shard_index of its demand. Partial if there is a shortfall.
   std::vector<Assignment> assignments;
   // Empty if every replica is assigned in full. Otherwise names what is short and what would cure it.
   std::string shortfall;
+  // The undersized replicas whose servers have room now. They get no assignment.
+  std::vector<Assignment> resizable_replicas;
+  // Under way, to end the shortfall.
+  std::vector<Eviction> evictions;
 };
 
 // Returns the grant, without an identifier, for one replica of a shard that stores `capacity_bytes` and gets

@@ -168,6 +168,13 @@ std::vector<proto::Grant> Ledger::list_movable_grants() const {
   return movable_grants;
 }
 
+std::optional<proto::MovableGrant> Ledger::describe_grant(proto::Grant grant) const {
+  proto::MovableGrant listing;
+  *listing.mutable_grant() = std::move(grant);
+  if (hooks_.describe_grant && !hooks_.describe_grant(listing)) return std::nullopt;
+  return listing;
+}
+
 proto::Bid Ledger::get_bid() const {
   proto::Bid bid = bid_;
   const shaper::DeviceHealth health = shaper_.get_device_health();

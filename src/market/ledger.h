@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -33,6 +34,8 @@ struct LedgerHooks {
   // A repair needs the resources of the grant: ask its manager for a move with Purpose::kEviction.
   std::function<void(const proto::Grant&)> on_eviction_request;
   std::function<uint64_t()> count_backfill_bytes;  // See proto::Bid.
+  // Sets the fields that follow from the config of the grant's shard. Returns false if the grant cannot move now.
+  std::function<bool(proto::MovableGrant&)> describe_grant;
 };
 
 // The durable record of what one server has granted, and the only authority on its resources.
@@ -65,6 +68,8 @@ class Ledger {
   // The durable grants.
   [[nodiscard]] const std::map<GrantId, proto::Grant>& get_grants() const { return grants_; }
   [[nodiscard]] std::vector<proto::Grant> list_movable_grants() const;
+  // Returns nullopt if the grant cannot move now.
+  [[nodiscard]] std::optional<proto::MovableGrant> describe_grant(proto::Grant grant) const;
   // The amounts of get_bid(), without its flags.
   [[nodiscard]] const proto::Bid& get_totals() const { return bid_; }
   [[nodiscard]] proto::Bid get_bid() const;

@@ -1,11 +1,24 @@
 #include "market/market_service.h"
 
 #include <algorithm>
+#include <set>
 
 namespace fedpool::market {
 namespace {
 
-constexpr size_t kMaxListedGrants = 32;
+constexpr int kMaxListedGrants = 32;
+
+void list_grants(const Ledger& ledger, const proto::BidRequest& request, Random& random,
+                 proto::BidRequest::Response& response) {
+  std::vector<proto::Grant> grants = ledger.list_movable_grants();
+  const std::set<uint64_t> listed_ids(request.listed_grant_ids().begin(), request.listed_grant_ids().end());
+  std::ranges::shuffle(grants, random);
+  std::ranges::partition(grants, [&](const proto::Grant& grant) { return listed_ids.contains(grant.grant_id()); });
+  for (proto::Grant& grant : grants) {
+    if (response.movable_grants_size() == kMaxListedGrants) break;
+    if (auto listing = ledger.describe_grant(std::move(grant))) *response.add_movable_grants() = *std::move(listing);
+  }
+}
 
 }  // namespace
 
@@ -15,11 +28,7 @@ std::vector<rpc::Registration> serve_market(rpc::Endpoint& endpoint, Random& ran
       endpoint.serve<proto::BidRequest>([&](proto::BidRequest request) -> Task<Result<proto::BidRequest::Response>> {
         proto::BidRequest::Response response;
         *response.mutable_bid() = ledger.get_bid();
-        if (request.should_list_grants()) {
-          const std::vector<proto::Grant> grants = ledger.list_movable_grants();
-          std::sample(grants.begin(), grants.end(), RepeatedFieldBackInserter(response.mutable_movable_grants()),
-                      kMaxListedGrants, random);
-        }
+        if (request.should_list_grants()) list_grants(ledger, request, random, response);
         co_return response;
       }));
   registrations.push_back(endpoint.serve<proto::AwardRequest>(

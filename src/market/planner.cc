@@ -9,6 +9,7 @@
 #include "base/quantity.h"
 #include "base/test_hooks.h"
 #include "market/bid.h"
+#include "market/eviction_search.h"
 
 namespace fedpool::market {
 namespace {
@@ -39,8 +40,6 @@ constexpr double kMinRebalanceUtilization = 0.6;
 // Gives evictions time to finish before a repair accepts fewer IOPS.
 constexpr uint32_t kMaxMissesWithEvictions = 20;
 constexpr uint32_t kMaxMissesWithoutEvictions = 5;
-constexpr size_t kMaxEvictionsPerReplica = 4;
-constexpr size_t kMaxEvictionSearches = 8;
 constexpr size_t kRankedBidCount = 3;
 
 bool has_equal_amounts(const proto::Grant& left, const proto::Grant& right) {
@@ -59,7 +58,7 @@ struct Rack {
 struct Bidder {
   proto::Bid bid;  // Includes the planned grants.
   Rack* rack = nullptr;
-  std::vector<const proto::Grant*> movable_grants;
+  const proto::BidRequest::Response* response = nullptr;
   bool is_member = false;
   double offered_utilization = 0;
   uint64_t planned_bytes = 0;
@@ -84,12 +83,11 @@ class Planner {
     double sellable_bytes = 1;
     for (const auto& response : bids) {
       const proto::Bid& bid = response.bid();
-      bidders_.push_back(
-          {.bid = bid,
-           .rack = &racks_[bid.server().rack()],
-           .movable_grants = {response.movable_grants().pointer_begin(), response.movable_grants().pointer_end()},
-           .is_member = member_ids.contains(bid.server().server_id()),
-           .offered_utilization = get_utilization(bid)});
+      bidders_.push_back({.bid = bid,
+                          .rack = &racks_[bid.server().rack()],
+                          .response = &response,
+                          .is_member = member_ids.contains(bid.server().server_id()),
+                          .offered_utilization = get_utilization(bid)});
       // A move between slow servers would be repeated forever.
       if (bid.is_slow() && request.purpose != Purpose::kRepair) bidders_.back().bid.set_is_closed(true);
       sellable_iops += bid.sellable_iops();
@@ -105,6 +103,7 @@ class Planner {
   Plan plan_shards() && {
     for (const ShardDemand& shard : request_.shards) {
       begin_shard(shard);
+      if (shard.undersized_replica && resize_replica(*shard.undersized_replica)) continue;
       size_t missing_count = shard.replica_count;
       while (missing_count > 0 && (place_replica() || handle_shortage(missing_count))) --missing_count;
       if (missing_count == 0) place_standbys();
@@ -114,6 +113,7 @@ class Planner {
           fmt::format("{} replicas ({} and {:.0f} IOPS in all) do not fit: {}", short_replica_count_,
                       format_size(short_bytes_), std::ceil(short_iops_), shortage_cause_);
     }
+    add_evictions();
     return std::move(plan_);
   }
 
@@ -247,6 +247,19 @@ class Planner {
     return would_all_be_slow ? kAllReplicasSlowPrice : 0;
   }
 
+  bool resize_replica(const Assignment& replica) {
+    const auto holder = std::ranges::find(bidders_, replica.server.server_id(),
+                                          [](const Bidder& bidder) { return bidder.bid.server().server_id(); });
+    if (holder == bidders_.end() || holder->bid.granted_bytes() < replica.grant.capacity_bytes()) return false;
+    remove_grant(holder->bid, replica.grant);
+    const bool has_room =
+        check_admission(holder->bid, shard_->grant, get_priority(request_.purpose)) == Rejection::kNone;
+    add_grant(holder->bid, has_room ? shard_->grant : replica.grant);
+    update_price(*holder);
+    if (has_room) plan_.placement.resizable_replicas.push_back(replica);
+    return has_room;
+  }
+
   bool place_replica() {
     const bool is_voluntary = request_.purpose == Purpose::kRebalance;
     const auto source = std::ranges::find_if(bidders_, [&](const Bidder& bidder) { return is_leaving(bidder); });
@@ -275,10 +288,8 @@ class Planner {
   bool handle_shortage(size_t missing_count) {
     if (request_.purpose == Purpose::kRebalance) return false;
     if (shortage_cause_.empty()) shortage_cause_ = describe_shortage(missing_count);
-    const bool is_eviction_planned =
-        eviction_search_count_++ < kMaxEvictionSearches ? search_evictions() : !plan_.evictions.empty();
-    const bool is_assigned =
-        request_.purpose == Purpose::kRepair && should_reduce_iops(is_eviction_planned) && place_reduced_replica();
+    const bool is_assigned = request_.purpose == Purpose::kRepair && should_reduce_iops() && place_reduced_replica();
+    if (!is_assigned) short_shards_.push_back(shard_);
     const size_t short_count = is_assigned ? 1 : missing_count;
     short_replica_count_ += short_count;
     short_bytes_ += short_count * shard_->grant.capacity_bytes();
@@ -286,11 +297,11 @@ class Planner {
     return is_assigned;
   }
 
-  [[nodiscard]] bool should_reduce_iops(bool is_eviction_planned) const {
+  [[nodiscard]] bool should_reduce_iops() const {
     double spare_iops = 0;
     for (const Bidder& bidder : bidders_) spare_iops += bidder.bid.is_closed() ? 0 : get_repair_iops(bidder.bid);
     if (spare_iops < shard_->grant.iops()) return request_.miss_count > 0;
-    return request_.miss_count >= (is_eviction_planned ? kMaxMissesWithEvictions : kMaxMissesWithoutEvictions);
+    return request_.miss_count >= (request_.evictions.empty() ? kMaxMissesWithoutEvictions : kMaxMissesWithEvictions);
   }
 
   bool place_reduced_replica() {
@@ -306,56 +317,12 @@ class Planner {
     return true;
   }
 
-  bool search_evictions() {
-    for (size_t victim_limit = 1; victim_limit <= kMaxEvictionsPerReplica; victim_limit *= 2) {
-      for (Bidder& source : bidders_) {
-        const bool is_full = source.rejection == Rejection::kCapacity || source.rejection == Rejection::kIops;
-        if (is_full && may_hold_replica(source) && plan_evictions(source, victim_limit)) return true;
-      }
-    }
-    eviction_search_count_ = kMaxEvictionSearches;
-    return false;
-  }
-
-  // Chooses grants that fit elsewhere and whose departure lets the replica fit on `source`. Their managers choose the
-  // actual destinations. The only rack constraint known here is that a shard with a replica in every rack keeps its
-  // racks.
-  bool plan_evictions(Bidder& source, size_t victim_limit) {
-    const auto can_admit = [&](const Bidder& bidder, const proto::Grant& grant) {
-      const Purpose purpose = &bidder == &source ? request_.purpose : Purpose::kEviction;
-      return check_admission(bidder.bid, grant, get_priority(purpose)) == Rejection::kNone;
-    };
-    std::vector<std::pair<const proto::Grant*, Bidder*>> moves;
-    for (const proto::Grant* victim : source.movable_grants) {
-      // Each victim must free its part of what is still missing.
-      const size_t remaining_count = victim_limit - moves.size();
-      if (source.bid.granted_bytes() + shard_->grant.capacity_bytes() >
-              source.bid.sellable_bytes() + remaining_count * victim->capacity_bytes() ||
-          shard_->grant.iops() > get_repair_iops(source.bid) + static_cast<double>(remaining_count) * victim->iops()) {
-        continue;
-      }
-      const bool can_leave_rack = victim->copy_count() < racks_.size();
-      const auto destination = std::ranges::find_if(bidders_, [&](const Bidder& other) {
-        return &other != &source && (can_leave_rack || other.rack == source.rack) && can_admit(other, *victim);
-      });
-      if (destination == bidders_.end()) continue;
-      remove_grant(source.bid, *victim);
-      add_grant(destination->bid, *victim);
-      moves.emplace_back(victim, &*destination);
-      if (moves.size() == victim_limit || can_admit(source, shard_->grant)) break;
-    }
-    const bool is_admissible = can_admit(source, shard_->grant);
-    for (const auto& [victim, destination] : moves) {
-      if (is_admissible) {
-        plan_.evictions.push_back({source.bid.server(), *victim});
-        std::erase(source.movable_grants, victim);
-        update_price(*destination);
-      } else {
-        remove_grant(destination->bid, *victim);
-      }
-      add_grant(source.bid, *victim);  // It holds its resources until its move is complete.
-    }
-    return is_admissible;
+  void add_evictions() {
+    const auto lists_grants = [](const Bidder& bidder) { return !bidder.response->movable_grants().empty(); };
+    if (short_shards_.empty() || std::ranges::none_of(bidders_, lists_grants)) return;
+    std::vector<ListedBid> bids;
+    for (const Bidder& bidder : bidders_) bids.push_back({&bidder.bid, &bidder.response->movable_grants()});
+    plan_.placement.evictions = plan_evictions(request_, std::move(short_shards_), bids, random_);
   }
 
   void place_standbys() {
@@ -424,7 +391,7 @@ class Planner {
   std::vector<proto::ServerRef> replicas_;  // Of shard_: retained and assigned.
   std::vector<Bidder*> winners_;            // The assigned ones.
 
-  size_t eviction_search_count_ = 0;
+  std::vector<const ShardDemand*> short_shards_;
   size_t short_replica_count_ = 0;
   uint64_t short_bytes_ = 0;
   double short_iops_ = 0;

@@ -17,8 +17,7 @@ constexpr Duration kOutageExclusionTime = 5min;
 
 // A replica that is only too small stops making room at last, so that a lasting shortage does not keep moving data.
 market::Purpose choose_purpose(proto::MoveCause cause, const ShardProgress& progress) {
-  const bool is_too_small = cause == proto::MOVE_CAUSE_RESIZE || cause == proto::MOVE_CAUSE_REDUCED_REPAIR;
-  if (is_too_small && progress.replica_auctions.failure_count >= 2 * kFrequentAttemptCount)
+  if (is_undersized(cause) && progress.replica_auctions.failure_count >= 2 * kFrequentAttemptCount)
     return market::Purpose::kGrowth;
   return get_purpose(cause);
 }
@@ -102,7 +101,14 @@ Task<> AuctionRunner::run_auction(Kind kind, std::vector<Demand> demands) {
   }
   co_await commit_intents(demands, placement.assignments);
   const Duration first_delay = context_.server.runtime.get_random().add_jitter(kFirstBackoff);
-  for (const Demand& demand : demands) record_outcome(demand, placement.shortfall, first_delay);
+  for (const Demand& demand : demands) record_outcome(demand, placement, first_delay);
+  for (const market::Assignment& replica : placement.resizable_replicas) {
+    const auto member = context_.observations.members.find(get_server_id(replica.server));
+    if (member == context_.observations.members.end()) continue;
+    const auto rejection = member->second.rejections.find(GrantId{replica.grant.grant_id()});
+    if (rejection != member->second.rejections.end()) rejection->second.retry_time = TimePoint::min();
+  }
+  evictions_[kind] = std::move(placement.evictions);
   running_kinds_.erase(kind);
   context_.notify_change();
 }
@@ -125,6 +131,7 @@ Task<> AuctionRunner::commit_intents(const std::vector<Demand>& demands,
 market::PlacementRequest AuctionRunner::make_request(Kind kind, const std::vector<Demand>& demands) const {
   market::PlacementRequest request{.purpose = kind.purpose};
   request.destination = demands.front().destination;
+  if (const auto entry = evictions_.find(kind); entry != evictions_.end()) request.evictions = entry->second;
   for (const Demand& demand : demands) {
     request.shards.push_back(demand.shard);
     const ShardProgress& progress = get_progress(demand);
@@ -142,7 +149,7 @@ market::PlacementRequest AuctionRunner::make_request(Kind kind, const std::vecto
   return request;
 }
 
-void AuctionRunner::record_outcome(const Demand& demand, const std::string& shortfall, Duration first_delay) {
+void AuctionRunner::record_outcome(const Demand& demand, const market::Placement& placement, Duration first_delay) {
   ShardProgress& progress = get_progress(demand);
   progress.is_bidding = false;
   if (demand.vacancies.empty()) {
@@ -152,14 +159,14 @@ void AuctionRunner::record_outcome(const Demand& demand, const std::string& shor
   const proto::ShardRecord& shard = context_.state.get_shards()[demand.shard.grant.shard_index()];
   const size_t earlier_intent_count = shard.has_config() ? 0 : demand.shard.replicas.size();
   if (list_replica_intents(shard).size() >= earlier_intent_count + demand.vacancies.size()) {
-    // A server that rejected a resize may have won the auction, and so has room now.
-    for (auto& [server_id, member] : context_.observations.members) {
-      const auto rejection = member.rejections.find(demand.vacancies.front().replaced_grant_id);
-      if (rejection != member.rejections.end()) rejection->second.retry_time = TimePoint::min();
-    }
     return backoff.reason.clear();
   }
-  backoff.reason = shortfall;
+  backoff.reason = placement.shortfall;
+  // An eviction may copy data for minutes, and waiting for it uses up no attempts.
+  if (backoff.failure_count > kFrequentAttemptCount &&
+      std::ranges::count(placement.evictions, market::Eviction::State::kMoving, &market::Eviction::state) > 0) {
+    --backoff.failure_count;
+  }
   backoff.record_failure(context_.get_time(), first_delay,
                          backoff.failure_count < kFrequentAttemptCount ? kFrequentAttemptBackoff : kMaxReplicaBackoff);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -30,11 +31,12 @@ class AuctionRunner {
   Task<> run_auction(Kind kind, std::vector<Demand> demands);
   Task<> commit_intents(const std::vector<Demand>& demands, std::span<const market::Assignment> assignments);
   [[nodiscard]] market::PlacementRequest make_request(Kind kind, const std::vector<Demand>& demands) const;
-  void record_outcome(const Demand& demand, const std::string& shortfall, Duration first_delay);
+  void record_outcome(const Demand& demand, const market::Placement& placement, Duration first_delay);
   [[nodiscard]] ShardProgress& get_progress(const Demand& demand) const;
 
   ManagerContext& context_;
   std::set<Kind> running_kinds_;
+  std::map<Kind, std::vector<market::Eviction>> evictions_;  // Of the latest auction.
   TaskScope auctions_;
 };
 

@@ -88,6 +88,10 @@ proto::PoolRoster LayoutStore::load_roster(PoolId pool_id) const {
   return load_message<proto::PoolRoster>(make_key(pool_id, "roster"));
 }
 
+proto::ShardConfig LayoutStore::load_config(PoolId pool_id, uint32_t shard_index) const {
+  return load_message<proto::ShardConfig>(make_config_key(pool_id, shard_index));
+}
+
 proto::LayoutPart LayoutStore::load_part(PoolId pool_id) const {
   proto::LayoutPart part;
   if (proto::PoolLayout catalog = load_catalog(pool_id); catalog.revision() > 0)

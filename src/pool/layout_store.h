@@ -26,9 +26,10 @@ class LayoutStore {
   void erase_config(PoolId pool_id, uint32_t shard_index);
   void erase_pool(PoolId pool_id);
 
-  // Both return an empty message if none is stored.
+  // These return an empty message if none is stored.
   [[nodiscard]] proto::PoolLayout load_catalog(PoolId pool_id) const;
   [[nodiscard]] proto::PoolRoster load_roster(PoolId pool_id) const;
+  [[nodiscard]] proto::ShardConfig load_config(PoolId pool_id, uint32_t shard_index) const;
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id) const;
   [[nodiscard]] std::set<PoolId> list_pools() const;
 

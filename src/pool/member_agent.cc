@@ -26,6 +26,7 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   hooks.on_release = [this](proto::Grant grant) { return release_grant(std::move(grant)); };
   hooks.on_eviction_request = [this](const proto::Grant& grant) { request_move(grant, {}); };
   hooks.count_backfill_bytes = [this] { return count_backfill_bytes(); };
+  hooks.describe_grant = [this](proto::MovableGrant& listing) { return describe_grant(listing); };
   hooks.on_change = [this, handle_ledger_change = std::move(handle_ledger_change)] {
     prune_timer_.post();  // The release may run in a task of the membership that it ends.
     handle_ledger_change();
@@ -77,6 +78,17 @@ Task<> MemberAgent::release_grant(proto::Grant grant) {
     layout_store_.erase_config(PoolId{grant.pool_id()}, grant.shard_index());
   }
   return context_.replica_host.remove_replica(GrantId{grant.grant_id()});
+}
+
+bool MemberAgent::describe_grant(proto::MovableGrant& listing) const {
+  const proto::Grant& grant = listing.grant();
+  const proto::ShardConfig config = layout_store_.load_config(PoolId{grant.pool_id()}, grant.shard_index());
+  const auto is_own = [&](const proto::ShardMember& member) { return member.grant_id() == grant.grant_id(); };
+  for (const proto::ShardMember& replica : config.replicas()) {
+    if (!is_own(replica)) listing.add_peer_racks(replica.server().rack());
+  }
+  listing.set_is_leaving(!config.next_replicas().empty());
+  return std::ranges::any_of(config.replicas(), is_own) && std::ranges::none_of(config.next_replicas(), is_own);
 }
 
 void MemberAgent::prune_pools() {

@@ -32,6 +32,7 @@ class MemberAgent {
  private:
   void admit_grant(const proto::Grant& grant);
   Task<> release_grant(proto::Grant grant);
+  bool describe_grant(proto::MovableGrant& listing) const;
   void prune_pools();
   [[nodiscard]] uint64_t count_backfill_bytes() const;
   void schedule_reports();

@@ -35,13 +35,19 @@ void drop_surplus_replicas(const ShardEditor& editor, RecordList& replicas) {
   replicas.resize(copies);
 }
 
+bool meets_target(const ShardEditor& editor, const proto::GrantRecord& replica) {
+  return covers_amounts(get_amounts(replica.grant()),
+                        get_amounts(editor.get_state().make_required_grant(editor.get_index())));
+}
+
 // The state may have changed since the auction that chose the intent.
 bool is_intent_needed(const ShardEditor& editor, const proto::GrantRecord& intent, RecordList replicas) {
   const GrantId replaced_id{intent.replaced_grant_id()};
   if (replaced_id != GrantId{}) {
     if (!has_record(replicas, replaced_id)) return false;
-    const bool has_returned = editor.get_observations().is_usable(get_record(editor.get_shard(), replaced_id));
-    if (is_repair(intent.cause()) && has_returned) return false;
+    const proto::GrantRecord& replaced = get_record(editor.get_shard(), replaced_id);
+    if (is_repair(intent.cause()) && editor.get_observations().is_usable(replaced)) return false;
+    if (is_undersized(intent.cause()) && meets_target(editor, replaced)) return false;
     erase_grant(replicas, replaced_id);
   }
   return replicas.size() < editor.get_state().get_target().copies() && !has_rack(replicas, intent.server());
@@ -152,9 +158,7 @@ proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::Gr
   const Observations& observations = editor.get_observations();
   const auto& rejections = observations.get_member(replica).rejections;
   if (const auto rejection = rejections.find(get_grant_id(replica)); rejection != rejections.end()) {
-    const GrantAmounts required = get_amounts(editor.get_state().make_required_grant(editor.get_index()));
-    const bool is_too_small = !covers_amounts(get_amounts(replica.grant()), required);
-    if (is_too_small && rejection->second.failure_count >= kRejectionsUntilMove) {
+    if (!meets_target(editor, replica) && rejection->second.failure_count >= kRejectionsUntilMove) {
       return covers_amounts(get_amounts(replica.grant()), editor.get_repair_amounts(replica))
                  ? proto::MOVE_CAUSE_RESIZE
                  : proto::MOVE_CAUSE_REDUCED_REPAIR;
@@ -192,12 +196,15 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   Demand& demand = editor.add_demand(vacancies, retained, standbys);
 
   const Vacancy& first = vacancies.front();
-  // A server that rejected a resize bids too, so that a shortfall names the resource that it lacks.
-  if (first.replaced_grant_id == GrantId{} || first.cause == proto::MOVE_CAUSE_RESIZE) return;
+  if (first.replaced_grant_id == GrantId{}) return;
   const proto::GrantRecord& replaced = get_record(shard, first.replaced_grant_id);
-  if (first.cause != proto::MOVE_CAUSE_REDUCED_REPAIR) {
-    demand.shard.leaving_server = observations.get_member(replaced).peer.server;
+  const proto::ServerRef& server = observations.get_member(replaced).peer.server;
+  if (is_undersized(first.cause)) {
+    demand.shard.undersized_replica = {server, replaced.grant()};
+  } else {
+    demand.shard.leaving_server = server;
   }
+  if (first.cause == proto::MOVE_CAUSE_RESIZE) return;
   if (first.cause == proto::MOVE_CAUSE_REBALANCE) {
     demand.destination = observations.move_requests.at(first.replaced_grant_id).destination;
   }

@@ -21,6 +21,9 @@ inline bool is_moving(const proto::ShardRecord& shard) { return !shard.config().
 inline bool is_repair(proto::MoveCause cause) {
   return cause == proto::MOVE_CAUSE_SILENT || cause == proto::MOVE_CAUSE_LOST;
 }
+inline bool is_undersized(proto::MoveCause cause) {
+  return cause == proto::MOVE_CAUSE_RESIZE || cause == proto::MOVE_CAUSE_REDUCED_REPAIR;
+}
 
 template <typename Predicate>
 RecordList filter_records(const RecordList& records, Predicate predicate) {

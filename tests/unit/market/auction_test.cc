@@ -7,8 +7,10 @@
 namespace fedpool::market {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Pair;
 using testing::SizeIs;
 
 constexpr Generation kGeneration{kGiB, 1000, 1ms};
@@ -118,32 +120,80 @@ TEST_F(AuctionTest, RepairMakesRoomWhenOnlyAForbiddenRackHasSpace) {
   EXPECT_GT(report.evicted_count, 0);
 }
 
-TEST_F(AuctionTest, EvictsAReplicaWithACopyInEveryRackOnlyIfItFitsInItsOwnRack) {
-  BidList bids;
-  const auto add_bid = [&](const std::string& rack) {
+// Each server sells 973 MiB, and 980 IOPS to repairs.
+class EvictionTest : public AuctionTest {
+ protected:
+  // Adds a server in a rack of its own, with immovable grants.
+  void add_server(uint64_t granted_mib, uint64_t granted_iops) {
+    const std::string rack = fmt::format("rack-{}", bids.size());
     *bids.emplace_back().mutable_bid() = fleet.get_ledger(fleet.add_server(kGeneration, rack)).get_bid();
-  };
-  for (const char* rack : {"rack-0", "rack-1", "rack-2"}) add_bid(rack);
-  for (const uint32_t copies : {3, 2}) {
-    proto::Grant& grant = *bids[0].add_movable_grants() = make_demand(kMiB, 450, copies).grant;
-    grant.set_grant_id(copies);
-    add_grant(*bids[0].mutable_bid(), grant);
+    add_grant(*bids.back().mutable_bid(), make_demand(granted_mib * kMiB, granted_iops, 1).grant);
   }
-  ShardDemand demand = make_demand(600 * kMiB, 400, 3);
-  demand.replica_count = 1;
-  demand.replicas = {bids[1].bid().server(), bids[2].bid().server()};
-  const auto list_evicted_grant_ids = [&] {
-    const PlacementRequest request{.purpose = Purpose::kRepair, .shards = {demand}, .miss_count = 1};
-    std::vector<uint64_t> grant_ids;
-    for (const Assignment& eviction : make_plan(request, bids, fleet.get_simulation().get_random()).evictions)
-      grant_ids.push_back(eviction.grant.grant_id());
-    return grant_ids;
-  };
-  EXPECT_THAT(list_evicted_grant_ids(), testing::ElementsAre(2));
-  // This server has capacity for an evicted replica, but not for the repair.
-  add_bid("rack-0");
-  add_grant(*bids.back().mutable_bid(), make_demand(600 * kMiB, 1, 1).grant);
-  EXPECT_THAT(list_evicted_grant_ids(), testing::ElementsAre(3));
+
+  // Adds a grant to the latest server.
+  proto::MovableGrant& add_victim(uint64_t grant_id, uint64_t capacity_mib, uint64_t iops) {
+    proto::MovableGrant& victim = *bids.back().add_movable_grants();
+    *victim.mutable_grant() = make_demand(capacity_mib * kMiB, iops, 1).grant;
+    victim.mutable_grant()->set_grant_id(grant_id);
+    add_grant(*bids.back().mutable_bid(), victim.grant());
+    return victim;
+  }
+
+  Placement plan_repair() { return make_plan(request, bids, fleet.get_simulation().get_random()).placement; }
+
+  std::map<uint64_t, Eviction::State> plan_eviction_states() {
+    request.evictions = plan_repair().evictions;
+    std::map<uint64_t, Eviction::State> states;
+    for (const Eviction& eviction : request.evictions) states[to_number(eviction.grant_id)] = eviction.state;
+    return states;
+  }
+
+  BidList bids;
+  PlacementRequest request{.purpose = Purpose::kRepair, .shards = {make_demand(100 * kMiB, 300, 1)}, .miss_count = 1};
+};
+
+TEST_F(EvictionTest, ChainCollectsTheSpareIopsOfSeveralServers) {
+  add_server(0, 660);
+  add_victim(1, 100, 200);
+  add_server(0, 760);
+  proto::MovableGrant& last_victim = add_victim(2, 100, 100);
+  add_server(0, 860);
+  EXPECT_THAT(plan_eviction_states(),
+              ElementsAre(Pair(1, Eviction::State::kBlocked), Pair(2, Eviction::State::kReady)));
+
+  last_victim.set_is_leaving(true);
+  EXPECT_THAT(plan_eviction_states(),
+              ElementsAre(Pair(1, Eviction::State::kBlocked), Pair(2, Eviction::State::kMoving)));
+}
+
+TEST_F(EvictionTest, VictimAvoidsTheRacksOfItsOtherReplicas) {
+  add_server(0, 660);
+  proto::MovableGrant& victim = add_victim(1, 100, 200);
+  add_server(0, 760);
+  EXPECT_THAT(plan_eviction_states(), SizeIs(1));
+  victim.add_peer_racks("rack-1");
+  EXPECT_THAT(plan_eviction_states(), IsEmpty());
+}
+
+TEST_F(EvictionTest, LargeReplicaDisplacesSeveralGrants) {
+  add_server(0, 660);
+  add_victim(1, 10, 100);
+  add_victim(2, 10, 100);
+  add_server(0, 760);
+  EXPECT_THAT(plan_eviction_states(), ElementsAre(Pair(1, Eviction::State::kReady), Pair(2, Eviction::State::kReady)));
+}
+
+TEST_F(EvictionTest, UndersizedReplicaNeedsOnlyTheDifferenceOnItsServer) {
+  add_server(0, 670);
+  request.shards[0].undersized_replica = {bids[0].bid().server(), add_victim(1, 100, 270).grant()};
+  const proto::MovableGrant& victim = add_victim(2, 10, 40);
+  add_server(0, 930);
+  request.purpose = Purpose::kDrain;
+  EXPECT_THAT(plan_eviction_states(), ElementsAre(Pair(2, Eviction::State::kReady)));
+
+  remove_grant(*bids[0].mutable_bid(), victim.grant());
+  EXPECT_THAT(plan_repair().resizable_replicas, SizeIs(1));
+  EXPECT_THAT(plan_repair().assignments, IsEmpty());
 }
 
 TEST(Packing, MixedFleetsSellTheirTargetsAndAbsorbARackFailure) {

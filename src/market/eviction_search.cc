@@ -1,0 +1,266 @@
+#include "market/eviction_search.h"
+
+#include <algorithm>
+#include <deque>
+#include <span>
+
+#include "base/test_hooks.h"
+#include "market/bid.h"
+
+namespace fedpool::market {
+namespace {
+
+constexpr size_t kMaxSearchCount = 8;
+constexpr size_t kMaxChainLength = 6;
+constexpr size_t kMaxVictimsPerServer = 4;
+// Comparisons of two grants in one plan. They take a few milliseconds, during which the server does no I/O.
+constexpr size_t kMaxComparisonCount = 2'000'000;
+
+struct Resources {
+  double bytes = 0;
+  double iops = 0;
+
+  Resources operator+(const Resources& other) const { return {bytes + other.bytes, iops + other.iops}; }
+  Resources operator-(const Resources& other) const { return {bytes - other.bytes, iops - other.iops}; }
+  Resources operator*(double factor) const { return {bytes * factor, iops * factor}; }
+  [[nodiscard]] bool is_within(const Resources& limit) const { return bytes <= limit.bytes && iops <= limit.iops; }
+};
+
+Resources get_resources(const proto::Grant& grant) {
+  return {static_cast<double>(grant.capacity_bytes()), grant.iops()};
+}
+
+struct Server;
+
+struct Victim {
+  Resources resources;
+  const proto::MovableGrant* listing = nullptr;
+  Server* server = nullptr;
+};
+
+struct Server {
+  const proto::Bid* bid = nullptr;
+  Resources spare;  // What a repair can get, both now and after the planned evictions.
+  std::vector<Victim> victims;
+  std::vector<Victim> unvisited_victims;
+
+  [[nodiscard]] bool may_receive(const Victim& victim) const {
+    return victim.server != this && std::ranges::count(victim.listing->peer_racks(), bid->server().rack()) == 0;
+  }
+  void take_resources(const Resources& taken) {
+    spare = spare - Resources{std::max(0.0, taken.bytes), std::max(0.0, taken.iops)};
+  }
+};
+
+// A server on which the replica would fit if `required` were spare there.
+struct Target {
+  Server* server = nullptr;
+  Resources required;
+  const proto::Grant* held_grant = nullptr;
+};
+
+struct ChainLink {
+  Victim victim;
+  Resources arriving;                   // What replaces the victim on its server.
+  const ChainLink* previous = nullptr;  // nullptr if that is the replica.
+
+  [[nodiscard]] bool has_server(const Server& server) const {
+    return victim.server == &server || (previous != nullptr && previous->has_server(server));
+  }
+};
+
+class EvictionSearch {
+ public:
+  EvictionSearch(const PlacementRequest& request, const std::vector<ListedBid>& bids, Random& random)
+      : priority_(get_priority(request.purpose)), random_(random) {
+    for (const Eviction& eviction : request.evictions) earlier_victim_ids_.insert(to_number(eviction.grant_id));
+    for (const ListedBid& listed_bid : bids) {
+      const proto::Bid& bid = *listed_bid.bid;
+      if (bid.is_closed() || bid.is_slow() || bid.free_grant_count() <= 0) continue;
+      const double spare_bytes = static_cast<double>(bid.sellable_bytes()) - static_cast<double>(bid.granted_bytes());
+      Server& server = servers_.emplace_back(&bid, Resources{spare_bytes, get_repair_iops(bid)});
+      for (const proto::MovableGrant& listing : *listed_bid.movable_grants) {
+        const Victim victim{get_resources(listing.grant()), &listing, &server};
+        // Another manager may be waiting for the resources of any other leaving grant.
+        if (validate_grant(listing.grant()).ok() && (!listing.is_leaving() || is_earlier_victim(victim))) {
+          server.victims.push_back(victim);
+        }
+      }
+    }
+  }
+
+  void make_room(const ShardDemand& shard) {
+    if (comparison_count_ >= kMaxComparisonCount) return;
+    const std::vector<Target> targets = list_targets(shard);
+    if (search_chain(shard, targets)) return;
+    for (size_t victim_limit = 2; victim_limit <= kMaxVictimsPerServer; victim_limit *= 2) {
+      for (const Target& target : targets) {
+        if (evict_several(shard, target, victim_limit)) return;
+      }
+    }
+  }
+
+  std::vector<Eviction> take_evictions() && { return std::move(evictions_); }
+
+ private:
+  [[nodiscard]] bool is_earlier_victim(const Victim& victim) const {
+    return earlier_victim_ids_.contains(victim.listing->grant().grant_id());
+  }
+
+  std::vector<Target> list_targets(const ShardDemand& shard) {
+    std::vector<Target> targets;
+    for (Server& server : servers_) {
+      const proto::ServerRef& ref = server.bid->server();
+      if (std::ranges::count(shard.replicas, ref.rack(), &proto::ServerRef::rack) > 0) continue;
+      if (shard.leaving_server && shard.leaving_server->server_id() == ref.server_id()) continue;
+      Target& target = targets.emplace_back(&server, get_resources(shard.grant));
+      if (shard.undersized_replica && shard.undersized_replica->server.server_id() == ref.server_id()) {
+        target.held_grant = &shard.undersized_replica->grant;
+        target.required = target.required - get_resources(*target.held_grant);
+        erase_victim(server, target.held_grant->grant_id());
+      }
+    }
+    return targets;
+  }
+
+  // Spare resources suffice for a repair, but growth has a lower IOPS limit and must keep the latency targets.
+  [[nodiscard]] bool would_admit(const ShardDemand& shard, const Target& target,
+                                 std::span<const Victim> victims) const {
+    Resources spare = target.server->spare;
+    for (const Victim& victim : victims) spare = spare + victim.resources;
+    if (!target.required.is_within(spare)) return false;
+    if (priority_ == proto::GRANT_PRIORITY_REPAIR) return true;
+    proto::Bid bid = *target.server->bid;
+    if (target.held_grant != nullptr) remove_grant(bid, *target.held_grant);
+    for (const Victim& victim : victims) remove_grant(bid, victim.listing->grant());
+    return check_admission(bid, shard.grant, priority_) == Rejection::kNone;
+  }
+
+  // The victim's manager runs an auction of its own, and may choose another server.
+  Server* find_destination(const Victim& victim) {
+    comparison_count_ += servers_.size();
+    const auto server = std::ranges::find_if(servers_, [&](const Server& other) {
+      return victim.resources.is_within(other.spare) && other.may_receive(victim);
+    });
+    return server == servers_.end() ? nullptr : &*server;
+  }
+
+  // Plans one of the shortest chains, if there is any. It continues an earlier chain if it can.
+  bool search_chain(const ShardDemand& shard, const std::vector<Target>& targets) {
+    for (Server& server : servers_) server.unvisited_victims = server.victims;
+    std::deque<std::vector<ChainLink>> levels(1);
+    for (const Target& target : targets) {
+      std::erase_if(target.server->unvisited_victims, [&](const Victim& victim) {
+        if (!would_admit(shard, target, {&victim, 1})) return false;
+        levels.back().push_back({victim, target.required});
+        return true;
+      });
+    }
+    while (!levels.back().empty()) {
+      std::vector<ChainLink>& links = levels.back();
+      // Concurrent managers see the same bids, and should choose different victims.
+      std::ranges::shuffle(links, random_);
+      std::ranges::partition(links, [&](const ChainLink& link) { return is_earlier_victim(link.victim); });
+      if (std::ranges::any_of(links, [&](const ChainLink& link) { return try_end_chain(link); })) return true;
+      if (levels.size() == kMaxChainLength) break;
+      std::vector<ChainLink>& next_links = levels.emplace_back();
+      // Each level gets a share of the comparisons.
+      const size_t comparison_limit = comparison_count_ + kMaxComparisonCount / kMaxChainLength;
+      for (const ChainLink& link : links) {
+        if (comparison_count_ < comparison_limit) extend_chain(link, next_links);
+      }
+    }
+    return false;
+  }
+
+  void extend_chain(const ChainLink& link, std::vector<ChainLink>& next_links) {
+    for (Server& server : servers_) {
+      comparison_count_ += server.unvisited_victims.size() + 1;
+      if (server.unvisited_victims.empty() || !server.may_receive(link.victim) || link.has_server(server)) continue;
+      const Resources missing = link.victim.resources - server.spare;
+      std::erase_if(server.unvisited_victims, [&](const Victim& victim) {
+        if (!missing.is_within(victim.resources)) return false;
+        next_links.push_back({victim, link.victim.resources, &link});
+        return true;
+      });
+    }
+  }
+
+  bool try_end_chain(const ChainLink& last) {
+    if (!last.victim.listing->is_leaving()) {
+      Server* destination = find_destination(last.victim);
+      if (destination == nullptr || last.has_server(*destination)) return false;
+      destination->take_resources(last.victim.resources);
+    }
+    if (last.previous != nullptr) FEDPOOL_COVER("market.eviction_chain");
+    for (const ChainLink* link = &last; link != nullptr; link = link->previous) {
+      link->victim.server->take_resources(link->arriving - link->victim.resources);
+      add_eviction(link->victim, link == &last);
+    }
+    return true;
+  }
+
+  // For a replica that is larger than any one victim.
+  bool evict_several(const ShardDemand& shard, const Target& target, size_t victim_limit) {
+    std::vector<Victim> victims;
+    std::vector<std::pair<Server*, Resources>> reservations;
+    Resources missing = target.required - target.server->spare;
+    std::ranges::partition(target.server->victims, [&](const Victim& victim) { return is_earlier_victim(victim); });
+    for (const Victim& victim : target.server->victims) {
+      if (victims.size() == victim_limit || would_admit(shard, target, victims)) break;
+      // Each victim must free its part of what is still missing.
+      if (!missing.is_within(victim.resources * static_cast<double>(victim_limit - victims.size()))) continue;
+      if (!victim.listing->is_leaving()) {
+        Server* destination = find_destination(victim);
+        if (destination == nullptr) continue;
+        destination->take_resources(victim.resources);
+        reservations.emplace_back(destination, victim.resources);
+      }
+      missing = missing - victim.resources;
+      victims.push_back(victim);
+    }
+    if (!would_admit(shard, target, victims)) {
+      for (const auto& [destination, resources] : reservations) destination->spare = destination->spare + resources;
+      return false;
+    }
+    target.server->take_resources(missing + target.server->spare);
+    for (const Victim& victim : victims) add_eviction(victim, true);
+    return true;
+  }
+
+  void add_eviction(const Victim& victim, bool has_destination) {
+    const uint64_t grant_id = victim.listing->grant().grant_id();
+    const Eviction::State state = victim.listing->is_leaving() ? Eviction::State::kMoving
+                                  : has_destination            ? Eviction::State::kReady
+                                                               : Eviction::State::kBlocked;
+    evictions_.push_back({victim.server->bid->server(), GrantId{grant_id}, state});
+    erase_victim(*victim.server, grant_id);
+  }
+
+  static void erase_victim(Server& server, uint64_t grant_id) {
+    std::erase_if(server.victims, [&](const Victim& other) { return other.listing->grant().grant_id() == grant_id; });
+  }
+
+  proto::GrantPriority priority_;
+  Random& random_;
+  std::set<uint64_t> earlier_victim_ids_;
+  std::deque<Server> servers_;
+  size_t comparison_count_ = 0;
+  std::vector<Eviction> evictions_;
+};
+
+}  // namespace
+
+std::vector<Eviction> plan_evictions(const PlacementRequest& request, std::vector<const ShardDemand*> shards,
+                                     const std::vector<ListedBid>& bids, Random& random) {
+  EvictionSearch search(request, bids, random);
+  // Shards for which there is no room must not block the others.
+  if (request.evictions.empty()) std::ranges::shuffle(shards, random);
+  shards.resize(std::min(shards.size(), kMaxSearchCount));
+  for (const ShardDemand* shard : shards) {
+    search.make_room(*shard);
+  }
+  return std::move(search).take_evictions();
+}
+
+}  // namespace fedpool::market

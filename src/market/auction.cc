@@ -7,6 +7,7 @@
 #include <map>
 
 #include "market/bid.h"
+#include "market/eviction_search.h"
 #include "market/planner.h"
 #include "runtime/parallel.h"
 
@@ -95,15 +96,26 @@ std::set<std::string> choose_preferred_racks(const PlacementRequest& request, st
   return preferred_racks;
 }
 
+proto::BidRequest make_bid_request(const PlacementRequest& request) {
+  proto::BidRequest bid_request;
+  bid_request.set_should_list_grants(request.miss_count > 0 &&
+                                     (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain ||
+                                      request.purpose == Purpose::kResize));
+  for (const Eviction& eviction : request.evictions) bid_request.add_listed_grant_ids(to_number(eviction.grant_id));
+  return bid_request;
+}
+
 // Accumulates the bids of one auction. Asks each server once.
 class BidCollector {
  public:
-  BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, std::set<ServerId> excluded_servers,
-               proto::BidRequest request)
+  BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, const PlacementRequest& request)
       : scheduler_(scheduler),
         endpoint_(endpoint),
-        request_(std::move(request)),
-        known_servers_(std::move(excluded_servers)) {}
+        request_(make_bid_request(request)),
+        known_servers_(request.excluded_servers),
+        suspected_racks_(request.suspected_racks) {
+    for (const Eviction& eviction : request.evictions) add_candidate(eviction.server);
+  }
 
   void add_candidate(const proto::ServerRef& server) {
     if (known_servers_.insert(ServerId{server.server_id()}).second) candidates_.push_back(server);
@@ -122,13 +134,19 @@ class BidCollector {
   // Asks the new candidates, and returns shortly after half of them have answered. Later bids are still added.
   Task<> collect_bids() {
     const TimePoint start_time = scheduler_.get_time();
-    const size_t max_pending_count = pending_count_ + candidates_.size() / 2;
+    size_t asked_count = 0;
+    const size_t earlier_count = expected_count_;
     for (proto::ServerRef& server : std::exchange(candidates_, {})) {
-      if (pending_count_ >= kMaxPendingBidCount) co_await call_finished_.wait_for(kMaxBidSpacing);
-      calls_.spawn(request_bid(std::move(server)));
+      if (expected_count_ >= kMaxPendingBidCount) co_await call_finished_.wait_for(kMaxBidSpacing);
+      const bool is_expected = !suspected_racks_.contains(server.rack());
+      asked_count += is_expected ? 1 : 0;
+      calls_.spawn(request_bid(std::move(server), is_expected));
     }
-    while (pending_count_ > max_pending_count) co_await call_finished_.wait();
-    co_await wait_for_bids(start_time + 3 * (scheduler_.get_time() - start_time) + kMinLateBidWait);
+    while (expected_count_ > earlier_count + asked_count / 2) co_await call_finished_.wait();
+    const TimePoint deadline = start_time + 3 * (scheduler_.get_time() - start_time) + kMinLateBidWait;
+    while (expected_count_ > 0 && co_await call_finished_.wait_until(deadline)) {
+    }
+    co_await wait_for_bids(start_time + kMinLateBidWait);
   }
 
   Task<> wait_for_bids(TimePoint deadline) {
@@ -137,13 +155,15 @@ class BidCollector {
   }
 
  private:
-  Task<> request_bid(proto::ServerRef server) {
+  Task<> request_bid(proto::ServerRef server, bool is_expected) {
     ++pending_count_;
+    if (is_expected) ++expected_count_;
     auto response = co_await endpoint_.call(server.address(), request_, kBidTimeout);
     if (response.ok() && response->bid().server().server_id() == server.server_id() && is_valid_bid(response->bid())) {
       bids_.push_back(*std::move(response));
     }
     --pending_count_;
+    if (is_expected) --expected_count_;
     call_finished_.notify_all();
   }
 
@@ -151,9 +171,11 @@ class BidCollector {
   rpc::Endpoint& endpoint_;
   proto::BidRequest request_;
   std::set<ServerId> known_servers_;
+  std::set<std::string> suspected_racks_;
   std::vector<proto::ServerRef> candidates_;
   BidList bids_;
   size_t pending_count_ = 0;
+  size_t expected_count_ = 0;  // The pending calls outside the suspected racks.
   Condition call_finished_{scheduler_};
   TaskScope calls_;
 };
@@ -184,7 +206,6 @@ void add_first_candidates(BidCollector& collector, membership::Membership& membe
                           size_t sample_size, Random& random) {
   const std::set<std::string> preferred_racks =
       choose_preferred_racks(request, membership.get_rack_summaries(), random);
-  for (const Eviction& eviction : request.evictions) collector.add_candidate(eviction.server);
   if (request.destination) {
     collector.add_candidate(*request.destination);
   } else if (request.purpose == Purpose::kRebalance) {
@@ -199,23 +220,15 @@ void add_first_candidates(BidCollector& collector, membership::Membership& membe
   }
 }
 
-proto::BidRequest make_bid_request(const PlacementRequest& request) {
-  proto::BidRequest bid_request;
-  bid_request.set_should_list_grants(request.miss_count > 0 &&
-                                     (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain ||
-                                      request.purpose == Purpose::kResize));
-  for (const Eviction& eviction : request.evictions) bid_request.add_listed_grant_ids(to_number(eviction.grant_id));
-  return bid_request;
-}
-
 // Ignores failures: the next auction repeats the requests.
 Task<> request_evictions(Scheduler& scheduler, rpc::Endpoint& endpoint, std::vector<Eviction> evictions,
-                         Purpose purpose) {
+                         const PlacementRequest& request) {
   std::erase_if(evictions, [](const Eviction& eviction) { return eviction.state == Eviction::State::kBlocked; });
   co_await run_per_server(scheduler, evictions,
                           [&](const proto::ServerRef& server, const std::vector<size_t>& indices) -> Task<> {
                             proto::EvictionRequest eviction;
-                            eviction.set_priority(get_priority(purpose));
+                            eviction.set_priority(get_priority(request.purpose));
+                            eviction.set_may_borrow_capacity(request.may_borrow_capacity);
                             for (const size_t index : indices)
                               eviction.add_grant_ids(to_number(evictions[index].grant_id));
                             (co_await endpoint.call(server.address(), eviction, kBidTimeout)).IgnoreError();
@@ -247,9 +260,10 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
   Random& random = runtime_.get_random();
   request.is_large_fleet = membership_.is_large_fleet();
   request.rack_limit = choose_rack_limit(request);
-  BidCollector collector(runtime_, endpoint_, request.excluded_servers, make_bid_request(request));
+  BidCollector collector(runtime_, endpoint_, request);
   size_t grant_count = 0;
-  for (const ShardDemand& shard : request.shards) {
+  for (ShardDemand& shard : request.shards) {
+    shard.grant.set_may_borrow_capacity(request.may_borrow_capacity);
     grant_count += shard.replica_count + shard.standby_count;
     if (request.purpose == Purpose::kRebalance && shard.leaving_server) collector.add_candidate(*shard.leaving_server);
   }
@@ -278,8 +292,26 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     if (collector.get_bids().size() > bid_count) plan = make_plan(request, collector.get_bids(), random);
   }
 
-  co_await request_evictions(runtime_, endpoint_, plan.placement.evictions, request.purpose);
+  co_await request_evictions(runtime_, endpoint_, plan.placement.evictions, request);
   co_return std::move(plan.placement);
+}
+
+Task<std::vector<Eviction>> Auction::reclaim_capacity(proto::ServerRef server, std::vector<Eviction> evictions) {
+  const PlacementRequest request{.purpose = Purpose::kDrain,
+                                 .shards = {{}},
+                                 .miss_count = 1,
+                                 .destination = server,
+                                 .evictions = std::move(evictions)};
+  BidCollector collector(runtime_, endpoint_, request);
+  collector.add_candidate(server);
+  collector.add_sample(membership_,
+                       {.count = kMaxFirstSampleSize, .weighting = CandidateQuery::Weighting::kSpareResources});
+  co_await collector.collect_bids();
+  std::vector<ListedBid> bids;
+  for (const auto& response : collector.get_bids()) bids.push_back({&response.bid(), &response.movable_grants()});
+  evictions = plan_evictions(request, {request.shards.data()}, bids, runtime_.get_random());
+  co_await request_evictions(runtime_, endpoint_, evictions, request);
+  co_return evictions;
 }
 
 Task<std::vector<Result<Incarnation>>> Auction::award_grants(proto::ManagerStamp stamp, Purpose purpose,

@@ -22,6 +22,9 @@ class Auction {
   // is reported only after the sample was widened. Repeat a short kRepair or kDrain about once a second.
   Task<Placement> plan_placement(PlacementRequest request);
 
+  // Requests evictions that return the capacity that `server` has lent. Repeat it with the result until they have.
+  Task<std::vector<Eviction>> reclaim_capacity(proto::ServerRef server, std::vector<Eviction> evictions);
+
   // Adds or resizes grants of one pool, with one request per server. Returns for each assignment the incarnation that
   // holds it, or: kResourceExhausted (rejected; a resized grant keeps its old amounts), kNotFound (another identity has
   // the address), kAborted (stale stamp; retry if still the manager), or another code (outcome unknown).

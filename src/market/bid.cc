@@ -15,9 +15,11 @@ constexpr int kMaxCoveredRacks = 16;
 // Absorbs the rounding errors of sums of IOPS.
 constexpr double kIopsTolerance = 1e-6;
 
-// The part of the IOPS reserve that repairs may take , at a surcharge.
+// The part of the IOPS reserve that repairs may take, at a surcharge.
 constexpr double kRepairReserveFraction = 0.6;
 constexpr double kReservePrice = 2;
+// Borrowed capacity costs a further move.
+constexpr double kBorrowingPrice = 100;
 
 // The network, the gateway and NBD.
 constexpr Duration kPathLatency = 500us;
@@ -145,7 +147,7 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
   const double unused_speed =
       std::log1p(static_cast<double>(grant.p99_us()) / static_cast<double>(bid.device_latency_us() + 1000) / 100);
   return scarcity + kStrandingPrice * stranding + kCongestionPrice * congestion + kUnusedSpeedPrice * unused_speed +
-         (iops > 1 ? kReservePrice : 0);
+         (iops > 1 ? kReservePrice : 0) + (capacity > 1 ? kBorrowingPrice : 0);
 }
 
 }  // namespace
@@ -199,6 +201,10 @@ double get_iops_limit(const proto::Bid& bid) {
   return std::floor(std::lerp(bid.sellable_iops(), bid.device_iops(), kRepairReserveFraction));
 }
 
+uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity) {
+  return bid.sellable_bytes() + (may_borrow_capacity ? bid.lendable_bytes() : 0);
+}
+
 double get_repair_iops(const proto::Bid& bid) { return std::max(0.0, get_iops_limit(bid) - bid.granted_iops()); }
 
 Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority) {
@@ -206,7 +212,8 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
   if (bid.is_closed() || (bid.is_slow() && !is_repair)) return Rejection::kClosed;
   if (bid.free_grant_count() <= 0) return Rejection::kGrantCount;
   if (grant.is_standby()) return Rejection::kNone;
-  if (bid.granted_bytes() + grant.capacity_bytes() > bid.sellable_bytes()) return Rejection::kCapacity;
+  if (bid.granted_bytes() + grant.capacity_bytes() > get_capacity_limit(bid, is_repair && grant.may_borrow_capacity()))
+    return Rejection::kCapacity;
 
   if (grant.iops() >
       (is_repair ? get_repair_iops(bid) : std::max(0.0, bid.sellable_iops() - bid.granted_iops())) + kIopsTolerance) {

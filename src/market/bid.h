@@ -23,6 +23,8 @@ void remove_grant(proto::Bid& bid, const proto::Grant& grant);
 
 // Returns the limit of the granted IOPS: the sellable ones, and a part of the reserve that only repairs may take.
 double get_iops_limit(const proto::Bid& bid);
+// Returns the limit of the granted capacity.
+uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity);
 // Returns the IOPS that a repair can still get.
 double get_repair_iops(const proto::Bid& bid);
 Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority);

@@ -66,10 +66,14 @@ struct PlacementRequest {
   std::vector<proto::ServerRef> members;
   // Servers that the manager knows to be silent or removed.
   std::set<ServerId> excluded_servers;
+  // The racks of its silent servers. Gossip may still list a whole rack that is silent, so their bids are not awaited.
+  std::set<std::string> suspected_racks;
   // Consecutive earlier attempts that ended in a shortfall or a rejected award. Widens the sample, and escalates.
   uint32_t miss_count = 0;
   // If set, the only candidate.
   std::optional<proto::ServerRef> destination;
+  // Sets Grant::may_borrow_capacity of the new replicas, and of the replacements of evicted grants.
+  bool may_borrow_capacity = false;
   // Placement::evictions of the previous attempt.
   std::vector<Eviction> evictions;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <span>
 
 #include "base/test_hooks.h"
@@ -45,7 +46,7 @@ struct Server {
   std::vector<Victim> unvisited_victims;
 
   [[nodiscard]] bool may_receive(const Victim& victim) const {
-    return victim.server != this && std::ranges::count(victim.listing->peer_racks(), bid->server().rack()) == 0;
+    return std::ranges::count(victim.listing->peer_racks(), bid->server().rack()) == 0;
   }
   void take_resources(const Resources& taken) {
     spare = spare - Resources{std::max(0.0, taken.bytes), std::max(0.0, taken.iops)};
@@ -72,19 +73,16 @@ struct ChainLink {
 class EvictionSearch {
  public:
   EvictionSearch(const PlacementRequest& request, const std::vector<ListedBid>& bids, Random& random)
-      : priority_(get_priority(request.purpose)), random_(random) {
-    for (const Eviction& eviction : request.evictions) earlier_victim_ids_.insert(to_number(eviction.grant_id));
+      : request_(request), priority_(get_priority(request.purpose)), random_(random) {
+    for (const Eviction& eviction : request.evictions) earlier_states_[to_number(eviction.grant_id)] = eviction.state;
     for (const ListedBid& listed_bid : bids) {
       const proto::Bid& bid = *listed_bid.bid;
       if (bid.is_closed() || bid.is_slow() || bid.free_grant_count() <= 0) continue;
-      const double spare_bytes = static_cast<double>(bid.sellable_bytes()) - static_cast<double>(bid.granted_bytes());
+      const uint64_t limit_bytes = get_capacity_limit(bid, request.may_borrow_capacity);
+      const double spare_bytes = static_cast<double>(limit_bytes) - static_cast<double>(bid.granted_bytes());
       Server& server = servers_.emplace_back(&bid, Resources{spare_bytes, get_repair_iops(bid)});
       for (const proto::MovableGrant& listing : *listed_bid.movable_grants) {
-        const Victim victim{get_resources(listing.grant()), &listing, &server};
-        // Another manager may be waiting for the resources of any other leaving grant.
-        if (validate_grant(listing.grant()).ok() && (!listing.is_leaving() || is_earlier_victim(victim))) {
-          server.victims.push_back(victim);
-        }
+        if (is_evictable(listing)) server.victims.push_back({get_resources(listing.grant()), &listing, &server});
       }
     }
   }
@@ -104,7 +102,16 @@ class EvictionSearch {
 
  private:
   [[nodiscard]] bool is_earlier_victim(const Victim& victim) const {
-    return earlier_victim_ids_.contains(victim.listing->grant().grant_id());
+    return earlier_states_.contains(victim.listing->grant().grant_id());
+  }
+
+  [[nodiscard]] bool is_evictable(const proto::MovableGrant& listing) const {
+    if (!validate_grant(listing.grant()).ok()) return false;
+    const auto earlier = earlier_states_.find(listing.grant().grant_id());
+    // Another manager may be waiting for the resources of a leaving grant.
+    if (earlier == earlier_states_.end()) return !listing.is_leaving();
+    // A grant that was asked to leave, and has not started to, probably cannot.
+    return listing.is_leaving() || earlier->second == Eviction::State::kBlocked;
   }
 
   std::vector<Target> list_targets(const ShardDemand& shard) {
@@ -113,6 +120,7 @@ class EvictionSearch {
       const proto::ServerRef& ref = server.bid->server();
       if (std::ranges::count(shard.replicas, ref.rack(), &proto::ServerRef::rack) > 0) continue;
       if (shard.leaving_server && shard.leaving_server->server_id() == ref.server_id()) continue;
+      if (request_.destination && request_.destination->server_id() != ref.server_id()) continue;
       Target& target = targets.emplace_back(&server, get_resources(shard.grant));
       if (shard.undersized_replica && shard.undersized_replica->server.server_id() == ref.server_id()) {
         target.held_grant = &shard.undersized_replica->grant;
@@ -137,10 +145,11 @@ class EvictionSearch {
   }
 
   // The victim's manager runs an auction of its own, and may choose another server.
-  Server* find_destination(const Victim& victim) {
+  Server* find_destination(const ChainLink& link) {
+    const Victim& victim = link.victim;
     comparison_count_ += servers_.size();
     const auto server = std::ranges::find_if(servers_, [&](const Server& other) {
-      return victim.resources.is_within(other.spare) && other.may_receive(victim);
+      return victim.resources.is_within(other.spare) && other.may_receive(victim) && !link.has_server(other);
     });
     return server == servers_.end() ? nullptr : &*server;
   }
@@ -188,8 +197,8 @@ class EvictionSearch {
 
   bool try_end_chain(const ChainLink& last) {
     if (!last.victim.listing->is_leaving()) {
-      Server* destination = find_destination(last.victim);
-      if (destination == nullptr || last.has_server(*destination)) return false;
+      Server* destination = find_destination(last);
+      if (destination == nullptr) return false;
       destination->take_resources(last.victim.resources);
     }
     if (last.previous != nullptr) FEDPOOL_COVER("market.eviction_chain");
@@ -211,7 +220,7 @@ class EvictionSearch {
       // Each victim must free its part of what is still missing.
       if (!missing.is_within(victim.resources * static_cast<double>(victim_limit - victims.size()))) continue;
       if (!victim.listing->is_leaving()) {
-        Server* destination = find_destination(victim);
+        Server* destination = find_destination({victim});
         if (destination == nullptr) continue;
         destination->take_resources(victim.resources);
         reservations.emplace_back(destination, victim.resources);
@@ -241,9 +250,10 @@ class EvictionSearch {
     std::erase_if(server.victims, [&](const Victim& other) { return other.listing->grant().grant_id() == grant_id; });
   }
 
+  const PlacementRequest& request_;
   proto::GrantPriority priority_;
   Random& random_;
-  std::set<uint64_t> earlier_victim_ids_;
+  std::map<uint64_t, Eviction::State> earlier_states_;
   std::deque<Server> servers_;
   size_t comparison_count_ = 0;
   std::vector<Eviction> evictions_;

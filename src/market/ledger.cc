@@ -18,6 +18,8 @@ constexpr std::string_view kDrainingKey = "market/draining";
 // Held back for standby writes, failover reads, repair and metadata.
 constexpr double kIopsReserve = 0.05;
 constexpr double kCapacityReserve = 0.02;
+// Standby writes keep the rest of the capacity reserve.
+constexpr double kLendableReserveFraction = 0.75;
 constexpr uint64_t kIndexBytesPerBlock = 24;
 // Includes the grant's part of its pool's layout and log.
 constexpr uint64_t kMetadataBytesPerGrant = 1024;
@@ -51,6 +53,9 @@ Ledger::Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Sha
   *bid_.mutable_server() = std::move(options.server);
   bid_.set_sellable_bytes(static_cast<uint64_t>(static_cast<double>(block_count) * (1 - kCapacityReserve)) *
                           kBlockBytes);
+  bid_.set_lendable_bytes(
+      static_cast<uint64_t>(static_cast<double>(block_count) * kCapacityReserve * kLendableReserveFraction) *
+      kBlockBytes);
   bid_.set_sellable_iops(std::floor(device_iops * (1 - kIopsReserve)));
   bid_.set_device_iops(device_iops);
   bid_.set_device_latency_us(options.profile.latency / 1us);
@@ -152,12 +157,14 @@ Task<Status> Ledger::set_draining(bool is_draining) {
   co_return absl::OkStatus();
 }
 
-void Ledger::request_eviction(GrantId grant_id, proto::GrantPriority priority) {
+void Ledger::request_eviction(GrantId grant_id, proto::GrantPriority priority, bool may_borrow_capacity) {
   const auto entry = grants_.find(grant_id);
   if (entry == grants_.end()) return;
   FEDPOOL_COVER("market.eviction_request");
   if (priority == proto::GRANT_PRIORITY_REPAIR) repair_pending_until_ = scheduler_.get_time() + kRepairPendingTime;
-  if (hooks_.on_eviction_request) hooks_.on_eviction_request(entry->second);
+  proto::Grant replacement = entry->second;
+  replacement.set_may_borrow_capacity(may_borrow_capacity);
+  if (hooks_.on_eviction_request) hooks_.on_eviction_request(replacement);
 }
 
 std::vector<proto::Grant> Ledger::list_movable_grants() const {

@@ -62,7 +62,8 @@ class Ledger {
   Task<Status> release_grants(proto::ReleaseRequest request);
   // A draining server admits no new grant. Durable on return.
   Task<Status> set_draining(bool is_draining);
-  void request_eviction(GrantId grant_id, proto::GrantPriority priority = proto::GRANT_PRIORITY_REPAIR);
+  void request_eviction(GrantId grant_id, proto::GrantPriority priority = proto::GRANT_PRIORITY_REPAIR,
+                        bool may_borrow_capacity = false);
 
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   // The durable grants.

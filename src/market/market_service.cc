@@ -41,7 +41,7 @@ std::vector<rpc::Registration> serve_market(rpc::Endpoint& endpoint, Random& ran
   registrations.push_back(endpoint.serve<proto::EvictionRequest>(
       [&](proto::EvictionRequest request) -> Task<Result<proto::EvictionRequest::Response>> {
         for (const uint64_t grant_id : request.grant_ids())
-          ledger.request_eviction(GrantId{grant_id}, request.priority());
+          ledger.request_eviction(GrantId{grant_id}, request.priority(), request.may_borrow_capacity());
         co_return proto::EvictionRequest::Response();
       }));
   return registrations;

@@ -39,7 +39,7 @@ constexpr double kRebalanceMargin = 0.25;
 constexpr double kMinRebalanceUtilization = 0.6;
 // Gives evictions time to finish before a repair accepts fewer IOPS.
 constexpr uint32_t kMaxMissesWithEvictions = 20;
-constexpr uint32_t kMaxMissesWithoutEvictions = 5;
+constexpr uint32_t kMaxMissesWithoutEvictions = 7;
 constexpr size_t kRankedBidCount = 3;
 
 bool has_equal_amounts(const proto::Grant& left, const proto::Grant& right) {

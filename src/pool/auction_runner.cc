@@ -134,12 +134,14 @@ market::PlacementRequest AuctionRunner::make_request(Kind kind, const std::vecto
   if (const auto entry = evictions_.find(kind); entry != evictions_.end()) request.evictions = entry->second;
   for (const Demand& demand : demands) {
     request.shards.push_back(demand.shard);
+    request.may_borrow_capacity |= demand.may_borrow_capacity;
     const ShardProgress& progress = get_progress(demand);
     const Backoff& backoff = kind.is_for_standbys ? progress.standby_auctions : progress.replica_auctions;
     request.miss_count = std::max(request.miss_count, backoff.failure_count);
   }
   for (const auto& [server_id, member] : context_.observations.members) {
     const bool is_unstable = member.outage_count > 0 && context_.get_time() < member.return_time + kOutageExclusionTime;
+    if (member.is_silent()) request.suspected_racks.insert(member.peer.server.rack());
     if (member.is_silent() || (is_unstable && request.miss_count == 0)) {
       request.excluded_servers.insert(server_id);
     } else {

@@ -24,11 +24,16 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   market::LedgerHooks hooks;
   hooks.on_admit = [this](const proto::Grant& grant) { admit_grant(grant); };
   hooks.on_release = [this](proto::Grant grant) { return release_grant(std::move(grant)); };
-  hooks.on_eviction_request = [this](const proto::Grant& grant) { request_move(grant, {}); };
+  hooks.on_eviction_request = [this](const proto::Grant& grant) {
+    proto::MoveGrantRequest request;
+    request.set_may_borrow_capacity(grant.may_borrow_capacity());
+    request_move(grant, std::move(request));
+  };
   hooks.count_backfill_bytes = [this] { return count_backfill_bytes(); };
   hooks.describe_grant = [this](proto::MovableGrant& listing) { return describe_grant(listing); };
   hooks.on_change = [this, handle_ledger_change = std::move(handle_ledger_change)] {
     prune_timer_.post();  // The release may run in a task of the membership that it ends.
+    rebalancer_.check_reserve();
     handle_ledger_change();
   };
   context_.ledger.set_hooks(std::move(hooks));
@@ -39,6 +44,7 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   }
   context_.server.monitor.set_draining(context_.ledger.is_draining());
   schedule_reports();
+  rebalancer_.check_reserve();
   if (is_newly_formatted) rebalancer_.handle_arrival();
   registrations_ =
       rpc::serve_methods<proto::UpdateMemberRequest, proto::GetLayoutPartRequest, proto::OfferCapacityRequest,

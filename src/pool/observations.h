@@ -63,6 +63,7 @@ struct ShardProgress {
 struct MoveRequest {
   std::optional<proto::ServerRef> destination;  // Set for rebalancing.
   TimePoint expiry_time;
+  bool may_borrow_capacity = false;
 };
 
 struct Observations {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "market/bid.h"
 
 namespace fedpool::pool {
@@ -16,6 +17,10 @@ constexpr Duration kFirstProbationTime = 5min;
 constexpr uint32_t kMaxProbationDoublingCount = 8;
 // The managers of all pools report one outage within this time.
 constexpr Duration kOutageReportTime = 1min;
+
+// The other repairs of the same failure get the remaining room first.
+constexpr Duration kReclaimDelay = 30s;
+constexpr Duration kMaxReclaimInterval = 1min;
 
 constexpr Duration kRoundInterval = 1s;
 constexpr Duration kOfferTimeout = 500ms;
@@ -65,6 +70,27 @@ void Rebalancer::handle_abandonment() {
   abandonment_time_ = now;
   task_.cancel_all();
   task_.spawn(offer_capacity(kFirstProbationTime * (1 << std::min(outage_count_++, kMaxProbationDoublingCount))));
+}
+
+void Rebalancer::check_reserve() {
+  if (reclaim_task_.is_empty() && get_lent_bytes() > 0) reclaim_task_.spawn(reclaim_reserve());
+}
+
+uint64_t Rebalancer::get_lent_bytes() const {
+  const proto::Bid bid = context_.ledger.get_bid();
+  return bid.granted_bytes() - std::min(bid.granted_bytes(), bid.sellable_bytes());
+}
+
+Task<> Rebalancer::reclaim_reserve() {
+  const ServerContext& server = context_.server;
+  Random& random = server.runtime.get_random();
+  co_await sleep_for(server.runtime, random.add_jitter(kReclaimDelay));
+  std::vector<market::Eviction> evictions;
+  for (uint32_t attempt_count = 0; get_lent_bytes() > 0; ++attempt_count) {
+    evictions = co_await server.auction.reclaim_capacity(server.get_local_server(), std::move(evictions));
+    co_await sleep_for(server.runtime,
+                       random.add_jitter(compute_backoff(kRoundInterval, kMaxReclaimInterval, attempt_count)));
+  }
 }
 
 Task<> Rebalancer::offer_capacity(Duration delay) {

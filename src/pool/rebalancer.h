@@ -15,8 +15,12 @@ class Rebalancer {
   void handle_arrival();
   // For a server that lost replicas while it was silent. It must first stay up for minutes, longer after each outage.
   void handle_abandonment();
+  // Call after each change of the ledger. Moves grants out for as long as a repair has borrowed capacity here.
+  void check_reserve();
 
  private:
+  [[nodiscard]] uint64_t get_lent_bytes() const;
+  Task<> reclaim_reserve();
   Task<> run_arrival();
   Task<> offer_capacity(Duration delay);
   // Returns the servers that a move to this one would relieve, the most loaded first.
@@ -27,6 +31,7 @@ class Rebalancer {
   uint32_t outage_count_ = 0;
   TimePoint abandonment_time_ = TimePoint::min();
   TaskScope task_;
+  TaskScope reclaim_task_;
 };
 
 }  // namespace fedpool::pool

@@ -24,8 +24,10 @@ struct Vacancy {
 
 struct Demand {
   market::ShardDemand shard;
-  std::vector<Vacancy> vacancies;               // Empty if only standbys are needed.
-  std::optional<proto::ServerRef> destination;  // See market::PlacementRequest.
+  std::vector<Vacancy> vacancies;  // Empty if only standbys are needed.
+  // See market::PlacementRequest.
+  std::optional<proto::ServerRef> destination;
+  bool may_borrow_capacity = false;
 };
 
 // Calls to the ledger of one server.

@@ -9,6 +9,7 @@ namespace fedpool::pool {
 namespace {
 
 constexpr uint32_t kRejectionsUntilMove = 2;
+constexpr uint32_t kMissesUntilBorrowing = 5;
 constexpr Duration kRebalanceCooldown = 10min;
 
 // The replica set that a shard should move to.
@@ -207,6 +208,12 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   if (first.cause == proto::MOVE_CAUSE_RESIZE) return;
   if (first.cause == proto::MOVE_CAUSE_REBALANCE) {
     demand.destination = observations.move_requests.at(first.replaced_grant_id).destination;
+  } else if (first.cause == proto::MOVE_CAUSE_EVICTION) {
+    demand.may_borrow_capacity = observations.move_requests.at(first.replaced_grant_id).may_borrow_capacity;
+  } else if (is_repair(first.cause) || first.cause == proto::MOVE_CAUSE_REDUCED_REPAIR) {
+    const ShardProgress& progress = editor.get_progress();
+    const bool has_own_misses = progress.repair_time || !is_repair(first.cause);
+    demand.may_borrow_capacity = has_own_misses && progress.replica_auctions.failure_count >= kMissesUntilBorrowing;
   }
   // A raised target that does not fit must neither block a repair nor gain the priority of one.
   demand.shard.grant = replace_amounts(std::move(demand.shard.grant), editor.get_repair_amounts(replaced));

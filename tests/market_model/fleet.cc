@@ -160,18 +160,19 @@ proto::ServerRef Fleet::add_server(const Generation& generation, const std::stri
   options.server.set_address(options.server.name());
   options.server.set_rack(rack);
   Ledger& ledger = (servers_[options.server.address()] = std::make_unique<Server>(*this, options))->ledger;
-  ledger.set_hooks({.on_change =
-                        [&ledger] {
-                          const proto::Bid bid = ledger.get_bid();
-                          FEDPOOL_CHECK(
-                              bid.granted_bytes() <= bid.sellable_bytes() && bid.granted_iops() < bid.device_iops(),
-                              "overcommitted ledger: granted_bytes={} granted_iops={}", bid.granted_bytes(),
-                              bid.granted_iops());
-                        },
-                    .on_eviction_request =
-                        [this](const proto::Grant& grant) {
-                          if (on_eviction_request) on_eviction_request(grant);
-                        }});
+  ledger.set_hooks(
+      {.on_change =
+           [&ledger] {
+             const proto::Bid bid = ledger.get_bid();
+             FEDPOOL_CHECK(bid.granted_bytes() <= bid.sellable_bytes() && bid.granted_iops() < bid.device_iops(),
+                           "overcommitted ledger: granted_bytes={} granted_iops={}", bid.granted_bytes(),
+                           bid.granted_iops());
+           },
+       .on_eviction_request =
+           [this](const proto::Grant& grant) {
+             if (on_eviction_request) on_eviction_request(grant);
+           },
+       .describe_grant = [this](proto::MovableGrant& listing) { return !describe_grant || describe_grant(listing); }});
   return options.server;
 }
 

@@ -42,6 +42,7 @@ class Fleet {
   [[nodiscard]] uint64_t get_call_count() const { return call_count_; }
 
   std::function<void(const proto::Grant&)> on_eviction_request;
+  std::function<bool(proto::MovableGrant&)> describe_grant;
 
  private:
   class DirectEndpoint;

@@ -15,6 +15,7 @@ constexpr uint32_t kMaxAttemptCount = 40;
 
 ModelPools::ModelPools(Fleet& fleet) : fleet_(fleet) {
   fleet.on_eviction_request = [this](const proto::Grant& grant) { tasks_.spawn(evict_replica(grant)); };
+  fleet.describe_grant = [this](proto::MovableGrant& listing) { return describe_grant(listing); };
   tasks_.spawn([this]() -> Task<> {
     while (true) {
       fleet_.publish_offers();
@@ -127,6 +128,7 @@ Task<bool> ModelPools::fill_shards(Pool& pool, Purpose purpose, bool are_bids_bi
     }
     return replicas.size();
   };
+  std::vector<Eviction> evictions;
   for (uint32_t miss_count = 0; miss_count < kMaxAttemptCount; ++miss_count) {
     PlacementRequest request = make_request(pool, purpose);
     if (request.shards.empty()) co_return true;
@@ -137,13 +139,25 @@ Task<bool> ModelPools::fill_shards(Pool& pool, Purpose purpose, bool are_bids_bi
       continue;
     }
     request.miss_count = miss_count;
+    request.evictions = evictions;
     const Placement placement = co_await fleet_.get_auction().plan_placement(std::move(request));
+    evictions = placement.evictions;
     if (!placement.shortfall.empty() && purpose == Purpose::kGrowth) break;
     const size_t admitted_count = add_replicas(co_await award_grants(purpose, placement.assignments));
     report_.rejected_count += placement.assignments.size() - admitted_count;
     if (!placement.shortfall.empty()) co_await sleep_for(simulation, simulation.get_random().add_jitter(kRetryDelay));
   }
   co_return false;
+}
+
+bool ModelPools::describe_grant(proto::MovableGrant& listing) const {
+  const Pool& pool = pools_.at(PoolId{listing.grant().pool_id()});
+  const std::vector<Assignment>& replicas = pool.shards[listing.grant().shard_index()];
+  for (const Assignment& replica : replicas) {
+    if (replica.grant.grant_id() != listing.grant().grant_id()) listing.add_peer_racks(replica.server.rack());
+  }
+  listing.set_is_leaving(listing.peer_racks_size() == std::ssize(replicas));
+  return replicas.size() == pool.copies;
 }
 
 Task<> ModelPools::evict_replica(proto::Grant grant) {

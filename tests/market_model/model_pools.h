@@ -43,6 +43,7 @@ class ModelPools {
   Task<std::vector<Assignment>> award_grants(Purpose purpose, std::vector<Assignment> assignments);
   Task<std::vector<Assignment>> reserve_and_choose(const ShardDemand& shard, uint32_t miss_count);
   Task<bool> fill_shards(Pool& pool, Purpose purpose, bool are_bids_binding);
+  bool describe_grant(proto::MovableGrant& listing) const;
   Task<> evict_replica(proto::Grant grant);
 
   Fleet& fleet_;

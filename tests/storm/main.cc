@@ -18,7 +18,6 @@ struct StormOptions {
   double sold_fraction = 0.8;
   size_t arrival_count = 3;
   std::string fault = "pause";
-  bool accepts_reduced_grants = false;
 };
 
 struct Generation {
@@ -65,7 +64,6 @@ class Storm {
       cluster_.get_tenant(pool_id).start_traffic(1s);
     }
     monitor_ledgers();
-    if (options_.accepts_reduced_grants) cluster_.accept_reduced_grants();
     const TimePoint fault_time = cluster_.get_simulation().get_time();
     fail_rack();
     cluster_.advance_time(4s);
@@ -153,9 +151,10 @@ class Storm {
         granted_iops += grant.iops();
       }
       const proto::Bid bid = ledger.get_bid();
-      FEDPOOL_CHECK(granted_bytes <= bid.sellable_bytes() && granted_iops <= market::get_iops_limit(bid),
-                    "{} is overcommitted: granted_bytes={} granted_iops={}", process.get_name(), granted_bytes,
-                    granted_iops);
+      FEDPOOL_CHECK(
+          granted_bytes <= market::get_capacity_limit(bid, options_.sold_fraction > kMaxLimitedSoldFraction) &&
+              granted_iops <= market::get_iops_limit(bid),
+          "{} is overcommitted: granted_bytes={} granted_iops={}", process.get_name(), granted_bytes, granted_iops);
     });
   }
 
@@ -194,6 +193,11 @@ class Storm {
     };
     fmt::print("degraded_pools={} bidding_managers={} lost_replicas={}", std::ranges::count_if(pool_ids_, is_degraded),
                affected_pool_ids_.size(), lost_replica_count_);
+    fmt::print(" lending_servers={}", std::ranges::count_if(cluster_.get_servers(), [](const SimulatedServer& server) {
+                 if (!server.is_serving()) return false;
+                 const proto::Bid bid = server.get_instance()->get_ledger().get_bid();
+                 return bid.granted_bytes() > bid.sellable_bytes();
+               }));
     Status status;
     for (const auto& [name, value, limit] : figures_and_limits) {
       fmt::print(" {}={:.3f}", name, value);
@@ -227,8 +231,6 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.1, 1.0));
   app.add_option("--arrivals", options.arrival_count, "empty servers that arrive during the grace period");
   app.add_option("--fault", options.fault)->check(CLI::IsMember({"kill", "pause"}));
-  app.add_flag("--accept-reduced-grants", options.accepts_reduced_grants,
-               "require every copy, but not every IOPS grant");
   CLI11_PARSE(app, argc, argv);
   const fedpool::Status status = fedpool::simulation::Storm(options).run_storm();
   fmt::print("\n{}\n", status.ToString());

@@ -66,9 +66,7 @@ Status LoadedCluster::check_settled() {
   std::set<GrantId> grant_ids;
   for (const auto& [pool_id, tenant] : tenants_) {
     const proto::PoolStatus status = get_pool_status(pool_id);
-    const bool is_redundant =
-        status.has_target() && status.min_copy_count() == status.target().copies() && status.move_count() == 0;
-    if (!(accepts_reduced_grants_ ? is_redundant : is_pool_converged(pool_id))) {
+    if (!is_pool_converged(pool_id)) {
       return absl::InternalError(fmt::format("pool {} has not converged: move_count={} reasons={}", status.name(),
                                              status.move_count(), fmt::join(status.reasons(), " | ")));
     }

@@ -19,8 +19,6 @@ class LoadedCluster : public SimulatedCluster {
   VerifiedTenant& get_tenant(PoolId pool_id) { return tenants_.at(pool_id); }
   void remove_tenant(PoolId pool_id) { tenants_.erase(pool_id); }
 
-  // Lets a pool count as settled if it has all its copies, even if its grants are below its target.
-  void accept_reduced_grants() { accepts_reduced_grants_ = true; }
   // Waits until every pool with a tenant has converged on servers that are serving and not draining, and the ledgers
   // and stores of the serving servers have no other grants. The error names the remaining difference.
   Status wait_until_settled(Duration timeout = 2min);
@@ -35,7 +33,6 @@ class LoadedCluster : public SimulatedCluster {
  private:
   Status check_settled();
 
-  bool accepts_reduced_grants_ = false;
   std::map<PoolId, VerifiedTenant> tenants_;
 };
 

@@ -19,7 +19,7 @@ void check_ledger(SimulatedServer& server, const proto::Bid& first_bid) {
     granted_iops += grant.iops();
   }
   const uint64_t limit_bytes =
-      std::min(first_bid.sellable_bytes(), server.get_instance()->get_store().get_capacity_bytes());
+      std::min(market::get_capacity_limit(first_bid, true), server.get_instance()->get_store().get_capacity_bytes());
   const double limit_iops = std::min(market::get_iops_limit(first_bid), server.get_options().profile.iops);
   FEDPOOL_CHECK(granted_bytes <= limit_bytes && granted_iops <= limit_iops + kRoundingTolerance,
                 "overcommit: {} has granted {} of {} bytes and {} of {} IOPS", server.get_name(), granted_bytes,

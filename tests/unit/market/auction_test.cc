@@ -120,7 +120,7 @@ TEST_F(AuctionTest, RepairMakesRoomWhenOnlyAForbiddenRackHasSpace) {
   EXPECT_GT(report.evicted_count, 0);
 }
 
-// Each server sells 973 MiB, and 980 IOPS to repairs.
+// Each server sells 980 IOPS to repairs.
 class EvictionTest : public AuctionTest {
  protected:
   // Adds a server in a rack of its own, with immovable grants.
@@ -155,7 +155,7 @@ class EvictionTest : public AuctionTest {
 TEST_F(EvictionTest, ChainCollectsTheSpareIopsOfSeveralServers) {
   add_server(0, 660);
   add_victim(1, 100, 200);
-  add_server(0, 760);
+  add_server(0, 770);
   proto::MovableGrant& last_victim = add_victim(2, 100, 100);
   add_server(0, 860);
   EXPECT_THAT(plan_eviction_states(),

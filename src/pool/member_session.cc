@@ -81,7 +81,7 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   if (!has_same_state(view_, report)) context_.notify_change();
   view_.has_report = true;
   view_.report_time = context_.get_time();
-  view_.is_draining = report.is_draining();
+  if (std::exchange(view_.is_draining, report.is_draining()) != report.is_draining()) reset_standby_auctions();
   view_.is_slow = report.is_slow();
   view_.grants.clear();
   for (const proto::GrantReport& grant : report.grants()) view_.grants[GrantId{grant.grant().grant_id()}] = grant;
@@ -103,8 +103,12 @@ void MemberSession::handle_peer_change() {
     is_report_due_ = true;
     calls_.spawn(run_calls());
   }
-  for (ShardProgress& shard : context_.observations.shards) shard.standby_auctions = {};
+  reset_standby_auctions();
   context_.notify_change();
+}
+
+void MemberSession::reset_standby_auctions() {
+  for (ShardProgress& shard : context_.observations.shards) shard.standby_auctions = {};
 }
 
 void MemberSession::count_outage(Duration silence) {

@@ -39,6 +39,7 @@ class MemberSession {
   };
 
   void handle_peer_change();
+  void reset_standby_auctions();
   void count_outage(Duration silence);
   Task<> run_calls();
   [[nodiscard]] proto::UpdateMemberRequest make_update(Delivery& delivery) const;

@@ -49,15 +49,26 @@ bool may_hold_second_copy(const ShardEditor& editor, const proto::GrantRecord& s
 
 bool needs_standby(const ShardEditor& editor, const RecordList& selected, const RecordList& replicas) {
   if (replicas.size() < 2) return false;
-  // A new config restarts the synchronization, so a move continues with any standby that it has.
-  if (!selected.empty() && (is_moving(editor.get_shard()) || !has_rack(replicas, selected.front()->server()))) {
-    return false;
-  }
+  // A new config restarts the synchronization, so a move continues with any standby, unless reads depend on its vote.
+  const bool accepts_any_rack = is_moving(editor.get_shard()) && replicas.size() > 2;
+  if (!selected.empty() && (accepts_any_rack || !has_rack(replicas, selected.front()->server()))) return false;
   const Observations& observations = editor.get_observations();
   if (observations.rack_count > observations.count_usable(replicas)) return true;
   return std::ranges::any_of(replicas, [&](const proto::GrantRecord* replica) {
     return observations.is_usable(*replica) && !has_rack(selected, replica->server());
   });
+}
+
+// Makes the first of `selected` the second of `next`, if it should take over from the first standby of two replicas.
+bool order_for_hand_over(const proto::ShardConfig& config, const RecordList& selected, RecordList& next) {
+  if (config.replicas_size() != 2 || config.has_lost_majority() || config.standbys().empty() || selected.empty())
+    return false;
+  const GrantId first_id{config.standbys(0).grant_id()};
+  const auto successor = std::ranges::find(next, selected.front());
+  if (successor == next.end() || get_grant_id(*next.front()) != first_id || has_record(selected, first_id))
+    return false;
+  std::iter_swap(next.begin() + 1, successor);
+  return true;
 }
 
 }  // namespace
@@ -77,13 +88,13 @@ void update_standbys(ShardEditor& editor) {
   const bool is_short = needs_standby(editor, selected, replicas);
 
   bool needs_demotion = false;
-  // A standby that is silent or slow is better than none. A draining one leaves once an auction has had its turn.
+  // A standby that is silent or slow is better than none. One that has to go waits until an auction has had its turn.
   RecordList next = filter_records(present, [&](const proto::GrantRecord& standby) {
     const MemberView& member = observations.get_member(standby);
-    const bool must_leave = member.is_gone() || !standby.grant().is_standby() ||
-                            has_server(replicas, standby.server()) || present.size() == kMaxStandbyCount ||
+    const bool must_leave = member.is_gone() || !standby.grant().is_standby() || present.size() == kMaxStandbyCount ||
                             has_rack(selected, standby.server()) ||
-                            (member.is_draining && editor.get_progress().standby_auctions.failure_count > 0);
+                            ((member.is_draining || has_server(replicas, standby.server())) &&
+                             editor.get_progress().standby_auctions.failure_count > 0);
     if (has_record(selected, get_grant_id(standby)) || (is_short && !must_leave) ||
         !can_drop_standby(editor, standby)) {
       return true;
@@ -92,17 +103,19 @@ void update_standbys(ShardEditor& editor) {
     needs_demotion |= is_retained && editor.get_config().is_standby_voter();
     return is_retained;
   });
-  bool is_changed = next.size() != present.size();
   for (const proto::GrantRecord* intent : intents) {
     if (has_record(selected, get_grant_id(*intent)) && next.size() < kMaxStandbyCount) {
       next.push_back(intent);
-      is_changed = true;
     } else {
       editor.release_intent(get_grant_id(*intent));
     }
   }
-  if (is_changed) editor.set_config(replication::set_standbys(editor.get_config(), editor.make_members(next)));
-  if (needs_demotion) {
+  const bool needs_hand_over = order_for_hand_over(editor.get_config(), selected, next);
+  if (next != present) editor.set_config(replication::set_standbys(editor.get_config(), editor.make_members(next)));
+  if (needs_hand_over && !editor.get_config().is_standby_leaving()) {
+    FEDPOOL_COVER("pool.hand_over_vote");
+    editor.set_config(replication::hand_over_vote(editor.get_config()));
+  } else if (needs_demotion && !needs_hand_over) {
     FEDPOOL_COVER("pool.demote_standby");
     editor.set_config(replication::demote_standby(editor.get_config()));
   }

@@ -72,14 +72,24 @@ proto::ShardConfig set_standbys(proto::ShardConfig config, const MemberList& sta
   for (const proto::ShardMember& standby : config.standbys()) {
     if (find_grant(standbys, standby.grant_id()) == nullptr) config.set_has_dropped_member(true);
   }
-  if (standbys.empty() || config.standbys().empty() || standbys[0].grant_id() != config.standbys(0).grant_id()) {
-    config.set_is_standby_voter(false);
-  }
+  const auto is_retained = [&](int index) {
+    return index < std::ssize(standbys) && index < config.standbys_size() &&
+           standbys[index].grant_id() == config.standbys(index).grant_id();
+  };
+  if (!is_retained(0)) config.set_is_standby_voter(false);
+  if (!is_retained(0) || !is_retained(1)) config.set_is_standby_leaving(false);
   *config.mutable_standbys() = build_members(standbys, config.standbys(), config.number());
   return config;
 }
 
+proto::ShardConfig hand_over_vote(proto::ShardConfig config) {
+  FEDPOOL_CHECK(config.standbys_size() >= 2, "shard_index={} has no second standby", config.shard_index());
+  config.set_is_standby_leaving(true);
+  return renew_config(std::move(config));
+}
+
 proto::ShardConfig demote_standby(proto::ShardConfig config) {
+  config.set_is_standby_leaving(false);
   config.set_is_standby_voter(false);
   return renew_config(std::move(config));
 }
@@ -113,6 +123,8 @@ proto::ShardConfig complete_sync(proto::ShardConfig config) {
     config.clear_next_replicas();
     config.set_copies(config.replicas_size());
   }
+  if (config.is_standby_leaving()) config.mutable_standbys()->DeleteSubrange(0, 1);
+  config.set_is_standby_leaving(false);
   config.set_converged_number(config.number());
   config.set_is_standby_voter(!config.standbys().empty());
   config.set_has_dropped_member(false);
@@ -137,6 +149,7 @@ Result<proto::ShardConfig> remove_lost_servers(proto::ShardConfig config, const 
   }
   update_members(config, [&](proto::ShardMember& member) { member.set_joined_number(config.number()); });
   config.set_is_standby_voter(false);
+  config.set_is_standby_leaving(false);
   config.set_has_lost_majority(true);
   return config;
 }

@@ -33,9 +33,14 @@ proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerR
 
 // Replaces the standbys. A dropped standby's writes have one copy less until the shard converges, and the first standby
 // of an even replica set is a voter. So drop a responsive or voting standby only while all replicas are responsive.
-// With two replicas, one copy less is a single copy: call demote_standby(), and drop it together with the next
-// complete_sync().
+// With two replicas, one copy less is a single copy: call hand_over_vote() or, if there is no successor,
+// demote_standby() and drop it together with the next complete_sync(). A change of the first two standbys cancels a
+// hand-over.
 proto::ShardConfig set_standbys(proto::ShardConfig config, const MemberList& standbys);
+
+// Replaces the first standby with the second, at the next complete_sync(). Until then a majority is needed with each of
+// them, as in a move, so two replicas tolerate one failure throughout.
+proto::ShardConfig hand_over_vote(proto::ShardConfig config);
 
 // Takes the vote from the first standby until the next complete_sync(), so that no write relies on it for a majority.
 proto::ShardConfig demote_standby(proto::ShardConfig config);

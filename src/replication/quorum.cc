@@ -13,6 +13,10 @@ namespace {
 
 bool has_majority(MemberSet members, MemberSet voters) { return 2 * (members & voters).count() > voters.count(); }
 
+MemberSet get_voters(MemberSet replicas, MemberSet voting_standby) {
+  return replicas.count() % 2 == 0 ? replicas | voting_standby : replicas;
+}
+
 // Whether a write on `holder_count` members, of which one has lost it, is also on a member outside `missing`.
 bool has_remaining_holder(MemberSet missing, size_t holder_count) {
   return missing.none() || missing.count() + 2 <= holder_count;
@@ -25,7 +29,7 @@ Status validate_config(const proto::ShardConfig& config) {
   const size_t member_count = config.replicas_size() + config.next_replicas_size() + config.standbys_size();
   if (config.number() == 0 || config.number() > kMaxConfigNumber || config.converged_number() >= config.number() ||
       config.copies() == 0 || config.copies() > kMaxCopies || config.replicas().empty() || longest_list > kMaxCopies ||
-      member_count > kMaxMembers) {
+      member_count > kMaxMembers || (config.is_standby_leaving() && config.standbys_size() < 2)) {
     return absl::InvalidArgumentError(fmt::format(
         "invalid shard config: number={} converged_number={} copies={} replicas={} next_replicas={} standbys={}",
         config.number(), config.converged_number(), config.copies(), config.replicas_size(),
@@ -39,8 +43,11 @@ ShardQuorum::ShardQuorum(proto::ShardConfig config) : config_(std::move(config))
   replicas_ = add_members(config_.replicas());
   next_replicas_ = config_.next_replicas().empty() ? replicas_ : add_members(config_.next_replicas());
   standbys_ = add_members(config_.standbys());
-  voters_ = get_voters(replicas_);
-  next_voters_ = get_voters(next_replicas_);
+  const MemberSet voting_standby = config_.is_standby_voter() ? select_standby(0) : MemberSet();
+  const bool is_joint = config_.is_standby_leaving();
+  if (is_joint) leaving_standbys_ = select_standby(0);
+  voters_ = get_voters(replicas_, voting_standby);
+  next_voters_ = get_voters(next_replicas_, is_joint ? select_standby(1) : voting_standby);
   for (const proto::ShardMember* member : members_) {
     const MemberSet rack =
         select_members([&](const auto& other) { return other.server().rack() == member->server().rack(); });
@@ -58,11 +65,9 @@ MemberSet ShardQuorum::add_members(const google::protobuf::RepeatedPtrField<prot
   return added;
 }
 
-MemberSet ShardQuorum::get_voters(MemberSet replicas) const {
-  if (replicas.count() % 2 == 0 && config_.is_standby_voter() && !config_.standbys().empty()) {
-    replicas.set(*find_member(GrantId{config_.standbys(0).grant_id()}));
-  }
-  return replicas;
+MemberSet ShardQuorum::select_standby(int standby_index) const {
+  if (standby_index >= config_.standbys_size()) return {};
+  return MemberSet().set(*find_member(GrantId{config_.standbys(standby_index).grant_id()}));
 }
 
 std::optional<size_t> ShardQuorum::find_member(GrantId grant_id) const {
@@ -88,8 +93,9 @@ bool ShardQuorum::is_read_quorum(MemberSet members, MemberSet current) const {
 }
 
 bool ShardQuorum::is_write_quorum(MemberSet members) const {
-  const MemberSet counted =
-      FEDPOOL_PLANTED_BUG("count_leaving_replica") ? members : members & (next_replicas_ | standbys_);
+  const MemberSet counted = FEDPOOL_PLANTED_BUG("count_leaving_replica")
+                                ? members
+                                : members & (next_replicas_ | standbys_) & ~leaving_standbys_;
   const size_t copies = config_.next_replicas().empty() ? config_.copies() : next_replicas_.count();
   const size_t rack_count = std::ranges::count_if(racks_, [&](MemberSet rack) { return (rack & counted).any(); });
   return rack_count >= copies && is_majority(members);

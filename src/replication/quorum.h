@@ -52,13 +52,14 @@ class ShardQuorum {
 
  private:
   MemberSet add_members(const google::protobuf::RepeatedPtrField<proto::ShardMember>& members);
-  [[nodiscard]] MemberSet get_voters(MemberSet replicas) const;
+  [[nodiscard]] MemberSet select_standby(int standby_index) const;
 
   proto::ShardConfig config_;
   std::vector<const proto::ShardMember*> members_;
   MemberSet replicas_;
   MemberSet next_replicas_;
   MemberSet standbys_;
+  MemberSet leaving_standbys_;
   MemberSet voters_;
   MemberSet next_voters_;
   std::vector<MemberSet> racks_;

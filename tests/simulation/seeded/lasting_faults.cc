@@ -38,9 +38,13 @@ bool has_majority(RunContext& context, const SimulatedGateway& gateway, const pr
   };
   auto voters = config.replicas();
   if (voters.size() % 2 == 0 && config.is_standby_voter()) *voters.Add() = config.standbys(0);
-  return 2 * count_members(voters, true) > voters.size() &&
-         (config.next_replicas().empty() ||
-          2 * count_members(config.next_replicas(), false) > config.next_replicas_size());
+  if (2 * count_members(voters, true) <= voters.size()) return false;
+  auto next_voters = config.next_replicas();
+  if (config.is_standby_leaving()) {
+    if (next_voters.empty()) next_voters = config.replicas();
+    if (next_voters.size() % 2 == 0) *next_voters.Add() = config.standbys(1);
+  }
+  return next_voters.empty() || 2 * count_members(next_voters, false) > next_voters.size();
 }
 
 void check_majority_read(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {

@@ -99,6 +99,23 @@ TEST(Quorum, StandbyInTheRackOfAReplicaIsNoFurtherCopy) {
   EXPECT_FALSE(quorum.is_write_quorum(0b1011));
 }
 
+TEST(Quorum, TwoReplicasTolerateOneFailureDuringAHandOver) {
+  const proto::ShardConfig config = make_config(2, 2);
+  const proto::ShardConfig joint = hand_over_vote(config);
+  const ShardQuorum quorum(joint);
+  for (const size_t failed_index : MemberIndices(quorum.get_all())) {
+    const MemberSet survivors = quorum.get_all().reset(failed_index);
+    EXPECT_TRUE(quorum.is_read_quorum(survivors, 0b0111) && quorum.is_write_quorum(survivors)) << failed_index;
+  }
+  expect_majorities_intersect(config, joint);
+  for (const auto& later : {complete_sync(joint), demote_standby(joint), set_standbys(joint, make_members(2, 1))}) {
+    expect_majorities_intersect(joint, later);
+    EXPECT_FALSE(later.is_standby_leaving());
+  }
+  EXPECT_TRUE(complete_sync(joint).is_standby_voter());
+  EXPECT_EQ(complete_sync(joint).standbys(0).grant_id(), config.standbys(1).grant_id());
+}
+
 TEST(Quorum, RestartedReplicaDoesNotCountForReads) {
   const ShardQuorum quorum(make_config(3, 1));
   EXPECT_TRUE(quorum.is_read_quorum(0b0011, 0b1111));

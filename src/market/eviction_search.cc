@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <random>
 #include <span>
 
 #include "base/test_hooks.h"
@@ -13,7 +14,13 @@ namespace {
 
 constexpr size_t kMaxSearchCount = 8;
 constexpr size_t kMaxChainLength = 6;
+// Three moves exchange a grant between two servers. A longer chain is used only if there is no other.
+constexpr size_t kMaxOptionalChainLength = 3;
 constexpr size_t kMaxVictimsPerServer = 4;
+// Spare resources are usable if they suit a grant with this fraction of the mean IOPS per byte.
+constexpr double kLowDensityFraction = 0.5;
+// In fractions of the size of a victim.
+constexpr double kMoveCost = 0.25;
 // Comparisons of two grants in one plan. They take a few milliseconds, during which the server does no I/O.
 constexpr size_t kMaxComparisonCount = 2'000'000;
 
@@ -37,6 +44,7 @@ struct Victim {
   Resources resources;
   const proto::MovableGrant* listing = nullptr;
   Server* server = nullptr;
+  bool is_earlier = false;  // The previous attempt planned its eviction.
 };
 
 struct Server {
@@ -64,10 +72,18 @@ struct ChainLink {
   Victim victim;
   Resources arriving;                   // What replaces the victim on its server.
   const ChainLink* previous = nullptr;  // nullptr if that is the replica.
+  double gain = 0;  // By how much the chain up to here raises the spare resources that are not stranded, in bytes.
 
   [[nodiscard]] bool has_server(const Server& server) const {
     return victim.server == &server || (previous != nullptr && previous->has_server(server));
   }
+  [[nodiscard]] bool is_earlier() const { return victim.is_earlier && (previous == nullptr || previous->is_earlier()); }
+};
+
+struct ChainEnd {
+  const ChainLink* link = nullptr;
+  Server* destination = nullptr;  // nullptr if the victim is already leaving.
+  std::pair<bool, double> rank;   // Whether the chain continues an earlier one, and its gain.
 };
 
 class EvictionSearch {
@@ -77,12 +93,15 @@ class EvictionSearch {
     for (const Eviction& eviction : request.evictions) earlier_states_[to_number(eviction.grant_id)] = eviction.state;
     for (const ListedBid& listed_bid : bids) {
       const proto::Bid& bid = *listed_bid.bid;
+      total_ = total_ + Resources{static_cast<double>(bid.sellable_bytes()), bid.sellable_iops()};
       if (bid.is_closed() || bid.is_slow() || bid.free_grant_count() <= 0) continue;
       const uint64_t limit_bytes = get_capacity_limit(bid, request.may_borrow_capacity);
       const double spare_bytes = static_cast<double>(limit_bytes) - static_cast<double>(bid.granted_bytes());
       Server& server = servers_.emplace_back(&bid, Resources{spare_bytes, get_repair_iops(bid)});
       for (const proto::MovableGrant& listing : *listed_bid.movable_grants) {
-        if (is_evictable(listing)) server.victims.push_back({get_resources(listing.grant()), &listing, &server});
+        if (!is_evictable(listing)) continue;
+        server.victims.push_back(
+            {get_resources(listing.grant()), &listing, &server, earlier_states_.contains(listing.grant().grant_id())});
       }
     }
   }
@@ -101,10 +120,6 @@ class EvictionSearch {
   std::vector<Eviction> take_evictions() && { return std::move(evictions_); }
 
  private:
-  [[nodiscard]] bool is_earlier_victim(const Victim& victim) const {
-    return earlier_states_.contains(victim.listing->grant().grant_id());
-  }
-
   [[nodiscard]] bool is_evictable(const proto::MovableGrant& listing) const {
     if (!validate_grant(listing.grant()).ok()) return false;
     const auto earlier = earlier_states_.find(listing.grant().grant_id());
@@ -147,31 +162,45 @@ class EvictionSearch {
   // The victim's manager runs an auction of its own, and may choose another server.
   Server* find_destination(const ChainLink& link) {
     const Victim& victim = link.victim;
-    comparison_count_ += servers_.size();
+    if (comparison_count_ >= 2 * kMaxComparisonCount) return nullptr;
     const auto server = std::ranges::find_if(servers_, [&](const Server& other) {
       return victim.resources.is_within(other.spare) && other.may_receive(victim) && !link.has_server(other);
     });
+    comparison_count_ += server - servers_.begin();
     return server == servers_.end() ? nullptr : &*server;
   }
 
-  // Plans one of the shortest chains, if there is any. It continues an earlier chain if it can.
+  // A server's spare capacity is stranded without spare IOPS, and the reverse.
+  [[nodiscard]] double get_usable_bytes(const Resources& spare) const {
+    return std::min(spare.bytes, spare.iops * total_.bytes / (kLowDensityFraction * total_.iops));
+  }
+
+  ChainLink make_link(const Victim& victim, const Resources& arriving, const ChainLink* previous) {
+    const Resources& spare = victim.server->spare;
+    const double gain = get_usable_bytes(spare + victim.resources - arriving) - get_usable_bytes(spare);
+    // Concurrent managers see the same bids, and should choose different victims.
+    const double cost = kMoveCost * victim.resources.bytes * std::uniform_real_distribution(0.7, 1.0)(random_);
+    return {victim, arriving, previous, (previous == nullptr ? 0 : previous->gain) + gain - cost};
+  }
+
+  // Plans the chain that strands the fewest resources, if there is any. It continues an earlier chain if it can.
   bool search_chain(const ShardDemand& shard, const std::vector<Target>& targets) {
     for (Server& server : servers_) server.unvisited_victims = server.victims;
     std::deque<std::vector<ChainLink>> levels(1);
     for (const Target& target : targets) {
       std::erase_if(target.server->unvisited_victims, [&](const Victim& victim) {
         if (!would_admit(shard, target, {&victim, 1})) return false;
-        levels.back().push_back({victim, target.required});
+        levels.back().push_back(make_link(victim, target.required, nullptr));
         return true;
       });
     }
+    ChainEnd best;
     while (!levels.back().empty()) {
       std::vector<ChainLink>& links = levels.back();
-      // Concurrent managers see the same bids, and should choose different victims.
-      std::ranges::shuffle(links, random_);
-      std::ranges::partition(links, [&](const ChainLink& link) { return is_earlier_victim(link.victim); });
-      if (std::ranges::any_of(links, [&](const ChainLink& link) { return try_end_chain(link); })) return true;
-      if (levels.size() == kMaxChainLength) break;
+      std::ranges::sort(links, std::greater(),
+                        [&](const ChainLink& link) { return std::pair(link.victim.is_earlier, link.gain); });
+      for (const ChainLink& link : links) update_best_end(link, best);
+      if (levels.size() >= (best.link == nullptr ? kMaxChainLength : kMaxOptionalChainLength) || best.rank.first) break;
       std::vector<ChainLink>& next_links = levels.emplace_back();
       // Each level gets a share of the comparisons.
       const size_t comparison_limit = comparison_count_ + kMaxComparisonCount / kMaxChainLength;
@@ -179,7 +208,8 @@ class EvictionSearch {
         if (comparison_count_ < comparison_limit) extend_chain(link, next_links);
       }
     }
-    return false;
+    if (best.link != nullptr) add_chain(best);
+    return best.link != nullptr;
   }
 
   void extend_chain(const ChainLink& link, std::vector<ChainLink>& next_links) {
@@ -189,24 +219,30 @@ class EvictionSearch {
       const Resources missing = link.victim.resources - server.spare;
       std::erase_if(server.unvisited_victims, [&](const Victim& victim) {
         if (!missing.is_within(victim.resources)) return false;
-        next_links.push_back({victim, link.victim.resources, &link});
+        next_links.push_back(make_link(victim, link.victim.resources, &link));
         return true;
       });
     }
   }
 
-  bool try_end_chain(const ChainLink& last) {
-    if (!last.victim.listing->is_leaving()) {
-      Server* destination = find_destination(last);
-      if (destination == nullptr) return false;
-      destination->take_resources(last.victim.resources);
+  void update_best_end(const ChainLink& link, ChainEnd& best) {
+    ChainEnd end{.link = &link, .rank = {link.is_earlier(), link.gain}};
+    if (!link.victim.listing->is_leaving()) {
+      end.destination = find_destination(link);
+      if (end.destination == nullptr) return;
+      const Resources& spare = end.destination->spare;
+      end.rank.second += get_usable_bytes(spare - link.victim.resources) - get_usable_bytes(spare);
     }
-    if (last.previous != nullptr) FEDPOOL_COVER("market.eviction_chain");
-    for (const ChainLink* link = &last; link != nullptr; link = link->previous) {
+    if (best.link == nullptr || end.rank > best.rank) best = end;
+  }
+
+  void add_chain(const ChainEnd& end) {
+    if (end.destination != nullptr) end.destination->take_resources(end.link->victim.resources);
+    if (end.link->previous != nullptr) FEDPOOL_COVER("market.eviction_chain");
+    for (const ChainLink* link = end.link; link != nullptr; link = link->previous) {
       link->victim.server->take_resources(link->arriving - link->victim.resources);
-      add_eviction(link->victim, link == &last);
+      add_eviction(link->victim, link == end.link);
     }
-    return true;
   }
 
   // For a replica that is larger than any one victim.
@@ -214,7 +250,7 @@ class EvictionSearch {
     std::vector<Victim> victims;
     std::vector<std::pair<Server*, Resources>> reservations;
     Resources missing = target.required - target.server->spare;
-    std::ranges::partition(target.server->victims, [&](const Victim& victim) { return is_earlier_victim(victim); });
+    std::ranges::partition(target.server->victims, &Victim::is_earlier);
     for (const Victim& victim : target.server->victims) {
       if (victims.size() == victim_limit || would_admit(shard, target, victims)) break;
       // Each victim must free its part of what is still missing.
@@ -255,6 +291,7 @@ class EvictionSearch {
   Random& random_;
   std::map<uint64_t, Eviction::State> earlier_states_;
   std::deque<Server> servers_;
+  Resources total_;
   size_t comparison_count_ = 0;
   std::vector<Eviction> evictions_;
 };

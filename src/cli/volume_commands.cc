@@ -56,7 +56,7 @@ CommandGroup make_volume_commands() {
             .run = run_in_session<create_volume>},
            {.name = "resize",
             .summary = "Grow a volume",
-            .details = "An NBD client sees the new size when it reconnects.",
+            .details = "An NBD client sees the new size when it reconnects. A volume cannot shrink.",
             .example = "db/disk --size 200GiB",
             .parameters = {name, size},
             .run = run_in_session<resize_volume>},

@@ -59,6 +59,9 @@ struct ShardDemand {
   std::optional<Assignment> undersized_replica;
 };
 
+// Until then, a repair tries to make room without the capacity reserve.
+inline constexpr uint32_t kMissesUntilBorrowing = 5;
+
 struct PlacementRequest {
   Purpose purpose = Purpose::kGrowth;
   std::vector<ShardDemand> shards;

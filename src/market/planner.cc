@@ -73,7 +73,7 @@ struct Bidder {
 
 class Planner {
  public:
-  Planner(const PlacementRequest& request, const BidList& bids, Random& random) : request_(request), random_(random) {
+  Planner(const PlacementRequest& request, const BidList& bids, Random& random, uint32_t max_miss_count) : request_(request), random_(random), max_miss_count_(max_miss_count) {
     std::set<uint64_t> member_ids;
     for (const proto::ServerRef& member : request.members) {
       member_ids.insert(member.server_id());
@@ -301,7 +301,7 @@ class Planner {
     double spare_iops = 0;
     for (const Bidder& bidder : bidders_) spare_iops += bidder.bid.is_closed() ? 0 : get_repair_iops(bidder.bid);
     if (spare_iops < shard_->grant.iops()) return request_.miss_count > 0;
-    return request_.miss_count >= (request_.evictions.empty() ? kMaxMissesWithoutEvictions : kMaxMissesWithEvictions);
+    return request_.miss_count >= max_miss_count_;
   }
 
   bool place_reduced_replica() {
@@ -380,6 +380,7 @@ class Planner {
 
   const PlacementRequest& request_;
   Random& random_;
+  uint32_t max_miss_count_;  // After which a repair accepts fewer IOPS.
   std::map<std::string, Rack> racks_;
   std::vector<Bidder> bidders_;
   double iops_per_byte_ = 0;
@@ -401,7 +402,10 @@ class Planner {
 }  // namespace
 
 Plan make_plan(const PlacementRequest& request, const BidList& bids, Random& random) {
-  return Planner(request, bids, random).plan_shards();
+  Plan plan = Planner(request, bids, random, kMaxMissesWithEvictions).plan_shards();
+  const bool is_stuck = !plan.placement.shortfall.empty() && plan.placement.evictions.empty();
+  if (!is_stuck || request.purpose != Purpose::kRepair || request.miss_count < kMaxMissesWithoutEvictions) return plan;
+  return Planner(request, bids, random, kMaxMissesWithoutEvictions).plan_shards();
 }
 
 }  // namespace fedpool::market

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/stop_point.h"
+
 namespace fedpool::pool {
 namespace {
 
@@ -99,7 +101,9 @@ Task<> AuctionRunner::run_auction(Kind kind, std::vector<Demand> demands) {
       return !context_.state.get_shards()[assignment.grant.shard_index()].has_config();
     });
   }
+  if (!kind.is_for_standbys) check_stop_point("bids_collected");
   co_await commit_intents(demands, placement.assignments);
+  if (!kind.is_for_standbys) check_stop_point("intents_committed");
   const Duration first_delay = context_.server.runtime.get_random().add_jitter(kFirstBackoff);
   for (const Demand& demand : demands) record_outcome(demand, placement, first_delay);
   for (const market::Assignment& replica : placement.resizable_replicas) {
@@ -137,6 +141,9 @@ market::PlacementRequest AuctionRunner::make_request(Kind kind, const std::vecto
     request.may_borrow_capacity |= demand.may_borrow_capacity;
     const ShardProgress& progress = get_progress(demand);
     const Backoff& backoff = kind.is_for_standbys ? progress.standby_auctions : progress.replica_auctions;
+    // In a storm, a rejected award needs fresh bids quickly. A wider sample with lists of grants would be stale again.
+    const bool is_only_rejected = kind == Kind{market::Purpose::kRepair} && backoff.reason.empty();
+    if (is_only_rejected && backoff.failure_count < market::kMissesUntilBorrowing) continue;
     request.miss_count = std::max(request.miss_count, backoff.failure_count);
   }
   for (const auto& [server_id, member] : context_.observations.members) {

@@ -209,7 +209,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   FEDPOOL_RETURN_IF_ERROR(size_bytes.status());
   if (*size_bytes < volume->size_bytes()) {
     return absl::FailedPreconditionError(
-        fmt::format("volume {}/{} cannot shrink from {} to {}: that would discard data", state.get_header().name(),
+        fmt::format("volume {}/{} cannot shrink from {} to {}: that would discard data; copy it to a smaller volume, then delete it", state.get_header().name(),
                     request.name(), format_size(volume->size_bytes()), format_size(*size_bytes)));
   }
   proto::PoolCommand command;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/quantity.h"
+#include "base/stop_point.h"
 #include "base/test_hooks.h"
 #include "pool/catalog_commands.h"
 #include "pool/layout_collection.h"
@@ -152,7 +153,9 @@ Task<Status> Lifecycle::register_pool() {
 
 // A paused server may start a creation after a retry has succeeded elsewhere and that pool has been deleted again.
 Task<Status> Lifecycle::claim_name() {
+  check_stop_point("group_formed");
   FEDPOOL_CO_RETURN_IF_ERROR(co_await register_pool());
+  check_stop_point("name_claimed");
   const PoolId request_id{context_.state.get_header().create_request_id()};
   const Status status = (co_await context_.server.directory.find_pool_by_id(request_id)).status();
   co_return absl::IsFailedPrecondition(status) ? absl::OkStatus() : status;
@@ -198,6 +201,7 @@ Task<> Lifecycle::finish_deletion() {
   while (!(co_await free_name()).ok()) {
     co_await sleep_for(runtime, runtime.get_random().add_jitter(kRetryDelay));
   }
+  check_stop_point("name_freed");
   // Any other member releases its grants when the directory tells it that the pool is deleted.
   const auto is_released = [](const auto& entry) {
     const MemberView& member = entry.second;
@@ -206,6 +210,7 @@ Task<> Lifecycle::finish_deletion() {
   while (!std::ranges::all_of(context_.observations.members, is_released) && context_.get_time() < deadline) {
     co_await context_.changed.wait_until(deadline);
   }
+  check_stop_point("grants_released");
   is_deleted_ = true;
   context_.notify_change();
   do {

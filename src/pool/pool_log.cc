@@ -1,6 +1,7 @@
 #include "pool/pool_log.h"
 
 #include "base/log.h"
+#include "base/stop_point.h"
 
 namespace fedpool::pool {
 
@@ -11,10 +12,12 @@ Task<Status> PoolLog::commit_command(CommandFactory make_command) {
   command->set_base_revision(state_.get_snapshot().revision());
   for (proto::PoolEvent& event : *command->mutable_events()) {
     event.set_unix_time_ms(runtime_.get_wall_time().time_since_epoch() / 1ms);
+    check_stop_point("before_" + event.kind());
   }
   FEDPOOL_CO_RETURN_IF_ERROR((co_await group_.propose_command(command->SerializeAsString())).status());
   for (const proto::PoolEvent& event : command->events()) {
     log_info("pool {}: {}", state_.get_header().name(), event.message());
+    check_stop_point(event.kind());
   }
   co_return absl::OkStatus();
 }

@@ -9,7 +9,6 @@ namespace fedpool::pool {
 namespace {
 
 constexpr uint32_t kRejectionsUntilMove = 2;
-constexpr uint32_t kMissesUntilBorrowing = 5;
 constexpr Duration kRebalanceCooldown = 10min;
 
 // The replica set that a shard should move to.
@@ -213,7 +212,7 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   } else if (is_repair(first.cause) || first.cause == proto::MOVE_CAUSE_REDUCED_REPAIR) {
     const ShardProgress& progress = editor.get_progress();
     const bool has_own_misses = progress.repair_time || !is_repair(first.cause);
-    demand.may_borrow_capacity = has_own_misses && progress.replica_auctions.failure_count >= kMissesUntilBorrowing;
+    demand.may_borrow_capacity = has_own_misses && progress.replica_auctions.failure_count >= market::kMissesUntilBorrowing;
   }
   // A raised target that does not fit must neither block a repair nor gain the priority of one.
   demand.shard.grant = replace_amounts(std::move(demand.shard.grant), editor.get_repair_amounts(replaced));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/stop_point.h"
 #include "base/test_hooks.h"
 
 namespace fedpool::replication {
@@ -188,6 +189,7 @@ Task<Status> VolumeSync::store_batch(const MergedExtents& batch, const store::Bl
   FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_shaped_store().run_with_permit(shaper::IoClass::kRepair, true,
                                                                                  byte_count, write_batch(batch, data)));
   member_.add_copied_bytes(byte_count);
+  if (!member_.is_current()) check_stop_point("batch_copied");
   co_return absl::OkStatus();
 }
 

@@ -1,0 +1,38 @@
+// A shard with two copies must keep a third voter while its standby is replaced.
+
+#include "replication/quorum.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+bool survives_any_rack_failure(const proto::ShardConfig& config) {
+  const replication::ShardQuorum quorum(config);
+  return std::ranges::all_of(quorum.get_members(), [&](const proto::ShardMember* failed) {
+    return quorum.is_majority(quorum.select_members(
+        [&](const proto::ShardMember& member) { return member.server().rack() != failed->server().rack(); }));
+  });
+}
+
+// The parameter is the rack count. With three racks, replicas also move into the rack of their standby.
+class TwoCopyDrain : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(RackCounts, TwoCopyDrain, testing::Values(3, 6));
+
+TEST_P(TwoCopyDrain, EveryConfigSurvivesTheFailureOfAnyRack) {
+  LoadedCluster cluster({.rack_count = GetParam(), .servers_per_rack = 2, .hardware = kSlowHardware});
+  const PoolId pool_id =
+      cluster.create_loaded_pool({.capacity_bytes = 512 * kMiB, .iops = 500, .p99 = 1s, .copy_count = 2}, 32 * kMiB);
+  SimulatedServer& server = cluster.get_plain_member(pool_id);
+  ASSERT_OK(set_drain(cluster, server));
+  Duration exposed_time{};
+  const auto is_drained = [&] {
+    if (!std::ranges::all_of(cluster.get_pool_layout(pool_id).shards(), survives_any_rack_failure)) exposed_time += 1ms;
+    return server.get_instance()->get_ledger().get_grants().empty();
+  };
+  ASSERT_TRUE(cluster.wait_until(is_drained, 2min, 1ms));
+  EXPECT_EQ(exposed_time / 1ms, 0);
+  EXPECT_OK(cluster.verify_final_state());
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

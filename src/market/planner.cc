@@ -73,7 +73,8 @@ struct Bidder {
 
 class Planner {
  public:
-  Planner(const PlacementRequest& request, const BidList& bids, Random& random, uint32_t max_miss_count) : request_(request), random_(random), max_miss_count_(max_miss_count) {
+  Planner(const PlacementRequest& request, const BidList& bids, Random& random, uint32_t max_miss_count)
+      : request_(request), random_(random), max_miss_count_(max_miss_count) {
     std::set<uint64_t> member_ids;
     for (const proto::ServerRef& member : request.members) {
       member_ids.insert(member.server_id());
@@ -325,7 +326,14 @@ class Planner {
     plan_.placement.evictions = plan_evictions(request_, std::move(short_shards_), bids, random_);
   }
 
+  // Whether a new replica shares the rack of the standby on whose vote two replicas depend.
+  [[nodiscard]] bool is_voting_standby_displaced() const {
+    return replicas_.size() == 2 && shard_->replica_count > 0 && shard_->standbys.size() == 1 &&
+           racks_.at(shard_->standbys.front().rack()).has_replica;
+  }
+
   void place_standbys() {
+    if (is_voting_standby_displaced()) place_standby(nullptr);
     size_t placed_count = 0;
     while (placed_count < shard_->standby_count && place_standby(nullptr)) ++placed_count;
     if (placed_count == shard_->standby_count) return;

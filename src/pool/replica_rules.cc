@@ -116,6 +116,11 @@ void record_move_start(ShardEditor& editor, const MovePlan& plan) {
 }
 
 void start_move(ShardEditor& editor) {
+  // A standby that takes over the vote must join in the same config as the replica that displaces its predecessor.
+  if (editor.get_config().replicas_size() == 2 &&
+      !editor.get_observations().are_usable(list_standby_intents(editor.get_shard()))) {
+    return;
+  }
   const MovePlan plan = plan_move(editor);
   const proto::ShardRecord& shard = editor.get_shard();
   const bool is_unchanged = is_same_set(plan.replicas, list_final_replicas(shard));
@@ -212,7 +217,8 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   } else if (is_repair(first.cause) || first.cause == proto::MOVE_CAUSE_REDUCED_REPAIR) {
     const ShardProgress& progress = editor.get_progress();
     const bool has_own_misses = progress.repair_time || !is_repair(first.cause);
-    demand.may_borrow_capacity = has_own_misses && progress.replica_auctions.failure_count >= market::kMissesUntilBorrowing;
+    demand.may_borrow_capacity =
+        has_own_misses && progress.replica_auctions.failure_count >= market::kMissesUntilBorrowing;
   }
   // A raised target that does not fit must neither block a repair nor gain the priority of one.
   demand.shard.grant = replace_amounts(std::move(demand.shard.grant), editor.get_repair_amounts(replaced));

@@ -79,6 +79,8 @@ void update_standbys(ShardEditor& editor) {
   const RecordList present = list_standbys(editor.get_shard());
   const RecordList intents = list_standby_intents(editor.get_shard());
   if (!observations.are_usable(intents)) return;
+  if (!intents.empty() && replicas.size() == 2 && !observations.are_usable(list_replica_intents(editor.get_shard())))
+    return;
 
   RecordList candidates = filter_records(present, [&](const proto::GrantRecord& standby) {
     return standby.grant().is_standby() && !editor.has_failed(standby) && !editor.is_evacuating(standby);

@@ -189,7 +189,7 @@ Task<Status> VolumeSync::store_batch(const MergedExtents& batch, const store::Bl
   FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_shaped_store().run_with_permit(shaper::IoClass::kRepair, true,
                                                                                  byte_count, write_batch(batch, data)));
   member_.add_copied_bytes(byte_count);
-  if (!member_.is_current()) check_stop_point("batch_copied");
+  if (!sources_.quorum->get_replicas()[sources_.own_index]) check_stop_point("batch_copied");
   co_return absl::OkStatus();
 }
 

@@ -59,7 +59,8 @@ size_t count_replicas(const PlacementRequest& request) {
 size_t choose_rack_limit(const PlacementRequest& request) {
   if (!request.is_large_fleet || request.shards.empty()) return kRacksPerPool;
   // The replicas, the standby, and a replacement for either.
-  const size_t shard_rack_count = request.shards.front().grant.copy_count() + 2;
+  const ShardDemand& shard = request.shards.front();
+  const size_t shard_rack_count = shard.replicas.size() + shard.replica_count + 2;
   return std::max({kMinLargeFleetRackLimit, shard_rack_count,
                    static_cast<size_t>(1.5 + kRacksPerReplicaRoot * std::sqrt(count_replicas(request)))});
 }

@@ -41,8 +41,9 @@ class Host final : public GroupHost, private ReplicaOwner {
 
   Task<Status> create_group(GroupId group_id, GroupKind kind, std::string snapshot,
                             std::vector<proto::ServerRef> preferred_voters, Bootstrap bootstrap) override {
-    if (stopping_groups_.contains(group_id) ||
-        (!replicas_.contains(group_id) && get_tombstone(group_id).group_id() != 0)) {
+    const Tombstone& tombstone = get_tombstone(group_id);
+    const bool has_left = tombstone.is_destroyed() || tombstone.dismissal_position().term() >= bootstrap.first_position;
+    if (stopping_groups_.contains(group_id) || (!replicas_.contains(group_id) && has_left)) {
       co_return absl::FailedPreconditionError(fmt::format("group {:016x} has left this server", to_number(group_id)));
     }
     if (!replicas_.contains(group_id)) {
@@ -109,7 +110,7 @@ class Host final : public GroupHost, private ReplicaOwner {
       return;
     }
     if (reason == StopReason::kDestroyed ||
-        dismissal_position.index() > get_tombstone(group_id).dismissal_position().index()) {
+        to_position(dismissal_position) > to_position(get_tombstone(group_id).dismissal_position())) {
       Tombstone& tombstone = add_tombstone(group_id);
       tombstone.set_is_destroyed(reason == StopReason::kDestroyed);
       *tombstone.mutable_dismissal_position() = dismissal_position;

@@ -10,10 +10,13 @@ enum class GroupId : uint64_t {};
 // Selects the state machine of a group. Stored on disk.
 enum class GroupKind : uint32_t { kDirectory = 1, kPool = 2 };
 
-// What the founder of a group does if it restarts with a log in which it has always been the only voter.
-enum class Bootstrap {
-  kDurable,      // It resumes. If its disk is old and the group has gained voters since, that forks the group.
-  kProvisional,  // It deletes its replica, so nothing may depend on the group until Group::is_replicated().
+struct Bootstrap {
+  // Makes the founder delete its replica if it restarts with a log in which it has always been the only voter: its disk
+  // may be old, and resuming would then fork the group. Nothing may depend on the group until Group::is_replicated().
+  bool is_provisional = false;
+  // The term and index of the first snapshot. A group that replaces a lost one starts above all that its former voters
+  // remember.
+  uint64_t first_position = 1;
 };
 
 }  // namespace fedpool::consensus

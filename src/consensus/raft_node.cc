@@ -42,13 +42,14 @@ RaftNode::RaftNode(proto::ServerRef local_server, DurableRaftState state, const 
 
 void RaftNode::bootstrap_group(std::string state, Bootstrap bootstrap) {
   proto::RaftSnapshot snapshot;
-  snapshot.set_index(1);
-  snapshot.set_term(1);
+  snapshot.set_index(bootstrap.first_position);
+  snapshot.set_term(bootstrap.first_position);
   *snapshot.mutable_config()->add_voters() = local_server_;
-  snapshot.mutable_config()->set_is_provisional(bootstrap == Bootstrap::kProvisional);
+  snapshot.mutable_config()->set_is_provisional(bootstrap.is_provisional);
   snapshot.set_state(std::move(state));
   log_.install_snapshot(std::move(snapshot));
-  hard_state_.set_commit_index(1);
+  hard_state_.set_commit_index(bootstrap.first_position);
+  set_term(bootstrap.first_position - 1);
   recovery_.reset();
   start_campaign(Role::kCandidate);
 }

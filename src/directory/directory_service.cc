@@ -190,8 +190,7 @@ class Service final : public DirectoryService {
       is_creating_ = true;
       const absl::Cleanup finish_creation = [this] { is_creating_ = false; };
       const consensus::GroupId group_id = get_next_group_id(membership_.get_cluster_record(), request.attempt_id());
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await host_.create_group(group_id, consensus::GroupKind::kDirectory, "", {},
-                                                             consensus::Bootstrap::kDurable));
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await host_.create_group(group_id, consensus::GroupKind::kDirectory, "", {}, {}));
     }
     // A server that lost its cluster identifier in a crash could join another cluster.
     FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_.wait_for_cluster_save());

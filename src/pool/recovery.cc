@@ -104,13 +104,11 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part)
   }
   FEDPOOL_COVER("pool.recreate_group");
   ReplicatedState state;
-  proto::PoolCommand command = make_recovery_command(state, collected.layout);
-  command.mutable_header()->set_term_offset(collected.term + kSkippedTermCount);
-  Status status = state.apply_command(command);
+  Status status = state.apply_command(make_recovery_command(state, collected.layout));
   if (status.ok()) {
-    status = co_await server.group_host.create_group(get_group_id(pool_id), consensus::GroupKind::kPool,
-                                                     state.get_snapshot().SerializeAsString(),
-                                                     {server.get_local_server()}, consensus::Bootstrap::kDurable);
+    status = co_await server.group_host.create_group(
+        get_group_id(pool_id), consensus::GroupKind::kPool, state.get_snapshot().SerializeAsString(),
+        {server.get_local_server()}, {.first_position = collected.term + kSkippedTermCount});
   }
   log_warning("pool {}: every voter is removed; creating a new group: {}", collected.layout.name(), status.ToString());
 }

@@ -181,8 +181,14 @@ TEST_F(LostQuorum, ServerRemoveRebuildsTheGroupFromItsSurvivors) {
 }
 
 TEST_F(LostQuorum, ServerRemoveRecreatesAGroupThatLostEveryVoter) {
-  remove_servers(cluster_, choose_victims(5));
+  const auto get_term = [&] {
+    return cluster_.find_manager(pool_id_)->find_group(consensus::GroupId{to_number(pool_id_)})->get_term();
+  };
+  const std::set<std::string> victims = choose_victims(5);
+  const uint64_t lost_term = get_term();
+  remove_servers(cluster_, victims);
   ASSERT_OK(cluster_.verify_final_state());
+  EXPECT_GT(get_term(), lost_term);
   EXPECT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)));
 }
 

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "consensus/leader_client.h"
 #include "consensus/raft_config.h"
 #include "unit/consensus/host_fleet.h"
 
@@ -37,8 +38,7 @@ class GroupHostTest : public HostFleetTest {
 
   void create_group(size_t server_count, size_t rack_count) {
     add_servers(server_count, rack_count);
-    ASSERT_OK(simulation.run_task(
-        servers.back().host->create_group(kGroupId, GroupKind::kPool, "", {}, Bootstrap::kDurable)));
+    ASSERT_OK(simulation.run_task(servers.back().host->create_group(kGroupId, GroupKind::kPool, "", {}, {})));
     append_text("a");
   }
 
@@ -277,6 +277,84 @@ TEST_F(GroupHostTest, RebuildsOnlyAfterLostMajorityIsRemoved) {
   append_text("b");
   EXPECT_EQ(get_group().get_rebuild_count(), 1);
   expect_replicas(5, "ab");
+}
+
+TEST_F(GroupHostTest, ProvisionalFounderWithItsFirstDiskImageDoesNotForkTheGroup) {
+  add_servers(3, 3);
+  TestServer& founder = servers.back();
+  TaskScope creation;
+  creation.spawn([&]() -> Task<> {
+    const Status status =
+        co_await founder.host->create_group(kGroupId, GroupKind::kPool, "", {}, {.is_provisional = true});
+    EXPECT_OK(status);
+  });
+  ASSERT_TRUE(simulation.wait_until([&] { return !founder.metadata.list_metadata("consensus/2/").empty(); }, 1s, 0s));
+  const auto first_entries = founder.metadata.get_entries();
+  EXPECT_FALSE(get_group().is_replicated());
+  ASSERT_TRUE(simulation.wait_until([&] { return creation.is_empty(); }, 5s));
+  EXPECT_TRUE(get_group().is_replicated());
+  append_text("a");
+  founder.crash_process();
+  founder.metadata.restore_entries(first_entries);
+  start_server(founder);
+  append_text("b");
+  expect_replicas(3, "ab");
+}
+
+TEST_F(GroupHostTest, FormerVoterRecreatesTheGroupOnlyAboveItsOldTerms) {
+  create_group(6, 6);
+  TestServer& former_voter = wait_for_leader();
+  former_voter.monitor->set_draining(true);
+  expect_replicas(5, "a");
+  former_voter.monitor->set_draining(false);
+  for (const proto::ServerRef& voter : get_group().get_voters()) {
+    get_server(voter).crash_process();
+    former_voter.membership->forget_server(get_server_id(voter));
+  }
+  const auto recreate_group = [&](uint64_t first_position) {
+    return simulation.run_task(
+        former_voter.host->create_group(kGroupId, GroupKind::kPool, "b", {}, {.first_position = first_position}));
+  };
+  EXPECT_THAT(recreate_group(1), has_error(absl::StatusCode::kFailedPrecondition, "has left"));
+  ASSERT_OK(recreate_group(1000));
+  EXPECT_EQ(get_group().get_term(), 1000);
+  expect_replicas(1, "b");
+}
+
+TEST_F(GroupHostTest, RefusesACommandThatAMajorityCannotStore) {
+  create_group(3, 3);
+  for (const size_t index : {1, 2}) {
+    simulation::MemoryMetadataStore& metadata = get_voter(index).metadata;
+    const std::string filler(metadata.get_metadata_capacity_bytes() - 32 * kKiB, 'x');
+    ASSERT_OK(simulation.run_task(metadata.commit_metadata({{"filler", filler}})));
+  }
+  append_text("b");
+  simulation.advance_time(1s);
+  EXPECT_THAT(simulation.run_task(get_group().propose_command(std::string(40 * kKiB, 'x'))),
+              has_error(absl::StatusCode::kResourceExhausted, "metadata"));
+  append_text("c");
+  expect_replicas(3, "abc");
+}
+
+TEST_F(GroupHostTest, CollectsTheVotersOfALeaderlessGroupFromOneOfThem) {
+  create_group(3, 3);
+  servers[1].crash_process();
+  servers[2].crash_process();
+  simulation.advance_time(5s);
+  const auto voters =
+      simulation.run_task(collect_voters(client_process, *client_endpoint, kGroupId, {servers[0].reference}));
+  for (const TestServer& server : servers) EXPECT_TRUE(contains_server(voters, get_server_id(server.reference)));
+}
+
+TEST_F(GroupHostTest, MonitorReportsANewDiskAtANewAddress) {
+  add_servers(3, 3);
+  const auto watch = servers[0].monitor->watch_peer(servers[1].reference, {});
+  servers[1].crash_process();
+  servers[1].metadata.restore_entries({});
+  servers[1].reference.set_server_id(99);
+  servers[1].reference.set_address("server-1:2");
+  start_server(servers[1]);
+  EXPECT_TRUE(simulation.wait_until([&] { return watch->get_state().is_replaced; }, 60s));
 }
 
 TEST_F(GroupHostTest, MonitorReportsSilenceAndNewIncarnation) {

@@ -36,7 +36,7 @@ class RandomizedGroup final : private FailureDetector {
  public:
   explicit RandomizedGroup(uint64_t seed) : random_(seed), loss_probability_(random_.draw_fraction() / 4) {
     for (uint64_t number = 1; number <= kServerCount; ++number) start_node(processes_.emplace_back(number));
-    processes_.front().node->bootstrap_group("", Bootstrap::kDurable);
+    processes_.front().node->bootstrap_group("", {});
     flush_output(processes_.front());
   }
 

@@ -19,6 +19,14 @@ class Takeover : public ShardFixture {
     servers[2].process.pause();
   }
 
+  // Returns a new owner that has made the abandoned write void.
+  Gateway& hide_abandoned_write() {
+    abandon_write_on_one_replica();
+    Gateway& owner = add_gateway();
+    EXPECT_EQ(read_block(owner, 0), 1);
+    return owner;
+  }
+
   // Returns a gateway that is paused after its write of the value 2 to block 0 has reached the replicas.
   Gateway& pause_during_write() {
     create_shard(3, 1);
@@ -54,9 +62,7 @@ TEST_F(Takeover, ConcurrentGatewaysLoseNoPartialWrite) {
 }
 
 TEST_F(Takeover, AbandonedWriteDoesNotAppearAfterItsHolderReturns) {
-  abandon_write_on_one_replica();
-  Gateway& second = add_gateway();
-  ASSERT_EQ(read_block(second, 0), 1);
+  Gateway& second = hide_abandoned_write();
   second.process.crash(simulation::CrashKind::kKill);
   servers[2].process.resume();
   commit_config(replication::renew_config(config));
@@ -66,12 +72,84 @@ TEST_F(Takeover, AbandonedWriteDoesNotAppearAfterItsHolderReturns) {
 }
 
 TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileAReplicaAndTheStandbyKnowTheOldContents) {
-  abandon_write_on_one_replica();
-  Gateway& second = add_gateway();
-  ASSERT_EQ(read_block(second, 0), 1);
+  Gateway& second = hide_abandoned_write();
   stop_server(0);
   servers[2].process.resume();
   EXPECT_EQ(read_block(second, 0), 1);
+}
+
+TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileHealthyMembersAreBrieflySilent) {
+  hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
+  servers[2].process.resume();
+  Gateway& third = add_gateway();
+  cut_links(third, {0, 3});
+  simulation.schedule_callback(1s, [this] { simulation.get_network().heal_all(); });
+  EXPECT_EQ(read_block(third, 0), 1);
+}
+
+TEST_F(Takeover, CompetingGatewaysOutlastTheWaitForAVoidVersion) {
+  hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
+  stop_server(0);
+  stop_server(3);
+  servers[2].process.resume();
+  const TimePoint start_time = simulation.get_time();
+  simulation.run_task(run_in_parallel(simulation, 3, 3, [&](size_t /*index*/) -> Task<> {
+    const Result<Buffer> data = co_await add_gateway().volume.read(0, kBlockBytes);
+    EXPECT_OK(data);
+  }));
+  EXPECT_LT(to_seconds(simulation.get_time() - start_time), 10);
+}
+
+TEST_F(Takeover, ResentPartialWriteKeepsAnAbandonedWriteThatHasAppeared) {
+  Gateway& second = hide_abandoned_write();
+  // The first attempt reads the rest of the block, but its write reaches no member.
+  for (const size_t index : {0, 1}) servers[index].device.set_stalled(true);
+  second.tasks.spawn([&]() -> Task<> {
+    second.started_write_status =
+        co_await second.volume.write(0, Buffer::copy_from(std::vector<uint8_t>(16, 7)), second);
+  });
+  simulation.advance_time(2ms);
+  simulation.get_network().isolate({&second.process}, simulation::Direction::kOutgoing);
+  for (const size_t index : {0, 1}) servers[index].device.set_stalled(false);
+  simulation.advance_time(2ms);
+  stop_server(0);
+  stop_server(3);
+  simulation.get_network().reset_connections(second.process);
+  servers[2].process.resume();
+  commit_config(replication::renew_config(config));
+  simulation.get_network().heal_all();
+  simulation.advance_time(10s);
+  rejoin_server(0);
+  ASSERT_OK(resume_write(second));
+  const Buffer data = simulation.run_task(second.volume.read(0, kBlockBytes)).value();
+  EXPECT_EQ(data.data()[0], 7);
+  EXPECT_EQ(data.data()[16], 2);
+}
+
+TEST_F(Takeover, WriteThatFailedOnTheDeviceIsNotRepeatedAfterAnOverwrite) {
+  create_shard(1, 0);
+  Gateway& deposed = add_gateway();
+  ASSERT_OK(write_blocks(deposed, 0, 1));
+  servers[0].device.get_options().fails_syncs = true;
+  start_write(deposed, 0, 2);
+  simulation.advance_time(2ms);
+  deposed.process.pause();
+  stop_server(0);
+  servers[0].device.get_options().fails_syncs = false;
+  rejoin_server(0);
+  Gateway& successor = add_gateway();
+  ASSERT_OK(write_blocks(successor, 0, 3));
+  EXPECT_THAT(resume_write(deposed), simulation::has_error(absl::StatusCode::kAborted, "unknown"));
+  EXPECT_EQ(read_block(successor, 0), 3);
+}
+
+TEST_F(Takeover, NewOwnerWithoutHedgeCreditDoesNotWaitForAStalledDisk) {
+  create_shard(3, 1);
+  servers[2].device.set_stalled(true);
+  ASSERT_OK(write_blocks(add_gateway(), 0, 1));
+  const TimePoint start_time = simulation.get_time();
+  ASSERT_OK(write_blocks(add_gateway(), 0, 2));
+  EXPECT_LT((simulation.get_time() - start_time) / 1ms, 250);
 }
 
 TEST_F(Takeover, IdleOwnerOverwritesVoidVersionsAndDropsTheSeal) {

@@ -101,6 +101,17 @@ TEST_F(Sync, MoveOfEveryReplicaUnderWritesKeepsTheLatestData) {
   for (uint64_t block = 0; block < expected.size(); ++block) ASSERT_EQ(read_block(gateway, block), expected[block]);
 }
 
+TEST_F(Sync, WriteThatIsReadWithoutAWriteQuorumMakesItsHoldersRequestASync) {
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  cut_links(gateway, {2});
+  start_write(gateway, 0, 2);
+  simulation.advance_time(2ms);
+  ASSERT_EQ(read_block(gateway, 0), 2);
+  EXPECT_TRUE(simulation.wait_until([&] { return servers[0].get_status().needs_sync; }, 5s));
+}
+
 TEST_F(Sync, DeletedVolumeIsFreedAndRefusesRequests) {
   create_shard(3, 1);
   Gateway& gateway = add_gateway();

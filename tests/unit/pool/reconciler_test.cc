@@ -15,15 +15,17 @@ using testing::SizeIs;
 // One shard with replicas on servers 1 to 3 and a standby on server 4. Server i is in rack i and holds grant i.
 class Reconciler : public testing::Test {
  protected:
-  void SetUp() override {
+  void SetUp() override { create_shard({1, 2, 3}); }
+
+  void create_shard(const std::vector<uint64_t>& replica_numbers) {
     proto::PoolCommand command;
     command.mutable_header()->set_phase(proto::PoolHeader::ACTIVE);
-    command.mutable_header()->mutable_target()->set_copies(3);
+    command.mutable_header()->mutable_target()->set_copies(replica_numbers.size());
     *command.mutable_plan() = plan_shards(kTiB, 1, {});
     apply_command(command);
     observations_.shards.resize(1);
     observations_.rack_count = 6;
-    commit_intents(run_pass().demands, {1, 2, 3}, {4});
+    commit_intents(run_pass().demands, replica_numbers, {4});
     run_until_stable();
     ASSERT_EQ(get_config().standbys_size(), 1);
   }
@@ -157,6 +159,26 @@ TEST_F(Reconciler, DrainingStandbyStaysUntilTheReplicasHaveItsWrites) {
   report_sync({1, 2, 3});
   run_until_stable();
   EXPECT_THAT(get_member(4).grants, IsEmpty());
+}
+
+class TwoCopyReconciler : public Reconciler {
+ protected:
+  void SetUp() override { create_shard({1, 2}); }
+};
+
+// A gateway may still reach the standby, and make it the second copy of a write.
+TEST_F(TwoCopyReconciler, SilentStandbyStaysUntilBothReplicasHaveSynchronizedWithoutItsVote) {
+  set_silent(4, 1min);
+  commit_intents(run_until_stable().demands, {}, {5});
+  run_until_stable();
+  const auto has_old_standby = [&] {
+    return replication::ShardQuorum(get_config()).find_member(GrantId{4}).has_value();
+  };
+  EXPECT_TRUE(has_old_standby());
+  EXPECT_FALSE(get_config().is_standby_voter());
+  report_sync({1, 2});
+  run_until_stable();
+  EXPECT_FALSE(has_old_standby());
 }
 
 TEST_F(Reconciler, CommandFromAnEarlierRevisionIsRefused) {

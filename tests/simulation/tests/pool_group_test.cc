@@ -1,0 +1,109 @@
+// Pools whose voters lag, lack metadata space, or differ from those that the directory lists.
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+std::vector<SimulatedServer*> list_voters(LoadedCluster& cluster, consensus::GroupId group_id) {
+  std::vector<SimulatedServer*> servers;
+  for (const proto::ServerRef& voter : cluster.find_leader(group_id)->find_group(group_id)->get_voters()) {
+    servers.push_back(&cluster.get_server(voter.name()));
+  }
+  return servers;
+}
+
+// The manager is first.
+std::vector<SimulatedServer*> list_voters(LoadedCluster& cluster, PoolId pool_id) {
+  return list_voters(cluster, consensus::GroupId{to_number(pool_id)});
+}
+
+void limit_free_metadata(LoadedCluster& cluster, const SimulatedServer& server, uint64_t free_bytes) {
+  store::Store& store = server.get_instance()->get_store();
+  while (store.get_metadata_used_bytes() + free_bytes < store.get_metadata_capacity_bytes()) {
+    const std::string key = fmt::format("filler/{}", store.get_metadata_used_bytes());
+    ASSERT_OK(cluster.run_task(store.commit_metadata({{key, std::string(4 * kKiB, 'x')}})));
+  }
+}
+
+TEST(SmallVoter, LimitsTheShardsThatAGrowingPoolAdds) {
+  LoadedCluster cluster;
+  const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = 2 * kMiB, .iops = 100});
+  limit_free_metadata(cluster, *list_voters(cluster, pool_id).back(), 64 * kKiB);
+  ASSERT_OK(set_target(cluster, {.capacity_bytes = 300 * kMiB}));
+  cluster.advance_time(3s);
+  ASSERT_OK(cluster.verify_final_state());
+  EXPECT_THAT(cluster.get_pool_layout(pool_id).shards_size(), testing::AllOf(testing::Gt(1), testing::Le(9)));
+}
+
+TEST(SmallVoter, RecoversARebuiltGroupInSeveralCommands) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 2});
+  const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = 200 * kMiB, .copy_count = 5});
+  cluster.get_tenant(pool_id).stop_traffic();
+  cluster.advance_time(2s);
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  for (const SimulatedServer* survivor : std::span(voters).last(2)) limit_free_metadata(cluster, *survivor, 72 * kKiB);
+  std::vector<std::string> lost_names;
+  for (SimulatedServer* server : std::span(voters).first(3)) {
+    server->crash();
+    lost_names.push_back(server->get_name());
+  }
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
+  EXPECT_OK(cluster.verify_final_state());
+}
+
+TEST(LaggingVoter, ServesNoLayoutThatLacksACommittedVolume) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.volume_bytes = 0});
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  SimulatedServer& lagging = *voters.back();
+  cluster.advance_time(2s);
+  lagging.crash();
+  for (const char* name : {"first", "second"}) {
+    ASSERT_OK(cluster.run_task(cluster.get_admin().create_volume("db", name, kMiB)));
+  }
+  lagging.start();
+  const auto knows_leader = [&] {
+    const consensus::Group* group = lagging.find_group(consensus::GroupId{to_number(pool_id)});
+    return group != nullptr && group->get_leader().has_value();
+  };
+  ASSERT_TRUE(cluster.wait_until(knows_leader, 10s, 0s));
+  voters.front()->pause();
+  proto::GetPoolLayoutRequest request;
+  request.set_name("db");
+  const auto response =
+      cluster.run_task(cluster.get_admin_endpoint().call(lagging.get_options().listen_address, request, 2s));
+  ASSERT_OK(response);
+  EXPECT_EQ(response->layout().volumes_size(), 2);
+}
+
+TEST(StaleDirectoryEntry, ChangeReachesTheManager) {
+  LoadedCluster cluster;
+  cluster.create_pool({.volume_bytes = 0});
+  cluster.advance_time(10s);
+  directory::DirectoryClient directory(cluster.get_admin_process(), cluster.get_admin_endpoint(),
+                                       {cluster.get_servers().front().get_options().listen_address});
+  proto::PoolRef entry = cluster.run_task(directory.find_pool("db")).value();
+  for (proto::ServerRef& voter : *entry.mutable_voters()) voter.set_address(voter.name() + ":1");
+  ASSERT_OK(cluster.run_task(directory.register_pool(entry, UINT64_MAX)));
+  EXPECT_OK(cluster.run_task(cluster.get_admin().create_volume("db", kDefaultVolumeName, kMiB)));
+}
+
+TEST(OrphanedGroup, IsDiscardedWithoutAQuorumOnceItsPoolIsDeleted) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
+  const PoolId pool_id = cluster.create_pool();
+  std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  // The directory keeps its quorum.
+  const std::vector<SimulatedServer*> directory_voters = list_voters(cluster, cluster.get_directory_group_id());
+  std::ranges::sort(voters, {}, [&](SimulatedServer* voter) { return std::ranges::count(directory_voters, voter); });
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
+  for (SimulatedServer* server : std::span(voters).first(3)) server->crash();
+  const auto has_group = [&](const SimulatedServer* server) {
+    return server->find_group(consensus::GroupId{to_number(pool_id)}) != nullptr;
+  };
+  ASSERT_EQ(std::ranges::count_if(voters, has_group), 2);
+  EXPECT_TRUE(cluster.wait_until([&] { return std::ranges::none_of(voters, has_group); }, 3min));
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -43,6 +43,9 @@ if(FEDPOOL_SANITIZERS)
   add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 200)
 else()
   add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 2000)
+  foreach(focus small_groups small_metadata contention identities lost_voters skew)
+    add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
+  endforeach()
   # The bugs that a few hundred seeds catch; the search for each ends at its first failure.
   set(planted_bugs
       acknowledge_on_majority backfill_from_one consensus.skip_recovery count_leaving_replica

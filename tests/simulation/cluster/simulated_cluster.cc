@@ -1,6 +1,7 @@
 #include "simulation/cluster/simulated_cluster.h"
 
 #include "replication/config_transitions.h"
+#include "runtime/parallel.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -44,11 +45,19 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     for (const proto::RackSummary& rack : membership.get_rack_summaries()) up_count += rack.up_count();
     return up_count == server_count;
   });
-  const Result<directory::InitResult> initialization = run_task(admin_->initialize_cluster());
-  check_setup_step("cluster initialization", initialization.status());
-  directory_group_id_ = consensus::GroupId{initialization->cluster.cluster_id()};
+  run_task(run_in_parallel(admin_process_, options_.concurrent_init_count, options_.concurrent_init_count,
+                           [this](size_t /*index*/) { return initialize_cluster(); }));
   wait_for_servers([](const auto& membership) { return membership.get_cluster_record().cluster_id() != 0; });
   while (gateways_.size() < options_.gateway_count) add_gateway();
+}
+
+Task<> SimulatedCluster::initialize_cluster() {
+  const Result<directory::InitResult> initialization = co_await admin_->initialize_cluster();
+  check_setup_step("cluster initialization", initialization.status());
+  const consensus::GroupId previous_id =
+      std::exchange(directory_group_id_, consensus::GroupId{initialization->cluster.cluster_id()});
+  FEDPOOL_CHECK(previous_id == consensus::GroupId{} || previous_id == directory_group_id_,
+                "two clusters: concurrent initializations disagree");
 }
 
 void SimulatedCluster::wait_for_servers(absl::FunctionRef<bool(const membership::Membership&)> is_ready) {

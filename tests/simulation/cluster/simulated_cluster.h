@@ -13,6 +13,7 @@ struct ClusterOptions {
   size_t rack_count = 4;
   size_t servers_per_rack = 2;
   size_t gateway_count = 1;
+  size_t concurrent_init_count = 1;
   ServerHardware hardware;
   // Optional. Adjusts each server before it is created.
   std::function<void(size_t server_index, server::ServerOptions&, ServerHardware&)> configure_server;
@@ -90,6 +91,7 @@ class SimulatedCluster {
   Result<Block> read_block(PoolId pool_id, uint64_t block_index, size_t gateway_index = 0);
 
  private:
+  Task<> initialize_cluster();
   void wait_for_servers(absl::FunctionRef<bool(const membership::Membership&)> is_ready);
 
   ClusterOptions options_;

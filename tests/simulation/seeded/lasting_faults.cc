@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "consensus/raft_config.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault.h"
 #include "simulation/seeded/random_choices.h"
@@ -13,6 +14,25 @@ std::vector<SimulatedServer*> draw_servers(RunContext& context, size_t max_count
   std::vector<SimulatedServer*> servers = context.list_servers();
   std::ranges::shuffle(servers, context.random);
   servers.resize(draw_between(context.random, 1, max_count));
+  return servers;
+}
+
+// Returns every voter of a pool, or none if a shard or the directory would then have no replica left.
+std::vector<SimulatedServer*> choose_pool_voters(RunContext& context) {
+  const proto::PoolLayout layout = context.cluster.get_pool_layout(draw_element(context.random, context.pools).first);
+  const auto is_lost = [&](const proto::ServerRef& server) {
+    return consensus::contains_server(layout.voters(), get_server_id(server));
+  };
+  const consensus::GroupId directory_id = context.cluster.get_directory_group_id();
+  if (std::ranges::all_of(context.cluster.find_leader(directory_id)->find_group(directory_id)->get_voters(), is_lost))
+    return {};
+  for (const auto& [pool_id, pool] : context.pools) {
+    for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
+      if (std::ranges::all_of(config.replicas(), is_lost, &proto::ShardMember::server)) return {};
+    }
+  }
+  std::vector<SimulatedServer*> servers;
+  for (const proto::ServerRef& voter : layout.voters()) servers.push_back(&context.cluster.get_server(voter.name()));
   return servers;
 }
 
@@ -91,7 +111,8 @@ void replace_lost_servers(RunContext& context) {
   size_t min_copy_count = replication::kMaxCopies;
   for (const auto& [pool_id, pool] : context.pools) min_copy_count = std::min<size_t>(min_copy_count, pool.copy_count);
   if (min_copy_count == 1 || context.has_latent_corruption) return;
-  const std::vector<SimulatedServer*> servers = draw_servers(context, min_copy_count - 1);
+  const std::vector<SimulatedServer*> servers =
+      context.scenario.removes_all_voters ? choose_pool_voters(context) : draw_servers(context, min_copy_count - 1);
   for (SimulatedServer* server : servers) {
     log_info("destroying {}", server->get_name());
     server->crash(CrashKind::kPowerLoss);

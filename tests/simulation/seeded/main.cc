@@ -86,7 +86,9 @@ int main(int argument_count, char** arguments) {
                                                                {"small_groups", kSmallGroups},
                                                                {"small_metadata", kSmallMetadata},
                                                                {"contention", kContention},
-                                                               {"identities", kIdentities}};
+                                                               {"identities", kIdentities},
+                                                               {"lost_voters", kLostVoters},
+                                                               {"skew", kSkew}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));
   app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));

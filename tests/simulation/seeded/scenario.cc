@@ -63,6 +63,23 @@ void apply_focus(Scenario& scenario, Focus focus) {
       limit_copy_counts(scenario, 2, 5);
       scenario.focused_faults = {"new_address", "empty_disk", "corruption", "gateway_crash", "copy_count_change"};
       break;
+    case Focus::kLostVoters:
+      cluster.rack_count = 6;
+      cluster.servers_per_rack = 2;
+      limit_copy_counts(scenario, 5, 5);
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.removal_probability = 1;
+      scenario.removes_all_voters = true;
+      break;
+    case Focus::kSkew:
+      cluster.gateway_count = 1;
+      scenario.pools.resize(1);
+      scenario.pools[0].volume_bytes = scenario.pools[0].capacity_bytes = 4 * kMiB;
+      scenario.pools[0].iops = 20;
+      scenario.max_idle_interval = 1s;
+      scenario.mean_fault_interval = 10s;
+      scenario.fault_phase_duration = 130s;
+      break;
   }
 }
 
@@ -90,6 +107,7 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
     scenario.allows_single_copy |= pool.copy_count == 1;
     scenario.cluster.rack_count = std::max(scenario.cluster.rack_count, pool.copy_count + random.draw_below(2));
   }
+  scenario.cluster.concurrent_init_count = draw_value(random, {1, 1, 1, 3});
   apply_focus(scenario, focus);
   scenario.cluster.configure_server = [random](size_t, server::ServerOptions&, ServerHardware& hardware) mutable {
     hardware = draw_hardware(random);

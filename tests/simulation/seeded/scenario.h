@@ -20,6 +20,8 @@ enum class Focus {
   kSmallMetadata,  // Pools that outgrow the metadata map of the smallest disks, and then lose servers.
   kContention,     // Three gateways on one volume, with a stalled or slow disk.
   kIdentities,     // New addresses, empty disks and changes of the copy count.
+  kLostVoters,     // Every voter of a pool is destroyed and removed.
+  kSkew,           // Lasting traffic to few shards, which shifts grants.
 };
 
 // The parameters that a seed draws before its run starts.
@@ -36,6 +38,9 @@ struct Scenario {
   Duration max_fault_duration{};
   // Of servers being destroyed and removed after overlapping faults.
   double removal_probability = 0.2;
+  bool removes_all_voters = false;
+  // Between two requests of a tenant, outside bursts.
+  Duration max_idle_interval = 10s;
   // If it names fault kinds of a scope, the run draws only these.
   std::set<std::string_view> focused_faults;
 

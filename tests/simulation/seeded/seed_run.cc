@@ -39,7 +39,8 @@ class SeedRun {
       check_majority_reads(context_, workloads_);
     }
     wait_for_final_state();
-    if (!context_.scenario.is_single_failure() && context_.random.draw_bool(0.2)) {
+    if (!context_.scenario.is_single_failure() && context_.random.draw_bool(context_.scenario.removal_probability)) {
+      if (context_.scenario.removes_all_voters) synchronize_replicas();
       replace_lost_servers(context_);
       wait_for_final_state();
     }
@@ -66,6 +67,15 @@ class SeedRun {
       read_volumes();
     }
     log_info("the cluster has converged");
+  }
+
+  // Afterwards each replica has every write, including those for which a standby stood in.
+  void synchronize_replicas() {
+    for (SimulatedServer* server : context_.list_servers()) {
+      server->crash();
+      restart_server(*server);
+    }
+    wait_for_final_state();
   }
 
   // The directory and the tested pools must recover from a single failure unaided, unless a shard has lost its

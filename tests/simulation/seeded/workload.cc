@@ -37,7 +37,8 @@ Workload::Workload(RunContext& context, PoolId pool_id)
       partial_probability_(draw_value(random_, {0.0, 0.2, 0.6})),
       cancel_probability_(draw_value(random_, {0.0, 0.0, 0.01, 0.1})),
       tenants_per_gateway_(draw_between(random_, 2, 6)),
-      idle_interval_(draw_log_uniform(random_, 500ms, 10s)),
+      idle_interval_(
+          draw_log_uniform(random_, context.scenario.max_idle_interval / 20, context.scenario.max_idle_interval)),
       remaining_request_count_(kMaxBurstRequests / context.pools.size()),
       burst_started_(context.simulation) {
   // Every stripe boundary is a multiple of this.

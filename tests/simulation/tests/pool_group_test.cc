@@ -30,6 +30,7 @@ TEST(SmallVoter, LimitsTheShardsThatAGrowingPoolAdds) {
   LoadedCluster cluster;
   const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = 2 * kMiB, .iops = 100});
   limit_free_metadata(cluster, *list_voters(cluster, pool_id).back(), 64 * kKiB);
+  cluster.advance_time(10s);  // A voter reports its free space with each Raft heartbeat.
   ASSERT_OK(set_target(cluster, {.capacity_bytes = 300 * kMiB}));
   cluster.advance_time(3s);
   ASSERT_OK(cluster.verify_final_state());

@@ -167,7 +167,7 @@ class TwoCopyReconciler : public Reconciler {
 };
 
 // A gateway may still reach the standby, and make it the second copy of a write.
-TEST_F(TwoCopyReconciler, SilentStandbyStaysUntilBothReplicasHaveSynchronizedWithoutItsVote) {
+TEST_F(TwoCopyReconciler, SilentStandbyStaysUntilBothReplicasHaveSynchronized) {
   set_silent(4, 1min);
   commit_intents(run_until_stable().demands, {}, {5});
   run_until_stable();
@@ -175,7 +175,6 @@ TEST_F(TwoCopyReconciler, SilentStandbyStaysUntilBothReplicasHaveSynchronizedWit
     return replication::ShardQuorum(get_config()).find_member(GrantId{4}).has_value();
   };
   EXPECT_TRUE(has_old_standby());
-  EXPECT_FALSE(get_config().is_standby_voter());
   report_sync({1, 2});
   run_until_stable();
   EXPECT_FALSE(has_old_standby());

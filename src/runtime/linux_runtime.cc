@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "runtime/linux/file_device.h"
 #include "runtime/linux/socket_network.h"
+#include "runtime/prezeroing_device.h"
 
 namespace fedpool {
 namespace {
@@ -45,7 +46,10 @@ class SystemRuntime final : public EventLoop {
   Result<std::unique_ptr<Device>> open_device(const FileDeviceOptions& options) override {
     Result<DeviceFile> file = open_device_file(options);
     if (!file.ok()) return file.status();
-    return create_file_device(*this, *std::move(file));
+    const uint64_t data_end = file->is_in_memory ? file->size_bytes : file->find_data_end();
+    std::unique_ptr<Device> device = create_file_device(*this, *std::move(file));
+    if (data_end == device->get_size_bytes()) return device;
+    return std::make_unique<PrezeroingDevice>(*this, std::move(device), data_end);
   }
 
   Task<> wait_for_termination_signal() override {

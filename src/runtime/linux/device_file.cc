@@ -7,6 +7,7 @@
 #include <sys/vfs.h>
 
 #include <filesystem>
+#include <ranges>
 
 #include "runtime/linux/acquire_with_retry.h"
 
@@ -62,6 +63,14 @@ Result<FileDescriptor> open_locked(const FileDeviceOptions& options, bool is_blo
 }
 
 }  // namespace
+
+uint64_t DeviceFile::find_data_end() const {
+  const auto may_precede_data = [&](uint64_t block_index) {
+    return lseek(descriptor.get(), block_index * kBlockBytes, SEEK_DATA) >= 0 || errno != ENXIO;
+  };
+  const auto block_indices = std::views::iota(uint64_t{0}, size_bytes / kBlockBytes);
+  return (std::ranges::partition_point(block_indices, may_precede_data) - block_indices.begin()) * kBlockBytes;
+}
 
 Result<DeviceFile> open_device_file(const FileDeviceOptions& options) {
   std::error_code ignored_error;

@@ -1,5 +1,6 @@
 #include "runtime/linux_runtime.h"
 #include "runtime/parallel.h"
+#include "runtime/prezeroing_device.h"
 #include "runtime/timeout.h"
 #include "simulation/runtime/status_matchers.h"
 #include "unit/runtime/stream_recorder.h"
@@ -36,6 +37,19 @@ TEST_P(FileDeviceTest, ConcurrentWritesSurviveReopening) {
     const Result<Buffer> block = co_await device->read(index * kBlockBytes, kBlockBytes);
     EXPECT_TRUE(std::ranges::equal(block.value(), make_random_buffer(kBlockBytes, index)));
   }));
+}
+
+TEST_P(FileDeviceTest, SmallWritesAfterReopeningKeepLaterData) {
+  const auto write_block = [&](uint64_t offset) {
+    return runtime->run(device->write(offset, make_random_buffer(kBlockBytes), Device::Durability::kAfterSync));
+  };
+  constexpr uint64_t kOffset = PrezeroingDevice::kChunkBytes;
+  ASSERT_OK(write_block(kOffset));
+  device.reset();
+  device = runtime->open_device(options).value();
+  for (int count = 0; count < 10; ++count) ASSERT_OK(write_block(0));
+  EXPECT_TRUE(
+      std::ranges::equal(runtime->run(device->read(kOffset, kBlockBytes)).value(), make_random_buffer(kBlockBytes)));
 }
 
 TEST_P(FileDeviceTest, CancelledReadDoesNotWriteToReusedMemory) {

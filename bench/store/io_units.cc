@@ -56,10 +56,13 @@ class IoUnitsBenchmark {
   void reopen_store() {
     store_.reset();
     StoreOptions options = options_.store;
+    options.profile = profile_;
     if (options_.shaper_p99_ms > 0) options.pacing = shaper::make_store_pacing(*shaper_);
-    options.pacing.acquire_permit = [this, acquire_permit = options.pacing.acquire_permit](uint64_t byte_count) {
+    options.pacing.acquire_permit = [this, acquire_permit = options.pacing.acquire_permit](
+                                        uint64_t byte_count, BackgroundPriority priority) {
+      if (priority == BackgroundPriority::kOptional) memory_.read_units -= count_io_units(byte_count);
       paced_units_ += count_io_units(byte_count);
-      return acquire_permit(byte_count);
+      return acquire_permit(byte_count, priority);
     };
     store_ = simulation_.run_task(open_store(process_, shaper_->get_metered_device(), options)).value();
   }
@@ -93,6 +96,7 @@ class IoUnitsBenchmark {
 
   void run_phase() {
     memory_.io_units = memory_.read_units = paced_units_ = 0;
+    memory_.write_count = memory_.allocating_write_count = 0;
     read_latencies_.clear();
     write_latencies_.clear();
     std::exponential_distribution<> draw_interval(options_.request_rate);
@@ -104,6 +108,7 @@ class IoUnitsBenchmark {
       if (backfill_credit_ >= kBackfillBlocks) requests.spawn(run_backfill_write());
     }
     FEDPOOL_CHECK(simulation_.wait_until([&] { return requests.is_empty(); }, 1h), "requests are unfinished");
+    fmt::print("allocating_share={:.2f} ", static_cast<double>(memory_.allocating_write_count) / memory_.write_count);
     fmt::print(
         "units_per_write={:.3f} of_which_paced={:.3f} units_per_read={:.3f} write_p50_ms={:.2f} write_p99_ms={:.2f} "
         "read_p99_ms={:.2f}\n",

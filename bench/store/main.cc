@@ -23,6 +23,7 @@ int main(int argc, char** argv) {
   units->add_option("--inline-tails", options.store.uses_inline_tails);
   units->add_option("--separate-cold-data", options.store.separates_cold_data);
   units->add_option("--write-back", options.store.uses_write_back);
+  units->add_option("--defragment", options.store.defragments);
   units->add_option("--batch-interval-us", options.batch_interval_us, "Submit writes only at multiples of this time");
   units->add_option("--shaper-p99-ms", options.shaper_p99_ms, "Run the requests through a shaper with this target");
   units->add_flag("--fragmented", options.starts_fragmented, "Start with all data and free space in single blocks");

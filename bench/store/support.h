@@ -16,7 +16,7 @@ inline void check_status(const Status& status) { FEDPOOL_CHECK(status.ok(), "{}"
 // WriteFactory needs no memory.
 class CountingDevice final : public Device {
  public:
-  explicit CountingDevice(uint64_t size_bytes) : size_bytes_(size_bytes) {}
+  explicit CountingDevice(uint64_t size_bytes) : size_bytes_(size_bytes), is_written_(size_bytes / kBlockBytes) {}
 
   [[nodiscard]] uint64_t get_size_bytes() const override { return size_bytes_; }
   Task<Status> sync() override { co_return absl::OkStatus(); }
@@ -35,6 +35,11 @@ class CountingDevice final : public Device {
 
   Task<Status> write(uint64_t offset, Buffer data, Durability /*durability*/) override {
     io_units += count_io_units(data.size());
+    ++write_count;
+    const auto first = is_written_.begin() + offset / kBlockBytes;
+    const auto last = first + data.size() / kBlockBytes;
+    if (std::find(first, last, false) != last) ++allocating_write_count;
+    std::fill(first, last, true);
     for (size_t position = 0; position < data.size(); position += kBlockBytes) {
       if (is_all_zeros(ByteSpan(data).subspan(position, 64))) {
         blocks_.erase(offset + position);
@@ -48,9 +53,12 @@ class CountingDevice final : public Device {
   double io_units = 0;
   double read_units = 0;
   uint64_t read_bytes = 0;
+  uint64_t write_count = 0;
+  uint64_t allocating_write_count = 0;  // Writes that would allocate space in a sparse file.
 
  private:
   uint64_t size_bytes_;
+  std::vector<bool> is_written_;
   absl::flat_hash_map<uint64_t, std::vector<uint8_t>> blocks_;
 };
 

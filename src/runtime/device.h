@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/buffer.h"
 #include "base/status.h"
@@ -20,6 +21,8 @@ struct DeviceProfile {
     return from_seconds(
         std::max(count_io_units(byte_count) / iops, static_cast<double>(byte_count) / bandwidth_bytes_per_second));
   }
+  // Returns how many small requests must be in flight to reach `iops`, by Little's law.
+  [[nodiscard]] size_t get_parallelism() const { return static_cast<size_t>(std::ceil(iops * to_seconds(latency))); }
 };
 
 // A file or block device. Offsets, lengths and buffer addresses are multiples of kBlockBytes.

@@ -58,9 +58,10 @@ class StorageServer final : public Server {
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.name));
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.rack));
     shaper_ = shaper::make_shaper(runtime_, device, options_.profile);
-    auto store = co_await options_.factories.open_store(
-        runtime_, shaper_->get_metered_device(),
-        {.handle_fatal_error = options_.handle_fatal_error, .pacing = shaper::make_store_pacing(*shaper_)});
+    auto store = co_await options_.factories.open_store(runtime_, shaper_->get_metered_device(),
+                                                        {.handle_fatal_error = options_.handle_fatal_error,
+                                                         .pacing = shaper::make_store_pacing(*shaper_),
+                                                         .profile = options_.profile});
     FEDPOOL_CO_RETURN_IF_ERROR(store.status());
     store_ = *std::move(store);
     ref_.set_server_id(to_number(store_->get_server_id()));

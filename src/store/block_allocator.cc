@@ -40,10 +40,8 @@ BlockAllocator::BlockAllocator(const Geometry& geometry, const BlockIndex& index
       tail_areas_(geometry, free_space_) {}
 
 bool BlockAllocator::prepare_blocks(uint64_t block_count) {
+  if (free_space_.get_free_block_count() < block_count) free_space_.withhold_zone({});
   tail_areas_.shrink_areas(block_count);
-  if (free_space_.get_free_block_count() < block_count && new_data_run_.block_count > 0) {
-    free_space_.mark_free(std::exchange(new_data_run_, {}));
-  }
   return free_space_.get_free_block_count() >= block_count;
 }
 
@@ -66,17 +64,27 @@ BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> write
     }
   }
   RunList hot_runs;
-  const BlockAddress tail_address = allocate_hot_runs(hot_block_count, hot_runs);
+  BlockAddress tail_address = allocate_hot_runs(hot_block_count, hot_runs);
   distribute_runs(std::move(hot_runs), writes);
+  const BlockAddress data_end = writes.back()->runs.back().get_end();
+  if (tail_address == kNoAddress && tail_areas_.try_pin_tail(data_end)) tail_address = data_end;
   if (ages_) record_ages(writes, previous_ages);
   if (tail_address == kNoAddress && options_.uses_inline_tails) tail_areas_.renew_areas();
   return tail_address;
 }
 
+uint64_t BlockAllocator::count_adjacent_blocks() const {
+  return free_space_.get_adjacent_block_count() + tail_areas_.get_block_count() - tail_areas_.get_area_count();
+}
+
 double BlockAllocator::compute_adjacent_share() const {
-  const uint64_t area_blocks = tail_areas_.count_blocks();
-  return static_cast<double>(free_space_.get_adjacent_block_count() + area_blocks - tail_areas_.get_area_count()) /
-         static_cast<double>(free_space_.get_free_block_count() + area_blocks + 1);
+  return static_cast<double>(count_adjacent_blocks()) /
+         static_cast<double>(free_space_.get_free_block_count() + tail_areas_.get_block_count() + 1);
+}
+
+std::optional<BlockRun> BlockAllocator::allocate_shortest_run(uint32_t min_blocks, uint32_t max_blocks) {
+  const std::optional<BlockRun> run = free_space_.find_shortest_run(min_blocks);
+  return run ? std::optional(free_space_.take_prefix(*run, max_blocks)) : std::nullopt;
 }
 
 uint64_t BlockAllocator::append_previous_ages(const WriteRecord& write, AgeList& ages) const {
@@ -110,13 +118,7 @@ RunList BlockAllocator::allocate_cold_runs(uint32_t block_count) {
 RunList BlockAllocator::allocate_new_data_runs(uint32_t block_count) {
   RunList runs;
   for (; block_count > 0; block_count -= runs.back().block_count) {
-    if (new_data_run_.block_count == 0) {
-      // The other writes of the commit need kMaxTransferBlocks at most.
-      const bool has_surplus = free_space_.get_free_block_count() >= FreeSpaceMap::kGroupBlocks + kMaxTransferBlocks;
-      new_data_run_ = free_space_.take_prefix(free_space_.find_longest_run(),
-                                              has_surplus ? FreeSpaceMap::kGroupBlocks : block_count);
-    }
-    runs.push_back(new_data_run_.remove_prefix(block_count));
+    runs.push_back(tail_areas_.allocate_separate_run(block_count));
   }
   return runs;
 }

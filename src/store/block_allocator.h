@@ -31,6 +31,16 @@ class BlockAllocator {
   [[nodiscard]] std::vector<BlockRun> list_tail_areas() const { return tail_areas_.list_areas(); }
   // Returns the share of the free blocks that follow another free block.
   [[nodiscard]] double compute_adjacent_share() const;
+  [[nodiscard]] uint64_t count_adjacent_blocks() const;
+  [[nodiscard]] uint64_t get_free_run_count() const { return free_space_.get_run_count(); }
+
+  // For defragmentation; see FreeSpaceMap. A zone is no longer withheld once a commit needs its blocks.
+  std::optional<BlockRun> find_fragmented_zone(uint64_t& searched_blocks) {
+    return free_space_.find_fragmented_zone(searched_blocks);
+  }
+  void withhold_zone(BlockRun zone) { free_space_.withhold_zone(zone); }
+  bool has_free_run(uint32_t min_blocks) { return free_space_.find_shortest_run(min_blocks).has_value(); }
+  std::optional<BlockRun> allocate_shortest_run(uint32_t min_blocks, uint32_t max_blocks);
 
  private:
   using AgeList = absl::InlinedVector<uint8_t, kMaxTransferBlocks>;
@@ -50,7 +60,6 @@ class BlockAllocator {
   const StoreOptions& options_;
   FreeSpaceMap free_space_;
   TailAreas tail_areas_;
-  BlockRun new_data_run_;  // Held back from free_space_.
   // Exists from the time that adjacent free blocks first become scarce.
   std::optional<WriteAges> ages_;
 };

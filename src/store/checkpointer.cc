@@ -90,8 +90,8 @@ Task<Status> Checkpointer::write_checkpoint() {
 }
 
 Task<Status> Checkpointer::write_piece(BlockAddress address, Buffer piece) {
-  std::optional<BackgroundPermit> permit =
-      co_await run_with_timeout(scheduler_, scale_delay(kPermitTimeout), pacing_.acquire_permit(piece.size()));
+  std::optional<BackgroundPermit> permit = co_await run_with_timeout(
+      scheduler_, scale_delay(kPermitTimeout), pacing_.acquire_permit(piece.size(), BackgroundPriority::kRequired));
   const TimePoint start_time = scheduler_.get_time();
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device_, address, std::move(piece)));
   permit.reset();

@@ -76,7 +76,10 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
       checkpointer_(scheduler, device, geometry, superblock, state, journal_, options_.pacing,
                     std::bind_front(&CommitPipeline::handle_background_result, this)),
       write_back_(scheduler, device, geometry, state.index, allocator_, reclaimer_, options_.pacing,
-                  std::bind_front(&CommitPipeline::handle_background_result, this)) {}
+                  std::bind_front(&CommitPipeline::handle_background_result, this)) {
+  if (options_.defragments)
+    defragmenter_.emplace(scheduler, device, state.index, allocator_, reclaimer_, write_back_, options_);
+}
 
 Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
   const auto completion = std::make_shared<Completion>(Condition(scheduler_));
@@ -111,6 +114,7 @@ void CommitPipeline::advance_commits() {
     }
     write_commit(commit);
   }
+  if (get_cache().get_relocation_count() >= kMaxCommitChanges) maybe_write_confirmation();
   write_back_.start_write_backs();
   checkpointer_.maybe_start_checkpoint();
   if (needs_confirmation() && !confirmation_timer_.is_pending()) confirmation_timer_.start_after(kConfirmationDelay);
@@ -118,8 +122,11 @@ void CommitPipeline::advance_commits() {
 
 bool CommitPipeline::can_start_commit() const {
   if (waiting_changes_.empty() || write_back_.is_backlogged()) return false;
+  // Commits beyond the parallelism of the device would queue there, whereas changes that wait here share a request.
   const bool is_large = waiting_changes_.front().data.size() >= to_byte_count(kMaxCommitBlocks);
-  return commits_.size() < (is_large ? kMaxCommitsInFlight : kMaxSmallCommitsInFlight);
+  return commits_.size() < (is_large
+                                ? kMaxCommitsInFlight
+                                : std::clamp<size_t>(options_.profile.get_parallelism(), 1, kMaxSmallCommitsInFlight));
 }
 
 Growth CommitPipeline::sum_pending_growth() const {
@@ -206,7 +213,7 @@ void CommitPipeline::add_data_writes(Commit& commit) {
     if (!change.data.empty()) records.push_back(&std::get<WriteRecord>(change.record));
   }
   if (records.empty()) return;
-  commit.inline_tail = allocator_.allocate_commit(records, get_cache().has_homes());
+  commit.inline_tail = allocator_.allocate_commit(records, get_cache().get_home_count() > 0);
   for (Change& change : commit.changes) {
     if (change.data.empty()) continue;
     uint32_t first_block = 0;
@@ -225,10 +232,14 @@ void CommitPipeline::add_relocations(Commit& commit) {
       if (std::ranges::any_of(pending.changes, overlaps) && !FEDPOOL_PLANTED_BUG("store.relocate_changed_blocks"))
         return false;
     }
+    const uint64_t record_bytes = get_max_encoded_bytes(relocation);
+    if (record_bytes > journal_.get_free_bytes()) return false;
     const Result<Growth> growth = admit_record(relocation, state_, sum_pending_growth(), geometry_);
     is_index_full = !growth.ok();
     if (is_index_full) return false;
     commit.growth += *growth;
+    commit.relocated_block_count += relocation.blocks.size();
+    journal_.reserve_bytes(record_bytes);
     commit.changes.push_back({relocation});
     return true;
   });
@@ -254,7 +265,7 @@ void CommitPipeline::write_commit(Commit& commit) {
 }
 
 bool CommitPipeline::needs_confirmation() {
-  return reclaimer_.needs_confirmation() || write_back_.get_cache().has_relocations();
+  return reclaimer_.needs_confirmation() || write_back_.get_cache().get_relocation_count() > 0;
 }
 
 void CommitPipeline::maybe_write_confirmation() {
@@ -283,6 +294,9 @@ void CommitPipeline::complete_commit(Commit& commit) {
       write_back_.handle_write(std::get<WriteRecord>(change.record), change.data, number, freed_runs_);
     }
     reclaimer_.defer_frees(freed_runs_);
+  }
+  if (defragmenter_ && commit.growth.data_blocks > commit.relocated_block_count) {
+    defragmenter_->handle_write(commit.growth.data_blocks - commit.relocated_block_count);
   }
   if (durable_inline_tail_ != kNoAddress) allocator_.free_tail(durable_inline_tail_);
   durable_inline_tail_ = commit.inline_tail;

@@ -7,6 +7,7 @@
 #include "store/admission.h"
 #include "store/block_allocator.h"
 #include "store/checkpointer.h"
+#include "store/defragmenter.h"
 #include "store/store.h"
 #include "store/write_back_controller.h"
 
@@ -48,6 +49,7 @@ class CommitPipeline {
   struct Commit {
     std::vector<Change> changes;
     Growth growth;
+    uint64_t relocated_block_count = 0;  // Part of growth.data_blocks.
     CommitMark mark;
     uint64_t confirmed_number = 0;  // The latest commit that its tail reports as durable.
     BlockAddress inline_tail = kNoAddress;
@@ -102,6 +104,7 @@ class CommitPipeline {
   Timer failure_timer_;
   Checkpointer checkpointer_;
   WriteBackController write_back_;
+  std::optional<Defragmenter> defragmenter_;
   TaskScope tasks_;
 };
 

@@ -43,12 +43,64 @@ bool FreeSpaceMap::set_blocks(BlockRun run, bool is_free) {
     Group& group = groups_[offset / kGroupBlocks];
     uint64_t& word = group.free_bits[offset % kGroupBlocks / 64];
     if ((word & mask) != (is_free ? 0 : mask)) return false;
-    run_count_ += count_runs(word ^ mask) - count_runs(word);
+    const int run_change = count_runs(word ^ mask) - count_runs(word);
+    run_count_ += run_change;
+    if (is_withheld(offset / kGroupBlocks)) {
+      withheld_.run_count += run_change;
+      withheld_.block_count += is_free ? bit_count : -bit_count;
+    }
     word ^= mask;
-    if (!std::exchange(group.is_dirty, true)) dirty_groups_.push_back(offset / kGroupBlocks);
+    mark_dirty(offset / kGroupBlocks);
     offset += bit_count;
   }
   return true;
+}
+
+void FreeSpaceMap::mark_dirty(uint32_t group_index) {
+  if (!std::exchange(groups_[group_index].is_dirty, true)) dirty_groups_.push_back(group_index);
+}
+
+bool FreeSpaceMap::is_withheld(uint32_t group_index) const {
+  return withheld_zone_.contains({region_.address + group_index * kGroupBlocks, 1});
+}
+
+std::ranges::iota_view<uint32_t, uint32_t> FreeSpaceMap::list_groups(BlockRun zone) const {
+  if (zone.block_count == 0) return {};
+  const auto to_index = [&](uint64_t address) -> uint32_t {
+    return std::min<uint64_t>(groups_.size(), divide_rounding_up(address - region_.address, kGroupBlocks));
+  };
+  return {to_index(zone.address), to_index(zone.get_end())};
+}
+
+FreeSpaceMap::Counts FreeSpaceMap::count_free_space(BlockRun zone) const {
+  Counts counts;
+  for (const uint32_t group_index : list_groups(zone)) {
+    for (const uint64_t word : groups_[group_index].free_bits) {
+      counts.block_count += std::popcount(word);
+      counts.run_count += count_runs(word);
+    }
+  }
+  return counts;
+}
+
+void FreeSpaceMap::withhold_zone(BlockRun zone) {
+  FEDPOOL_CHECK(add_groups(zone.get_end()), "zone_end={} is outside the region", zone.get_end());
+  for (const BlockRun changed : {std::exchange(withheld_zone_, zone), zone}) {
+    for (const uint32_t group_index : list_groups(changed)) mark_dirty(group_index);
+  }
+  withheld_ = count_free_space(zone);
+}
+
+std::optional<BlockRun> FreeSpaceMap::find_fragmented_zone(uint64_t& searched_blocks) {
+  const uint32_t max_blocks = round_up(std::max(run_count_ / 2, free_block_count_ / 4) + 1, kGroupBlocks);
+  while (searched_blocks < region_.block_count) {
+    const BlockRun zone{region_.address + next_zone_offset_,
+                        std::min(max_blocks, region_.block_count - next_zone_offset_)};
+    next_zone_offset_ = (next_zone_offset_ + zone.block_count) % region_.block_count;
+    searched_blocks += zone.block_count;
+    if (count_free_space(zone).run_count * region_.block_count >= run_count_ * zone.block_count) return zone;
+  }
+  return std::nullopt;
 }
 
 bool FreeSpaceMap::add_group() {
@@ -59,10 +111,15 @@ bool FreeSpaceMap::add_group() {
   return set_blocks({static_cast<BlockAddress>(region_.address + offset), block_count}, true);
 }
 
-bool FreeSpaceMap::mark_used(BlockRun run) {
-  while (region_.address + groups_.size() * kGroupBlocks < run.get_end()) {
+bool FreeSpaceMap::add_groups(uint64_t end_address) {
+  while (region_.address + groups_.size() * kGroupBlocks < end_address) {
     if (!add_group()) return false;
   }
+  return true;
+}
+
+bool FreeSpaceMap::mark_used(BlockRun run) {
+  if (!add_groups(run.get_end())) return false;
   free_block_count_ -= run.block_count;
   return set_blocks(run, false);
 }
@@ -79,6 +136,7 @@ void FreeSpaceMap::classify_dirty_groups() {
     for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
       class_mask |= 1U << get_class(run.block_count);
     }
+    if (is_withheld(group_index)) class_mask = 0;
     for (uint32_t changes = class_mask ^ group.class_mask; changes != 0; changes &= changes - 1) {
       const int class_index = std::countr_zero(changes);
       if ((class_mask >> class_index & 1) != 0) {
@@ -123,7 +181,7 @@ BlockRun FreeSpaceMap::take_prefix(BlockRun run, uint32_t max_blocks) {
 }
 
 BlockRun FreeSpaceMap::find_first_run() {
-  if (run_count_ == 0) add_group();
+  if (run_count_ == withheld_.run_count) add_group();
   classify_dirty_groups();
   uint32_t group_index = UINT32_MAX;
   for (const absl::btree_set<uint32_t>& groups : groups_by_class_) {

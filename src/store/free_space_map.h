@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "store/geometry.h"
@@ -33,9 +34,20 @@ class FreeSpaceMap {
   // Marks the first `max_blocks` at most of the free `run` as used, and returns them.
   BlockRun take_prefix(BlockRun run, uint32_t max_blocks);
 
-  [[nodiscard]] uint64_t get_free_block_count() const { return free_block_count_; }
+  // Excludes the free blocks of `zone`, which consists of whole groups, from searches and counts. Replaces the last
+  // zone.
+  void withhold_zone(BlockRun zone);
+  // Returns the next zone in cyclic order that has at least the average density of free runs, and about half as many
+  // blocks as there are free runs. Adds the blocks that it passes to `searched_blocks`, up to the size of the region.
+  std::optional<BlockRun> find_fragmented_zone(uint64_t& searched_blocks);
+
+  [[nodiscard]] uint64_t get_free_block_count() const { return free_block_count_ - withheld_.block_count; }
+  // Returns about how many maximal free runs there are, the withheld ones included.
+  [[nodiscard]] uint64_t get_run_count() const { return run_count_; }
   // Returns about how many free blocks directly follow another free block.
-  [[nodiscard]] uint64_t get_adjacent_block_count() const { return free_block_count_ - run_count_; }
+  [[nodiscard]] uint64_t get_adjacent_block_count() const {
+    return get_free_block_count() - (run_count_ - withheld_.run_count);
+  }
 
  private:
   // A run belongs to the last class whose length it reaches.
@@ -51,17 +63,32 @@ class FreeSpaceMap {
     [[nodiscard]] uint32_t find_next_bit(uint32_t offset, bool is_free) const;
   };
 
+  struct Counts {
+    uint64_t block_count = 0;
+    uint64_t run_count = 0;
+  };
+
+  [[nodiscard]] bool is_withheld(uint32_t group_index) const;
+  // Returns the indices of the groups in `zone` that exist so far.
+  [[nodiscard]] std::ranges::iota_view<uint32_t, uint32_t> list_groups(BlockRun zone) const;
+  [[nodiscard]] Counts count_free_space(BlockRun zone) const;
+  void mark_dirty(uint32_t group_index);
   static size_t get_class(uint32_t block_count);
   // Returns false if a block was already in that state.
   bool set_blocks(BlockRun run, bool is_free);
   // Returns false if the groups already cover the region.
   bool add_group();
+  // Returns false if `end_address` is beyond the region.
+  bool add_groups(uint64_t end_address);
   void classify_dirty_groups();
   [[nodiscard]] std::optional<BlockRun> find_run_in_class(size_t class_index, uint32_t min_blocks) const;
 
   BlockRun region_;
   uint64_t free_block_count_;
   uint64_t run_count_ = 0;  // Counts a run once in each bitmap word.
+  BlockRun withheld_zone_;
+  Counts withheld_;
+  uint32_t next_zone_offset_ = 0;
   std::deque<Group> groups_;
   std::vector<uint32_t> dirty_groups_;
   std::array<absl::btree_set<uint32_t>, kClassLengths.size()> groups_by_class_;

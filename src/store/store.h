@@ -19,6 +19,8 @@ struct StoreOptions {
   // server must stop: every pending and later change fails with kUnavailable. The callback may destroy the store.
   std::function<void(const Status&)> handle_fatal_error;
   BackgroundPacing pacing;
+  // The declared performance of the device. The default is that of an NVMe drive.
+  DeviceProfile profile{.iops = 100'000, .bandwidth_bytes_per_second = 2e9, .latency = 100us};
   // If false, the journal tail is always a request of its own, which doubles the I/O units of a single small write but
   // leaves recovery no areas to scan. For comparisons only; see journal/store-layout.md.
   bool uses_inline_tails = true;
@@ -28,6 +30,8 @@ struct StoreOptions {
   // If false, overwrites always stay where they were redirected, which saves up to 64 MiB of memory but costs mixed
   // request sizes more I/O units on a nearly full device. See journal/store-layout.md.
   bool uses_write_back = true;
+  // If false, a fragmented device stays so. For comparisons only; see journal/store-layout.md.
+  bool defragments = true;
 };
 
 // The blocks and the metadata map of one device; docs/formats.md describes the format.

@@ -1,6 +1,7 @@
 #include "store/tail_areas.h"
 
 #include "base/check.h"
+#include "store/block_store.h"
 #include "store/journal_page.h"
 
 namespace fedpool::store {
@@ -30,27 +31,61 @@ TailAreas::TailAreas(const Geometry& geometry, FreeSpaceMap& free_space)
 template <typename Predicate>
 void TailAreas::release_areas(Predicate should_release) {
   std::erase_if(areas_, [&](const Area& area) {
-    if (!should_release(area.run) || area.is_pinned) return false;
+    if (!should_release(area) || area.is_pinned) return false;
     free_space_.mark_free(area.run);
+    block_count_ -= area.run.block_count;
     return true;
   });
 }
 
 void TailAreas::shrink_areas(uint64_t free_block_count) {
   const auto is_short = [&] { return free_space_.get_free_block_count() < free_block_count; };
-  if (is_short()) release_areas([&](BlockRun /*run*/) { return is_short(); });
+  if (is_short()) release_areas([&](const Area& /*area*/) { return is_short(); });
 }
 
 std::optional<BlockRun> TailAreas::allocate_run(uint32_t block_count) {
   Area* best = nullptr;
   for (Area& area : areas_) {
-    if (area.is_pinned || area.announced_blocks <= block_count) continue;
+    if (area.is_pinned || area.is_separate || area.announced_blocks <= block_count) continue;
     if (best == nullptr || area.run.block_count < best->run.block_count) best = &area;
   }
   if (best == nullptr) return std::nullopt;
   best->is_pinned = true;
-  best->announced_blocks -= block_count;
-  return best->run.remove_prefix(block_count);
+  return take_prefix(*best, block_count);
+}
+
+BlockRun TailAreas::take_prefix(Area& area, uint32_t max_blocks) {
+  const BlockRun prefix = area.run.remove_prefix(max_blocks);
+  area.announced_blocks -= std::min(area.announced_blocks, prefix.block_count);
+  block_count_ -= prefix.block_count;
+  return prefix;
+}
+
+TailAreas::Area& TailAreas::add_area(BlockRun free_run) {
+  block_count_ += free_run.block_count;
+  return areas_.emplace_back(free_space_.take_prefix(free_run, free_run.block_count));
+}
+
+BlockRun TailAreas::allocate_separate_run(uint32_t max_blocks) {
+  has_used_separate_areas_ = true;
+  auto area = std::ranges::find_if(areas_, [](const Area& area) { return area.is_separate && !area.is_pinned; });
+  if (area == areas_.end()) {
+    // The other writes of the commit need kMaxTransferBlocks at most.
+    if (free_space_.get_free_block_count() < FreeSpaceMap::kGroupBlocks + kMaxTransferBlocks ||
+        areas_.size() == kMaxTailAreas) {
+      return free_space_.take_prefix(free_space_.find_longest_run(), max_blocks);
+    }
+    add_area(free_space_.find_longest_run()).is_separate = true;
+    area = std::prev(areas_.end());
+  }
+  const BlockRun run = take_prefix(*area, max_blocks);
+  if (area->run.block_count == 0) areas_.erase(area);
+  return run;
+}
+
+bool TailAreas::try_pin_tail(BlockAddress tail_address) {
+  const auto area = std::ranges::find(areas_, tail_address, [](const Area& area) { return area.run.address; });
+  return area != areas_.end() && area->announced_blocks > 0 && !std::exchange(area->is_pinned, true);
 }
 
 void TailAreas::unpin_tail(BlockAddress tail_address) {
@@ -62,31 +97,27 @@ void TailAreas::unpin_tail(BlockAddress tail_address) {
 uint32_t TailAreas::get_max_run_blocks() const {
   uint32_t block_count = 0;
   for (const Area& area : areas_) {
-    if (!area.is_pinned) block_count = std::max(block_count, area.announced_blocks - 1);
+    if (!area.is_pinned && !area.is_separate) block_count = std::max(block_count, area.announced_blocks - 1);
   }
   return block_count;
 }
 
 void TailAreas::renew_areas() {
   std::array<size_t, kAreaClasses.size()> counts{};
-  release_areas([&](BlockRun run) {
-    const size_t index = get_area_class(run);
+  release_areas([&](const Area& area) {
+    if (area.is_separate) return !has_used_separate_areas_;
+    const size_t index = get_area_class(area.run);
     return index == kAreaClasses.size() || ++counts[index] > kAreaClasses[index].area_count;
   });
   for (size_t index = 0; index < kAreaClasses.size(); ++index) {
     for (; counts[index] < kAreaClasses[index].area_count && areas_.size() < kMaxTailAreas; ++counts[index]) {
       const std::optional<BlockRun> run = free_space_.find_shortest_run(kAreaClasses[index].min_blocks);
       if (!run || get_area_class(*run) != index) break;
-      areas_.push_back({free_space_.take_prefix(*run, run->block_count)});
+      add_area(*run);
     }
   }
+  has_used_separate_areas_ = false;
   for (Area& area : areas_) area.announced_blocks = std::min(area.run.block_count, max_area_blocks_);
-}
-
-uint64_t TailAreas::count_blocks() const {
-  uint64_t block_count = 0;
-  for (const Area& area : areas_) block_count += area.run.block_count;
-  return block_count;
 }
 
 std::vector<BlockRun> TailAreas::list_areas() const {

@@ -17,6 +17,10 @@ class TailAreas {
 
   // Allocates `block_count` blocks, and pins the block after them for the tail.
   std::optional<BlockRun> allocate_run(uint32_t block_count);
+  // Allocates up to `max_blocks` in an area that allocate_run() does not use. A block must be free in the map.
+  BlockRun allocate_separate_run(uint32_t max_blocks);
+  // Returns false unless `tail_address` is the announced first block of an area.
+  bool try_pin_tail(BlockAddress tail_address);
   void unpin_tail(BlockAddress tail_address);
   // Returns the largest `block_count` for which allocate_run() succeeds, or 0.
   [[nodiscard]] uint32_t get_max_run_blocks() const;
@@ -27,7 +31,7 @@ class TailAreas {
   void shrink_areas(uint64_t free_block_count);
   [[nodiscard]] std::vector<BlockRun> list_areas() const;
   [[nodiscard]] size_t get_area_count() const { return areas_.size(); }
-  [[nodiscard]] uint64_t count_blocks() const;
+  [[nodiscard]] uint64_t get_block_count() const { return block_count_; }
 
  private:
   struct Area {
@@ -35,14 +39,19 @@ class TailAreas {
     bool is_pinned = false;  // The first block holds a tail that recovery may need.
     // Only this prefix is announced. Holding the whole run avoids an isolated free block after each prefix.
     uint32_t announced_blocks = 0;
+    bool is_separate = false;
   };
 
+  BlockRun take_prefix(Area& area, uint32_t max_blocks);
+  Area& add_area(BlockRun free_run);
   template <typename Predicate>
   void release_areas(Predicate should_release);
 
   FreeSpaceMap& free_space_;
   uint32_t max_area_blocks_;
   std::vector<Area> areas_;
+  uint64_t block_count_ = 0;
+  bool has_used_separate_areas_ = false;  // Since the last renewal.
 };
 
 }  // namespace fedpool::store

@@ -37,13 +37,12 @@ void WriteBackCache::drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs)
   erase_entry(entry);
 }
 
-bool WriteBackCache::is_current(const Entry& entry) const {
-  const auto [object_id, block_index] = entry.key;
+bool WriteBackCache::is_current(Key key, Version version, uint32_t checksum) const {
+  const auto [object_id, block_index] = key;
   bool is_equal = false;
   index_.get_object(object_id).extents.visit_extents(
       {block_index, block_index + 1}, Version{}, [&](const StoredExtent& extent) {
-        is_equal = extent.version == entry.version && extent.has_data() &&
-                   index_.get_checksum(extent.address) == entry.checksum;
+        is_equal = extent.version == version && extent.has_data() && index_.get_checksum(extent.address) == checksum;
         return false;
       });
   return is_equal;
@@ -80,8 +79,7 @@ void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uin
       entry.key = position->first;
       set_state(entry, kWrittenOnce);
     } else {
-      const bool has_write_in_flight = entry.state == kWritingBack || entry.state == kWritingBackOldData;
-      set_state(entry, has_write_in_flight ? kWritingBackOldData : kRewritten);
+      set_state(entry, entry.has_write_in_flight() ? kWritingBackOldData : kRewritten);
     }
     entry.version = write.version;
     entry.checksum = write.checksums[offset];
@@ -89,25 +87,52 @@ void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uin
   }
 }
 
-WriteBackCache::Entry& WriteBackCache::get_next_victim(size_t max_blocks) {
-  return queues_[counts_[kWrittenOnce] > max_blocks / kWrittenOnceDivisor ? kWrittenOnce : kRewritten].front();
+void WriteBackCache::move_block(const Block& block, BlockAddress home, std::vector<BlockRun>& freed_runs) {
+  const Key key{block.object_id, block.block_index};
+  const auto present = entries_.find(key);
+  if (!is_current(key, block.version, block.checksum) ||
+      (present != entries_.end() && present->second.has_write_in_flight())) {
+    freed_runs.push_back({home, 1});
+    return;
+  }
+  if (present != entries_.end()) drop_entry(present->second, freed_runs);
+  Entry& entry = entries_[key];
+  entry.key = key;
+  entry.home = home;
+  entry.version = block.version;
+  entry.checksum = block.checksum;
+  std::ranges::copy(block.data, entry.data.begin());
+  ++home_count_;
+  set_state(entry, kMoving);
 }
 
-bool WriteBackCache::prepare_write_back(size_t max_blocks, uint64_t reusable_number,
+std::optional<BlockAddress> WriteBackCache::find_home(ObjectId object_id, uint64_t block_index) const {
+  const auto position = entries_.find({object_id, block_index});
+  if (position == entries_.end() || position->second.home == kNoAddress) return std::nullopt;
+  return position->second.home;
+}
+
+WriteBackCache::Entry* WriteBackCache::find_victim(Eviction eviction) {
+  if (eviction.includes_moves && counts_[kMoving] > 0) return &queues_[kMoving].front();
+  if (get_idle_block_count() <= eviction.max_blocks) return nullptr;
+  return &queues_[counts_[kWrittenOnce] > eviction.max_blocks / kWrittenOnceDivisor ? kWrittenOnce : kRewritten]
+              .front();
+}
+
+bool WriteBackCache::prepare_write_back(Eviction eviction, uint64_t reusable_number,
                                         std::vector<BlockRun>& freed_runs) {
-  while (get_idle_block_count() > max_blocks) {
-    Entry& entry = get_next_victim(max_blocks);
-    if (entry.home != kNoAddress && is_current(entry)) return entry.reserving_commit_number <= reusable_number;
-    drop_entry(entry, freed_runs);
+  while (Entry* entry = find_victim(eviction)) {
+    if (entry->home != kNoAddress && is_current(*entry)) return entry->reserving_commit_number <= reusable_number;
+    drop_entry(*entry, freed_runs);
   }
   return false;
 }
 
-WriteBackCache::WriteBack WriteBackCache::start_write_back(size_t max_blocks, uint64_t reusable_number) {
+WriteBackCache::WriteBack WriteBackCache::start_write_back(Eviction eviction, uint64_t reusable_number) {
   const auto is_ready = [&](const Entry* entry) {
     return entry != nullptr && entry->reserving_commit_number <= reusable_number;
   };
-  Entry* entry = &get_next_victim(max_blocks);
+  Entry* entry = find_victim(eviction);
   absl::InlinedVector<Entry*, kMaxWriteBlocks> group{entry};
   while (group.size() < kMaxWriteBlocks && is_ready(entry = find_neighbor(*group.back(), 1))) group.push_back(entry);
   while (group.size() < kMaxWriteBlocks && is_ready(entry = find_neighbor(*group.front(), -1))) {
@@ -132,7 +157,7 @@ void WriteBackCache::finish_write_back(const WriteBack& write_back) {
 }
 
 void WriteBackCache::take_relocations(absl::FunctionRef<bool(const WriteRecord&)> commit_record) {
-  while (has_relocations()) {
+  while (get_relocation_count() > 0) {
     Entry& first = queues_[kAtHome].front();
     const auto [object_id, begin] = first.key;
     WriteRecord record{.object_id = object_id, .version = first.version, .is_repair = true};
@@ -150,7 +175,7 @@ void WriteBackCache::take_relocations(absl::FunctionRef<bool(const WriteRecord&)
 }
 
 void WriteBackCache::drop_entries(std::vector<BlockRun>& freed_runs) {
-  for (const State state : {kWrittenOnce, kRewritten, kAtHome}) {
+  for (const State state : {kWrittenOnce, kRewritten, kMoving, kAtHome}) {
     while (counts_[state] > 0) drop_entry(queues_[state].front(), freed_runs);
   }
 }

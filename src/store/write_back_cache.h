@@ -24,6 +24,20 @@ class WriteBackCache {
     DeviceWrite write;
   };
 
+  struct Block {
+    ObjectId object_id;
+    uint64_t block_index;
+    Version version;
+    uint32_t checksum;
+    Buffer data;
+  };
+
+  // Selects the entries to evict.
+  struct Eviction {
+    size_t max_blocks;  // The target for get_idle_block_count().
+    bool includes_moves;
+  };
+
   explicit WriteBackCache(const BlockIndex& index) : index_(index) {}
 
   // Caches `write`, which has just been applied, if it replaced data. If `reserves_home`, removes its home from its
@@ -31,11 +45,15 @@ class WriteBackCache {
   void add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number, bool reserves_home,
                  std::vector<BlockRun>& freed_runs);
 
-  // Evicts entries until get_idle_block_count() is `max_blocks` or the next one needs a write, and appends unused homes
+  // Makes the allocated, reusable block at `home` the home of `block`, unless `block` has changed or is being written
+  // back. Appends the home that is not used to `freed_runs`.
+  void move_block(const Block& block, BlockAddress home, std::vector<BlockRun>& freed_runs);
+
+  // Evicts entries until the next one needs a write, and appends unused homes
   // to `freed_runs`. Returns whether that write can start: its home was reserved up to commit `reusable_number`.
-  bool prepare_write_back(size_t max_blocks, uint64_t reusable_number, std::vector<BlockRun>& freed_runs);
+  bool prepare_write_back(Eviction eviction, uint64_t reusable_number, std::vector<BlockRun>& freed_runs);
   // Call directly after prepare_write_back() has returned true for the same arguments.
-  WriteBack start_write_back(size_t max_blocks, uint64_t reusable_number);
+  WriteBack start_write_back(Eviction eviction, uint64_t reusable_number);
   void finish_write_back(const WriteBack& write_back);
   // Offers a relocation record for the finished write-backs. If `commit_record` returns true, the record owns the home,
   // and must be applied before any other change of its blocks. Otherwise the blocks stay cached.
@@ -46,15 +64,17 @@ class WriteBackCache {
   // Calls `visitor` in order with the block index and the current data of each cached block in `blocks`.
   void visit_blocks(ObjectId object_id, BlockRange blocks, absl::FunctionRef<void(uint64_t, ByteSpan)> visitor) const;
   [[nodiscard]] size_t get_block_count() const { return entries_.size(); }
-  [[nodiscard]] bool has_homes() const { return home_count_ > 0; }
+  [[nodiscard]] std::optional<BlockAddress> find_home(ObjectId object_id, uint64_t block_index) const;
+  [[nodiscard]] size_t get_home_count() const { return home_count_; }
+  [[nodiscard]] size_t get_waiting_move_count() const { return counts_[kMoving]; }
   // Returns the number of blocks whose write-back has not started.
   [[nodiscard]] size_t get_idle_block_count() const { return counts_[kWrittenOnce] + counts_[kRewritten]; }
-  [[nodiscard]] bool has_relocations() const { return counts_[kAtHome] > 0; }
+  [[nodiscard]] size_t get_relocation_count() const { return counts_[kAtHome]; }
 
  private:
   using Key = std::pair<ObjectId, uint64_t>;
 
-  enum State : uint8_t { kWrittenOnce, kRewritten, kWritingBack, kWritingBackOldData, kAtHome, kStateCount };
+  enum State : uint8_t { kWrittenOnce, kRewritten, kMoving, kWritingBack, kWritingBackOldData, kAtHome, kStateCount };
 
   struct Entry : ListHook {
     Key key;
@@ -64,15 +84,21 @@ class WriteBackCache {
     Version version;
     uint32_t checksum = 0;
     std::array<uint8_t, kBlockBytes> data;
+
+    [[nodiscard]] bool has_write_in_flight() const { return state == kWritingBack || state == kWritingBackOldData; }
   };
 
   // Moves `entry` to the end of the queue of `state`.
   void set_state(Entry& entry, State state);
-  Entry& get_next_victim(size_t max_blocks);
+  // Returns nullptr if the eviction is complete.
+  Entry* find_victim(Eviction eviction);
   void erase_entry(Entry& entry);
   void drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs);
   // Other changes than cached writes do not update the cache, so each use of an entry checks this.
-  [[nodiscard]] bool is_current(const Entry& entry) const;
+  [[nodiscard]] bool is_current(const Entry& entry) const {
+    return is_current(entry.key, entry.version, entry.checksum);
+  }
+  [[nodiscard]] bool is_current(Key key, Version version, uint32_t checksum) const;
   // Returns the current entry in the same state whose block index and home are both `step` away, or nullptr.
   Entry* find_neighbor(const Entry& entry, int step);
 

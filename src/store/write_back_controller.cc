@@ -5,19 +5,21 @@
 namespace fedpool::store {
 namespace {
 
-constexpr double kMinFillFraction = 0.7;
+constexpr double kMinFillFraction = 0.55;
 constexpr double kMinMultiBlockShare = 0.05;
-constexpr double kMinAdjacentShare = 0.3;
+constexpr double kMinLogShare = 0.3;
 constexpr double kShareSmoothing = 1.0 / 256;
 // Each cached block occupies two device blocks, and the remaining free ones must form runs.
-constexpr uint64_t kFreeBlocksPerCachedBlock = 3;
+constexpr double kLogBlocksPerCachedBlock = 1.6;
 constexpr uint64_t kDeviceBlocksPerCachedBlock = 16;
 constexpr uint64_t kMaxCachedBlocks = 64 * kMiB / kBlockBytes;
 // One more write-back runs concurrently for this many blocks above the target.
 constexpr size_t kExcessBlocksPerWriteBack = 16;
 constexpr size_t kMaxExcessBlocks = 1024;
 // Paced write-backs keep this part of the cache free for bursts.
-constexpr size_t kHeadroomDivisor = 4;
+constexpr size_t kHeadroomDivisor = 2;
+constexpr size_t kDefragmentationDivisor = 8;
+constexpr size_t kMaxWaitingMoves = 32;
 // The cache is emptied once no write has entered it for one to two of these periods.
 constexpr Duration kIdlePeriod = 1s;
 
@@ -37,15 +39,42 @@ WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, c
       cache_(index),
       idle_timer_(scheduler, [this] { check_idleness(); }) {}
 
-bool WriteBackController::is_write_back_useful() const {
+bool WriteBackController::is_workload_suitable() const {
   return index_.get_data_block_count() >= kMinFillFraction * geometry_.capacity_blocks &&
-         allocator_.compute_adjacent_share() >= kMinAdjacentShare;
+         multi_block_share_ >= kMinMultiBlockShare;
+}
+
+uint64_t WriteBackController::count_free_blocks() const {
+  return geometry_.data.block_count - index_.get_data_block_count();
+}
+
+double WriteBackController::compute_contiguous_share() const {
+  // Each cached block may divide a free run.
+  const double run_count = static_cast<double>(allocator_.get_free_run_count()) - cache_.get_home_count();
+  return 1 - run_count / static_cast<double>(count_free_blocks() + 1);
+}
+
+uint64_t WriteBackController::count_log_blocks() const {
+  return allocator_.count_adjacent_blocks() + cache_.get_home_count();
+}
+
+bool WriteBackController::is_write_back_useful() const {
+  return is_workload_suitable() && count_log_blocks() >= kMinLogShare * count_free_blocks();
 }
 
 size_t WriteBackController::get_limit_blocks() const {
-  const uint64_t free_blocks = geometry_.data.block_count - index_.get_data_block_count();
-  return std::min({free_blocks / kFreeBlocksPerCachedBlock, geometry_.data.block_count / kDeviceBlocksPerCachedBlock,
-                   kMaxCachedBlocks});
+  const uint64_t memory_blocks = std::min(geometry_.data.block_count / kDeviceBlocksPerCachedBlock, kMaxCachedBlocks);
+  if (!is_write_back_useful()) return memory_blocks;
+  return std::min(memory_blocks, static_cast<uint64_t>(count_log_blocks() / kLogBlocksPerCachedBlock));
+}
+
+bool WriteBackController::can_move_blocks() const { return cache_.get_waiting_move_count() < kMaxWaitingMoves; }
+
+void WriteBackController::move_blocks(std::span<const WriteBackCache::Block> blocks, BlockAddress address) {
+  std::vector<BlockRun> freed_runs;
+  for (const WriteBackCache::Block& block : blocks) cache_.move_block(block, address++, freed_runs);
+  reclaimer_.defer_frees(freed_runs);
+  handle_result_(absl::OkStatus());
 }
 
 bool WriteBackController::is_backlogged() const {
@@ -71,27 +100,28 @@ void WriteBackController::check_idleness() {
   is_draining_ ? start_write_backs() : idle_timer_.start_after(kIdlePeriod);
 }
 
-size_t WriteBackController::get_paced_threshold() const {
-  if (is_draining_ && paced_count_ == 0) return 0;
-  const size_t limit_blocks = get_limit_blocks();
-  return limit_blocks - limit_blocks / kHeadroomDivisor + paced_count_ * kExcessBlocksPerWriteBack;
+WriteBackCache::Eviction WriteBackController::get_paced_eviction() const {
+  const size_t limit_blocks =
+      get_limit_blocks() / (is_defragmenting_ && cache_.get_home_count() > 0 ? kDefragmentationDivisor : 1);
+  const size_t max_blocks = limit_blocks - limit_blocks / kHeadroomDivisor + paced_count_ * kExcessBlocksPerWriteBack;
+  return {.max_blocks = is_draining_ && paced_count_ == 0 ? 0 : max_blocks, .includes_moves = true};
 }
 
-size_t WriteBackController::get_urgent_threshold() const {
-  return get_limit_blocks() + urgent_count_ * kExcessBlocksPerWriteBack;
+WriteBackCache::Eviction WriteBackController::get_urgent_eviction() const {
+  return {.max_blocks = get_limit_blocks() + urgent_count_ * kExcessBlocksPerWriteBack, .includes_moves = false};
 }
 
-bool WriteBackController::prepare_write_back(size_t max_blocks) {
+bool WriteBackController::prepare_write_back(WriteBackCache::Eviction eviction) {
   std::vector<BlockRun> freed_runs;
-  const bool is_ready = cache_.prepare_write_back(max_blocks, reclaimer_.get_reusable_number(), freed_runs);
+  const bool is_ready = cache_.prepare_write_back(eviction, reclaimer_.get_reusable_number(), freed_runs);
   reclaimer_.defer_frees(freed_runs);
   return is_ready;
 }
 
 void WriteBackController::start_write_backs() {
-  if (cache_.get_idle_block_count() == 0) return;
-  while (prepare_write_back(get_urgent_threshold())) {
-    tasks_.spawn(run_write_back(get_urgent_threshold(), urgent_count_, nullptr));
+  if (cache_.get_block_count() == 0) return;
+  for (auto eviction = get_urgent_eviction(); prepare_write_back(eviction); eviction = get_urgent_eviction()) {
+    tasks_.spawn(run_write_back(eviction, urgent_count_, nullptr));
   }
   if (!is_awaiting_permit_) tasks_.spawn(run_paced_write_backs());
 }
@@ -99,18 +129,20 @@ void WriteBackController::start_write_backs() {
 // Entries are chosen after the wait, so that no commit can depend on a permit.
 Task<> WriteBackController::run_paced_write_backs() {
   is_awaiting_permit_ = true;
-  while (prepare_write_back(get_paced_threshold())) {
-    BackgroundPermit permit = co_await pacing_.acquire_permit(to_byte_count(WriteBackCache::kMaxWriteBlocks));
-    if (prepare_write_back(get_paced_threshold())) {
-      tasks_.spawn(run_write_back(get_paced_threshold(), paced_count_, std::move(permit)));
+  while (prepare_write_back(get_paced_eviction())) {
+    BackgroundPermit permit =
+        co_await pacing_.acquire_permit(to_byte_count(WriteBackCache::kMaxWriteBlocks), BackgroundPriority::kRequired);
+    if (const auto eviction = get_paced_eviction(); prepare_write_back(eviction)) {
+      tasks_.spawn(run_write_back(eviction, paced_count_, std::move(permit)));
     }
   }
   is_awaiting_permit_ = false;
 }
 
-Task<> WriteBackController::run_write_back(size_t max_blocks, size_t& in_flight_count, BackgroundPermit /*permit*/) {
+Task<> WriteBackController::run_write_back(WriteBackCache::Eviction eviction, size_t& in_flight_count,
+                                           BackgroundPermit /*permit*/) {
   FEDPOOL_COVER("store.write_back");
-  WriteBackCache::WriteBack write_back = cache_.start_write_back(max_blocks, reclaimer_.get_reusable_number());
+  WriteBackCache::WriteBack write_back = cache_.start_write_back(eviction, reclaimer_.get_reusable_number());
   ++in_flight_count;
   const Status status = co_await write_durably(device_, write_back.write.address, std::move(write_back.write.data));
   --in_flight_count;

@@ -17,7 +17,7 @@ namespace fedpool::store {
 // Write-backs wait for a permit until the cache is almost full.
 class WriteBackController {
  public:
-  // `handle_result` runs after each write-back, with the status of its device write.
+  // `handle_result` runs after each write-back, with the status of its device write, and when a move is ready.
   WriteBackController(Scheduler& scheduler, Device& device, const Geometry& geometry, const BlockIndex& index,
                       const BlockAllocator& allocator, BlockReclaimer& reclaimer, const BackgroundPacing& pacing,
                       std::function<void(const Status&)> handle_result);
@@ -27,22 +27,35 @@ class WriteBackController {
                     std::vector<BlockRun>& freed_runs);
   void start_write_backs();
 
+  // Moves `blocks` to the allocated blocks from `address` on; see WriteBackCache::move_block.
+  void move_blocks(std::span<const WriteBackCache::Block> blocks, BlockAddress address);
+  [[nodiscard]] bool can_move_blocks() const;
+  // Shrinks the cache, whose blocks divide the long free runs that defragmentation needs.
+  void set_defragmenting(bool is_defragmenting) { is_defragmenting_ = is_defragmenting; }
+  // Whether write-back pays, provided that the free space is contiguous.
+  [[nodiscard]] bool is_workload_suitable() const;
+  // Estimates the share of the free blocks that would follow another free block if the cache were empty.
+  [[nodiscard]] double compute_contiguous_share() const;
+
   WriteBackCache& get_cache() { return cache_; }
   // Whether new commits must wait. Letting them bypass the cache would fragment the device permanently.
   [[nodiscard]] bool is_backlogged() const;
 
  private:
   [[nodiscard]] bool is_write_back_useful() const;
+  [[nodiscard]] uint64_t count_free_blocks() const;
+  // Returns the size of the free runs in which overwrites stay until their write-back, used parts included.
+  [[nodiscard]] uint64_t count_log_blocks() const;
   // Returns the size above which write-backs start without a permit.
   [[nodiscard]] size_t get_limit_blocks() const;
-  // Both return the size above which one more write-back starts.
-  [[nodiscard]] size_t get_paced_threshold() const;
-  [[nodiscard]] size_t get_urgent_threshold() const;
+  // Both select the entries for one more write-back.
+  [[nodiscard]] WriteBackCache::Eviction get_paced_eviction() const;
+  [[nodiscard]] WriteBackCache::Eviction get_urgent_eviction() const;
   // See WriteBackCache::prepare_write_back.
-  bool prepare_write_back(size_t max_blocks);
+  bool prepare_write_back(WriteBackCache::Eviction eviction);
   Task<> run_paced_write_backs();
   // Counts itself in `in_flight_count`.
-  Task<> run_write_back(size_t max_blocks, size_t& in_flight_count, BackgroundPermit permit);
+  Task<> run_write_back(WriteBackCache::Eviction eviction, size_t& in_flight_count, BackgroundPermit permit);
   void check_idleness();
 
   Device& device_;
@@ -59,8 +72,9 @@ class WriteBackController {
   size_t paced_count_ = 0;
   size_t urgent_count_ = 0;
   bool is_awaiting_permit_ = false;
+  bool is_defragmenting_ = false;
   bool has_recent_write_ = false;
-  bool is_draining_ = false;
+  bool is_draining_ = true;
   Timer idle_timer_;
   TaskScope tasks_;
 };

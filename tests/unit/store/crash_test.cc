@@ -84,7 +84,7 @@ class CrashTester : StoreHarness {
   ObjectId draw_object() { return kObjects[random_.draw_below(kObjects.size())]; }
   CrashKind draw_crash_kind() { return draw_bool(0.7) ? CrashKind::kPowerLoss : CrashKind::kKill; }
 
-  Task<BackgroundPermit> delay_permit(Duration max_delay, uint64_t /*byte_count*/) {
+  Task<BackgroundPermit> delay_permit(Duration max_delay, uint64_t /*byte_count*/, BackgroundPriority /*priority*/) {
     co_await sleep_for(process, simulation.draw_duration(0s, max_delay));
     co_return nullptr;
   }
@@ -189,6 +189,12 @@ class CrashTester : StoreHarness {
       check_and_adopt_state();
       simulation.advance_time(simulation.draw_duration(0s, 3s));
     }
+    if (draw_bool(0.3)) run_workload_during_defragmentation();
+  }
+
+  void run_workload_during_defragmentation() {
+    const uint64_t read_count = device.get_counters().read_count + random_.draw_below(500);
+    if (simulation.wait_until([&] { return device.get_counters().read_count > read_count; }, 70s)) run_workload();
   }
 
   void crash_and_recover() {
@@ -271,7 +277,7 @@ TEST(StoreCrashTest, MatchesModelAcrossCrashes) {
     CrashTester(seed).run();
   }
   for (const std::string path : {"change_split", "checkpoint_written", "journal_full", "out_of_free_blocks",
-                                 "torn_data_dropped", "write_back"}) {
+                                 "torn_data_dropped", "write_back", "window_defragmented", "zone_evacuated"}) {
     EXPECT_GT(test_hooks::get_coverage_counts().at("store." + path), 0) << path;
   }
 }

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "runtime/parallel.h"
 #include "store/geometry.h"
 #include "unit/store/store_harness.h"
@@ -214,10 +216,31 @@ TEST(StoreTest, MixedOverwritesKeepANearlyFullDeviceContiguous) {
   EXPECT_LT(harness.device.get_counters().read_units, 1.05 * count_io_units(to_byte_count(block_count)));
 }
 
+TEST(StoreTest, IdleDeviceDefragmentsOnceAndKeepsEveryBlock) {
+  for (const uint64_t fill_percent : {40, 85}) {
+    StoreHarness harness(32 * kMiB);
+    ASSERT_OK(harness.open());
+    std::vector<uint64_t> order(round_up(harness.store->get_capacity_bytes() / kBlockBytes * fill_percent / 100, 16));
+    std::iota(order.begin(), order.end(), 0);
+    for (const uint64_t sequence : {1, 2}) {
+      std::ranges::shuffle(order, harness.simulation.get_random());
+      for (const uint64_t index : order) ASSERT_OK(harness.write(make_write({index, index + 1}, {1, sequence})));
+    }
+    harness.simulation.advance_time(10min);
+    ASSERT_OK(harness.restart());
+    harness.device.get_counters() = {};
+    harness.simulation.advance_time(10min);
+    EXPECT_EQ(harness.device.get_counters().write_count, 0);
+    for (uint64_t begin = 0; begin < order.size(); begin += 16)
+      ASSERT_TRUE(harness.has_data({begin, begin + 16}, {1, 2}));
+    EXPECT_LT(harness.device.get_counters().read_units, 1.1 * count_io_units(to_byte_count(order.size())));
+  }
+}
+
 TEST(StoreTest, WriteBacksWaitForAPermitUntilTheCacheIsFull) {
   StoreHarness harness;
   Condition permit_granted(harness.process);
-  ASSERT_OK(harness.open({.pacing = {.acquire_permit = [&](uint64_t /*byte_count*/) -> Task<BackgroundPermit> {
+  ASSERT_OK(harness.open({.pacing = {.acquire_permit = [&](uint64_t, BackgroundPriority) -> Task<BackgroundPermit> {
                             co_await permit_granted.wait();
                             co_return nullptr;
                           }}}));

@@ -55,10 +55,15 @@ proto::ShardPlan plan_collected_shards(const ReplicatedState& state, const proto
   return plan_shards(collected.target().capacity_bytes(), shard_count, std::move(min_bytes));
 }
 
-bool are_all_removed(const ServerContext& server, const google::protobuf::RepeatedPtrField<proto::ServerRef>& voters) {
-  return !voters.empty() && std::all_of(voters.begin(), voters.end(), [&](const proto::ServerRef& voter) {
-    return server.membership.is_forgotten(get_server_id(voter));
-  });
+using ServerField = google::protobuf::RepeatedPtrField<proto::ServerRef>;
+
+int64_t count_removed(const ServerContext& server, const ServerField& voters) {
+  return std::ranges::count_if(
+      voters, [&](const proto::ServerRef& voter) { return server.membership.is_forgotten(get_server_id(voter)); });
+}
+
+bool are_all_removed(const ServerContext& server, const ServerField& voters) {
+  return !voters.empty() && count_removed(server, voters) == voters.size();
 }
 
 }  // namespace
@@ -93,8 +98,11 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part)
   if (!part.has_catalog() || !are_all_removed(server, part.roster().voters())) co_return;
   const PoolId pool_id{part.catalog().pool_id()};
   const Result<proto::PoolRef> registered = co_await server.directory.find_pool_by_id(pool_id);
-  if (registered.ok() ? !are_all_removed(server, registered->voters())
-                      : !absl::IsFailedPrecondition(registered.status())) {
+  if (registered.ok()) {
+    if (2 * count_removed(server, registered->voters()) <= registered->voters_size()) co_return;
+    // The entry may lag behind the roster. Its other servers must then confirm that they are no voters.
+    part.mutable_roster()->mutable_members()->MergeFrom(registered->voters());
+  } else if (!absl::IsFailedPrecondition(registered.status())) {
     co_return;
   }
   const CollectedLayout collected = co_await collect_layout(server, part.catalog(), part.roster(), kCollectionTimeout);

@@ -192,6 +192,16 @@ TEST_F(LostQuorum, ServerRemoveRecreatesAGroupThatLostEveryVoter) {
   EXPECT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)));
 }
 
+TEST_F(LostQuorum, GroupIsRecreatedWhileTheDirectoryListsAFormerVoter) {
+  const std::set<std::string> victims = choose_victims(5);
+  const auto survivor = std::ranges::find_if(cluster_.get_servers(),
+                                             [&](const auto& server) { return !victims.contains(server.get_name()); });
+  ASSERT_OK(edit_directory_entry(
+      cluster_, [&](proto::PoolRef& entry) { *entry.mutable_voters(0) = survivor->get_instance()->get_ref(); }));
+  remove_servers(cluster_, victims);
+  EXPECT_OK(cluster_.verify_final_state());
+}
+
 TEST_F(LostQuorum, RebuiltGroupAdoptsWhatItsOnlySurvivorMissed) {
   std::set<std::string> victims;
   const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);

@@ -82,11 +82,9 @@ TEST(StaleDirectoryEntry, ChangeReachesTheManager) {
   LoadedCluster cluster;
   cluster.create_pool({.volume_bytes = 0});
   cluster.advance_time(10s);
-  directory::DirectoryClient directory(cluster.get_admin_process(), cluster.get_admin_endpoint(),
-                                       {cluster.get_servers().front().get_options().listen_address});
-  proto::PoolRef entry = cluster.run_task(directory.find_pool("db")).value();
-  for (proto::ServerRef& voter : *entry.mutable_voters()) voter.set_address(voter.name() + ":1");
-  ASSERT_OK(cluster.run_task(directory.register_pool(entry, UINT64_MAX)));
+  ASSERT_OK(edit_directory_entry(cluster, [](proto::PoolRef& entry) {
+    for (proto::ServerRef& voter : *entry.mutable_voters()) voter.set_address(voter.name() + ":1");
+  }));
   EXPECT_OK(cluster.run_task(cluster.get_admin().create_volume("db", kDefaultVolumeName, kMiB)));
 }
 

@@ -42,6 +42,15 @@ inline Status set_drain(LoadedCluster& cluster, const SimulatedServer& server, b
   return cluster.run_task(cluster.get_admin().set_drain(server.get_name(), is_draining));
 }
 
+// Changes the entry of the pool "db" with a revision that its manager cannot replace.
+inline Status edit_directory_entry(LoadedCluster& cluster, absl::FunctionRef<void(proto::PoolRef&)> edit_entry) {
+  directory::DirectoryClient directory(cluster.get_admin_process(), cluster.get_admin_endpoint(),
+                                       {cluster.get_servers().front().get_options().listen_address});
+  proto::PoolRef entry = cluster.run_task(directory.find_pool("db")).value();
+  edit_entry(entry);
+  return cluster.run_task(directory.register_pool(entry, UINT32_MAX));
+}
+
 // Sets every field of the target.
 inline Status set_target(LoadedCluster& cluster, const PoolOptions& options) {
   const proto::PoolTarget target = options.to_target();

@@ -19,9 +19,12 @@ Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments) {
 }
 
 Parameter make_busy_poll_parameter() {
-  return {.name = "--busy-poll",
-          .type = ValueType::kDuration,
-          .help = "Under load, poll for this long before sleeping (try 1ms); lowers latency but occupies a core"};
+  return {
+      .name = "--busy-poll",
+      .type = ValueType::kDuration,
+      .help = "Under dense load, poll for this long before sleeping; 0 saves CPU time, 2ms gives the lowest latency",
+      .default_value = "300us",
+      .allows_zero = true};
 }
 
 }  // namespace fedpool::cli

@@ -107,6 +107,7 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
     case ValueType::kDuration: {
       const Result<Duration> duration = parse_duration(stripped);
       if (!duration.ok()) return duration.status();
+      if (parameter.allows_zero && *duration == 0s) return Value{.text = stripped};
       return make_positive_value(stripped, duration->count());
     }
   }

@@ -42,6 +42,8 @@ struct Parameter {
   std::string value_name;
   // Upper bound of a kCount.
   uint64_t max_count = UINT64_MAX;
+  // For a kDuration.
+  bool allows_zero = false;
 
   [[nodiscard]] bool is_flag() const { return name.starts_with("--"); }
 };
@@ -53,7 +55,7 @@ struct Value {
   std::vector<std::string> items;
 };
 
-// Counts, sizes, rates and durations must be positive.
+// Counts, sizes, rates and durations must be positive, unless the parameter allows zero.
 Result<Value> parse_value(const Parameter& parameter, std::string_view text);
 // Returns the placeholder for the help, such as "SIZE"; empty for a switch.
 std::string get_value_name(const Parameter& parameter);

@@ -136,16 +136,21 @@ Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64
   length = std::min(length, kMaxAllocationStripes * map_.get_stripe_blocks() * kBlockBytes);
   const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
   std::map<uint32_t, ExtentList> extents_by_shard;
+  size_t zero_shard_count = 0;
   // Members answer from memory, so the budget is not charged.
   const RequestOptions options{pool_->get_runtime().get_time() + request_timeout_};
   const auto probe_shard = [&](size_t index) -> Task<Status> {
     Result<BlockContents> contents = co_await read_shard(ranges[index], QuorumRead::Mode::kVersionsOnly, options);
-    if (contents.ok()) extents_by_shard[ranges[index].shard_index] = std::move(contents->extents);
-    co_return contents.status();
+    if (!contents.ok()) co_return contents.status();
+    zero_shard_count +=
+        contents->get_blocks() == ranges[index].blocks && std::ranges::all_of(contents->extents, &Extent::is_zero);
+    extents_by_shard[ranges[index].shard_index] = std::move(contents->extents);
+    co_return absl::OkStatus();
   };
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentPieces, probe_shard));
 
+  if (zero_shard_count == ranges.size()) co_return std::vector{AllocationExtent{length, true}};
   std::vector<AllocationExtent> allocation;
   for (uint64_t position = offset; position < offset + length;) {
     const uint64_t remaining_length = offset + length - position;

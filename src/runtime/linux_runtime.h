@@ -28,8 +28,6 @@ struct FileDeviceOptions {
 class LinuxRuntime : public Runtime {
  public:
   // A busy loop polls for up to `busy_poll_duration` before it sleeps, which saves the wake-up of a CPU per message.
-  // Off by default because it occupies a core from a few thousand requests per second on; use it where latency matters
-  // and each process has a core of its own (journal/data-path-speed.md).
   static Result<std::unique_ptr<LinuxRuntime>> create(Duration busy_poll_duration = Duration::zero());
 
   // Opens and exclusively locks a device; blocks the thread meanwhile. Fails with kFailedPrecondition if it is in use.

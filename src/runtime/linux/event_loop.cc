@@ -41,10 +41,9 @@ void EventLoop::run(Task<> task) {
   while (!scope.is_empty()) {
     // A timeout fires only after the input that preceded it, even if the process was stopped meanwhile.
     const TimePoint timer_cutoff = wait_for_events();
-    const bool has_input = !ready_events_.empty();
+    if (!ready_events_.empty()) polling_policy_.record_input(get_time());
     dispatch_events();
     finish_iteration(timer_cutoff);
-    if (has_input) polling_policy_.record_input(get_time());
   }
 }
 
@@ -63,6 +62,7 @@ TimePoint EventLoop::wait_for_events() {
   if (deadline > now && polling_policy_.should_poll(now)) {
     // The kernel often wakes the receiver of a message on the sender's CPU, expecting the sender to sleep.
     std::this_thread::yield();
+    polling_policy_.record_yield(now, get_time());
     deadline = now;
   }
   const timespec timeout{.tv_sec = (deadline - now) / 1s, .tv_nsec = ((deadline - now) % 1s).count()};

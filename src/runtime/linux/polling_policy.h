@@ -1,32 +1,49 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
+
+#include "base/token_bucket.h"
 #include "base/units.h"
 
 namespace fedpool {
 
-// Decides whether an event loop polls for input before it sleeps. It polls only while most recent waits were short, so
-// sparse traffic such as heartbeats costs nothing.
+// Decides whether an event loop polls for input before it sleeps. It polls only while the mean wait is below half of
+// `max_duration`, so sparse traffic costs nothing, and only while no other thread competes for the CPU.
 class PollingPolicy {
  public:
   explicit PollingPolicy(Duration max_duration) : max_duration_(max_duration) {}
 
-  [[nodiscard]] bool should_poll(TimePoint now) const {
-    return short_wait_score_ > kMaxScore / 2 && now < last_input_time_ + max_duration_;
+  // Call whenever the loop could sleep. The first call after record_input() starts a wait.
+  bool should_poll(TimePoint now) {
+    if (!wait_start_time_) wait_start_time_ = now;
+    return mean_wait_ < max_duration_ / 2 && now - *wait_start_time_ < max_duration_ &&
+           preemption_seconds_.get_balance(now) > 0;
   }
 
   void record_input(TimePoint now) {
-    // The factor allows for the wake-up time, which polling would have saved.
-    const bool is_short_wait = now - last_input_time_ < 2 * max_duration_;
-    short_wait_score_ = std::clamp(short_wait_score_ + (is_short_wait ? 1 : -2), 0, kMaxScore);
-    last_input_time_ = now;
+    if (!wait_start_time_) return;
+    mean_wait_ += (std::min(now - *wait_start_time_, kMaxWaitFactor * max_duration_) - mean_wait_) / kAveragedWaitCount;
+    wait_start_time_.reset();
+  }
+
+  // Input wakes a sleeping thread at once, but a thread that has yielded waits until another's time slice ends.
+  void record_yield(TimePoint start_time, TimePoint end_time) {
+    if (end_time - start_time < kMinPreemptionTime) return;
+    preemption_seconds_.consume(to_seconds(std::min(end_time - start_time, kMaxPreemptionTime)), end_time);
   }
 
  private:
-  static constexpr int kMaxScore = 32;
+  static constexpr int kAveragedWaitCount = 64;
+  static constexpr int kMaxWaitFactor = 8;
+  static constexpr Duration kMinPreemptionTime = 500us;
+  static constexpr Duration kMaxPreemptionTime = 20ms;
+  static constexpr double kMaxPreemptedFraction = 0.005;
 
   Duration max_duration_;
-  TimePoint last_input_time_;
-  int short_wait_score_ = 0;
+  Duration mean_wait_ = kMaxWaitFactor * max_duration_;
+  std::optional<TimePoint> wait_start_time_;
+  TokenBucket preemption_seconds_{kMaxPreemptedFraction, to_seconds(10ms)};
 };
 
 }  // namespace fedpool

@@ -19,7 +19,7 @@ constexpr unsigned kMaxOperationsInFlight = 256;
 enum class OperationType { kRead, kWrite, kSync };
 
 // Shared by the awaiting task and the device, because the kernel may use `data` after the task is cancelled.
-struct Operation : boost::intrusive_ref_counter<Operation, boost::thread_unsafe_counter> {
+struct Operation : boost::intrusive_ref_counter<Operation, boost::thread_unsafe_counter>, CacheAllocated {
   explicit Operation(Scheduler& scheduler) : completed(scheduler) {}
 
   OperationType type{};
@@ -38,7 +38,9 @@ class FileDevice final : public Device {
       : loop_(loop),
         file_(std::move(file)),
         flush_(loop, BatchedFlush::Phase::kDevice, [this] { ring_watch_ ? submit_to_ring() : execute_blocking(); }) {
-    if (!file_.is_in_memory) create_ring();
+    if (file_.is_in_memory) return;
+    create_ring();
+    enable_huge_pages();
   }
 
   ~FileDevice() override {
@@ -122,7 +124,8 @@ class FileDevice final : public Device {
     const int descriptor = file_.descriptor.get();
     const iovec vector{operation.data.data(), operation.data.size()};
     if (operation.type == OperationType::kSync) return fdatasync(descriptor);
-    if (operation.type == OperationType::kRead) return preadv(descriptor, &vector, 1, operation.offset);
+    if (operation.type == OperationType::kRead)
+      return pread(descriptor, vector.iov_base, vector.iov_len, operation.offset);
     return pwritev2(descriptor, &vector, 1, operation.offset, operation.write_flags);
   }
 

@@ -1,0 +1,81 @@
+#include "base/huge_page_pool.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <utility>
+
+#include "base/check.h"
+
+namespace fedpool {
+namespace {
+
+// Includes up to one huge page that is skipped for alignment.
+constexpr size_t kMappingBytes = 16 * kHugePageBytes;
+
+// Each byte is allocated at most once, because freeing a block splits its huge page.
+struct Mapping {
+  void* free_start;
+  size_t free_bytes = kMappingBytes;
+  size_t block_count = 0;
+};
+
+struct Pool {
+  std::mutex mutex;
+  std::map<std::byte*, Mapping> mappings_by_end;
+  Mapping* current = nullptr;
+};
+
+Pool& get_pool() {
+  // Never destroyed, because buffers may be freed during exit.
+  static Pool& pool = *new Pool;
+  return pool;
+}
+
+void add_mapping(Pool& pool) {
+  void* start = mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  FEDPOOL_CHECK(start != MAP_FAILED, "cannot map {} bytes: {}", kMappingBytes, std::strerror(errno));
+  madvise(start, kMappingBytes, MADV_HUGEPAGE);
+  pool.current = &(pool.mappings_by_end[static_cast<std::byte*>(start) + kMappingBytes] = {start});
+  std::align(kHugePageBytes, kHugePageBytes, pool.current->free_start, pool.current->free_bytes);
+}
+
+// Keeps the pages that the block shares with others, which exist if the page size exceeds kBlockBytes.
+void discard_pages(void* memory, size_t byte_count) {
+  const size_t page_bytes = sysconf(_SC_PAGESIZE);
+  if (std::align(page_bytes, page_bytes, memory, byte_count) == nullptr) return;
+  madvise(memory, byte_count / page_bytes * page_bytes, MADV_DONTNEED);
+}
+
+}  // namespace
+
+void* allocate_from_huge_pages(size_t byte_count) {
+  Pool& pool = get_pool();
+  const std::scoped_lock lock(pool.mutex);
+  if (pool.current == nullptr || pool.current->free_bytes < byte_count) add_mapping(pool);
+  Mapping& mapping = *pool.current;
+  ++mapping.block_count;
+  mapping.free_bytes -= byte_count;
+  return std::exchange(mapping.free_start, static_cast<std::byte*>(mapping.free_start) + byte_count);
+}
+
+bool try_free_to_huge_pages(void* memory, size_t byte_count) {
+  Pool& pool = get_pool();
+  const std::scoped_lock lock(pool.mutex);
+  const auto entry = pool.mappings_by_end.upper_bound(static_cast<std::byte*>(memory));
+  if (entry == pool.mappings_by_end.end() || memory < entry->first - kMappingBytes) return false;
+  if (--entry->second.block_count > 0) {
+    discard_pages(memory, byte_count);
+    return true;
+  }
+  if (pool.current == &entry->second) pool.current = nullptr;
+  munmap(entry->first - kMappingBytes, kMappingBytes);
+  pool.mappings_by_end.erase(entry);
+  return true;
+}
+
+}  // namespace fedpool

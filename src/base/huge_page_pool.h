@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/units.h"
+
+// Allocates blocks from transparent huge pages. Their physical memory is contiguous, so direct I/O needs one DMA
+// segment per request instead of one per 4 KiB. Thread-safe; each call takes a lock.
+
+namespace fedpool {
+
+inline constexpr size_t kHugePageBytes = 2 * kMiB;
+
+// `byte_count` is a multiple of kBlockBytes and at most kHugePageBytes. The result is aligned to kBlockBytes.
+void* allocate_from_huge_pages(size_t byte_count);
+// Returns the block's memory to the kernel. Returns false, and does nothing, for a block of another allocator.
+bool try_free_to_huge_pages(void* memory, size_t byte_count);
+
+}  // namespace fedpool

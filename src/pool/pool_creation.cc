@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/names.h"
+#include "base/stop_point.h"
 #include "consensus/leader_client.h"
 #include "pool/auction_runner.h"
 #include "pool/lifecycle.h"
@@ -103,6 +104,7 @@ ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, pr
   response.mutable_response()->set_shard_count(state.get_shards().size());
   if (request.is_dry_run()) co_return response;
 
+  check_stop_point("creation_planned");
   proto::PoolCommand intents = make_intent_command(state, demands, placement.assignments);
   intents.set_base_revision(state.get_snapshot().revision());
   FEDPOOL_CO_RETURN_IF_ERROR(state.apply_command(intents));

@@ -106,6 +106,19 @@ proto::BidRequest make_bid_request(const PlacementRequest& request) {
   return bid_request;
 }
 
+// Whether this is the first attempt to replace lost replicas. Hundreds of managers may be making theirs, so it asks few
+// servers.
+bool is_first_repair(const PlacementRequest& request) {
+  return request.purpose == Purpose::kRepair && request.miss_count == 0 && !request.shards.empty() &&
+         request.shards.front().replica_count > 0;
+}
+
+bool may_have_room(const proto::ServerOffer& offer, const proto::Grant& grant) {
+  return static_cast<double>(offer.granted_capacity_bytes() + grant.capacity_bytes()) <=
+             (1 - kCapacityReserve) * static_cast<double>(offer.advertised_capacity_bytes()) &&
+         static_cast<double>(offer.granted_iops()) + grant.iops() <= static_cast<double>(offer.advertised_iops());
+}
+
 // Accumulates the bids of one auction. Asks each server once.
 class BidCollector {
  public:
@@ -122,9 +135,11 @@ class BidCollector {
     if (known_servers_.insert(ServerId{server.server_id()}).second) candidates_.push_back(server);
   }
 
-  void add_sample(membership::Membership& membership, CandidateQuery query) {
+  void add_sample(membership::Membership& membership, CandidateQuery query,
+                  const proto::Grant* required_grant = nullptr) {
     query.is_server_permitted = [&](const proto::ServerRecord& record) {
-      return !known_servers_.contains(ServerId{record.server().server_id()});
+      return !known_servers_.contains(ServerId{record.server().server_id()}) &&
+             (required_grant == nullptr || may_have_room(record.offer(), *required_grant));
     };
     for (const proto::ServerRecord& record : membership.sample_candidates(query)) add_candidate(record.server());
   }
@@ -212,9 +227,10 @@ void add_first_candidates(BidCollector& collector, membership::Membership& membe
   } else if (request.purpose == Purpose::kRebalance) {
     collector.add_sample(membership, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
   } else {
-    collector.add_sample(membership, {.count = sample_size, .is_rack_permitted = [&](const std::string& rack) {
-                                        return preferred_racks.contains(rack);
-                                      }});
+    collector.add_sample(membership,
+                         {.count = sample_size,
+                          .is_rack_permitted = [&](const std::string& rack) { return preferred_racks.contains(rack); }},
+                         is_first_repair(request) ? &request.shards.front().grant : nullptr);
     std::shuffle(request.members.begin(), request.members.end(), random);
     for (size_t index = 0; index < std::min(request.members.size(), sample_size / 2); ++index)
       collector.add_candidate(request.members[index]);
@@ -277,7 +293,8 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
   for (uint32_t round = 0; round == 0 || collector.has_candidates(); ++round) {
     co_await collector.collect_bids();
     plan = make_plan(request, collector.get_bids(), random);
-    const bool may_improve = round == 0 && (plan.max_utilization > kAcceptableUtilization || plan.is_standby_missing);
+    const double acceptable_utilization = is_first_repair(request) ? 1 : kAcceptableUtilization;
+    const bool may_improve = round == 0 && (plan.max_utilization > acceptable_utilization || plan.is_standby_missing);
     const bool may_widen = round + 1 < kMaxRoundCount || sample_size < std::min(grant_count, kMaxSampleSize);
     if ((plan.placement.shortfall.empty() && !may_improve) || !may_widen || request.destination) break;
     sample_size *= 2;

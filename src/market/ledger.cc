@@ -17,7 +17,6 @@ constexpr std::string_view kDrainingKey = "market/draining";
 
 // Held back for standby writes, failover reads, repair and metadata.
 constexpr double kIopsReserve = 0.05;
-constexpr double kCapacityReserve = 0.02;
 // Standby writes keep the rest of the capacity reserve.
 constexpr double kLendableReserveFraction = 0.75;
 constexpr uint64_t kIndexBytesPerBlock = 24;

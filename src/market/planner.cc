@@ -301,7 +301,8 @@ class Planner {
   [[nodiscard]] bool should_reduce_iops() const {
     double spare_iops = 0;
     for (const Bidder& bidder : bidders_) spare_iops += bidder.bid.is_closed() ? 0 : get_repair_iops(bidder.bid);
-    if (spare_iops < shard_->grant.iops()) return request_.miss_count > 0;
+    // A shard that is down to one copy does not wait for evictions.
+    if (spare_iops < shard_->grant.iops() || shard_->replicas.size() == 1) return request_.miss_count > 0;
     return request_.miss_count >= max_miss_count_;
   }
 

@@ -217,8 +217,8 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   } else if (is_repair(first.cause) || first.cause == proto::MOVE_CAUSE_REDUCED_REPAIR) {
     const ShardProgress& progress = editor.get_progress();
     const bool has_own_misses = progress.repair_time || !is_repair(first.cause);
-    demand.may_borrow_capacity =
-        has_own_misses && progress.replica_auctions.failure_count >= market::kMissesUntilBorrowing;
+    demand.may_borrow_capacity = has_own_misses && progress.replica_auctions.failure_count >=
+                                                       (retained.size() == 1 ? 1 : market::kMissesUntilBorrowing);
   }
   // A raised target that does not fit must neither block a repair nor gain the priority of one.
   demand.shard.grant = replace_amounts(std::move(demand.shard.grant), editor.get_repair_amounts(replaced));

@@ -74,6 +74,12 @@ class Fleet::OfferSnapshot final : public membership::Membership {
     std::vector<double> weights;
     for (const proto::Bid& bid : bids) {
       *records_.emplace_back().mutable_server() = bid.server();
+      proto::ServerOffer& offer = *records_.back().mutable_offer();
+      offer.set_advertised_capacity_bytes(
+          std::llround(static_cast<double>(bid.sellable_bytes()) / (1 - kCapacityReserve)));
+      offer.set_advertised_iops(std::lround(bid.device_iops()));
+      offer.set_granted_capacity_bytes(bid.granted_bytes());
+      offer.set_granted_iops(std::lround(bid.granted_iops()));
       weights.push_back(get_weight(bid));
       proto::RackSummary& rack = racks_[bid.server().rack()];
       rack.set_rack(bid.server().rack());

@@ -33,8 +33,10 @@ uint32_t get_zero_block_checksum() {
 struct ReadPlan {
   RunList runs;
   absl::InlinedVector<uint32_t, 2> first_blocks;
+  uint32_t block_count = 0;
 
   void add_block(uint32_t block, BlockAddress address) {
+    ++block_count;
     if (!runs.empty() && runs.back().get_end() == address && first_blocks.back() + runs.back().block_count == block) {
       ++runs.back().block_count;
     } else {
@@ -101,6 +103,7 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
   } else {
     const Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, plan.runs);
     FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
+    if (plan.block_count == blocks.size()) result.data = Buffer::allocate(to_byte_count(blocks.size()));
     if (result.data.empty()) result.data = Buffer::allocate_zeroed(to_byte_count(blocks.size()));
     for (size_t index = 0; index < contents->size(); ++index) {
       std::ranges::copy((*contents)[index], result.data.data() + to_byte_count(plan.first_blocks[index]));

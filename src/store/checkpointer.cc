@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "runtime/timeout.h"
 #include "store/checkpoint.h"
+#include "store/parity_group.h"
 
 namespace fedpool::store {
 namespace {
@@ -105,12 +106,22 @@ Task<Result<bool>> Checkpointer::write_pieces(CheckpointLocation& location) {
   const uint64_t piece_bytes =
       std::min(round_up(state_.index.get_encoded_bytes() / kTargetPieceCount + 1, kIoUnitBytes), kMaxPieceBytes);
   CheckpointEncoder encoder(state_);
-  for (uint64_t address = region.address;;) {
-    Buffer piece = encoder.encode_piece(std::min(piece_bytes, pacing_.get_max_request_bytes()));
-    if (piece.empty()) break;
-    const uint64_t end_address = address + piece.size() / kBlockBytes;
-    if (end_address > region.get_end()) co_return false;
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_piece(std::exchange(address, end_address), std::move(piece)));
+  uint64_t address = region.address;
+  for (uint32_t group_index = 0;; ++group_index) {
+    ParityGroup group;
+    while (const uint64_t free_bytes = to_byte_count(ParityGroup::kMaxDataBlocks - group.get_block_count())) {
+      Buffer piece = encoder.encode_piece(std::min({piece_bytes, free_bytes, pacing_.get_max_request_bytes()}));
+      if (piece.empty()) break;
+      const uint64_t end_address = address + piece.size() / kBlockBytes;
+      if (end_address > region.get_end()) co_return false;
+      group.add_blocks(piece);
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await write_piece(std::exchange(address, end_address), std::move(piece)));
+    }
+    if (group.get_block_count() == 0) break;
+    // The region is sized for the longest encodings, which leaves room for the parity in all but contrived cases.
+    if (const BlockAddress parity_address = get_parity_run(region, group_index).address; parity_address >= address) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await write_piece(parity_address, group.get_parity()));
+    }
   }
   location.byte_count = encoder.get_byte_count();
   location.checksum = encoder.get_checksum();

@@ -2,7 +2,7 @@
 
 namespace fedpool::store {
 
-Geometry compute_geometry(uint64_t device_bytes) {
+Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version) {
   const uint64_t device_blocks = device_bytes / kBlockBytes;
   Geometry geometry;
   geometry.index_capacity_bytes = device_blocks * (kEncodedExtentBytes + kEncodedChecksumBytes) + 32 * kKiB;
@@ -10,7 +10,9 @@ Geometry compute_geometry(uint64_t device_bytes) {
       std::clamp(std::min(device_bytes / 64, std::max(2 * kMiB, device_bytes / 2048)), 256 * kKiB, 256 * kMiB);
 
   const uint64_t largest_commit_bytes = std::min(geometry.metadata_capacity_bytes, kMiB);
-  const uint64_t journal_bytes = std::max(device_bytes / 400, largest_commit_bytes * 9 / 8 + 32 * kKiB);
+  const uint64_t min_journal_bytes = largest_commit_bytes * 9 / 8 + 32 * kKiB;
+  const uint64_t journal_bytes = std::max(device_bytes / 400, min_journal_bytes);
+  if (format_version >= 2 && journal_bytes >= 2 * min_journal_bytes) geometry.page_copy_count = 2;
   const uint64_t state_bytes = geometry.index_capacity_bytes + geometry.metadata_capacity_bytes;
   const uint64_t record_header_bytes = state_bytes / 128;
 

@@ -8,6 +8,10 @@
 
 namespace fedpool::store {
 
+// Version 2 keeps two copies of each journal page on all but small devices. A device keeps its version.
+inline constexpr uint32_t kMinFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
+
 // The index of a block on the device. Address 0 holds a superblock, so it also stands for "no data".
 using BlockAddress = uint32_t;
 inline constexpr BlockAddress kNoAddress = 0;
@@ -47,6 +51,7 @@ inline constexpr uint64_t kEncodedObjectBytes = 64;
 // The regions and limits of a store. They are a function of the device size and the format version.
 struct Geometry {
   BlockRun journal;
+  uint32_t page_copy_count = 1;  // The copies of a journal page are adjacent.
   BlockRun checkpoints[2];
   BlockRun data;
   // Less than data.block_count: the remainder lets overwrites proceed on a full device.
@@ -55,12 +60,13 @@ struct Geometry {
   uint64_t metadata_capacity_bytes = 0;
 
   [[nodiscard]] uint32_t get_spare_blocks() const { return data.block_count - capacity_blocks; }
+  [[nodiscard]] uint32_t get_page_count() const { return journal.block_count / page_copy_count; }
   [[nodiscard]] BlockAddress get_page_address(uint64_t page_number) const {
-    return journal.address + page_number % journal.block_count;
+    return journal.address + page_number % get_page_count() * page_copy_count;
   }
 };
 
 // `device_bytes` must be in [kMinDeviceBytes, kMaxDeviceBytes].
-Geometry compute_geometry(uint64_t device_bytes);
+Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version = kFormatVersion);
 
 }  // namespace fedpool::store

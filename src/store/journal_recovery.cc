@@ -123,23 +123,38 @@ class JournalReplay {
 
   // Returns the longest intact payload of the page, which may be empty. Call it with consecutive numbers.
   Task<Result<Buffer>> read_payload(uint64_t page_number) {
-    if (page_number < end_page_number_) {
-      if (read_ahead_.empty()) {
-        const BlockAddress address = geometry_.get_page_address(page_number);
-        const uint32_t page_count =
-            std::min({kReadAheadPages, end_page_number_ - page_number, geometry_.journal.get_end() - address});
-        Result<Buffer> pages = co_await read_run(device_, {address, page_count});
-        FEDPOOL_CO_RETURN_IF_ERROR(pages.status());
-        read_ahead_ = *std::move(pages);
-      }
-      const std::optional<JournalPage> page = decode_page(slice_blocks(read_ahead_, 0, 1));
-      read_ahead_ = read_ahead_.get_slice(kBlockBytes, read_ahead_.size() - kBlockBytes);
-      if (page && page->payload && page->header.page_number == page_number &&
-          (page_number < superblock_.first_page_number || page->header.key == superblock_.journal_key)) {
-        co_return *page->payload;
+    if (page_number >= end_page_number_) co_return tail_by_page_number_[page_number];
+    const uint32_t copy_count = geometry_.page_copy_count;
+    const BlockAddress address = geometry_.get_page_address(page_number);
+    if (read_ahead_.empty()) {
+      const uint32_t page_count = std::min({kReadAheadPages, end_page_number_ - page_number,
+                                            geometry_.get_page_count() - page_number % geometry_.get_page_count()});
+      Result<Buffer> pages =
+          co_await (copy_count > 1 ? read_redundant_run : read_run)(device_, {address, page_count * copy_count});
+      FEDPOOL_CO_RETURN_IF_ERROR(pages.status());
+      read_ahead_ = *std::move(pages);
+    }
+    const Buffer first = slice_blocks(read_ahead_, 0, 1);
+    const Buffer last = slice_blocks(read_ahead_, copy_count - 1, 1);
+    read_ahead_.remove_prefix(to_byte_count(copy_count));
+    Buffer payload = decode_payload(first, page_number);
+    if (to_text(first) != to_text(last)) {
+      const Buffer& intact = decode_payload(last, page_number).size() > payload.size() ? last : first;
+      payload = decode_payload(intact, page_number);
+      if (!payload.empty()) {
+        FEDPOOL_COVER("store.journal_page_repaired");
+        repairs_.push_back({address, repeat_block(intact, copy_count)});
       }
     }
-    co_return tail_by_page_number_[page_number];
+    co_return payload.empty() ? tail_by_page_number_[page_number] : payload;
+  }
+
+  // Returns an empty buffer unless `block` is an intact copy of the page.
+  [[nodiscard]] Buffer decode_payload(const Buffer& block, uint64_t page_number) const {
+    const std::optional<JournalPage> page = decode_page(block);
+    const bool is_intact = page && page->payload && page->header.page_number == page_number &&
+                           (page_number < superblock_.first_page_number || page->header.key == superblock_.journal_key);
+    return is_intact ? *page->payload : Buffer();
   }
 
   // Applies the records that end in this page.
@@ -174,7 +189,7 @@ class JournalReplay {
   }
 
   [[nodiscard]] JournalEnd make_journal_end() const {
-    JournalEnd end{.next_page_number = divide_rounding_up(applied_position_, kPagePayloadBytes)};
+    JournalEnd end{.next_page_number = divide_rounding_up(applied_position_, kPagePayloadBytes), .pages = repairs_};
     if (const size_t payload_bytes = applied_position_ % kPagePayloadBytes; payload_bytes > 0) {
       // This may replace a longer copy of the page. The remainder of its payload stays, so that only the header sector
       // changes and a torn write leaves one of the two intact.
@@ -182,7 +197,8 @@ class JournalReplay {
       Buffer block = Buffer::allocate(kBlockBytes);
       encode_page(header, ByteSpan(last_payload_).first(payload_bytes), block.data());
       std::ranges::copy(last_payload_, block.data() + sizeof(PageHeader));
-      end.last_page = {geometry_.get_page_address(header.page_number), std::move(block)};
+      end.pages.push_back(
+          {geometry_.get_page_address(header.page_number), repeat_block(block, geometry_.page_copy_count)});
     }
     return end;
   }
@@ -200,6 +216,7 @@ class JournalReplay {
   // No completed commit wrote this page or a later one to the journal region.
   uint64_t end_page_number_ = 0;
   Buffer read_ahead_;
+  std::vector<DeviceWrite> repairs_;
   RecordSplitter splitter_;
   // Of the page that contains applied_position_.
   Buffer last_payload_;

@@ -10,8 +10,9 @@ namespace fedpool::store {
 struct JournalEnd {
   // Where the next run continues.
   uint64_t next_page_number = 0;
-  // The last page, cut after the last applied record. It must be durable before a superblock names next_page_number.
-  std::optional<DeviceWrite> last_page;
+  // The pages whose copies differ, and then the last page, cut after the last applied record. They must become durable
+  // in this order before a superblock names next_page_number, from when on their keys are no longer checked.
+  std::vector<DeviceWrite> pages;
 };
 
 // Applies to `state` the journal from the checkpoint on: every completed commit, and the intact records that follow

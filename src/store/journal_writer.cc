@@ -40,19 +40,16 @@ CommitMark JournalWriter::finish_commit(PageHeader& header, BlockRun tail_run, s
   const size_t full_page_count = stream.size() / kPagePayloadBytes;
   const size_t tail_bytes = stream.size() % kPagePayloadBytes;
 
-  Buffer tail = Buffer::allocate(to_byte_count(tail_run.block_count));
+  Buffer tail = Buffer::allocate(kBlockBytes);
   header.page_number = page_number_ + full_page_count;
   encode_page(header, stream.last(tail_bytes), tail.data());
-  for (uint32_t copy = 1; copy < tail_run.block_count; ++copy) {
-    std::copy_n(tail.data(), kBlockBytes, tail.data() + to_byte_count(copy));
-  }
-  writes.push_back({tail_run.address, tail});
+  writes.push_back({tail_run.address, repeat_block(tail, tail_run.block_count)});
 
   for (size_t index = 0; index < full_page_count; ++index) {
     Buffer page = Buffer::allocate(kBlockBytes);
     header.page_number = page_number_++;
     encode_page(header, stream.subspan(index * kPagePayloadBytes, kPagePayloadBytes), page.data());
-    writes.push_back({geometry_.get_page_address(header.page_number), std::move(page)});
+    writes.push_back({geometry_.get_page_address(header.page_number), repeat_block(page, geometry_.page_copy_count)});
   }
   if (full_page_count > 0) {
     unwritten_.clear();

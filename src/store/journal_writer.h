@@ -34,7 +34,7 @@ class JournalWriter {
   void set_start_position(uint64_t position) { start_position_ = position; }
 
   [[nodiscard]] CommitMark get_durable_commit() const { return durable_commit_; }
-  [[nodiscard]] uint64_t get_capacity_bytes() const { return (geometry_.journal.block_count - 2) * kPagePayloadBytes; }
+  [[nodiscard]] uint64_t get_capacity_bytes() const { return (geometry_.get_page_count() - 2) * kPagePayloadBytes; }
   [[nodiscard]] uint64_t get_used_bytes() const { return get_end_position() - start_position_; }
   [[nodiscard]] uint64_t get_free_bytes() const {
     return get_capacity_bytes() - std::min(get_capacity_bytes(), get_used_bytes() + reserved_bytes_);

@@ -32,7 +32,7 @@ class DeviceStore final : public Store {
  public:
   DeviceStore(Scheduler& scheduler, Device& device, const Superblock& superblock, bool is_newly_formatted,
               StoreState state, FreeSpaceMap free_space, StoreOptions options)
-      : geometry_(compute_geometry(superblock.device_bytes)),
+      : geometry_(compute_geometry(superblock.device_bytes, superblock.format_version)),
         server_id_(superblock.server_id),
         is_newly_formatted_(is_newly_formatted),
         state_(std::move(state)),
@@ -151,14 +151,18 @@ Task<Status> recover_state(Scheduler& scheduler, Device& device, Superblock& sup
                            FreeSpaceMap& free_space) {
   // A killed process may have left writes in the device's volatile cache.
   FEDPOOL_CO_RETURN_IF_ERROR(co_await device.sync());
-  const Geometry geometry = compute_geometry(superblock.device_bytes);
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await load_checkpoint(device, geometry, superblock.checkpoint, state));
+  const Geometry geometry = compute_geometry(superblock.device_bytes, superblock.format_version);
+  Result<std::vector<DeviceWrite>> writes = co_await load_checkpoint(device, geometry, superblock.checkpoint, state);
+  FEDPOOL_CO_RETURN_IF_ERROR(writes.status());
   const Result<JournalEnd> end = co_await replay_journal(scheduler, device, geometry, superblock, state);
   FEDPOOL_CO_RETURN_IF_ERROR(end.status());
   FEDPOOL_CO_RETURN_IF_ERROR(mark_used_blocks(state.index, free_space));
   superblock.first_page_number = end->next_page_number;
-  if (!end->last_page) co_return absl::OkStatus();
-  co_return co_await write_durably(device, end->last_page->address, end->last_page->data);
+  std::ranges::copy(end->pages, std::back_inserter(*writes));
+  for (const DeviceWrite& write : *writes) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device, write.address, write.data));
+  }
+  co_return absl::OkStatus();
 }
 
 }  // namespace

@@ -23,10 +23,10 @@ bool has_valid_checksum(const Superblock& superblock, ByteSpan block) {
 }
 
 Status check_compatibility(const Superblock& superblock, uint64_t device_bytes) {
-  if (superblock.format_version != kFormatVersion) {
+  if (superblock.format_version < kMinFormatVersion || superblock.format_version > kFormatVersion) {
     return absl::FailedPreconditionError(
-        fmt::format("the store has format_version={}, but this program supports only format_version={}",
-                    superblock.format_version, kFormatVersion));
+        fmt::format("the store has format_version={}, but this program supports only versions {} to {}",
+                    superblock.format_version, kMinFormatVersion, kFormatVersion));
   }
   if (superblock.device_bytes != device_bytes) {
     return absl::FailedPreconditionError(

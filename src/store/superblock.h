@@ -5,10 +5,9 @@
 
 #include "base/ids.h"
 #include "runtime/device.h"
+#include "store/geometry.h"
 
 namespace fedpool::store {
-
-inline constexpr uint32_t kFormatVersion = 1;
 
 // A secret that is drawn each time the store is opened and that marks the journal pages of that run. It never leaves
 // the device, so tenant data cannot contain it.

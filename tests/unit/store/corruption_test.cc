@@ -116,6 +116,54 @@ TEST_F(StoreCorruptionTest, DamageToAnyBlockIsHarmlessOrReported) {
   EXPECT_EQ(corrupt_read_count, 2 * kBlockCount);
 }
 
+TEST_F(StoreCorruptionTest, RepairsAnyOneJournalOrCheckpointBlock) {
+  device.get_options().size_bytes = kMirroredDeviceBytes;
+  ASSERT_OK(open());
+  for (int index = 0; index < 30; ++index) {
+    ASSERT_OK(commit({{"key" + std::to_string(index % 3), std::string(20000 + index, 'v')}}));
+  }
+  ASSERT_OK(write(make_write({0, 4}, {1, 1})));
+  simulation.advance_time(5s);
+  const auto metadata = store->list_metadata("");
+  ASSERT_GT(get_superblock().checkpoint.byte_count, 0);
+  const simulation::DiskImage image = device.get_image();
+  for (const uint64_t address : image.list_nonzero_blocks()) {
+    if (address >= compute_geometry(kMirroredDeviceBytes).data.address) break;
+    SCOPED_TRACE(testing::Message() << "address=" << address);
+    device.restore_image(image);
+    device.corrupt_bytes(to_byte_count(address), kBlockBytes);
+    ASSERT_OK(restart());
+    ASSERT_TRUE(store->list_metadata("") == metadata);
+    ASSERT_TRUE(has_data({0, 4}, {1, 1}));
+  }
+
+  // Each restart restores the redundancy.
+  device.restore_image(image);
+  const Geometry geometry = compute_geometry(kMirroredDeviceBytes);
+  const CheckpointLocation checkpoint = get_superblock().checkpoint;
+  for (const uint32_t index : {0, 1}) {
+    device.corrupt_bytes(to_byte_count(geometry.checkpoints[checkpoint.region_index].address + index), kBlockBytes);
+    device.corrupt_bytes(
+        to_byte_count(geometry.get_page_address(checkpoint.start_position / kPagePayloadBytes) + index), 100);
+    ASSERT_OK(restart());
+    ASSERT_TRUE(store->list_metadata("") == metadata);
+  }
+}
+
+TEST_F(StoreCorruptionTest, DeviceOfFormatVersion1KeepsOneCopyOfEachPage) {
+  device.get_options().size_bytes = kMirroredDeviceBytes;
+  Superblock superblock{.format_version = 1, .device_bytes = kMirroredDeviceBytes};
+  ASSERT_OK(simulation.run_task(write_superblock(device, superblock)));
+  ASSERT_OK(open());
+  const std::string value(5 * kPagePayloadBytes, 'v');
+  ASSERT_OK(commit({{"key", value}}));
+  ASSERT_OK(restart());
+  EXPECT_TRUE(store->get_metadata("key") == value);
+  EXPECT_EQ(get_superblock().format_version, 1);
+  const BlockAddress address = compute_geometry(kMirroredDeviceBytes).journal.address + 3;
+  EXPECT_EQ(decode_page(simulation.run_task(read_run(device, {address, 1})).value())->header.page_number, 3);
+}
+
 TEST_F(StoreCorruptionTest, IgnoresDataThatLooksLikeAJournalTail) {
   ASSERT_OK(open());
   ASSERT_OK(write(make_write({0, 1}, {1, 1})));

@@ -60,14 +60,16 @@ struct Model {
 // Runs random concurrent changes and reads, crashes at random instants, and compares the store with the model.
 class CrashTester : StoreHarness {
  public:
-  explicit CrashTester(uint64_t seed) : StoreHarness(kMinDeviceBytes * (1 + seed % 3), seed), random_(seed) {}
+  explicit CrashTester(uint64_t seed)
+      : StoreHarness(seed % 5 == 0 ? kMirroredDeviceBytes : kMinDeviceBytes * (1 + seed % 3), seed), random_(seed) {}
   ~CrashTester() { tasks.cancel_all(); }
 
   void run() {
     ASSERT_OK(open(draw_options()));
     // In some runs the objects together exceed the capacity.
-    object_blocks_ = 4 + random_.draw_below(store->get_capacity_bytes() / kBlockBytes / (draw_bool(0.3) ? 100 : 1));
-    is_nearly_full_ = draw_bool(0.5);
+    const uint64_t max_object_bytes = std::min(store->get_capacity_bytes(), 3 * kMinDeviceBytes);
+    object_blocks_ = 4 + random_.draw_below(max_object_bytes / kBlockBytes / (draw_bool(0.3) ? 100 : 1));
+    is_nearly_full_ = draw_bool(0.6) && device.get_size_bytes() < kMirroredDeviceBytes;
     if (is_nearly_full_) {
       object_blocks_ =
           store->get_capacity_bytes() / kBlockBytes / kObjects.size() * (85 + random_.draw_below(16)) / 100;

@@ -11,6 +11,8 @@
 namespace fedpool::store {
 
 inline constexpr ObjectId kObject{GrantId{7}, VolumeId{1}};
+// Large enough for two copies of each journal page.
+inline constexpr uint64_t kMirroredDeviceBytes = kGiB;
 
 // Returns data that differs for each object, block and version, in every sector.
 inline Buffer make_data(ObjectId object_id, BlockRange blocks, Version version) {

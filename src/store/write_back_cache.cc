@@ -5,6 +5,9 @@ namespace {
 
 // Blocks that were written only once are evicted first while they exceed this fraction of the cache.
 constexpr size_t kWrittenOnceDivisor = 8;
+constexpr int kMaxFrequency = 7;
+constexpr int kFrequencyMargin = 3;
+constexpr int kMinHotFrequency = 3;
 
 using AddressList = absl::InlinedVector<BlockAddress, WriteBackCache::kMaxWriteBlocks>;
 
@@ -28,7 +31,6 @@ void WriteBackCache::set_state(Entry& entry, State state) {
 
 void WriteBackCache::erase_entry(Entry& entry) {
   --counts_[entry.state];
-  if (entry.home != kNoAddress) --home_count_;
   entries_.erase(Key(entry.key));
 }
 
@@ -52,8 +54,11 @@ WriteBackCache::Entry* WriteBackCache::find_neighbor(const Entry& entry, int ste
   const auto position = entries_.find({entry.key.first, entry.key.second + step});
   if (position == entries_.end()) return nullptr;
   Entry& neighbor = position->second;
-  return neighbor.state == entry.state && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor
-                                                                                                     : nullptr;
+  // A neighbor that is written about as often would soon need a request of its own.
+  const bool is_similar = entry.is_idle()
+                              ? neighbor.is_idle() && neighbor.frequency <= entry.frequency + kFrequencyMargin
+                              : neighbor.state == entry.state;
+  return is_similar && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor : nullptr;
 }
 
 void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number, bool reserves_home,
@@ -68,18 +73,21 @@ void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uin
   for (size_t offset = 0; offset < replaced.size(); ++offset) {
     const auto [position, is_new] = entries_.try_emplace({write.object_id, write.blocks.begin + offset});
     Entry& entry = position->second;
+    entry.key = position->first;
+    if (!is_new) entry.frequency = std::min<int>(entry.frequency + 1, kMaxFrequency);
     if (reserves_home && entry.home == kNoAddress) {
-      ++home_count_;
       entry.home = replaced[offset];
       entry.reserving_commit_number = commit_number;
     } else {
       freed_runs.push_back({replaced[offset], 1});
     }
-    if (is_new) {
-      entry.key = position->first;
-      set_state(entry, kWrittenOnce);
+    if (entry.home == kNoAddress) {
+      set_state(entry, kClean);
+    } else if (entry.has_write_in_flight()) {
+      set_state(entry, kWritingBackOldData);
     } else {
-      set_state(entry, entry.has_write_in_flight() ? kWritingBackOldData : kRewritten);
+      const bool is_hot = !is_new && (entry.state != kClean || entry.frequency >= kMinHotFrequency);
+      set_state(entry, is_hot ? kRewritten : kWrittenOnce);
     }
     entry.version = write.version;
     entry.checksum = write.checksums[offset];
@@ -102,7 +110,6 @@ void WriteBackCache::move_block(const Block& block, BlockAddress home, std::vect
   entry.version = block.version;
   entry.checksum = block.checksum;
   std::ranges::copy(block.data, entry.data.begin());
-  ++home_count_;
   set_state(entry, kMoving);
 }
 
@@ -112,11 +119,23 @@ std::optional<BlockAddress> WriteBackCache::find_home(ObjectId object_id, uint64
   return position->second.home;
 }
 
+WriteBackCache::Entry& WriteBackCache::find_least_frequent(State state) {
+  while (queues_[state].front().frequency > (state == kClean ? 0 : 1)) {
+    --queues_[state].front().frequency;
+    set_state(queues_[state].front(), state);
+  }
+  return queues_[state].front();
+}
+
+void WriteBackCache::drop_clean_entries(size_t max_blocks) {
+  while (counts_[kClean] > 0 && entries_.size() > max_blocks) erase_entry(find_least_frequent(kClean));
+}
+
 WriteBackCache::Entry* WriteBackCache::find_victim(Eviction eviction) {
   if (eviction.includes_moves && counts_[kMoving] > 0) return &queues_[kMoving].front();
   if (get_idle_block_count() <= eviction.max_blocks) return nullptr;
-  return &queues_[counts_[kWrittenOnce] > eviction.max_blocks / kWrittenOnceDivisor ? kWrittenOnce : kRewritten]
-              .front();
+  if (counts_[kWrittenOnce] > eviction.max_blocks / kWrittenOnceDivisor) return &queues_[kWrittenOnce].front();
+  return &find_least_frequent(kRewritten);
 }
 
 bool WriteBackCache::prepare_write_back(Eviction eviction, uint64_t reusable_number,
@@ -170,7 +189,10 @@ void WriteBackCache::take_relocations(absl::FunctionRef<bool(const WriteRecord&)
     record.blocks = {begin, begin + group.size()};
     record.runs = {{first.home, static_cast<uint32_t>(group.size())}};
     const bool is_committed = is_current(first) && commit_record(record);
-    for (Entry* entry : group) is_committed ? erase_entry(*entry) : set_state(*entry, kWrittenOnce);
+    for (Entry* entry : group) {
+      if (is_committed) entry->home = kNoAddress;
+      set_state(*entry, is_committed ? kClean : kWrittenOnce);
+    }
   }
 }
 

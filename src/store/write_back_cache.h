@@ -13,7 +13,8 @@ namespace fedpool::store {
 // A small overwrite is committed to free blocks like any other. The cache then keeps a copy of its data, and reserves
 // the blocks that it replaced: its home. Further overwrites and reads hit the cache. On eviction the data is written to
 // its home, and a relocation record frees the other blocks. The cache holds nothing that is not durable, so dropping an
-// entry only costs contiguity. An entry without a home serves reads only.
+// entry only costs contiguity. An entry without a home is clean: it serves reads, and remembers how often its block is
+// written.
 class WriteBackCache {
  public:
   static constexpr uint64_t kMaxWriteBlocks = 4;
@@ -58,14 +59,15 @@ class WriteBackCache {
   // Offers a relocation record for the finished write-backs. If `commit_record` returns true, the record owns the home,
   // and must be applied before any other change of its blocks. Otherwise the blocks stay cached.
   void take_relocations(absl::FunctionRef<bool(const WriteRecord&)> commit_record);
-  // Drops every entry that has no write in flight.
+  void drop_clean_entries(size_t max_blocks);
+  // Drops every entry with a home that has no write in flight.
   void drop_entries(std::vector<BlockRun>& freed_runs);
 
   // Calls `visitor` in order with the block index and the current data of each cached block in `blocks`.
   void visit_blocks(ObjectId object_id, BlockRange blocks, absl::FunctionRef<void(uint64_t, ByteSpan)> visitor) const;
   [[nodiscard]] size_t get_block_count() const { return entries_.size(); }
   [[nodiscard]] std::optional<BlockAddress> find_home(ObjectId object_id, uint64_t block_index) const;
-  [[nodiscard]] size_t get_home_count() const { return home_count_; }
+  [[nodiscard]] size_t get_home_count() const { return entries_.size() - counts_[kClean]; }
   [[nodiscard]] size_t get_waiting_move_count() const { return counts_[kMoving]; }
   // Returns the number of blocks whose write-back has not started.
   [[nodiscard]] size_t get_idle_block_count() const { return counts_[kWrittenOnce] + counts_[kRewritten]; }
@@ -74,22 +76,35 @@ class WriteBackCache {
  private:
   using Key = std::pair<ObjectId, uint64_t>;
 
-  enum State : uint8_t { kWrittenOnce, kRewritten, kMoving, kWritingBack, kWritingBackOldData, kAtHome, kStateCount };
+  enum State : uint8_t {
+    kWrittenOnce,
+    kRewritten,
+    kMoving,
+    kWritingBack,
+    kWritingBackOldData,
+    kAtHome,
+    kClean,
+    kStateCount
+  };
 
   struct Entry : ListHook {
     Key key;
     State state = kStateCount;
+    uint8_t frequency = 0;  // Rises with each overwrite, and falls each time that it saves the entry from eviction.
     BlockAddress home = kNoAddress;
     uint64_t reserving_commit_number = 0;
     Version version;
     uint32_t checksum = 0;
     std::array<uint8_t, kBlockBytes> data;
 
+    [[nodiscard]] bool is_idle() const { return state == kWrittenOnce || state == kRewritten; }
     [[nodiscard]] bool has_write_in_flight() const { return state == kWritingBack || state == kWritingBackOldData; }
   };
 
   // Moves `entry` to the end of the queue of `state`.
   void set_state(Entry& entry, State state);
+  // Returns the first entry in the queue of `state`, after moving the frequently written ones to its end.
+  Entry& find_least_frequent(State state);
   // Returns nullptr if the eviction is complete.
   Entry* find_victim(Eviction eviction);
   void erase_entry(Entry& entry);
@@ -105,7 +120,6 @@ class WriteBackCache {
   const BlockIndex& index_;
   std::array<IntrusiveList<Entry>, kStateCount> queues_;
   std::array<size_t, kStateCount> counts_{};
-  size_t home_count_ = 0;
   std::map<Key, Entry> entries_;
 };
 

@@ -17,7 +17,7 @@ constexpr uint64_t kMaxCachedBlocks = 64 * kMiB / kBlockBytes;
 constexpr size_t kExcessBlocksPerWriteBack = 16;
 constexpr size_t kMaxExcessBlocks = 1024;
 // Paced write-backs keep this part of the cache free for bursts.
-constexpr size_t kHeadroomDivisor = 2;
+constexpr size_t kHeadroomDivisor = 3;
 constexpr size_t kDefragmentationDivisor = 8;
 constexpr size_t kMaxWaitingMoves = 32;
 // The cache is emptied once no write has entered it for one to two of these periods.
@@ -62,10 +62,12 @@ bool WriteBackController::is_write_back_useful() const {
   return is_workload_suitable() && count_log_blocks() >= kMinLogShare * count_free_blocks();
 }
 
+size_t WriteBackController::get_memory_blocks() const {
+  return std::min(geometry_.data.block_count / kDeviceBlocksPerCachedBlock, kMaxCachedBlocks);
+}
+
 size_t WriteBackController::get_limit_blocks() const {
-  const uint64_t memory_blocks = std::min(geometry_.data.block_count / kDeviceBlocksPerCachedBlock, kMaxCachedBlocks);
-  if (!is_write_back_useful()) return memory_blocks;
-  return std::min(memory_blocks, static_cast<uint64_t>(count_log_blocks() / kLogBlocksPerCachedBlock));
+  return std::min(get_memory_blocks(), static_cast<size_t>(count_log_blocks() / kLogBlocksPerCachedBlock));
 }
 
 bool WriteBackController::can_move_blocks() const { return cache_.get_waiting_move_count() < kMaxWaitingMoves; }
@@ -78,7 +80,7 @@ void WriteBackController::move_blocks(std::span<const WriteBackCache::Block> blo
 }
 
 bool WriteBackController::is_backlogged() const {
-  return cache_.get_block_count() >= get_limit_blocks() + kMaxExcessBlocks / 2 &&
+  return cache_.get_home_count() >= get_limit_blocks() + kMaxExcessBlocks / 2 &&
          (urgent_count_ > 0 || reclaimer_.is_delayed_by_reads());
 }
 
@@ -86,7 +88,7 @@ void WriteBackController::handle_write(const WriteRecord& write, const Buffer& d
                                        std::vector<BlockRun>& freed_runs) {
   if (write.blocks.size() > WriteBackCache::kMaxWriteBlocks) return;
   multi_block_share_ += kShareSmoothing * ((write.blocks.size() > 1 ? 1 : 0) - multi_block_share_);
-  if (multi_block_share_ < kMinMultiBlockShare || cache_.get_block_count() >= get_limit_blocks() + kMaxExcessBlocks) {
+  if (multi_block_share_ < kMinMultiBlockShare || cache_.get_home_count() >= get_limit_blocks() + kMaxExcessBlocks) {
     return;
   }
   cache_.add_write(write, data, commit_number, is_write_back_useful(), freed_runs);
@@ -101,8 +103,7 @@ void WriteBackController::check_idleness() {
 }
 
 WriteBackCache::Eviction WriteBackController::get_paced_eviction() const {
-  const size_t limit_blocks =
-      get_limit_blocks() / (is_defragmenting_ && cache_.get_home_count() > 0 ? kDefragmentationDivisor : 1);
+  const size_t limit_blocks = get_limit_blocks() / (is_defragmenting_ ? kDefragmentationDivisor : 1);
   const size_t max_blocks = limit_blocks - limit_blocks / kHeadroomDivisor + paced_count_ * kExcessBlocksPerWriteBack;
   return {.max_blocks = is_draining_ && paced_count_ == 0 ? 0 : max_blocks, .includes_moves = true};
 }
@@ -119,7 +120,8 @@ bool WriteBackController::prepare_write_back(WriteBackCache::Eviction eviction) 
 }
 
 void WriteBackController::start_write_backs() {
-  if (cache_.get_block_count() == 0) return;
+  cache_.drop_clean_entries(is_draining_ ? 0 : get_memory_blocks());
+  if (cache_.get_home_count() == 0) return;
   for (auto eviction = get_urgent_eviction(); prepare_write_back(eviction); eviction = get_urgent_eviction()) {
     tasks_.spawn(run_write_back(eviction, urgent_count_, nullptr));
   }

@@ -46,7 +46,8 @@ class WriteBackController {
   [[nodiscard]] uint64_t count_free_blocks() const;
   // Returns the size of the free runs in which overwrites stay until their write-back, used parts included.
   [[nodiscard]] uint64_t count_log_blocks() const;
-  // Returns the size above which write-backs start without a permit.
+  [[nodiscard]] size_t get_memory_blocks() const;
+  // Returns the number of homes above which write-backs start without a permit.
   [[nodiscard]] size_t get_limit_blocks() const;
   // Both select the entries for one more write-back.
   [[nodiscard]] WriteBackCache::Eviction get_paced_eviction() const;

@@ -29,7 +29,8 @@ struct IoUnitsOptions {
 // Prints the device cost and the latency of open-loop requests, and the time of a restart, in simulated time.
 void measure_io_units(const IoUnitsOptions& options);
 // Prints CPU times, index memory and restart time for `data_gib` of single-block extents, on a device in memory.
-void measure_resources(uint64_t data_gib);
+// Unless `restart_path` is empty, also restarts from a copy of the device in a new file there.
+void measure_resources(uint64_t data_gib, const std::string& restart_path);
 // Prints the throughput of the store and of the bare device, on a new file at `path`.
 void measure_throughput(const std::string& path);
 

@@ -31,11 +31,13 @@ int main(int argc, char** argv) {
   units->callback([&] { store::measure_io_units(options); });
 
   uint64_t data_gib = 20;
+  std::string path;
   CLI::App* resources = app.add_subcommand("resources", "CPU time, memory and restart time when fully fragmented");
   resources->add_option("--data-gib", data_gib)->check(CLI::Range(1, 4096));
-  resources->callback([&] { store::measure_resources(data_gib); });
+  resources->add_option("--restart-path", path, "Also time restarts from a temporary file")
+      ->check(CLI::NonexistentPath);
+  resources->callback([&] { store::measure_resources(data_gib, path); });
 
-  std::string path;
   CLI::App* throughput = app.add_subcommand("throughput", "The store against the bare device, on a temporary file");
   throughput->add_option("path", path)->required()->check(CLI::NonexistentPath);
   throughput->callback([&] { store::measure_throughput(path); });

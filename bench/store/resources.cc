@@ -33,7 +33,7 @@ struct ThroughputJob {
 
 constexpr uint64_t kThroughputBlocks = kGiB / kBlockBytes;
 constexpr std::array<ThroughputJob, 5> kThroughputJobs{
-    {{256, 16, 1024, true}, {256, 16, 1024, false}, {1, 1, 3000, true}, {1, 64, 50000, true}, {1, 64, 50000, false}}};
+    {{256, 16, 4096, true}, {256, 16, 4096, false}, {1, 1, 3000, true}, {1, 64, 50000, true}, {1, 64, 50000, false}}};
 
 // Large requests are sequential, and small ones random.
 template <typename Function>
@@ -41,8 +41,8 @@ void run_throughput_jobs(LinuxRuntime& runtime, std::string_view target, Functio
   for (const ThroughputJob& job : kThroughputJobs) {
     const double seconds = measure_seconds([&] {
       runtime.run(run_in_parallel(runtime, job.request_count, job.queue_depth, [&](size_t index) {
-        const uint64_t begin =
-            job.block_count > 1 ? index * job.block_count : runtime.get_random().draw_below(kThroughputBlocks);
+        const uint64_t begin = job.block_count > 1 ? index * job.block_count % kThroughputBlocks
+                                                   : runtime.get_random().draw_below(kThroughputBlocks);
         return run_request({begin, begin + job.block_count}, job.is_write);
       }));
     });
@@ -52,9 +52,27 @@ void run_throughput_jobs(LinuxRuntime& runtime, std::string_view target, Functio
   }
 }
 
+void measure_file_restarts(const CountingDevice& source, const std::string& path) {
+  const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create().value();
+  const std::unique_ptr<Device> device =
+      runtime->open_device({path, source.get_size_bytes(), FileDeviceOptions::Allocation::kSparse}).value();
+  std::filesystem::remove(path);
+  std::vector<DeviceWrite> writes;
+  for (const auto& [offset, block] : source.get_blocks_by_offset()) {
+    writes.emplace_back(offset / kBlockBytes, Buffer::copy_from(block));
+  }
+  coalesce_writes(writes);
+  for (const DeviceWrite& write : writes) check_status(runtime->run(write_durably(*device, write.address, write.data)));
+  for (int count = 0; count < 3; ++count) {
+    std::unique_ptr<Store> store;
+    const double seconds = measure_seconds([&] { store = runtime->run(open_store(*runtime, *device, {})).value(); });
+    fmt::print("file_restart_s={:.2f} used_gib={}\n", seconds, store->get_used_bytes() / kGiB);
+  }
+}
+
 }  // namespace
 
-void measure_resources(uint64_t data_gib) {
+void measure_resources(uint64_t data_gib, const std::string& restart_path) {
   simulation::Simulation simulation;
   Runtime& process = simulation.add_process("server");
   CountingDevice device(round_up(data_gib * kGiB * 100 / 85, kBlockBytes));
@@ -79,6 +97,7 @@ void measure_resources(uint64_t data_gib) {
   const size_t heap_bytes = get_heap_bytes();
   store.reset();
   fmt::print("memory_bytes_per_block={:.1f}\n", static_cast<double>(heap_bytes - get_heap_bytes()) / order.size());
+  if (!restart_path.empty()) measure_file_restarts(device, restart_path);
   device.read_bytes = 0;
   const double restart_seconds =
       measure_seconds([&] { store = simulation.run_task(open_store(process, device, {})).value(); });

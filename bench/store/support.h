@@ -50,6 +50,8 @@ class CountingDevice final : public Device {
     co_return absl::OkStatus();
   }
 
+  [[nodiscard]] const auto& get_blocks_by_offset() const { return blocks_; }
+
   double io_units = 0;
   double read_units = 0;
   uint64_t read_bytes = 0;

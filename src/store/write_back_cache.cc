@@ -5,9 +5,6 @@ namespace {
 
 // Blocks that were written only once are evicted first while they exceed this fraction of the cache.
 constexpr size_t kWrittenOnceDivisor = 8;
-constexpr int kMaxFrequency = 7;
-constexpr int kFrequencyMargin = 3;
-constexpr int kMinHotFrequency = 3;
 
 using AddressList = absl::InlinedVector<BlockAddress, WriteBackCache::kMaxWriteBlocks>;
 
@@ -54,11 +51,8 @@ WriteBackCache::Entry* WriteBackCache::find_neighbor(const Entry& entry, int ste
   const auto position = entries_.find({entry.key.first, entry.key.second + step});
   if (position == entries_.end()) return nullptr;
   Entry& neighbor = position->second;
-  // A neighbor that is written about as often would soon need a request of its own.
-  const bool is_similar = entry.is_idle()
-                              ? neighbor.is_idle() && neighbor.frequency <= entry.frequency + kFrequencyMargin
-                              : neighbor.state == entry.state;
-  return is_similar && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor : nullptr;
+  return neighbor.state == entry.state && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor
+                                                                                                     : nullptr;
 }
 
 void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number, bool reserves_home,
@@ -74,7 +68,6 @@ void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uin
     const auto [position, is_new] = entries_.try_emplace({write.object_id, write.blocks.begin + offset});
     Entry& entry = position->second;
     entry.key = position->first;
-    if (!is_new) entry.frequency = std::min<int>(entry.frequency + 1, kMaxFrequency);
     if (reserves_home && entry.home == kNoAddress) {
       entry.home = replaced[offset];
       entry.reserving_commit_number = commit_number;
@@ -86,8 +79,7 @@ void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uin
     } else if (entry.has_write_in_flight()) {
       set_state(entry, kWritingBackOldData);
     } else {
-      const bool is_hot = !is_new && (entry.state != kClean || entry.frequency >= kMinHotFrequency);
-      set_state(entry, is_hot ? kRewritten : kWrittenOnce);
+      set_state(entry, is_new || entry.state == kClean ? kWrittenOnce : kRewritten);
     }
     entry.version = write.version;
     entry.checksum = write.checksums[offset];
@@ -119,23 +111,15 @@ std::optional<BlockAddress> WriteBackCache::find_home(ObjectId object_id, uint64
   return position->second.home;
 }
 
-WriteBackCache::Entry& WriteBackCache::find_least_frequent(State state) {
-  while (queues_[state].front().frequency > (state == kClean ? 0 : 1)) {
-    --queues_[state].front().frequency;
-    set_state(queues_[state].front(), state);
-  }
-  return queues_[state].front();
-}
-
 void WriteBackCache::drop_clean_entries(size_t max_blocks) {
-  while (counts_[kClean] > 0 && entries_.size() > max_blocks) erase_entry(find_least_frequent(kClean));
+  while (counts_[kClean] > 0 && entries_.size() > max_blocks) erase_entry(queues_[kClean].front());
 }
 
 WriteBackCache::Entry* WriteBackCache::find_victim(Eviction eviction) {
   if (eviction.includes_moves && counts_[kMoving] > 0) return &queues_[kMoving].front();
   if (get_idle_block_count() <= eviction.max_blocks) return nullptr;
   if (counts_[kWrittenOnce] > eviction.max_blocks / kWrittenOnceDivisor) return &queues_[kWrittenOnce].front();
-  return &find_least_frequent(kRewritten);
+  return &queues_[kRewritten].front();
 }
 
 bool WriteBackCache::prepare_write_back(Eviction eviction, uint64_t reusable_number,

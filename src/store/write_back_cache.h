@@ -90,21 +90,17 @@ class WriteBackCache {
   struct Entry : ListHook {
     Key key;
     State state = kStateCount;
-    uint8_t frequency = 0;  // Rises with each overwrite, and falls each time that it saves the entry from eviction.
     BlockAddress home = kNoAddress;
     uint64_t reserving_commit_number = 0;
     Version version;
     uint32_t checksum = 0;
     std::array<uint8_t, kBlockBytes> data;
 
-    [[nodiscard]] bool is_idle() const { return state == kWrittenOnce || state == kRewritten; }
     [[nodiscard]] bool has_write_in_flight() const { return state == kWritingBack || state == kWritingBackOldData; }
   };
 
   // Moves `entry` to the end of the queue of `state`.
   void set_state(Entry& entry, State state);
-  // Returns the first entry in the queue of `state`, after moving the frequently written ones to its end.
-  Entry& find_least_frequent(State state);
   // Returns nullptr if the eviction is complete.
   Entry* find_victim(Eviction eviction);
   void erase_entry(Entry& entry);

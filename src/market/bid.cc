@@ -168,6 +168,8 @@ std::string_view describe_rejection(Rejection rejection) {
       return "short of IOPS";
     case Rejection::kLatency:
       return "unable to keep the p99 latency";
+    case Rejection::kStaleBid:
+      return "more utilized than when it bid";
   }
   return "";
 }
@@ -221,6 +223,7 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
   }
   if (is_repair) return Rejection::kNone;
   if (bid.is_repair_pending()) return Rejection::kRepairPending;
+  if (grant.max_utilization() > 0 && get_utilization(bid, grant) > grant.max_utilization()) return Rejection::kStaleBid;
   return meets_latency_targets(bid, grant) ? Rejection::kNone : Rejection::kLatency;
 }
 

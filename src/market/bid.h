@@ -13,7 +13,7 @@ namespace fedpool::market {
 // The fraction of the advertised capacity that is held back for standby writes and repair.
 inline constexpr double kCapacityReserve = 0.02;
 
-enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kCapacity, kIops, kLatency };
+enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kCapacity, kIops, kLatency, kStaleBid };
 
 std::string_view describe_rejection(Rejection rejection);
 

@@ -41,6 +41,9 @@ constexpr double kMinRebalanceUtilization = 0.6;
 constexpr uint32_t kMaxMissesWithEvictions = 20;
 constexpr uint32_t kMaxMissesWithoutEvictions = 7;
 constexpr size_t kRankedBidCount = 3;
+// Pools that are created together see the same bids, and would all buy the same cheap resource of a small server.
+constexpr double kStaleBidTolerance = 0.03;
+constexpr uint32_t kMaxStaleBidCount = 3;
 
 bool has_equal_amounts(const proto::Grant& left, const proto::Grant& right) {
   return left.capacity_bytes() == right.capacity_bytes() && left.iops() == right.iops() &&
@@ -115,6 +118,7 @@ class Planner {
                       format_size(short_bytes_), std::ceil(short_iops_), shortage_cause_);
     }
     add_evictions();
+    if (request_.purpose == Purpose::kGrowth && request_.miss_count < kMaxStaleBidCount) limit_utilization();
     return std::move(plan_);
   }
 
@@ -317,6 +321,17 @@ class Planner {
     grant.set_write_iops(std::min(grant.write_iops(), grant.iops()));
     assign_grant(*winner, std::move(grant));
     return true;
+  }
+
+  void limit_utilization() {
+    std::map<uint64_t, double> planned_utilizations;
+    for (const Bidder& bidder : bidders_)
+      planned_utilizations[bidder.bid.server().server_id()] = get_utilization(bidder.bid);
+    for (Assignment& assignment : plan_.placement.assignments) {
+      if (assignment.grant.is_standby()) continue;
+      assignment.grant.set_max_utilization(
+          static_cast<float>(planned_utilizations.at(assignment.server.server_id()) + kStaleBidTolerance));
+    }
   }
 
   void add_evictions() {

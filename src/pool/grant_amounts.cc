@@ -13,6 +13,7 @@ proto::Grant replace_amounts(proto::Grant grant, const GrantAmounts& amounts) {
   grant.set_iops(amounts.iops);
   grant.set_write_iops(amounts.write_iops);
   grant.set_p99_us(amounts.p99_us);
+  grant.clear_max_utilization();
   return grant;
 }
 

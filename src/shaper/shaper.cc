@@ -20,6 +20,8 @@ constexpr Duration kDeviceQueueTime = 2ms;
 constexpr Duration kMaxTenantRequestTime = 3ms;
 constexpr Duration kMaxBackgroundRequestTime = 6ms;
 constexpr int kBackgroundRequestsPerP99 = 4;
+// Repair and maintenance start this long before the device is idle. Otherwise each late wake-up loses device time.
+constexpr Duration kBackgroundLeadTime = 1ms;
 // On a busy device a write waits for others, because the store commits concurrent writes in one device operation.
 constexpr double kMinBatchingUtilization = 0.45;
 constexpr double kFullBatchingUtilization = 0.75;
@@ -48,6 +50,8 @@ constexpr Duration kDefaultP99 = 100ms;
 TokenBucket make_grant_bucket(double iops) {
   return {iops, iops > 0 ? kGrantBurstUnits + iops * kGrantBurstSeconds : 0};
 }
+
+Duration get_lead_time(Tier tier) { return tier == kBestEffort ? Duration::zero() : kBackgroundLeadTime; }
 
 struct PoolQueue {
   size_t request_count = 0;
@@ -246,14 +250,14 @@ class DeadlineShaper final : public Shaper {
     const bool may_queue = tier < kMaintenance || meter_.is_faster_than_declared();
     const double cost_scale = meter_.is_faster_than_declared() ? std::min(1.0, meter_.get_recent_slowdown()) : 1;
     return get_pending_time() * cost_scale <=
-           (may_queue ? meter_.get_idle_latency() + kDeviceQueueTime : profile_.latency);
+           (may_queue ? meter_.get_idle_latency() + kDeviceQueueTime : profile_.latency + get_lead_time(tier));
   }
 
   // Background requests start only when the declared device is idle, which leaves a device's burst allowance to the
   // tenants. Pacing is suspended on a faster device, and for two measurement periods now and then to detect one.
   [[nodiscard]] TimePoint get_paced_time(Tier tier, TimePoint now) {
     if (tier < kMaintenance || meter_.is_faster_than_declared()) return now;
-    const TimePoint idle_time = meter_.get_declared_idle_time();
+    const TimePoint idle_time = meter_.get_declared_idle_time() - get_lead_time(tier);
     if (idle_time > now && now >= probe_end_time_ + kSpeedProbeInterval) {
       probe_end_time_ = now + 2 * MeteredDevice::kMeasurementPeriod;
     }

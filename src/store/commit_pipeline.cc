@@ -7,8 +7,9 @@
 namespace fedpool::store {
 namespace {
 
-// A larger write gets a commit of its own.
 constexpr uint64_t kMaxCommitBlocks = 64;
+// Writes of this size fill a commit up to kMaxTransferBlocks, because each commit costs a flush of the device's cache.
+constexpr uint64_t kMinBulkWriteBlocks = 16;
 constexpr size_t kMaxCommitChanges = 256;
 // Further small changes gain more from sharing a commit than from starting at once.
 constexpr size_t kMaxSmallCommitsInFlight = 4;
@@ -175,7 +176,8 @@ bool CommitPipeline::admit_change(Commit& commit) {
     return false;
   }
   const uint64_t block_count = commit.growth.data_blocks + growth->data_blocks;
-  if (commit.growth.data_blocks > 0 && block_count > kMaxCommitBlocks) return false;
+  const uint64_t max_block_count = growth->data_blocks >= kMinBulkWriteBlocks ? kMaxTransferBlocks : kMaxCommitBlocks;
+  if (commit.growth.data_blocks > 0 && block_count > max_block_count) return false;
   if (!prepare_blocks(block_count)) return false;
 
   commit.growth += *growth;

@@ -33,6 +33,7 @@ class FrameRouter : private rpc::FrameHandler {
   FrameRouter(Scheduler& scheduler, rpc::Endpoint& endpoint);
   ~FrameRouter() override;
 
+  [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
   // The channel closes some time after its last reference is dropped. The router must outlive it.
   std::shared_ptr<PeerChannel> get_channel(const Address& address);
 

@@ -34,6 +34,7 @@ rpc::Link& PeerChannel::start_request() {
 void PeerChannel::record_reply() {
   has_failed_ = false;
   unanswered_since_.reset();
+  if (!std::exchange(is_ping_unanswered_, false)) return;
   next_ping_time_ = std::min(next_ping_time_, scheduler_.get_time() + kAnsweredPingInterval);
 }
 
@@ -43,24 +44,26 @@ void PeerChannel::record_close() {
   unanswered_since_.reset();
 }
 
-bool PeerChannel::is_unresponsive(Duration timeout) {
-  if (!has_failed_ && get_silence() < timeout) return false;
+bool PeerChannel::is_unresponsive(Duration timeout, TimePoint now) {
+  if (!has_failed_ && get_silence(now) < timeout) return false;
   maybe_ping();
   return true;
 }
 
 bool PeerChannel::is_blocked() const {
-  return get_silence() >= kBlockedSilence || (link_ && link_->get_pending_write_bytes() >= kBlockedBytes);
+  return get_silence(scheduler_.get_time()) >= kBlockedSilence ||
+         (link_ && link_->get_pending_write_bytes() >= kBlockedBytes);
 }
 
 void PeerChannel::maybe_ping() {
   if (scheduler_.get_time() < next_ping_time_) return;
   next_ping_time_ = scheduler_.get_time() + kUnansweredPingInterval;
+  is_ping_unanswered_ = true;
   replication::send_request(start_request(), {.type = replication::FrameType::kPing});
 }
 
-Duration PeerChannel::get_silence() const {
-  return unanswered_since_ ? scheduler_.get_time() - *unanswered_since_ : Duration::zero();
+Duration PeerChannel::get_silence(TimePoint now) const {
+  return unanswered_since_ ? now - *unanswered_since_ : Duration::zero();
 }
 
 }  // namespace fedpool::client

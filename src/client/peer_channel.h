@@ -31,7 +31,7 @@ class PeerChannel {
 
   // Whether the link has failed since the last reply, or the server has left requests unanswered for `timeout`.
   // Pings such a server, so that its recovery is noticed.
-  bool is_unresponsive(Duration timeout);
+  bool is_unresponsive(Duration timeout, TimePoint now);
   // Whether further requests would only accumulate in the link.
   [[nodiscard]] bool is_blocked() const;
   // Sends a ping unless one was sent recently. A server answers it even if its device is busy.
@@ -39,7 +39,7 @@ class PeerChannel {
   [[nodiscard]] Duration get_expected_latency() const { return expected_latency_; }
 
  private:
-  [[nodiscard]] Duration get_silence() const;
+  [[nodiscard]] Duration get_silence(TimePoint now) const;
 
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;
@@ -47,6 +47,7 @@ class PeerChannel {
   Address address_;
   rpc::LinkPtr link_;
   bool has_failed_ = false;
+  bool is_ping_unanswered_ = false;
   std::optional<TimePoint> unanswered_since_;
   TimePoint next_ping_time_ = TimePoint::min();
   Duration expected_latency_{};

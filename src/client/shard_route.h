@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
-#include <vector>
 
 #include "client/frame_router.h"
 #include "replication/quorum.h"
@@ -14,7 +15,8 @@ using replication::MemberSet;
 // One config of a shard, with a channel to each member.
 class ShardRoute : public replication::ShardQuorum {
  public:
-  ShardRoute(FrameRouter& router, proto::ShardConfig config) : ShardQuorum(std::move(config)) {
+  ShardRoute(FrameRouter& router, proto::ShardConfig config)
+      : ShardQuorum(std::move(config)), scheduler_(router.get_scheduler()) {
     for (const size_t index : MemberIndices(get_all())) channels_.push_back(router.get_channel(get_address(index)));
   }
 
@@ -23,9 +25,10 @@ class ShardRoute : public replication::ShardQuorum {
   [[nodiscard]] GrantId get_grant_id(size_t index) const { return GrantId{get_members()[index]->grant_id()}; }
 
   [[nodiscard]] MemberSet find_unresponsive(Duration timeout) const {
+    const TimePoint now = scheduler_.get_time();
     MemberSet members;
     for (size_t index = 0; index < channels_.size(); ++index) {
-      members[index] = channels_[index]->is_unresponsive(timeout);
+      members[index] = channels_[index]->is_unresponsive(timeout, now);
     }
     return members;
   }
@@ -39,7 +42,8 @@ class ShardRoute : public replication::ShardQuorum {
   }
 
  private:
-  std::vector<std::shared_ptr<PeerChannel>> channels_;
+  const Scheduler& scheduler_;
+  absl::InlinedVector<std::shared_ptr<PeerChannel>, 4> channels_;
 };
 
 using RoutePtr = std::shared_ptr<const ShardRoute>;

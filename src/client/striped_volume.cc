@@ -9,6 +9,8 @@ namespace fedpool::client {
 namespace {
 
 constexpr size_t kMaxConcurrentPieces = 64;
+// Probes that start together share one system call per server.
+constexpr size_t kMaxConcurrentProbes = 512;
 constexpr uint64_t kMaxAllocationStripes = 65536;
 
 BlockRange get_covering_blocks(uint64_t offset, uint64_t length) {
@@ -148,7 +150,7 @@ Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64
     co_return absl::OkStatus();
   };
   FEDPOOL_CO_RETURN_IF_ERROR(
-      co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentPieces, probe_shard));
+      co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, probe_shard));
 
   if (zero_shard_count == ranges.size()) co_return std::vector{AllocationExtent{length, true}};
   std::vector<AllocationExtent> allocation;

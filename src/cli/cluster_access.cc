@@ -18,12 +18,12 @@ Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments) {
   return rpc::EndpointOptions{.secret = *secret, .encrypts_local_links = arguments.is_enabled("--encrypt-local-links")};
 }
 
-Parameter make_busy_poll_parameter() {
+Parameter make_busy_poll_parameter(std::string default_value) {
   return {
       .name = "--busy-poll",
       .type = ValueType::kDuration,
       .help = "Under dense load, poll for this long before sleeping; 0 saves CPU time, 2ms gives the lowest latency",
-      .default_value = "300us",
+      .default_value = std::move(default_value),
       .allows_zero = true};
 }
 

@@ -12,6 +12,6 @@ Status require_join_addresses(const Arguments& arguments);
 Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments);
 
 // Returns --busy-poll, which servers and gateways share.
-Parameter make_busy_poll_parameter();
+Parameter make_busy_poll_parameter(std::string default_value);
 
 }  // namespace fedpool::cli

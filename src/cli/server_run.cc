@@ -153,7 +153,7 @@ Command make_server_run_command() {
        {.name = "--slowdown-file",
         .type = ValueType::kPath,
         .help = "While this file holds an integer, the emulated disk is slower by that factor"},
-       make_busy_poll_parameter(),
+       make_busy_poll_parameter("300us"),
        {.name = "--instance",
         .type = ValueType::kName,
         .help = "Also read the table [server.NAME] of the configuration file"}});

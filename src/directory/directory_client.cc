@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/test_hooks.h"
+#include "base/throttle.h"
 #include "consensus/leader_client.h"
 #include "directory/cluster_record.h"
 #include "directory/directory.pb.h"
@@ -19,6 +20,7 @@ constexpr Duration kPromptTimeout = 300ms;
 // The voters are looked up again at this interval.
 constexpr Duration kAttemptTimeout = 3s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kMovedPoolSearchInterval = 10s;
 constexpr Duration kLayoutRetryDelay = 1s;
 constexpr Duration kLargeFleetSearchDelay = 30s;
 // How long the news of an initialization may take to reach a server.
@@ -71,6 +73,9 @@ class DirectoryClient::Implementation {
         if (server_count.value_or(0) > membership::kMaxSmallFleetSize && !may_search_large_fleet)
           co_return std::nullopt;
         if (server_count.ok()) answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only));
+      }
+      if (answer && answer->lacks_majority()) {
+        if (LayoutAnswer other = co_await search_moved_pool(answer->layout())) answer = std::move(other);
       }
       if (answer) co_return std::move(*answer->mutable_layout());
       if (pool.ok()) co_return absl::UnavailableError(fmt::format("no server of pool '{}' answers", pool_name));
@@ -129,6 +134,19 @@ class DirectoryClient::Implementation {
   }
 
  private:
+  // A server with an old disk may know only servers that have left the pool or are silent. In a large fleet, a search
+  // after each loss of a majority would cost too much.
+  Task<LayoutAnswer> search_moved_pool(const proto::PoolLayout& layout) {
+    Throttle& throttle = search_throttles_.try_emplace(layout.name(), kMovedPoolSearchInterval).first->second;
+    if (!throttle.try_acquire(runtime_.get_time())) co_return std::nullopt;
+    const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
+    if (!server_count.ok() || *server_count > membership::kMaxSmallFleetSize) co_return std::nullopt;
+    proto::PoolRef pool;
+    pool.set_pool_id(layout.pool_id());
+    pool.set_name(layout.name());
+    co_return co_await finder_.search_fleet(make_fleet_client(), std::move(pool), true);
+  }
+
   // Succeeds if any location is known afterwards.
   Task<Status> locate_directory() {
     const auto response = co_await make_fleet_client().get_cluster_record();
@@ -166,6 +184,7 @@ class DirectoryClient::Implementation {
   std::shared_ptr<consensus::LeaderClient> leader_client_;
   bool is_location_stale_ = true;
   LayoutFinder finder_;
+  std::map<std::string, Throttle> search_throttles_;  // By pool name.
 };
 
 DirectoryClient::DirectoryClient(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> join_addresses)

@@ -32,7 +32,8 @@ Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool) {
   return query_servers(pool.name(), std::move(location));
 }
 
-Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, proto::PoolRef pool) {
+Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, proto::PoolRef pool,
+                                              bool requires_majority) {
   FEDPOOL_COVER("directory.fleet_searched");
   auto servers = (co_await fleet.list_servers()).value_or(std::vector<proto::ServerRecord>());
   std::ranges::sort(servers, {}, [](const proto::ServerRecord& record) { return record.liveness(); });
@@ -42,6 +43,7 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
   proto::GetPoolLayoutRequest request;
   request.set_pool_id(pool.pool_id());
   request.set_name(pool.name());
+  request.set_requires_majority(requires_majority);
   for (size_t index = 0; index < servers.size();) {
     std::vector<Address> batch;
     if (index > 0) {

@@ -23,7 +23,7 @@ class LayoutFinder {
   Task<LayoutAnswer> query_known_servers(std::string pool_name);
   Task<LayoutAnswer> query_voters(proto::PoolRef pool);
   // Asks every server until one knows the pool. pool.pool_id() may be 0.
-  Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool);
+  Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool, bool requires_majority = false);
   void forget_pool(const std::string& pool_name) { locations_by_name_.erase(pool_name); }
 
  private:

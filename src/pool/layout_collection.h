@@ -15,6 +15,9 @@ struct CollectedLayout {
   std::set<ServerId> members;            // The servers that store a part.
   std::set<std::string> silent_servers;  // Names of those that did not answer and are not removed.
   bool has_voter = false;                // A server that answered has a replica of the pool's group.
+
+  // Whether `members` has a majority of every shard.
+  [[nodiscard]] bool has_majority() const;
 };
 
 // Merges `layout` with the parts that the pool's servers store: those in `roster`, and all that their parts name.

@@ -99,14 +99,16 @@ PoolId PoolService::find_pool_id(const proto::GetPoolLayoutRequest& request) con
   return agent_.find_pool_id(request.name()).value_or(PoolId{});
 }
 
-Task<Result<proto::PoolLayout>> PoolService::find_layout(PoolId pool_id) {
+ResponseTask<proto::GetPoolLayoutRequest> PoolService::find_layout(PoolId pool_id) {
   const Status not_found = absl::NotFoundError("this server does not know the pool");
-  proto::PoolLayout layout;
+  proto::GetPoolLayoutRequest::Response response;
+  response.set_is_from_manager(find_manager(pool_id) != nullptr);
+  proto::PoolLayout& layout = *response.mutable_layout();
   if (const PoolVoter* voter = find_voter(pool_id)) {
     if (voter->get_state().get_phase() == proto::PoolHeader::DELETING) co_return not_found;
     layout = voter->make_layout();
     // A voter that has restarted or was cut off may lack a volume.
-    if (voter->get_group().is_current()) co_return layout;
+    if (voter->get_group().is_current()) co_return response;
   }
   // Restarted members serve nothing before a manager has admitted them, so the layout can wait for it too.
   if (server_.is_fleet_starting()) co_return make_no_manager_error();
@@ -116,16 +118,20 @@ Task<Result<proto::PoolLayout>> PoolService::find_layout(PoolId pool_id) {
   if (part.roster().voters().empty()) *part.mutable_roster()->mutable_voters() = layout.voters();
   *part.mutable_roster()->add_members() = server_.get_local_server();
   FEDPOOL_COVER("pool.layout_without_manager");
-  co_return (co_await collect_layout(server_, std::move(layout), part.roster(), kLayoutCollectionTimeout)).layout;
+  CollectedLayout collected =
+      co_await collect_layout(server_, std::move(layout), part.roster(), kLayoutCollectionTimeout);
+  response.set_lacks_majority(!collected.has_majority());
+  layout = std::move(collected.layout);
+  co_return response;
 }
 
 ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::GetPoolLayoutRequest request) {
-  const PoolId pool_id = find_pool_id(request);
-  proto::GetPoolLayoutRequest::Response response;
-  response.set_is_from_manager(find_manager(pool_id) != nullptr);
-  Result<proto::PoolLayout> layout = co_await find_layout(pool_id);
-  FEDPOOL_CO_RETURN_IF_ERROR(layout.status());
-  if (layout->revision() > request.known_revision()) *response.mutable_layout() = *std::move(layout);
+  auto response = co_await find_layout(find_pool_id(request));
+  FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+  if (request.requires_majority() && response->lacks_majority()) {
+    co_return absl::UnavailableError("no majority confirms this server's layout of the pool");
+  }
+  if (response->layout().revision() <= request.known_revision()) response->clear_layout();
   co_return response;
 }
 

@@ -21,7 +21,7 @@ class PoolService {
  private:
   [[nodiscard]] Manager* find_manager(PoolId pool_id) const;
   [[nodiscard]] PoolId find_pool_id(const proto::GetPoolLayoutRequest& request) const;
-  Task<Result<proto::PoolLayout>> find_layout(PoolId pool_id);
+  ResponseTask<proto::GetPoolLayoutRequest> find_layout(PoolId pool_id);
 
   // For the methods that only the manager serves.
   template <typename Request>

@@ -19,6 +19,7 @@ class DirectoryTest : public consensus::HostFleetTest {
   std::shared_ptr<void> start_service(TestServer& server) override {
     const auto get_layout = [this, &server](LayoutRequest request) -> Task<Result<LayoutRequest::Response>> {
       const LayoutRequest::Response& answer = answers_by_server[server.reference.name()];
+      if (request.requires_majority() && answer.lacks_majority()) co_return absl::UnavailableError("no majority");
       if (answer.has_layout() && (request.pool_id() == 0 || request.pool_id() == answer.layout().pool_id()))
         co_return answer;
       co_return absl::NotFoundError("unknown pool");
@@ -164,6 +165,17 @@ TEST_F(DirectoryTest, FetchesNewestLayoutWhileManagerIsSilent) {
   EXPECT_EQ(simulation.run_task(client.fetch_layout("db")).value().revision(), 8);
   servers[9].process.pause();
   EXPECT_EQ(simulation.run_task(client.fetch_layout("db")).value().revision(), 7);
+}
+
+TEST_F(DirectoryTest, SearchesBeyondALayoutThatNoMajorityConfirms) {
+  run_init();
+  ASSERT_OK(simulation.run_task(register_pool(1, "db", {9})));
+  store_layout(servers[9], 1, 3);
+  answers_by_server[servers[9].reference.name()].set_lacks_majority(true);
+  EXPECT_EQ(simulation.run_task(client.fetch_layout("db")).value().revision(), 3);
+  simulation.advance_time(10s);
+  store_layout(servers[10], 1, 8);
+  EXPECT_EQ(simulation.run_task(client.fetch_layout("db")).value().revision(), 8);
 }
 
 TEST_F(DirectoryTest, RecreatedPoolHidesLayoutOfDeletedPool) {

@@ -83,21 +83,24 @@ TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileHealthyMembersAreBrieflySilent)
   servers[2].process.resume();
   Gateway& third = add_gateway();
   cut_links(third, {0, 3});
-  simulation.schedule_callback(1s, [this] { simulation.get_network().heal_all(); });
+  // The fence takes the first second.
+  simulation.schedule_callback(2500ms, [this] { simulation.get_network().heal_all(); });
   EXPECT_EQ(read_block(third, 0), 1);
 }
 
-TEST_F(Takeover, CompetingGatewaysOutlastTheWaitForAVoidVersion) {
-  hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
+TEST_F(Takeover, WaitForAVoidVersionEndsAlthoughEachEpochIsShorter) {
+  Gateway& second = hide_abandoned_write();
   stop_server(0);
   stop_server(3);
   servers[2].process.resume();
-  const TimePoint start_time = simulation.get_time();
-  simulation.run_task(run_in_parallel(simulation, 3, 3, [&](size_t /*index*/) -> Task<> {
-    const Result<Buffer> data = co_await add_gateway().volume.read(0, kBlockBytes);
-    EXPECT_OK(data);
-  }));
-  EXPECT_LT(to_seconds(simulation.get_time() - start_time), 10);
+  TaskScope interruptions;
+  interruptions.spawn([this]() -> Task<> {
+    while (true) {
+      co_await sleep_for(simulation, 2s);
+      commit_config(replication::renew_config(config));
+    }
+  });
+  EXPECT_NE(read_block(second, 0), kFailedRead);
 }
 
 TEST_F(Takeover, ResentPartialWriteKeepsAnAbandonedWriteThatHasAppeared) {
@@ -131,6 +134,8 @@ TEST_F(Takeover, WriteThatFailedOnTheDeviceIsNotRepeatedAfterAnOverwrite) {
   Gateway& deposed = add_gateway();
   ASSERT_OK(write_blocks(deposed, 0, 1));
   servers[0].device.get_options().fails_syncs = true;
+  // The store then fails every write with the same error, whether it has reached the device or not.
+  ASSERT_FALSE(simulation.run_task(servers[0].instance->store->commit_metadata({{"key", "value"}})).ok());
   start_write(deposed, 0, 2);
   simulation.advance_time(2ms);
   deposed.process.pause();

@@ -134,10 +134,11 @@ TEST_F(Takeover, WriteThatFailedOnTheDeviceIsNotRepeatedAfterAnOverwrite) {
   Gateway& deposed = add_gateway();
   ASSERT_OK(write_blocks(deposed, 0, 1));
   servers[0].device.get_options().fails_syncs = true;
-  // The store then fails every write with the same error, whether it has reached the device or not.
-  ASSERT_FALSE(simulation.run_task(servers[0].instance->store->commit_metadata({{"key", "value"}})).ok());
   start_write(deposed, 0, 2);
   simulation.advance_time(2ms);
+  // The gateway sees its link close, so that no retry is left without a reply.
+  simulation.get_network().reset_connections(deposed.process);
+  simulation.advance_time(500us);
   deposed.process.pause();
   stop_server(0);
   servers[0].device.get_options().fails_syncs = false;

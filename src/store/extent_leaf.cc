@@ -13,6 +13,7 @@ constexpr size_t kReserveStep = 8;
 // Unused epochs are removed whenever the table grows to a multiple of this, which keeps an index within 8 bits.
 constexpr size_t kEpochCleanupStep = 8;
 constexpr size_t kSearchStride = 16;
+constexpr size_t kMaxInterpolationSteps = 8;
 
 template <typename Value>
 uint64_t hash_value(const Value& value) {
@@ -45,7 +46,29 @@ ExtentLeaf::Entry ExtentLeaf::pack_extent(const StoredExtent& extent) {
           .data_block_count = extent.get_run().block_count};
 }
 
+void ExtentLeaf::update_bounds() {
+  if (empty()) return;
+  first_begin_ = entries_.front().begin;
+  last_begin_ = entries_.back().begin;
+}
+
+std::optional<size_t> ExtentLeaf::interpolate_entry(uint64_t block_index) const {
+  if (empty() || block_index < first_begin_ || block_index > last_begin_) return std::nullopt;
+  size_t index = (block_index - first_begin_) * size() / (uint64_t{last_begin_} - first_begin_ + 1);
+  for (size_t step = 0; step < kMaxInterpolationSteps && index < size(); ++step) {
+    if (entries_[index].get_end() <= block_index) {
+      ++index;
+    } else if (entries_[index].begin <= block_index || index == 0 || entries_[index - 1].get_end() <= block_index) {
+      return index;
+    } else {
+      --index;
+    }
+  }
+  return std::nullopt;
+}
+
 size_t ExtentLeaf::find_entry(uint64_t block_index) const {
+  if (const std::optional<size_t> index = interpolate_entry(block_index)) return *index;
   // The loads of each pass are independent, so their cache misses overlap, unlike those of a binary search.
   size_t first = 0;
   for (size_t index = kSearchStride; index < size(); index += kSearchStride) {
@@ -85,10 +108,14 @@ void ExtentLeaf::replace_range(BlockRange blocks, const StoredExtent* replacemen
     if (entries_.capacity() > size() + 4 * kReserveStep) entries_.shrink_to_fit();
   }
   std::copy_n(new_entries.begin(), new_count, entries_.begin() + first);
+  if (first == 0 || first + new_count == size()) update_bounds();
   if (epochs_.size() != old_epoch_count && epochs_.size() % kEpochCleanupStep == 0) rebuild_summaries();
 }
 
-void ExtentLeaf::append_extent(const StoredExtent& extent) { entries_.push_back(pack_extent(extent)); }
+void ExtentLeaf::append_extent(const StoredExtent& extent) {
+  entries_.push_back(pack_extent(extent));
+  update_bounds();
+}
 
 void ExtentLeaf::move_suffix(size_t first_index, ExtentLeaf& destination) {
   destination.rebuild_summaries();

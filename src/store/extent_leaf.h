@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <vector>
 
 #include "store/extent.h"
@@ -68,9 +69,15 @@ class ExtentLeaf {
   Entry pack_extent(const StoredExtent& extent);
   // Returns the index of the first entry that ends after `block_index`.
   [[nodiscard]] size_t find_entry(uint64_t block_index) const;
+  // As find_entry(), if the result is near the interpolated index.
+  [[nodiscard]] std::optional<size_t> interpolate_entry(uint64_t block_index) const;
+  void update_bounds();
   void rebuild_summaries();
 
   std::vector<Entry> entries_;
+  // The begins of the first and the last entry, for interpolation. A search is correct with any values.
+  uint32_t first_begin_ = 0;
+  uint32_t last_begin_ = 0;
   absl::InlinedVector<uint64_t, 2> epochs_;
   uint64_t digest_ = 0;
   Version version_bound_;

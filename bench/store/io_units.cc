@@ -39,7 +39,7 @@ class IoUnitsBenchmark {
   void run() {
     reopen_store();
     options_.starts_fragmented ? prefill_randomly() : prefill_sequentially();
-    for (int phase = 0; phase < kPhaseCount; ++phase) run_phase();
+    for (int phase = 0; phase < kPhaseCount; ++phase) run_phase(phase == 1 ? options_.backfill_fraction : 0);
     measure_scan();
     if (options_.idle_seconds > 0) {
       memory_.io_units = 0;
@@ -94,7 +94,7 @@ class IoUnitsBenchmark {
     fmt::print("scan_cost={:.2f}\n", memory_.read_units / count_io_units(to_byte_count(blocks_by_rank_.size())));
   }
 
-  void run_phase() {
+  void run_phase(double backfill_fraction) {
     memory_.io_units = memory_.read_units = paced_units_ = 0;
     memory_.write_count = memory_.allocating_write_count = 0;
     read_latencies_.clear();
@@ -104,7 +104,8 @@ class IoUnitsBenchmark {
     for (uint64_t count = 0; count < options_.request_count / kPhaseCount; ++count) {
       simulation_.advance_time(from_seconds(draw_interval(random_)));
       requests.spawn(run_request());
-      backfill_credit_ += options_.backfill_fraction * memory_.get_size_bytes() / kBlockBytes / options_.request_count;
+      backfill_credit_ +=
+          kPhaseCount * backfill_fraction * memory_.get_size_bytes() / kBlockBytes / options_.request_count;
       if (backfill_credit_ >= kBackfillBlocks) requests.spawn(run_backfill_write());
     }
     FEDPOOL_CHECK(simulation_.wait_until([&] { return requests.is_empty(); }, 1h), "requests are unfinished");
@@ -117,11 +118,17 @@ class IoUnitsBenchmark {
         get_percentile_ms(write_latencies_, 99), get_percentile_ms(read_latencies_, 99));
   }
 
+  Task<shaper::Permit> acquire_permit(shaper::IoClass io_class, BlockRange blocks, bool is_write) {
+    if (options_.shaper_p99_ms == 0) co_return nullptr;
+    co_return (co_await shaper_->acquire_permit({kPoolId, io_class, to_byte_count(blocks.size()), is_write})).value();
+  }
+
   Task<> run_backfill_write() {
     backfill_credit_ -= kBackfillBlocks;
     backfill_begin_ -= kBackfillBlocks;
-    check_status(
-        co_await store_->write_blocks(writes_.make_write({backfill_begin_, backfill_begin_ + kBackfillBlocks})));
+    const BlockRange blocks{backfill_begin_, backfill_begin_ + kBackfillBlocks};
+    const shaper::Permit permit = co_await acquire_permit(shaper::IoClass::kRepair, blocks, /*is_write=*/true);
+    check_status(co_await store_->write_blocks(writes_.make_write(blocks)));
   }
 
   Task<> run_request() {
@@ -130,11 +137,7 @@ class IoUnitsBenchmark {
     const BlockRange blocks{begin, begin + block_count};
     const TimePoint start_time = simulation_.get_time();
     const bool is_read = random_.draw_bool(options_.read_fraction);
-    shaper::Permit permit;
-    if (options_.shaper_p99_ms > 0) {
-      const shaper::IoRequest request{kPoolId, shaper::IoClass::kWithinBudget, to_byte_count(block_count), !is_read};
-      permit = (co_await shaper_->acquire_permit(request)).value();
-    }
+    const shaper::Permit permit = co_await acquire_permit(shaper::IoClass::kWithinBudget, blocks, !is_read);
     if (is_read) {
       check_status((co_await store_->read_blocks(kBenchmarkObject, blocks)).status());
       read_latencies_.push_back(simulation_.get_time() - start_time);

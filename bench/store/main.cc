@@ -12,7 +12,7 @@ int main(int argc, char** argv) {
   CLI::App* units = app.add_subcommand("units", "Device I/O units per request, in simulated time");
   units->add_option("--device-mib", options.device_mib)->check(CLI::Range(64, 1 << 20));
   units->add_option("--fill", options.fill_fraction, "Written share of the device")->check(CLI::Range(0.01, 0.97));
-  units->add_option("--backfill", options.backfill_fraction, "Share of the device first written during the run");
+  units->add_option("--backfill", options.backfill_fraction, "Share of the device first written in the second phase");
   units->add_option("--read-fraction", options.read_fraction)->check(CLI::Range(0.0, 1.0));
   units->add_option("--zipf-theta", options.zipf_theta);
   units->add_option("--size-weights", options.size_weights, "Frequencies of 1, 2, 3, ... blocks")->delimiter(',');

@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kAdjacencyDivisor = 5;
 // A larger write is never scattered on purpose.
 constexpr uint64_t kMaxColdBlocks = 4;
+// Overwrites need these, so new data takes them only after the isolated free blocks.
+constexpr uint64_t kReservedAdjacentBlocks = 2048;
 
 // Single blocks become cold first, because scattering a larger write also makes its reads more expensive.
 bool is_cold(uint64_t block_count, uint64_t age, uint64_t cold_age) {
@@ -110,7 +112,7 @@ void BlockAllocator::record_ages(std::span<WriteRecord* const> writes, const Age
 RunList BlockAllocator::allocate_cold_runs(uint32_t block_count) {
   RunList runs;
   for (; block_count > 0; block_count -= runs.back().block_count) {
-    runs.push_back(free_space_.take_prefix(free_space_.find_first_run(), block_count));
+    runs.push_back(free_space_.take_prefix(*free_space_.find_first_run(1), block_count));
   }
   return runs;
 }
@@ -118,7 +120,10 @@ RunList BlockAllocator::allocate_cold_runs(uint32_t block_count) {
 RunList BlockAllocator::allocate_new_data_runs(uint32_t block_count) {
   RunList runs;
   for (; block_count > 0; block_count -= runs.back().block_count) {
-    runs.push_back(tail_areas_.allocate_separate_run(block_count));
+    const std::optional<BlockRun> isolated =
+        count_adjacent_blocks() < kReservedAdjacentBlocks ? free_space_.find_run_in_dense_group() : std::nullopt;
+    runs.push_back(isolated ? free_space_.take_prefix(*isolated, block_count)
+                            : tail_areas_.allocate_separate_run(block_count));
   }
   return runs;
 }

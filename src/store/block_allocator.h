@@ -19,11 +19,12 @@ class BlockAllocator {
   BlockAllocator(const Geometry& geometry, const BlockIndex& index, FreeSpaceMap free_space,
                  const StoreOptions& options);
 
-  // Returns whether a commit can have `block_count` blocks, which is kMaxTransferBlocks at most.
+  // Returns whether a commit can have `block_count` blocks.
   bool prepare_blocks(uint64_t block_count);
   // Sets the runs of `writes`, after a successful prepare_blocks() for their total size. Returns the address for an
   // inline tail, or kNoAddress if the commit must write a tail slot with list_tail_areas(). If
-  // `are_overwrites_temporary`, new data is kept apart from overwrites, so that these leave long free runs behind.
+  // `are_overwrites_temporary`, new data is kept apart from overwrites, so that these leave long free runs behind; the
+  // total size must then be kMaxTransferBlocks at most.
   BlockAddress allocate_commit(std::span<WriteRecord* const> writes, bool are_overwrites_temporary);
 
   void free_run(BlockRun run) { free_space_.mark_free(run); }

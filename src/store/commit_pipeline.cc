@@ -8,8 +8,9 @@ namespace fedpool::store {
 namespace {
 
 constexpr uint64_t kMaxCommitBlocks = 64;
-// Writes of this size fill a commit up to kMaxTransferBlocks, because each commit costs a flush of the device's cache.
+// Writes of this size share a larger commit, because each commit costs a flush of the device's cache.
 constexpr uint64_t kMinBulkWriteBlocks = 16;
+constexpr uint64_t kMaxBulkCommitBlocks = 4 * kMaxTransferBlocks;
 constexpr size_t kMaxCommitChanges = 256;
 // Further small changes gain more from sharing a commit than from starting at once.
 constexpr size_t kMaxSmallCommitsInFlight = 4;
@@ -176,7 +177,9 @@ bool CommitPipeline::admit_change(Commit& commit) {
     return false;
   }
   const uint64_t block_count = commit.growth.data_blocks + growth->data_blocks;
-  const uint64_t max_block_count = growth->data_blocks >= kMinBulkWriteBlocks ? kMaxTransferBlocks : kMaxCommitBlocks;
+  // See BlockAllocator::allocate_commit.
+  const uint64_t max_bulk_blocks = get_cache().get_home_count() > 0 ? kMaxTransferBlocks : kMaxBulkCommitBlocks;
+  const uint64_t max_block_count = growth->data_blocks >= kMinBulkWriteBlocks ? max_bulk_blocks : kMaxCommitBlocks;
   if (commit.growth.data_blocks > 0 && block_count > max_block_count) return false;
   if (!prepare_blocks(block_count)) return false;
 

@@ -6,6 +6,8 @@ namespace fedpool::store {
 namespace {
 
 constexpr size_t kMaxConcurrentReads = 32;
+// A larger request is no faster, and its buffer would not stay in the CPU cache.
+constexpr size_t kMaxJoinedBytes = kMiB;
 
 double count_run_units(BlockRun run) { return count_io_units(to_byte_count(run.block_count)); }
 
@@ -91,7 +93,9 @@ void coalesce_writes(std::vector<DeviceWrite>& writes) {
   for (size_t first = 0, last = 0; first < writes.size(); first = last) {
     const BlockAddress address = writes[first].address;
     size_t byte_count = 0;
-    for (; last < writes.size() && writes[last].address == address + byte_count / kBlockBytes; ++last) {
+    for (; last < writes.size() && byte_count < kMaxJoinedBytes &&
+           writes[last].address == address + byte_count / kBlockBytes;
+         ++last) {
       byte_count += writes[last].data.size();
     }
     writes[output_count++] = {address, join_buffers(std::span(writes).subspan(first, last - first), byte_count)};

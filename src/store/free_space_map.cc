@@ -133,9 +133,12 @@ void FreeSpaceMap::classify_dirty_groups() {
   for (const uint32_t group_index : dirty_groups_) {
     Group& group = groups_[group_index];
     uint32_t class_mask = 0;
+    uint32_t block_count = 0;
     for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
       class_mask |= 1U << get_class(run.block_count);
+      block_count += run.block_count;
     }
+    if (block_count > 0 && block_count <= kMaxDenseFreeBlocks) class_mask |= 1U << kDenseClass;
     if (is_withheld(group_index)) class_mask = 0;
     for (uint32_t changes = class_mask ^ group.class_mask; changes != 0; changes &= changes - 1) {
       const int class_index = std::countr_zero(changes);
@@ -157,7 +160,7 @@ std::optional<BlockRun> FreeSpaceMap::find_run_in_class(size_t class_index, uint
   const uint32_t group_index = *groups_by_class_[class_index].begin();
   const Group& group = groups_[group_index];
   for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
-    if (run.block_count >= min_blocks && get_class(run.block_count) == class_index) {
+    if (run.block_count >= min_blocks && (class_index == kDenseClass || get_class(run.block_count) == class_index)) {
       return BlockRun{region_.address + group_index * kGroupBlocks + run.address, run.block_count};
     }
   }
@@ -165,6 +168,7 @@ std::optional<BlockRun> FreeSpaceMap::find_run_in_class(size_t class_index, uint
 }
 
 std::optional<BlockRun> FreeSpaceMap::find_shortest_run(uint32_t min_blocks) {
+  if (min_blocks > kGroupBlocks) return std::nullopt;
   do {
     classify_dirty_groups();
     for (size_t class_index = get_class(min_blocks); class_index < kClassLengths.size(); ++class_index) {
@@ -180,15 +184,17 @@ BlockRun FreeSpaceMap::take_prefix(BlockRun run, uint32_t max_blocks) {
   return run;
 }
 
-BlockRun FreeSpaceMap::find_first_run() {
-  if (run_count_ == withheld_.run_count) add_group();
-  classify_dirty_groups();
-  uint32_t group_index = UINT32_MAX;
-  for (const absl::btree_set<uint32_t>& groups : groups_by_class_) {
-    if (!groups.empty()) group_index = std::min(group_index, *groups.begin());
+std::optional<BlockRun> FreeSpaceMap::find_first_run(uint32_t min_blocks) {
+  std::optional<BlockRun> first = find_shortest_run(min_blocks);
+  for (size_t class_index = get_class(min_blocks); first && class_index < kClassLengths.size(); ++class_index) {
+    first = std::min(*first, find_run_in_class(class_index, min_blocks).value_or(*first));
   }
-  const BlockRun run = groups_.at(group_index).find_next_run(0);
-  return {region_.address + group_index * kGroupBlocks + run.address, run.block_count};
+  return first;
+}
+
+std::optional<BlockRun> FreeSpaceMap::find_run_in_dense_group() {
+  classify_dirty_groups();
+  return find_run_in_class(kDenseClass, 1);
 }
 
 BlockRun FreeSpaceMap::find_longest_run() {

@@ -29,8 +29,10 @@ class FreeSpaceMap {
   std::optional<BlockRun> find_shortest_run(uint32_t min_blocks);
   // Returns a maximal free run that is about as long as possible. A block must be free.
   BlockRun find_longest_run();
-  // Returns the maximal free run with the lowest address. A block must be free.
-  BlockRun find_first_run();
+  // Returns the maximal free run of at least `min_blocks` with about the lowest address.
+  std::optional<BlockRun> find_first_run(uint32_t min_blocks);
+  // Returns a maximal free run in a group that has few free blocks.
+  std::optional<BlockRun> find_run_in_dense_group();
   // Marks the first `max_blocks` at most of the free `run` as used, and returns them.
   BlockRun take_prefix(BlockRun run, uint32_t max_blocks);
 
@@ -52,6 +54,9 @@ class FreeSpaceMap {
  private:
   // A run belongs to the last class whose length it reaches.
   static constexpr std::array<uint16_t, 14> kClassLengths{1, 2, 3, 4, 5, 6, 9, 13, 17, 25, 33, 64, 128, kGroupBlocks};
+  // Lists the groups with 1 to kMaxDenseFreeBlocks free blocks.
+  static constexpr size_t kDenseClass = kClassLengths.size();
+  static constexpr uint32_t kMaxDenseFreeBlocks = 48;
 
   struct Group {
     std::array<uint64_t, kGroupBlocks / 64> free_bits{};
@@ -91,7 +96,7 @@ class FreeSpaceMap {
   uint32_t next_zone_offset_ = 0;
   std::deque<Group> groups_;
   std::vector<uint32_t> dirty_groups_;
-  std::array<absl::btree_set<uint32_t>, kClassLengths.size()> groups_by_class_;
+  std::array<absl::btree_set<uint32_t>, kDenseClass + 1> groups_by_class_;
 };
 
 }  // namespace fedpool::store

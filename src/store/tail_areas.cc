@@ -15,6 +15,7 @@ struct AreaClass {
 constexpr std::array<AreaClass, 4> kAreaClasses{{{17, 8}, {5, 16}, {3, 14}, {2, 20}}};
 // Bounds what recovery must scan. Holds three writes of 64 KiB.
 constexpr uint32_t kMaxAreaBlocks = 49;
+constexpr uint32_t kMinSeparateBlocks = 5;
 
 // Returns kAreaClasses.size() for a run that is too short for an area.
 size_t get_area_class(BlockRun run) {
@@ -66,6 +67,14 @@ TailAreas::Area& TailAreas::add_area(BlockRun free_run) {
   return areas_.emplace_back(free_space_.take_prefix(free_run, free_run.block_count));
 }
 
+// The longest runs would spread new data over all groups, and divide the free space for good.
+BlockRun TailAreas::find_separate_run() {
+  for (const uint32_t min_blocks : {FreeSpaceMap::kGroupBlocks / 2, kMinSeparateBlocks}) {
+    if (const std::optional<BlockRun> run = free_space_.find_first_run(min_blocks)) return *run;
+  }
+  return free_space_.find_longest_run();
+}
+
 BlockRun TailAreas::allocate_separate_run(uint32_t max_blocks) {
   has_used_separate_areas_ = true;
   auto area = std::ranges::find_if(areas_, [](const Area& area) { return area.is_separate && !area.is_pinned; });
@@ -73,9 +82,9 @@ BlockRun TailAreas::allocate_separate_run(uint32_t max_blocks) {
     // The other writes of the commit need kMaxTransferBlocks at most.
     if (free_space_.get_free_block_count() < FreeSpaceMap::kGroupBlocks + kMaxTransferBlocks ||
         areas_.size() == kMaxTailAreas) {
-      return free_space_.take_prefix(free_space_.find_longest_run(), max_blocks);
+      return free_space_.take_prefix(find_separate_run(), max_blocks);
     }
-    add_area(free_space_.find_longest_run()).is_separate = true;
+    add_area(find_separate_run()).is_separate = true;
     area = std::prev(areas_.end());
   }
   const BlockRun run = take_prefix(*area, max_blocks);

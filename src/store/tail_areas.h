@@ -42,6 +42,7 @@ class TailAreas {
     bool is_separate = false;
   };
 
+  BlockRun find_separate_run();
   BlockRun take_prefix(Area& area, uint32_t max_blocks);
   Area& add_area(BlockRun free_run);
   template <typename Predicate>

@@ -10,7 +10,7 @@ constexpr double kMinMultiBlockShare = 0.05;
 constexpr double kMinLogShare = 0.3;
 constexpr double kShareSmoothing = 1.0 / 256;
 // Each cached block occupies two device blocks, and the remaining free ones must form runs.
-constexpr double kLogBlocksPerCachedBlock = 1.6;
+constexpr double kLogBlocksPerCachedBlock = 2;
 constexpr uint64_t kDeviceBlocksPerCachedBlock = 16;
 constexpr uint64_t kMaxCachedBlocks = 64 * kMiB / kBlockBytes;
 // One more write-back runs concurrently for this many blocks above the target.
@@ -80,7 +80,7 @@ void WriteBackController::move_blocks(std::span<const WriteBackCache::Block> blo
 }
 
 bool WriteBackController::is_backlogged() const {
-  return cache_.get_home_count() >= get_limit_blocks() + kMaxExcessBlocks / 2 &&
+  return cache_.get_home_count() >= get_limit_blocks() + std::min(kMaxExcessBlocks / 2, get_limit_blocks() / 8) &&
          (urgent_count_ > 0 || reclaimer_.is_delayed_by_reads());
 }
 

@@ -1,4 +1,4 @@
-"""Polls the pools and servers once a second during the load."""
+"""Polls the pools and servers during the load: once a second, and less often in a large fleet."""
 
 import threading
 import time
@@ -10,6 +10,7 @@ from scenario.fleet import Fleet
 from scenario.spec import MIB, Scenario
 
 MAX_EXPLAINED_POOL_COUNT = 40
+MAX_POLLED_SERVERS_PER_S = 6000
 
 
 class Monitor:
@@ -80,7 +81,7 @@ class Monitor:
         self._poll_servers()
 
     def _poll_until_stopped(self) -> None:
-        while not self._stop_requested.wait(1):
+        while not self._stop_requested.wait(max(1, len(self.servers) / MAX_POLLED_SERVERS_PER_S)):
             try:
                 self.poll_cluster()
             except Exception as error:  # A monitor that has died would pass every check.

@@ -67,6 +67,8 @@ class ScenarioRun:
             monitor = Monitor(self._scenario, self._fleet) if self._hosts.is_coordinator else None
             self._run_workloads(loads, monitor)
             move_causes = monitor.count_untouched_move_causes() if monitor else None
+            if monitor and len(self._hosts.addresses) > 1:  # A run on many hosts is too costly to lose to a later error.
+                self._log_progress(json.dumps(report.summarize_repair(self._scenario, monitor)))
             restart_time = time.monotonic()
             self._restart_processes()
             for load in loads.values():

@@ -20,14 +20,14 @@ constexpr uint32_t kMaxMissedTickCount = 3;
 // mean round trip to all peers.
 constexpr int kRoundTripFactor = 16;
 constexpr int kRoundTripSampleCount = 32;
-constexpr Duration kMaxRoundTripSample = 500ms;
+constexpr Duration kMaxRoundTripSample = 500ms;  // In a small fleet, where one slow peer weighs much.
 // After this many ticks, a silent peer gets a heartbeat only every kSlowHeartbeatTickCount ticks.
 constexpr uint32_t kLongSilenceTickCount = 25;
 // Also the interval at which a peer whose heartbeats arrive is checked for reachability in the other direction.
 constexpr uint32_t kSlowHeartbeatTickCount = 8;
 constexpr size_t kRoutineHeartbeatsPerTick = 8;
 constexpr uint64_t kMaxRoutineTickCount = 4;
-constexpr Duration kLargeFleetRoutineInterval = 10 * kTickInterval;
+constexpr Duration kLargeFleetRoutineInterval = 20 * kTickInterval;
 // In the cold start of a large fleet, connections are slow before any round trip has shown it.
 constexpr Duration kLargeFleetInitialRoundTrip = 250ms;
 constexpr Duration kInitialRoundTripLifetime = 30s;
@@ -252,8 +252,9 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.is_call_pending = false;
     peer.is_reachable = is_answered;
     if (!response.ok()) co_return;
+    const Duration max_sample = membership_.is_large_fleet() ? kHeartbeatTimeout : kMaxRoundTripSample;
     mean_round_trip_ +=
-        (std::min(runtime_.get_time() - start_time, kMaxRoundTripSample) - mean_round_trip_) / kRoundTripSampleCount;
+        (std::min(runtime_.get_time() - start_time, max_sample) - mean_round_trip_) / kRoundTripSampleCount;
     if (is_answered || is_successor) update_field(peer, peer.state.is_replaced, is_successor);
     if (is_answered) accept_heartbeat(peer, response->state());
   }

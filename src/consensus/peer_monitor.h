@@ -30,7 +30,7 @@ class PeerWatch {
 
   [[nodiscard]] virtual const PeerState& get_state() const = 0;
   // A peer that is not urgent gets fewer heartbeats. Its silence is noticed up to 1.2 s later by a server that watches
-  // more than eight peers, and up to 8 s later in a large fleet.
+  // more than eight peers, and up to 16 s later in a large fleet.
   virtual void set_urgent(bool is_urgent) = 0;
   // These servers are asked to check the peer as soon as it misses a heartbeat, so their watches need not be urgent.
   virtual void set_subscribers(std::vector<Address> addresses) = 0;

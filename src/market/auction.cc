@@ -21,6 +21,8 @@ constexpr Duration kMinLateBidWait = 30ms;
 // Most bids need a new TLS connection. Hundreds of simultaneous handshakes would stall this server, and all time out.
 constexpr size_t kMaxPendingBidCount = 16;
 constexpr Duration kMaxBidSpacing = 5ms;
+// Multiplies the timeout and the spacing in a large fleet, where a bid that times out is replaced by new connections.
+constexpr int kLargeFleetTimeFactor = 3;
 constexpr Duration kAwardTimeout = 3s;
 constexpr Duration kReleaseTimeout = 10s;
 constexpr size_t kMaxConcurrentCalls = 256;
@@ -125,6 +127,7 @@ class BidCollector {
   BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, const PlacementRequest& request)
       : scheduler_(scheduler),
         endpoint_(endpoint),
+        time_factor_(request.is_large_fleet ? kLargeFleetTimeFactor : 1),
         request_(make_bid_request(request)),
         known_servers_(request.excluded_servers),
         suspected_racks_(request.suspected_racks) {
@@ -145,6 +148,7 @@ class BidCollector {
   }
 
   [[nodiscard]] bool has_candidates() const { return !candidates_.empty(); }
+  [[nodiscard]] bool are_most_bids_missing() const { return 2 * bids_.size() < call_count_; }
   [[nodiscard]] const BidList& get_bids() const { return bids_; }
 
   // Asks the new candidates, and returns shortly after half of them have answered. Later bids are still added.
@@ -153,7 +157,7 @@ class BidCollector {
     size_t asked_count = 0;
     const size_t earlier_count = expected_count_;
     for (proto::ServerRef& server : std::exchange(candidates_, {})) {
-      if (expected_count_ >= kMaxPendingBidCount) co_await call_finished_.wait_for(kMaxBidSpacing);
+      if (expected_count_ >= kMaxPendingBidCount) co_await call_finished_.wait_for(time_factor_ * kMaxBidSpacing);
       const bool is_expected = !suspected_racks_.contains(server.rack());
       asked_count += is_expected ? 1 : 0;
       calls_.spawn(request_bid(std::move(server), is_expected));
@@ -172,9 +176,10 @@ class BidCollector {
 
  private:
   Task<> request_bid(proto::ServerRef server, bool is_expected) {
+    ++call_count_;
     ++pending_count_;
     if (is_expected) ++expected_count_;
-    auto response = co_await endpoint_.call(server.address(), request_, kBidTimeout);
+    auto response = co_await endpoint_.call(server.address(), request_, time_factor_ * kBidTimeout);
     if (response.ok() && response->bid().server().server_id() == server.server_id() && is_valid_bid(response->bid())) {
       bids_.push_back(*std::move(response));
     }
@@ -185,11 +190,13 @@ class BidCollector {
 
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;
+  int time_factor_;
   proto::BidRequest request_;
   std::set<ServerId> known_servers_;
   std::set<std::string> suspected_racks_;
   std::vector<proto::ServerRef> candidates_;
   BidList bids_;
+  size_t call_count_ = 0;
   size_t pending_count_ = 0;
   size_t expected_count_ = 0;  // The pending calls outside the suspected racks.
   Condition call_finished_{scheduler_};
@@ -297,6 +304,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     const bool may_improve = round == 0 && (plan.max_utilization > acceptable_utilization || plan.is_standby_missing);
     const bool may_widen = round + 1 < kMaxRoundCount || sample_size < std::min(grant_count, kMaxSampleSize);
     if ((plan.placement.shortfall.empty() && !may_improve) || !may_widen || request.destination) break;
+    if (request.is_large_fleet && round > 0 && collector.are_most_bids_missing()) break;  // Probably an overload.
     sample_size *= 2;
     // Weighting finds the last free servers, but sends every manager to the same ones.
     const auto weighting =

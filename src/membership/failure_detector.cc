@@ -15,6 +15,8 @@ constexpr Duration kDirectTimeout = 200ms;
 constexpr Duration kIndirectTimeout = 300ms;
 constexpr int kRelayCount = 3;
 constexpr int kMaxTimeoutMultiplier = 4;
+// In a large rack, a false suspicion and its refutation cost a burst from every server.
+constexpr int kMaxLateAckTimeoutMultiplier = 16;
 
 constexpr Duration kMinSuspicionTimeout = 1500ms;
 constexpr double kUnconfirmedTimeoutFactor = 4;
@@ -69,6 +71,7 @@ Task<> FailureDetector::probe_server(ServerId server_id) {
   const ServerRecord* target = find_target(server_id);
   if (target == nullptr || probes_.contains(server_id)) co_return;
   const uint64_t version = target->version();
+  const TimePoint start_time = runtime_.get_time();
   Probe& probe = probes_.try_emplace(server_id, runtime_).first->second;
   sender_.send_ping(target, probe.sequence);
   bool is_answered = co_await probe.answered.wait_for(kDirectTimeout * timeout_multiplier_);
@@ -78,12 +81,13 @@ Task<> FailureDetector::probe_server(ServerId server_id) {
     const bool has_relays = request_indirect_pings(target->server(), probe.sequence);
     is_answered = co_await probe.answered.wait_for(kIndirectTimeout * timeout_multiplier_);
     if (!is_answered && has_relays && !probe.has_relay_answered) {
-      timeout_multiplier_ = std::min(timeout_multiplier_ + 1, kMaxTimeoutMultiplier);
+      timeout_multiplier_ += timeout_multiplier_ < kMaxTimeoutMultiplier ? 1 : 0;
     }
     target = find_target(server_id);
   }
   if (is_answered) {
     timeout_multiplier_ = std::max(timeout_multiplier_ - 1, 1);
+    if (runtime_.get_time() > start_time + kDirectTimeout / 2) record_late_ack();
   } else if (target != nullptr && target->version() == version) {
     view_.set_liveness(server_id, ServerRecord::SUSPECT);
   }
@@ -144,6 +148,8 @@ void FailureDetector::handle_ack(const GossipDatagram& ack) {
     *forwarded.mutable_target() = peer.server();
     return sender_.send_datagram(ack.requester(), std::move(forwarded), &peer);
   }
+  const auto is_match = [&](const auto& entry) { return entry.second.sequence == ack.sequence(); };
+  if (ack.sequence() != 0 && std::ranges::none_of(probes_, is_match)) record_late_ack();
   for (auto& [server_id, probe] : probes_) {
     if (probe.sequence != ack.sequence()) continue;
     if (server_id == get_server_id(peer) || server_id == ServerId{ack.target().server_id()}) {
@@ -152,6 +158,12 @@ void FailureDetector::handle_ack(const GossipDatagram& ack) {
       probe.has_relay_answered = true;
     }
   }
+}
+
+// Dead servers send no acknowledgments, so a late one shows an overload.
+void FailureDetector::record_late_ack() {
+  if (!view_.is_large_fleet()) return;
+  timeout_multiplier_ = std::min(timeout_multiplier_ + kMaxTimeoutMultiplier, kMaxLateAckTimeoutMultiplier);
 }
 
 void FailureDetector::add_suspicion(const ServerRecord& record, bool is_confirmed) {

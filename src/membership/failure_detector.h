@@ -50,6 +50,7 @@ class FailureDetector {
   bool request_indirect_pings(const proto::ServerRef& target, uint64_t sequence);
   void send_ack(const proto::GossipDatagram& request);
   void handle_ack(const proto::GossipDatagram& ack);
+  void record_late_ack();
   void expire_suspicions();
   [[nodiscard]] Duration get_timeout(const Suspicion& suspicion) const;
 

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "membership/membership.h"
 
 namespace fedpool::membership {
 namespace {
@@ -95,10 +96,10 @@ proto::RackSummary FleetView::get_own_summary() const {
   return *own_summary_;
 }
 
-uint64_t FleetView::count_known_servers() const {
+void FleetView::update_fleet_size() {
   uint64_t count = 0;
   for (const auto& [name, rack] : racks_) count += std::max<uint64_t>(rack.records.size(), count_servers(rack.summary));
-  return count;
+  is_large_fleet_ = count > kMaxSmallFleetSize;
 }
 
 size_t FleetView::get_sample_limit() const { return std::max(kMinSampleSize, kTotalSampleSize / racks_.size()); }

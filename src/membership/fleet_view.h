@@ -74,11 +74,12 @@ class FleetView {
   [[nodiscard]] const Rack* find_rack(std::string_view name) const;
   [[nodiscard]] const proto::ServerRecord* find_record(ServerId server_id) const;
   [[nodiscard]] proto::RackSummary get_own_summary() const;
-  // Includes those that are down, and those that only a summary counts.
-  [[nodiscard]] uint64_t count_known_servers() const;
+  // See Membership::is_large_fleet. Changes only in update_fleet_size().
+  [[nodiscard]] bool is_large_fleet() const { return is_large_fleet_; }
   // The number of records kept of each other rack.
   [[nodiscard]] size_t get_sample_limit() const;
 
+  void update_fleet_size();
   void set_own_offer(const proto::ServerOffer& offer);
   // Records this server's own verdict on a server of its rack.
   void set_liveness(ServerId server_id, proto::ServerRecord::Liveness liveness);
@@ -118,6 +119,7 @@ class FleetView {
   proto::ServerRecord own_record_;
   Racks racks_;
   Rack& own_rack_;
+  bool is_large_fleet_ = false;
   Throttle clone_refutations_{10s};
   // Caches, reset by each change of the own rack.
   mutable std::optional<proto::RackSummary> own_summary_;

@@ -49,7 +49,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     sender_.set_socket(*std::move(socket));
     period_timer_.start_after(runtime_.get_random().add_jitter(kProtocolPeriod / 2));
     const Status status = storage_.load_view();
-    update_fleet_size();
+    view_.update_fleet_size();
     return status;
   }
 
@@ -61,7 +61,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
 
   std::vector<proto::RackSummary> get_rack_summaries() const override { return summarize_racks(view_); }
 
-  bool is_large_fleet() const override { return is_large_fleet_; }
+  bool is_large_fleet() const override { return view_.is_large_fleet(); }
 
   std::optional<ServerRecord> find_server(ServerId server_id) const override {
     return look_up_server(view_, server_id);
@@ -117,12 +117,10 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     sender_.spread_header();
   }
 
-  void update_fleet_size() { is_large_fleet_ = view_.count_known_servers() > kMaxSmallFleetSize; }
-
   void run_period() {
     period_timer_.start_at(runtime_.get_next_tick(kProtocolPeriod));
-    if (++period_count_ % kLargeFleetPeriodsPerProbe == 0 || !is_large_fleet_) {
-      update_fleet_size();
+    if (++period_count_ % kLargeFleetPeriodsPerProbe == 0 || !view_.is_large_fleet()) {
+      view_.update_fleet_size();
       detector_.run_period();
       synchronizer_.run_period();
     }
@@ -158,7 +156,6 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   rpc::ClusterSecret secret_;
   Throttle refusal_log_{60s};
   uint64_t period_count_ = 0;
-  bool is_large_fleet_ = false;
   FleetView view_;
   GossipSender sender_;
   FailureDetector detector_;

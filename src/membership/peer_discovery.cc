@@ -13,7 +13,9 @@ constexpr Duration kMaxIsolatedJoinInterval = 1s;
 constexpr Duration kJoinIntervalPerServer = 3s;
 constexpr uint64_t kMaxCountedServers = 100'000;
 constexpr size_t kMaxFanOut = 8;
-constexpr uint64_t kPeriodsPerDigest = 2;
+constexpr uint32_t kPeriodsPerDigest = 2;
+// In a large fleet, a server halves its rate of digests once it has had this many periods to learn the racks.
+constexpr uint64_t kLearningPeriodCount = 30;
 
 }  // namespace
 
@@ -33,11 +35,15 @@ PeerDiscovery::PeerDiscovery(Runtime& runtime, FleetView& view, GossipSender& se
 void PeerDiscovery::run_period() {
   ping_overdue_racks();
   resample_racks();
-  if (++period_count_ % kPeriodsPerDigest == 0) {
+  if (++period_count_ % get_periods_per_digest() == 0) {
     sender_.ping_other_rack();
-  } else {
+  } else if (period_count_ % get_periods_per_digest() == 1) {
     ping_failed_peers();
   }
+}
+
+uint32_t PeerDiscovery::get_periods_per_digest() const {
+  return view_.is_large_fleet() && period_count_ > kLearningPeriodCount ? 2 * kPeriodsPerDigest : kPeriodsPerDigest;
 }
 
 void PeerDiscovery::resample_racks() {
@@ -79,8 +85,8 @@ void PeerDiscovery::ping_overdue_racks() {
   Random& random = runtime_.get_random();
   const auto rack_count = static_cast<double>(view_.get_racks().size());
   const double digests_per_heartbeat = std::max(1.0, rack_count / kHeartbeatsPerDigest);
-  for (const Rack* rack :
-       view_.check_heartbeats(from_seconds((2 + 2 * std::log2(rack_count)) * digests_per_heartbeat))) {
+  for (const Rack* rack : view_.check_heartbeats(
+           from_seconds(get_periods_per_digest() * (1 + std::log2(rack_count)) * digests_per_heartbeat))) {
     sender_.send_ping(rack->draw_live_record(random));
     for (int retry = 1; retry < rack->missed_check_count; ++retry) sender_.send_ping(rack->draw_record(random));
   }

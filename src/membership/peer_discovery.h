@@ -19,6 +19,7 @@ class PeerDiscovery {
   void ping_join_addresses();
   Duration draw_join_delay();
   void ping_overdue_racks();
+  [[nodiscard]] uint32_t get_periods_per_digest() const;
   void resample_racks();
   void ping_failed_peers();
 

@@ -9,6 +9,8 @@ namespace {
 
 // Replacing a standby copies no data, so it only has to outlast the restart of a process.
 constexpr Duration kStandbyGracePeriod = 3s;
+// An auction in a large fleet opens dozens of connections, which would prolong an overload that caused the silence.
+constexpr Duration kMinLargeFleetGracePeriod = 15s;
 // The first rejection may precede the release of the grants that an old ledger wrongly holds.
 constexpr uint32_t kRejectionsUntilLost = 3;
 
@@ -40,7 +42,8 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
   if (observations.blocking_grants.contains(grant_id)) return proto::MOVE_CAUSE_SILENT;
   const Silence& silence = context_.silent_servers.at(get_server_id(record.server()));
   if (silence.may_be_starting) return proto::MOVE_CAUSE_NONE;
-  const Duration grace_period = record.grant().is_standby() ? kStandbyGracePeriod : silence.grace_period;
+  const Duration grace_period = std::max(record.grant().is_standby() ? kStandbyGracePeriod : silence.grace_period,
+                                         observations.is_large_fleet ? kMinLargeFleetGracePeriod : 0s);
   return silence.duration >= grace_period || !has_write_quorum() ? proto::MOVE_CAUSE_SILENT : proto::MOVE_CAUSE_NONE;
 }
 

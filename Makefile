@@ -61,7 +61,7 @@ bench: build
 
 bench-scale: build
 	cmake --build build/release --target scale_benchmark
-	build/release/scale_benchmark $(SCALE_FLAGS)
+	GLIBC_TUNABLES=glibc.malloc.hugetlb=1 build/release/scale_benchmark $(SCALE_FLAGS)
 
 package: build
 	@scripts/install_packages.sh package

@@ -8,6 +8,7 @@ int main(int argc, char** argv) {
   namespace scale = fedpool::scale;
   scale::FleetOptions options;
   int churn_seconds = 0;
+  uint32_t churn_speedup = 1;
   bool fails_rack = true;
   bool restarts_fleet = false;
   bool pauses_manager = false;
@@ -28,6 +29,8 @@ int main(int argc, char** argv) {
   app.add_flag("--manager-pause", pauses_manager, "Pause a manager halfway through a 2 TB move");
   app.add_option("--churn-seconds", churn_seconds, "Duration of 30 server events an hour")
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--churn-speedup", churn_speedup, "Factor that shortens the copies and the gaps between events")
+      ->check(CLI::Range(1, 10));
   app.add_flag("--no-targets", ignores_targets, "Fail only on a violation, not on a missed target");
   app.callback([&] {
     if (options.server_count < 5 * options.rack_size)
@@ -42,7 +45,7 @@ int main(int argc, char** argv) {
   scale::run_setup(fleet, report);
   if (fails_rack) scale::run_rack_failure(fleet, report);
   if (pauses_manager) scale::run_manager_pause(fleet, report);
-  if (churn_seconds > 0) scale::run_churn(fleet, std::chrono::seconds(churn_seconds), report);
+  if (churn_seconds > 0) scale::run_churn(fleet, std::chrono::seconds(churn_seconds), churn_speedup, report);
   if (restarts_fleet) scale::run_cold_start(fleet, report);
   report.add_figure("simulated_s", fedpool::to_seconds(fleet.get_simulation().get_time().time_since_epoch()));
   report.add_figure("wall_s", fedpool::to_seconds(std::chrono::steady_clock::now() - start_time));

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kSettleTimeout = 48h;
 constexpr uint32_t kCopySpeedup = 50;
+// The bound has no grace period, and lets every server supply any shard.
+constexpr double kMaxRepairTimePerBound = 3;
 constexpr Duration kProgressInterval = 30min;
 // Covers the longest period of any routine message.
 constexpr Duration kIdleDuration = 30s;
@@ -199,8 +201,10 @@ void run_rack_failure(Fleet& fleet, Report& report) {
   report.add_figure("rack_fault_to_half_repaired_s", median_seconds.value_or(NAN));
   report.add_figure("rack_fault_to_99_percent_repaired_s", p99_seconds.value_or(NAN));
   report_copy_times(fleet, report);
-  report.add_figure("rack_fault_to_redundancy_s", get_seconds_since(fleet, start_time));
-  report.add_figure("rack_idle_device_bound_s", compute_repair_bound_seconds(fleet, lost.byte_count));
+  const double bound_seconds = compute_repair_bound_seconds(fleet, lost.byte_count);
+  report.add_figure("rack_fleet_bound_s", bound_seconds);
+  report.add_target("rack_fault_to_redundancy_s", get_seconds_since(fleet, start_time),
+                    kMaxRepairTimePerBound * bound_seconds);
 }
 
 void run_manager_pause(Fleet& fleet, Report& report) {
@@ -275,7 +279,7 @@ void run_cold_start(Fleet& fleet, Report& report) {
   for (ModelServer* server : servers) server->tasks.cancel_all();
 }
 
-void run_churn(Fleet& fleet, Duration duration, Report& report) {
+void run_churn(Fleet& fleet, Duration duration, uint32_t speedup, Report& report) {
   enum class Event { kRestart, kPause, kFailure, kDrain, kArrival };
   using enum Event;
   constexpr std::array kEvents = {kFailure, kRestart, kPause,   kDrain, kRestart,
@@ -294,8 +298,9 @@ void run_churn(Fleet& fleet, Duration duration, Report& report) {
     });
     return failure_times.empty();
   };
+  fleet.set_copy_speedup(speedup);
   for (int64_t event_index = 0; event_index * kEventInterval < duration; ++event_index) {
-    const TimePoint next_event_time = simulation.get_time() + kEventInterval;
+    const TimePoint next_event_time = simulation.get_time() + kEventInterval / speedup;
     const Event event = kEvents[event_index % kEvents.size()];
     ModelServer& server = draw_active_server(fleet);
     if (event == kFailure || event == kDrain) lost_bytes += sum_holdings(fleet, {server.get_index()}).byte_count;

@@ -16,7 +16,7 @@ void run_rack_failure(Fleet& fleet, Report& report);
 void run_manager_pause(Fleet& fleet, Report& report);
 
 // Applies 30 events an hour: restarts, pauses, permanent failures, drains and arrivals.
-void run_churn(Fleet& fleet, Duration duration, Report& report);
+void run_churn(Fleet& fleet, Duration duration, uint32_t speedup, Report& report);
 
 // Cuts the power of every server and restores it. A gateway then fetches the layout of each pool.
 void run_cold_start(Fleet& fleet, Report& report);

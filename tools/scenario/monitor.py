@@ -9,7 +9,7 @@ from harness.cli import CommandError
 from scenario.fleet import Fleet
 from scenario.spec import MIB, Scenario
 
-MAX_EXPLAINED_POOL_COUNT = 40
+MAX_EXPLAINED_POOL_COUNT = 8
 MAX_POLLED_SERVERS_PER_S = 6000
 
 
@@ -25,6 +25,7 @@ class Monitor:
         self.touched_pools: set[str] = set()
         self.lost_bytes_by_server: dict[str, int] = {}
         self.manager_changes: Counter[str] = Counter()
+        self.untouched_move_causes: Counter[str] = Counter()
         self.healthy_since_s: float | None = None
         self.redundant_since_s: float | None = None
         self.first_move_s: float | None = None
@@ -42,6 +43,7 @@ class Monitor:
     def stop_polling(self) -> None:
         self._stop_requested.set()
         self._thread.join()
+        self.untouched_move_causes = self._count_untouched_move_causes()
 
     def record_fault(self, server_names: list[str]) -> None:
         selected = set(server_names)
@@ -61,7 +63,7 @@ class Monitor:
             for name in (names if pool_names is None else names & pool_names)
         )
 
-    def count_untouched_move_causes(self) -> Counter[str]:
+    def _count_untouched_move_causes(self) -> Counter[str]:
         """Count the causes in the event logs of up to MAX_EXPLAINED_POOL_COUNT untouched pools that started a move."""
         names = [
             name for name in self.pools.keys() - self.touched_pools if self.get_increase("started_move_count", {name})

@@ -40,6 +40,7 @@ void PeerChannel::record_reply() {
 
 void PeerChannel::record_close() {
   link_index_.erase(link_.get());
+  is_ping_unanswered_ = false;
   has_failed_ = true;
   unanswered_since_.reset();
 }
@@ -58,6 +59,8 @@ bool PeerChannel::is_blocked() const {
 void PeerChannel::maybe_ping() {
   if (scheduler_.get_time() < next_ping_time_) return;
   next_ping_time_ = scheduler_.get_time() + kUnansweredPingInterval;
+  // A second ping on the same link cannot be answered sooner, and in an overload their number grows with the latency.
+  if (is_ping_unanswered_ && unanswered_since_) return;
   is_ping_unanswered_ = true;
   replication::send_request(start_request(), {.type = replication::FrameType::kPing});
 }

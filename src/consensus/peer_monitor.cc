@@ -28,6 +28,8 @@ constexpr uint32_t kSlowHeartbeatTickCount = 8;
 constexpr size_t kRoutineHeartbeatsPerTick = 8;
 constexpr uint64_t kMaxRoutineTickCount = 4;
 constexpr Duration kLargeFleetRoutineInterval = 20 * kTickInterval;
+// Added to the timeout of all but leaders in a large fleet: a member that returns makes all its shards synchronize.
+constexpr uint32_t kRelaxedTickCount = 9;
 // In the cold start of a large fleet, connections are slow before any round trip has shown it.
 constexpr Duration kLargeFleetInitialRoundTrip = 250ms;
 constexpr Duration kInitialRoundTripLifetime = 30s;
@@ -60,6 +62,7 @@ struct Peer {
   uint32_t skipped_heartbeat_count = 0;  // Routine ones that a heartbeat from the peer has made unnecessary.
   uint64_t contact_tick = 0;             // When a message from the peer last caused a heartbeat.
   bool is_silent = false;
+  bool is_suspected_leader = false;  // Another follower has reported a missed heartbeat.
   bool is_disk_stalled = false;
   bool is_call_pending = false;
   bool is_reachable = false;         // The latest heartbeat to the peer has succeeded.
@@ -68,8 +71,9 @@ struct Peer {
   TaskScope locator;
   TaskScope calls;
 
+  [[nodiscard]] bool is_urgent() const { return std::ranges::any_of(watches, &Watch::is_urgent); }
   [[nodiscard]] bool needs_every_tick() const {
-    return !has_recent_heartbeat || !is_reachable || is_call_pending || std::ranges::any_of(watches, &Watch::is_urgent);
+    return !has_recent_heartbeat || !is_reachable || is_call_pending || is_urgent();
   }
 };
 
@@ -86,7 +90,7 @@ class HeartbeatMonitor final : public PeerMonitor {
             [this](proto::HeartbeatRequest request) { return handle_heartbeat(std::move(request)); })),
         check_registration_(endpoint.serve<proto::CheckPeerRequest>(
             [this](proto::CheckPeerRequest request) -> Task<Result<proto::CheckPeerRequest::Response>> {
-              check_peer(ServerId{request.server_id()});
+              suspect_leader(ServerId{request.server_id()});
               co_return proto::CheckPeerRequest::Response();
             })) {
     local_.state.server = std::move(options.server);
@@ -134,6 +138,11 @@ class HeartbeatMonitor final : public PeerMonitor {
     return peer;
   }
 
+  void suspect_leader(ServerId server_id) {
+    if (const auto entry = peers_.find(server_id); entry != peers_.end()) entry->second.is_suspected_leader = true;
+    check_peer(server_id);
+  }
+
   void resume_ticks() {
     if (std::exchange(are_ticks_skipped_, false)) tick_timer_.start_at(runtime_.get_next_tick(kTickInterval));
   }
@@ -177,7 +186,8 @@ class HeartbeatMonitor final : public PeerMonitor {
         }
       }
       peer.missed_tick_count = std::exchange(peer.has_recent_heartbeat, false) ? 0 : peer.missed_tick_count + 1;
-      peer.is_silent |= peer.missed_tick_count >= get_missed_tick_limit();
+      const bool is_relaxed = membership_.is_large_fleet() && !peer.is_suspected_leader && !peer.is_urgent();
+      peer.is_silent |= peer.missed_tick_count >= get_missed_tick_limit() + (is_relaxed ? kRelaxedTickCount : 0);
       if (peer.missed_tick_count == 1) notify_subscribers(peer);
       update_liveness(peer);
       const bool is_slow =
@@ -262,7 +272,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   void accept_heartbeat(Peer& peer, const proto::HeartbeatState& heartbeat) {
     peer.has_recent_heartbeat = true;
     peer.missed_tick_count = 0;
-    peer.is_silent = false;
+    peer.is_silent = peer.is_suspected_leader = false;
     peer.is_disk_stalled = heartbeat.is_disk_stalled();
     update_field(peer, peer.state.incarnation, Incarnation{heartbeat.incarnation()});
     update_field(peer, peer.state.is_draining, heartbeat.is_draining());

@@ -30,7 +30,7 @@ class PeerWatch {
 
   [[nodiscard]] virtual const PeerState& get_state() const = 0;
   // A peer that is not urgent gets fewer heartbeats. Its silence is noticed up to 1.2 s later by a server that watches
-  // more than eight peers, and up to 16 s later in a large fleet.
+  // more than eight peers, and up to 20 s later in a large fleet.
   virtual void set_urgent(bool is_urgent) = 0;
   // These servers are asked to check the peer as soon as it misses a heartbeat, so their watches need not be urgent.
   virtual void set_subscribers(std::vector<Address> addresses) = 0;
@@ -50,7 +50,7 @@ class PeerMonitor {
   [[nodiscard]] virtual const PeerState* find_state(ServerId server_id) const = 0;
   // Reports that a message came from `server`. A silent peer or a new incarnation gets a heartbeat at once.
   virtual void report_contact(const proto::ServerRef& server, Incarnation incarnation) = 0;
-  // Reports that a watched server may have failed. It counts as urgent until it answers.
+  // Reports that a watched server may have failed. It gets a heartbeat at once.
   virtual void check_peer(ServerId server_id) = 0;
 
   // A draining server hands over its leaderships and is replaced as a voter. Not durable.

@@ -234,8 +234,10 @@ void add_first_candidates(BidCollector& collector, membership::Membership& membe
   } else if (request.purpose == Purpose::kRebalance) {
     collector.add_sample(membership, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
   } else {
+    // A standby reserves nothing, so the members, to which connections exist, can take it.
+    const bool asks_only_members = request.is_large_fleet && request.miss_count == 0 && count_replicas(request) == 0;
     collector.add_sample(membership,
-                         {.count = sample_size,
+                         {.count = asks_only_members ? 0 : sample_size,
                           .is_rack_permitted = [&](const std::string& rack) { return preferred_racks.contains(rack); }},
                          is_first_repair(request) ? &request.shards.front().grant : nullptr);
     std::shuffle(request.members.begin(), request.members.end(), random);
@@ -301,7 +303,9 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     co_await collector.collect_bids();
     plan = make_plan(request, collector.get_bids(), random);
     const double acceptable_utilization = is_first_repair(request) ? 1 : kAcceptableUtilization;
-    const bool may_improve = round == 0 && (plan.max_utilization > acceptable_utilization || plan.is_standby_missing);
+    // In a large fleet the first sample is representative, and a second one would triple the new connections.
+    const bool is_tight = plan.max_utilization > acceptable_utilization && !request.is_large_fleet;
+    const bool may_improve = round == 0 && (is_tight || plan.is_standby_missing);
     const bool may_widen = round + 1 < kMaxRoundCount || sample_size < std::min(grant_count, kMaxSampleSize);
     if ((plan.placement.shortfall.empty() && !may_improve) || !may_widen || request.destination) break;
     if (request.is_large_fleet && round > 0 && collector.are_most_bids_missing()) break;  // Probably an overload.

@@ -24,6 +24,8 @@ constexpr double kAllReplicasSlowPrice = 10;
 constexpr double kContentionPrice = 3;
 // A repair ends when the destination with the most data to copy has finished.
 constexpr double kBackfillPrice = 30;
+// Replaces it in a large fleet, which has enough free servers to choose mainly by the time of the copy.
+constexpr double kCopyTimePrice = 150;
 // If two servers share most of their shards, one is the only repair source when the other fails. This is the
 // price with two copies; more copies have more sources.
 constexpr double kSharedPeerPrice = 0.6;
@@ -159,7 +161,7 @@ class Planner {
     }
     const double byte_count = static_cast<double>(bidder.bid.backfill_bytes()) +
                               static_cast<double>(bidder.planned_bytes + shard_->grant.capacity_bytes());
-    return kBackfillPrice * bidder.slowness * byte_count / mean_sellable_bytes_;
+    return kCopyTimePrice * bidder.slowness * byte_count / mean_sellable_bytes_;
   }
 
   // Returns the price of the time that the bidder and the shard's winners would need as sources of a later repair.

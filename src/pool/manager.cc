@@ -11,6 +11,7 @@ namespace fedpool::pool {
 namespace {
 
 constexpr Duration kMinSilenceCheckInterval = 100ms;
+constexpr Duration kMinStallTime = 500ms;
 constexpr Duration kIdleCheckInterval = 5s;
 constexpr Duration kLargeFleetIdleCheckInterval = 30s;
 // Lets the reports of several members share one pass and one log entry.
@@ -122,9 +123,20 @@ Task<> Manager::run_reconciler() {
     start_steps(std::move(steps), reconfigured_shards);
     update_preferred_voters();
     if (context_.change_count == seen_change_count) {
-      co_await context_.changed.wait_until(get_next_check_time());
+      const TimePoint check_time = get_next_check_time();
+      co_await context_.changed.wait_until(check_time);
+      record_stall(context_.get_time() - check_time);
     }
     co_await sleep_for(runtime, std::max(kBatchDelay, kBatchDelayPerShard * context_.state.get_shards().size()));
+  }
+}
+
+// A server that was silent before this process stalled has had no chance to show that it is back.
+void Manager::record_stall(Duration lateness) {
+  if (lateness < kMinStallTime) return;
+  for (auto& [server_id, member] : context_.observations.members) {
+    if (member.is_silent())
+      member.unobserved_time += std::min(lateness, context_.get_time() - member.peer.silent_since);
   }
 }
 

@@ -46,6 +46,7 @@ class Manager {
   static constexpr Duration kFleetCheckInterval = 1s;
 
   Task<> run_reconciler();
+  void record_stall(Duration lateness);
   void refresh_observations();
   void start_steps(Steps steps, const std::vector<uint32_t>& reconfigured_shards);
   [[nodiscard]] TimePoint get_next_check_time() const;

@@ -114,7 +114,7 @@ void MemberSession::reset_standby_auctions() {
 void MemberSession::count_outage(Duration silence) {
   const TimePoint now = context_.get_time();
   if (now > view_.return_time + kOutageRetention) view_.outage_count = 0;
-  if (silence >= compute_grace_period(0, 0)) ++view_.outage_count;
+  if (silence - std::exchange(view_.unobserved_time, {}) >= compute_grace_period(0, 0)) ++view_.outage_count;
   view_.return_time = now;
 }
 

@@ -38,6 +38,7 @@ struct MemberView {
   // When the server last became responsive again, and how many recent silences were long enough to start moves.
   TimePoint return_time = TimePoint::min();
   uint32_t outage_count = 0;
+  Duration unobserved_time{};  // The part of the present silence during which the manager was stalled.
 
   [[nodiscard]] bool is_gone() const { return peer.is_removed || peer.is_replaced; }
   [[nodiscard]] bool is_silent() const { return !peer.is_responsive || is_gone(); }

@@ -35,12 +35,16 @@ struct Problem {
     ++shard_count;
     moving_count += is_moving(shard) ? 1 : 0;
     if (shortfall.empty()) shortfall = observations.shards[shard.shard_index()].replica_auctions.reason;
-    for (const proto::GrantRecord* replica : list_replicas(shard)) {
-      const MemberView& member = observations.get_member(*replica);
-      if (observations.is_usable(*replica) || (!member.is_silent() && !member.has_report)) continue;
+    add_servers(list_replicas(shard), observations);
+  }
+
+  void add_servers(const RecordList& records, const Observations& observations) {
+    for (const proto::GrantRecord* record : records) {
+      const MemberView& member = observations.get_member(*record);
+      if (observations.is_usable(*record) || (!member.is_silent() && !member.has_report)) continue;
       const bool is_lost = member.is_gone() || member.is_reachable();
       (is_lost ? lost_servers : silent_servers)
-          .insert(fmt::format("{} in {}", replica->server().name(), replica->server().rack()));
+          .insert(fmt::format("{} in {}", record->server().name(), record->server().rack()));
     }
   }
 
@@ -86,6 +90,8 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
     problems.lost.add_shard(shard, observations);
   } else if (!quorum.is_read_quorum(usable, current)) {
     problems.unreadable.add_shard(shard, observations);
+    // A restarted one of two replicas cannot catch up without the standby.
+    if (shard.config().replicas_size() == 2) problems.unreadable.add_servers(list_standbys(shard), observations);
   } else if (!quorum.is_write_quorum(usable)) {
     problems.unwritable.add_shard(shard, observations);
   }

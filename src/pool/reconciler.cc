@@ -34,7 +34,7 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
   std::map<ServerId, Silence> silences;
   for (const auto& [server_id, bytes] : stored_bytes) {
     const MemberView& member = observations.members.at(server_id);
-    silences[server_id] = {.duration = observations.now - member.peer.silent_since,
+    silences[server_id] = {.duration = observations.now - member.peer.silent_since - member.unobserved_time,
                            .grace_period = compute_grace_period(bytes, member.outage_count),
                            .may_be_starting = observations.is_fleet_starting ||
                                               (member.peer.incarnation == Incarnation{} &&

@@ -171,6 +171,8 @@ proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::Gr
   }
   const auto request = observations.move_requests.find(get_grant_id(replica));
   if (request == observations.move_requests.end()) return proto::MOVE_CAUSE_NONE;
+  const replication::ShardQuorum quorum(editor.get_config());
+  if ((quorum.get_replicas() & ~observations.select_current(quorum)).any()) return proto::MOVE_CAUSE_NONE;
   if (!request->second.destination) return proto::MOVE_CAUSE_EVICTION;
   const bool has_moved_lately = observations.now < editor.get_progress().move_time + kRebalanceCooldown;
   return has_moved_lately ? proto::MOVE_CAUSE_NONE : proto::MOVE_CAUSE_REBALANCE;

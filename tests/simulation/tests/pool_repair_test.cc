@@ -194,6 +194,40 @@ TEST(Return, CloneThatRunsBesideItsOriginalIsIgnored) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+TEST(Return, StallOfEveryProcessDoesNotUseUpTheGracePeriod) {
+  LoadedCluster cluster;
+  const PoolId pool_id = cluster.create_loaded_pool({.p99 = 1min});
+  SimulatedServer& member = cluster.get_plain_member(pool_id);
+  member.pause();
+  cluster.advance_time(3s);
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (&server != &member) server.pause();
+  }
+  cluster.advance_time(4s);
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (&server != &member) server.resume();
+  }
+  cluster.advance_time(500ms);
+  member.resume();
+  EXPECT_OK(cluster.verify_final_state());
+  EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0);
+}
+
+TEST(FullFleet, RepairBorrowsTheCapacityReserveUntilAServerArrives) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const proto::Bid& totals = cluster.get_server("server-0").get_instance()->get_ledger().get_totals();
+  const PoolId pool_id =
+      cluster.create_loaded_pool({.capacity_bytes = totals.sellable_bytes() + kMiB, .p99 = 1min, .copy_count = 2});
+  cluster.get_server("server-2").crash();
+  cluster.advance_time(5s);
+  ASSERT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 20s));
+  EXPECT_GT(totals.granted_bytes(), totals.sellable_bytes());
+  cluster.add_server("rack-0");
+  // Rebalancing would start only after 70 s.
+  EXPECT_TRUE(cluster.wait_until([&] { return totals.granted_bytes() <= totals.sellable_bytes(); }, 60s));
+  EXPECT_OK(cluster.verify_final_state());
+}
+
 TEST(Flapping, ServerCausesAtMostOneMovePerReplica) {
   LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 2});
   const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = 440 * kMiB});

@@ -34,5 +34,17 @@ TEST_P(TwoCopyDrain, EveryConfigSurvivesTheFailureOfAnyRack) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+TEST(LostStandby, IsNamedIfARestartedReplicaCannotCatchUpWithoutIt) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .copy_count = 2});
+  SimulatedServer& standby = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).standbys(0).server().name());
+  SimulatedServer& replica = cluster.get_plain_member(pool_id);
+  standby.crash();
+  restart_server(replica);
+  const std::string reason =
+      fmt::format("{} in {} is unreachable; restore the servers", standby.get_name(), standby.get_rack());
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, reason, 20s));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -13,8 +13,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from comparison import fio, report, systems
-
-MEDIUM_DIRECTORIES = {"disk": "/var/tmp", "tmpfs": "/dev/shm"}
+from comparison.systems import MEDIUM_DIRECTORIES
 
 
 def parse_assignment(text: str) -> tuple[str, list[str]]:

@@ -1,6 +1,6 @@
-"""Measure workloads beyond the standard fio jobs, each on a new cluster of sparse files on tmpfs.
+"""Measure workloads beyond the standard fio jobs, each on a new cluster.
 
-Needs about 24 GiB of memory. tools/ must be on PYTHONPATH.
+Needs about 24 GiB on the medium. tools/ must be on PYTHONPATH.
 """
 
 import argparse
@@ -17,7 +17,7 @@ from pathlib import Path
 import nbd
 
 from comparison import fio
-from comparison.systems import FedpoolCluster
+from comparison.systems import MEDIUM_DIRECTORIES, FedpoolCluster
 from harness.load import make_nbd_uri
 from harness.waiting import wait_until
 
@@ -37,10 +37,12 @@ def print_job_result(description: str, system: fio.System, job: fio.Job) -> None
     print(f"{description}, {job.name}: {sample.iops:,.0f} IOPS, p99 {sample.p99_us:,.0f} µs", flush=True)
 
 
-def start_volumes(cluster: FedpoolCluster, count: int, volume_mib: int, device_size: str = "4GiB") -> list[str]:
+def start_volumes(
+    cluster: FedpoolCluster, count: int, volume_mib: int, device_size: str = "4GiB", allocation: str = "sparse"
+) -> list[str]:
     """Start the cluster, and return the URIs of `count` new volumes."""
     socket_path = cluster.start_gateway("gateway")
-    cluster.start_servers(f"--capacity={device_size}", "--allocation=sparse")
+    cluster.start_servers(f"--capacity={device_size}", f"--allocation={allocation}")
     return [make_nbd_uri(socket_path, name) for name in cluster.create_volumes("pool", count, volume_mib)]
 
 
@@ -94,7 +96,7 @@ def measure_two_gateways(cluster: FedpoolCluster) -> None:
 
 
 def measure_repair(cluster: FedpoolCluster) -> None:
-    fio.fill_volumes(cluster.describe_volumes(start_volumes(cluster, 8, fio.VOLUME_MIB)))
+    fio.fill_volumes(cluster.describe_volumes(start_volumes(cluster, 8, fio.VOLUME_MIB, "3GiB", "zeroed")))
     name = cluster.cli.get_pool("pool")["members"][0]
     granted_bytes = cluster.cli.list_servers()[name]["granted"]["capacity_bytes"]
     with print_elapsed_time(f"drain of {granted_bytes // MIB} MiB between idle servers"):
@@ -126,10 +128,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
+    parser.add_argument("--medium", choices=MEDIUM_DIRECTORIES, default="tmpfs")
     arguments = parser.parse_args()
+    parent_directory = MEDIUM_DIRECTORIES[arguments.medium]
     for name in arguments.workloads:
         measure_workload, server_count = WORKLOADS[name]
-        with tempfile.TemporaryDirectory(prefix="bench-", dir="/dev/shm") as directory, ExitStack() as stack:
+        with tempfile.TemporaryDirectory(prefix="bench-", dir=parent_directory) as directory, ExitStack() as stack:
             measure_workload(FedpoolCluster(stack, Path(directory), arguments.binary, server_count))
 
 

@@ -12,6 +12,8 @@ from harness.load import make_nbd_uri
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
 
+MEDIUM_DIRECTORIES = {"disk": "/var/tmp", "tmpfs": "/dev/shm"}
+
 
 def _adopt_process(stack: ExitStack, process: subprocess.Popen[bytes]) -> int:
     stack.enter_context(process)

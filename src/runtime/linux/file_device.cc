@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "runtime/condition.h"
 
+#include "base/trial.h"
 namespace fedpool {
 namespace {
 
@@ -40,7 +41,7 @@ class FileDevice final : public Device {
         flush_(loop, BatchedFlush::Phase::kDevice, [this] { ring_watch_ ? submit_to_ring() : execute_blocking(); }) {
     if (file_.is_in_memory) return;
     create_ring();
-    enable_huge_pages();
+    if (!FEDPOOL_TRIAL("NOHUGE")) enable_huge_pages();
   }
 
   ~FileDevice() override {

@@ -9,9 +9,9 @@ from pathlib import Path
 
 SERVER_COUNT = 6
 COPY_COUNT = 3
-DEVICE_GIB = 1
+DEVICE_GIB = 2
 VOLUME_COUNT = 4
-VOLUME_MIB = 256
+VOLUME_MIB = 512
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/trial.h"
 namespace fedpool::client {
 namespace {
 
@@ -46,8 +45,7 @@ size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candid
   Duration best_latency = Duration::max();
   for (const size_t index : MemberIndices(candidates)) {
     // The jitter spreads the reads over similar replicas, whose reported latencies are always slightly stale.
-    Duration latency = random.add_jitter(route.get_channel(index).get_expected_latency() + 100us);
-    if (FEDPOOL_TRIAL("AFF") > 1 && route.get_channel(index).get_link().get_pending_write_bytes() > 0) latency /= 4;
+    const Duration latency = random.add_jitter(route.get_channel(index).get_expected_latency() + 100us);
     if (latency < best_latency) std::tie(best_index, best_latency) = std::tie(index, latency);
   }
   return best_index;

@@ -7,7 +7,6 @@
 #include "base/test_hooks.h"
 #include "replication/shaped_store.h"
 
-#include "base/trial.h"
 namespace fedpool::client {
 namespace {
 
@@ -22,16 +21,6 @@ constexpr Duration kVoidVersionTimeout = 3s;
 // Waits that follow each other within kMaxVoidWaitGap share that timeout, but each lasts at least kMinVoidWait.
 constexpr Duration kMaxVoidWaitGap = 5s;
 constexpr Duration kMinVoidWait = 100ms;
-
-MemberSet get_fixed_pair(const ShardRoute& route, uint64_t seed) {
-  size_t worst = 0;
-  uint64_t worst_rank = 0;
-  for (const size_t index : MemberIndices(route.get_replicas())) {
-    const uint64_t rank = (reinterpret_cast<uintptr_t>(&route.get_channel(index)) ^ seed) * 0x9e3779b97f4a7c15;
-    if (rank >= worst_rank) worst = index, worst_rank = rank;
-  }
-  return route.get_replicas().reset(worst);
-}
 
 bool is_void_required(const MergedExtent& extent) { return (extent.holders & extent.void_holders).any(); }
 
@@ -179,7 +168,6 @@ void QuorumRead::request_data(MemberSet late) {
     const MemberSet preferred =
         unsent & (required_.empty() ? route_.get_replicas() & ownership_.get_current_members() : missing_holders_);
     MemberSet candidates = preferred & ~late;
-    if (FEDPOOL_TRIAL("FIX") && candidates.count() == 3) candidates = get_fixed_pair(route_, ownership_.get_state().gateway.gateway_id);
     if (candidates.none() && !required_.empty()) candidates = unsent & ~late & ~reported_;
     if (candidates.none() && (!required_.empty() || data_requests_.get_pending().none())) candidates = preferred;
     if (candidates.none() && !required_.empty()) candidates = unsent & ~reported_;
@@ -192,12 +180,7 @@ void QuorumRead::request_data(MemberSet late) {
 void QuorumRead::request_versions(MemberSet late) {
   const MemberSet current = (ownership_.get_current_members() & ~reported_) | current_;
   const auto get_expected = [&] { return (reported_ | (get_pending() & ~late)) & ~excluded_; };
-  MemberSet sending;
-  if (FEDPOOL_TRIAL("AFF")) {
-    for (const size_t index : MemberIndices(route_.get_replicas())) sending[index] = route_.get_channel(index).get_link().get_pending_write_bytes() > 0;
-  }
-  if (FEDPOOL_TRIAL("FIX")) sending = get_fixed_pair(route_, ownership_.get_state().gateway.gateway_id);
-  for (const MemberSet candidates : {sending & current & ~late, current & ~late, ~late, late}) {
+  for (const MemberSet candidates : {current & ~late, ~late, late}) {
     for (const size_t index : MemberIndices(candidates & probes_.get_unsent() & ~excluded_)) {
       if (!needs_all_versions_ && route_.is_read_quorum(get_expected(), current)) return;
       if (needs_all_versions_ ? !reported_[index] : !get_expected()[index]) probes_.send_request(index);

@@ -5,7 +5,6 @@
 #include "replication/sync_requests.h"
 #include "replication/version_merge.h"
 
-#include "base/trial.h"
 namespace fedpool::replication {
 namespace {
 
@@ -75,7 +74,6 @@ Task<> scrub_volume(Member& member, VolumeId volume_id) {
 }  // namespace
 
 Task<> scrub_member(Member& member) {
-  if (FEDPOOL_TRIAL("NOSCRUB")) co_return;
   for (const VolumeId volume_id : member.get_context().store.list_volumes(member.get_grant_id())) {
     co_await scrub_volume(member, volume_id);
   }

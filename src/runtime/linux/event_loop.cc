@@ -7,7 +7,6 @@
 #include "base/task_scope.h"
 #include "runtime/condition.h"
 
-#include "base/trial.h"
 namespace fedpool {
 namespace {
 
@@ -42,24 +41,8 @@ void EventLoop::run(Task<> task) {
   while (!scope.is_empty()) {
     // A timeout fires only after the input that preceded it, even if the process was stopped meanwhile.
     const TimePoint timer_cutoff = wait_for_events();
-    const bool has_events = !ready_events_.empty();
     if (!ready_events_.empty()) polling_policy_.record_input(get_time());
     dispatch_events();
-    if (has_events && FEDPOOL_TRIAL("DEFER")) {
-      const TimePoint start = get_time();
-      TimePoint last = start;
-      for (TimePoint now = start; now < start + FEDPOOL_TRIAL("DEFER") * 1us; now = get_time()) {
-        run_timers_due_by(timer_cutoff);
-        const int count = epoll_wait(epoll_.get(), event_storage_.data(), event_storage_.size(), 0);
-        if (count <= 0) {
-          if (now >= last + FEDPOOL_TRIAL("LINGER") * 1us) break;
-          continue;
-        }
-        ready_events_ = std::span(event_storage_).first(count);
-        dispatch_events();
-        last = get_time();
-      }
-    }
     finish_iteration(timer_cutoff);
   }
 }

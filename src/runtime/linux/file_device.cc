@@ -10,7 +10,6 @@
 #include "base/log.h"
 #include "runtime/condition.h"
 
-#include "base/trial.h"
 namespace fedpool {
 namespace {
 
@@ -41,7 +40,7 @@ class FileDevice final : public Device {
         flush_(loop, BatchedFlush::Phase::kDevice, [this] { ring_watch_ ? submit_to_ring() : execute_blocking(); }) {
     if (file_.is_in_memory) return;
     create_ring();
-    if (!FEDPOOL_TRIAL("NOHUGE")) enable_huge_pages();
+    enable_huge_pages();
   }
 
   ~FileDevice() override {

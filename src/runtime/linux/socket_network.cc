@@ -9,7 +9,6 @@
 #include "runtime/linux/acquire_with_retry.h"
 #include "runtime/timeout.h"
 
-#include "base/trial.h"
 namespace fedpool {
 namespace {
 
@@ -127,10 +126,6 @@ class UdpSocket final : public DatagramSocket {
 Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address, AcceptHandler handler) {
   Result<FileDescriptor> socket = open_bound_socket(address, SOCK_STREAM);
   if (!socket.ok()) return socket.status();
-  if (FEDPOOL_TRIAL("UNIX") && !address.starts_with("unix:")) {
-    static auto* twin = listen("unix:/tmp/fedpool-" + address, handler)->release();
-    (void)twin;
-  }
   return std::make_unique<SocketListener>(loop_, *std::move(socket), std::move(handler));
 }
 
@@ -148,7 +143,6 @@ Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect(Address address, Du
 }
 
 Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_host(Address address) {
-  if (FEDPOOL_TRIAL("UNIX")) address = "unix:/tmp/fedpool-" + address;
   const Result<SocketAddresses> candidates = co_await resolver_.resolve(std::move(address));
   if (!candidates.ok()) co_return candidates.status();
   Result<std::unique_ptr<Stream>> stream;

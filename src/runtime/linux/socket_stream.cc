@@ -6,7 +6,6 @@
 
 #include <cstring>
 
-#include "base/trial.h"
 namespace fedpool {
 namespace {
 
@@ -18,7 +17,6 @@ constexpr size_t kMaxBuffersPerSend = 512;
 
 void configure_tcp_socket(int socket) {
   set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (FEDPOOL_TRIAL("RENO")) setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   // Frees the connection about one minute after its peer's host has failed.
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);

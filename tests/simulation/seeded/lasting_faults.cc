@@ -67,6 +67,24 @@ bool has_majority(RunContext& context, const SimulatedGateway& gateway, const pr
   return next_voters.empty() || 2 * count_members(next_voters, false) > next_voters.size();
 }
 
+// A config that was committed just before the silence may have reached no member that the gateway can reach. Without a
+// manager, the gateway then needs a majority under the newest config of those members.
+const proto::ShardConfig& get_delivered_config(RunContext& context, const SimulatedGateway& gateway,
+                                               const proto::ShardConfig& config) {
+  const PoolId pool_id{config.pool_id()};
+  if (context.cluster.find_manager(pool_id) != nullptr) return config;
+  uint64_t number = 0;
+  const replication::ShardQuorum quorum(config);
+  for (const proto::ShardMember* member : quorum.get_members()) {
+    const auto status = find_member_status(context, *member);
+    if (status && context.is_reachable(gateway, context.cluster.get_server(member->server().name()))) {
+      number = std::max(number, status->config_number);
+    }
+  }
+  const replication::ShardQuorum* delivered = context.control_plane.find_config(pool_id, config.shard_index(), number);
+  return delivered == nullptr ? config : delivered->get_config();
+}
+
 void check_majority_read(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {
   const auto get_config = [&] {
     return context.control_plane.get_latest_config(volume.get_pool_id(), volume.map_block(block).shard_index)
@@ -79,6 +97,10 @@ void check_majority_read(RunContext& context, SimulatedGateway& gateway, Checked
       volume.run_request(gateway, TenantRequest::cover_blocks(TenantRequest::Type::kRead, {block, block + 1})));
   // A config that was already proposed may have changed the voters.
   if (!has_majority(context, gateway, get_config())) return;
+  if (!status.ok() && !has_majority(context, gateway, get_delivered_config(context, gateway, get_config()))) {
+    FEDPOOL_COVER("lasting.undelivered_config");
+    return;
+  }
   if (!status.ok()) log_cluster_state(context);
   FEDPOOL_CHECK(status.ok(), "liveness: unreadable with a majority: {} on {}: {}", status.ToString(),
                 gateway.get_process().get_name(), describe_config(get_config()));

@@ -30,6 +30,8 @@ class StateMachine {
   virtual void stop_leading() = 0;
   // The set of voters or one of their addresses has changed.
   virtual void handle_voter_change() {}
+  // Returns the voters according to a source outside the group. They are asked before the group is rebuilt.
+  virtual Task<std::vector<proto::ServerRef>> find_published_voters() { co_return std::vector<proto::ServerRef>(); }
 };
 
 // One server's replica of a Raft group. It outlives its state machine, but may be deleted at any suspension point of

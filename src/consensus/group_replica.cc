@@ -11,6 +11,8 @@ using StopReason = ReplicaOwner::StopReason;
 
 // The log is compacted when it exceeds both this and a fraction of the snapshot.
 constexpr uint64_t kMinCompactionBytes = 4 * kKiB;
+constexpr int kSearchProbeCount = 4;
+constexpr Duration kSearchProbeInterval = 500ms;
 constexpr uint64_t kEntryOverheadBytes = 64;
 // A command up to this size may use the last of the metadata space, because it may be the one that frees space.
 constexpr uint64_t kMaxSmallCommandBytes = 8 * kKiB;
@@ -96,7 +98,12 @@ uint64_t GroupReplica::get_max_command_bytes() const {
 }
 
 bool GroupReplica::is_current() const {
-  return node_.is_leader() ? is_leader() : node_.get_leader() && applied_index_ >= node_.get_leader_commit_index();
+  if (node_.is_leader()) return is_leader();
+  // A new leader's commit index is only a lower bound until it has committed an entry of its term.
+  const RaftLog& log = node_.get_log();
+  return node_.get_leader() &&
+         applied_index_ >= std::max(node_.get_leader_commit_index(), log.get_snapshot().index()) &&
+         log.get_term(applied_index_) == node_.get_term();
 }
 
 bool GroupReplica::is_replicated() const {
@@ -187,6 +194,9 @@ void GroupReplica::run_iteration() {
   if (!leadership_ && node_.is_leader()) begin_leadership();
   if (!stop_reason_ && state_machine_) notify_state_machine();
   update_watches();
+  if (state_machine_ && !node_.get_leader() && search_scope_.is_empty() && node_.has_lost_majority()) {
+    search_scope_.spawn(search_moved_group());
+  }
   if (leadership_) {
     deadline = std::min(deadline, maintainer_->advance_time(now));
     leadership_->progress.notify_all();
@@ -281,6 +291,22 @@ void GroupReplica::apply_entry(const proto::RaftEntry& entry) {
   if (!leadership_) return;
   const auto slot = leadership_->results_by_index.find(applied_index_);
   if (slot != leadership_->results_by_index.end()) slot->second = std::move(result);
+}
+
+// This replica may be old, and its fellow voters replaced before they were removed. A rebuild would then fork the
+// group.
+Task<> GroupReplica::search_moved_group() {
+  while (node_.has_lost_majority()) {
+    const std::vector<proto::ServerRef> servers = co_await state_machine_->find_published_voters();
+    for (int round = 0; round < kSearchProbeCount && !node_.get_leader(); ++round) {
+      node_.probe_servers(servers);
+      iteration_timer_.post();
+      co_await sleep_for(context_.runtime, kSearchProbeInterval);
+    }
+    if (node_.get_leader()) break;
+    node_.set_rebuild_permitted(true);
+  }
+  node_.set_rebuild_permitted(false);
 }
 
 Task<> GroupReplica::flush_output(RaftOutput output) {

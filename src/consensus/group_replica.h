@@ -102,6 +102,7 @@ class GroupReplica final : public Group {
   void update_watches();
   void apply_entry(const proto::RaftEntry& entry);
   void maybe_compact_log();
+  Task<> search_moved_group();
   Task<> flush_output(RaftOutput output);
 
   HostContext context_;
@@ -124,6 +125,7 @@ class GroupReplica final : public Group {
   std::optional<VoterMaintainer> maintainer_;  // Present together with leadership_.
   std::unique_ptr<StateMachine> state_machine_;
   TaskScope flush_scope_;
+  TaskScope search_scope_;
 };
 
 }  // namespace fedpool::consensus

@@ -58,6 +58,10 @@ void RaftNode::handle_message(const Message& message, TimePoint now) {
   now_ = now;
   const ServerId sender_id = get_server_id(message.sender());
   if (sender_id == local_id_ || is_dismissed_) return;
+  if (!message.is_log_empty() && to_position(message.position()) > log_.get_last_position() &&
+      !is_voter(log_.get_config(), sender_id)) {
+    newer_log_time_ = now;
+  }
   const bool is_current = merge_sessions(message);
   if (is_current && message.term() > get_term()) {
     set_term(message.term());
@@ -324,7 +328,9 @@ void RaftNode::count_vote(ServerId voter_id) {
   if (!has_voted(voter_id)) granted_votes_.push_back(voter_id);
   const auto is_settled = [&](ServerId server_id) { return has_voted(server_id) || detector_.is_removed(server_id); };
   const proto::RaftConfig& config = log_.get_config();
-  if (has_lost_majority() ? !includes_all_voters(config, is_settled) : !includes_majority(config, has_voted)) return;
+  const bool may_rebuild =
+      is_rebuild_permitted_ && now_ >= newer_log_time_ + kMaxContactTimeout && includes_all_voters(config, is_settled);
+  if (has_lost_majority() ? !may_rebuild : !includes_majority(config, has_voted)) return;
   if (role_ == Role::kPreCandidate) {
     start_campaign(Role::kCandidate);
   } else {
@@ -375,9 +381,11 @@ void RaftNode::accept_entries(const Message::Append& append) {
   hard_state_.set_commit_index(std::max(get_commit_index(), std::min(append.commit_index(), index)));
 }
 
-void RaftNode::probe_voters(const proto::RaftConfig& config) {
-  for (const proto::ServerRef& voter : list_voters(config)) {
-    if (get_server_id(voter) != local_id_) send_message(voter).mutable_probe();
+void RaftNode::probe_voters(const proto::RaftConfig& config) { probe_servers(list_voters(config)); }
+
+void RaftNode::probe_servers(const std::vector<proto::ServerRef>& servers) {
+  for (const proto::ServerRef& server : servers) {
+    if (get_server_id(server) != local_id_) send_message(server).mutable_probe();
   }
 }
 

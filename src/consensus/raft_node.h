@@ -50,6 +50,11 @@ class RaftNode {
   void handle_message(const proto::RaftMessage& message, TimePoint now);
   // Makes a follower check that its leader still has the replica that it was elected with.
   void probe_leader();
+  void probe_servers(const std::vector<proto::ServerRef>& servers);
+  // Whether removed servers leave the config without a majority. The config may be outdated, so the caller probes the
+  // servers to which the group may have moved before it permits a rebuild.
+  [[nodiscard]] bool has_lost_majority() const;
+  void set_rebuild_permitted(bool is_permitted) { is_rebuild_permitted_ = is_permitted; }
   // Call it after any other mutator, when the failure detector changes, and at the time that it returned.
   TimePoint advance_time(TimePoint now);
   RaftOutput take_output();
@@ -127,7 +132,6 @@ class RaftNode {
   [[nodiscard]] LogPosition get_reported_position() const;
   [[nodiscard]] LogPosition get_commit_position() const;
   [[nodiscard]] bool may_campaign() const;
-  [[nodiscard]] bool has_lost_majority() const;
   [[nodiscard]] TimePoint get_contact_deadline(ServerId server_id, TimePoint message_time) const;
 
   // raft_node_leader.cc: replication and voter changes.
@@ -158,6 +162,8 @@ class RaftNode {
   std::optional<RaftRecovery> recovery_;
   uint64_t abstention_term_ = 0;  // An earlier session may have voted in the terms up to this one.
   bool is_dismissed_ = false;
+  bool is_rebuild_permitted_ = false;
+  TimePoint newer_log_time_ = TimePoint::min();  // When a server outside the config last reported a newer log.
   std::map<ServerId, LogPosition> peer_dismissal_positions_;
 
   Role role_ = Role::kFollower;

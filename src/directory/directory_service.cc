@@ -37,6 +37,11 @@ class DirectoryReplica final : public consensus::StateMachine {
     publish_voters();
   }
   void stop_leading() override {}
+  Task<std::vector<proto::ServerRef>> find_published_voters() override {
+    const auto& voters = membership_.get_cluster_record().directory_voters();
+    co_return std::vector(voters.begin(), voters.end());
+  }
+
   void handle_voter_change() override {
     if (group_.is_leader()) publish_voters();
   }

@@ -7,6 +7,7 @@
 namespace fedpool::pool {
 namespace {
 
+constexpr Duration kDirectoryRetryDelay = 1s;
 constexpr Duration kOrphanCheckInterval = 60s;
 constexpr double kFleetOrphanChecksPerSecond = 20;
 
@@ -45,6 +46,15 @@ void PoolVoter::handle_voter_change() {
   if (manager_) manager_->handle_state_change();
 }
 
+Task<std::vector<proto::ServerRef>> PoolVoter::find_published_voters() {
+  while (true) {
+    const Result<proto::PoolRef> pool = co_await server_.directory.find_pool_by_id(pool_id_);
+    if (pool.ok()) co_return std::vector(pool->voters().begin(), pool->voters().end());
+    if (!absl::IsUnavailable(pool.status())) co_return std::vector<proto::ServerRef>();
+    co_await sleep_for(server_.runtime, kDirectoryRetryDelay);
+  }
+}
+
 // A group that the directory does not list may lack a quorum for good, and `server remove` cannot find its voters.
 Task<> PoolVoter::discard_if_orphaned() {
   while (true) {
@@ -53,9 +63,8 @@ Task<> PoolVoter::discard_if_orphaned() {
     if (group_.get_leader()) continue;
     const Status status = (co_await server_.directory.find_pool_by_id(pool_id_)).status();
     // A rebuilt directory may have lost the entry of an active pool.
-    const bool is_abandoned =
-        absl::IsFailedPrecondition(status) && !group_.get_leader() && state_.get_phase() != proto::PoolHeader::ACTIVE;
-    if (!is_abandoned && !absl::IsNotFound(status)) continue;
+    const bool is_abandoned = absl::IsFailedPrecondition(status) && state_.get_phase() != proto::PoolHeader::ACTIVE;
+    if (group_.get_leader() || (!is_abandoned && !absl::IsNotFound(status))) continue;
     FEDPOOL_COVER("pool.orphaned_voter_discarded");
     group_.discard_replica(absl::IsNotFound(status));
   }

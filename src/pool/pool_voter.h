@@ -23,6 +23,7 @@ class PoolVoter final : public consensus::StateMachine {
   void start_leading(uint64_t term) override;
   void stop_leading() override { manager_.reset(); }
   void handle_voter_change() override;
+  Task<std::vector<proto::ServerRef>> find_published_voters() override;
 
   [[nodiscard]] const consensus::Group& get_group() const { return group_; }
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }

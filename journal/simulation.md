@@ -76,6 +76,61 @@ The first fixes for 1, 14 and 17 were each incomplete; only the next, larger run
 Any change of the code gives every seed another schedule. Run 3 found a bug that run 2 had missed, so run 4 does not rule
 out one of similar rarity.
 
+## The fourteen liveness failures of run 4
+
+Each seed was replayed at its own commit with a log line per Raft message. The symptoms misled: the three groups with
+"no leader" had three different causes, and "a fifth copy does not fit" was a forked Raft group that held grants.
+
+| | Seeds | Cause | Fix |
+|---|---|---|---|
+| 23 | 198736 | A voter reported an uncommitted entry, then lost it with an old disk. Its later reports were ignored. | Recovery keeps the lowest report. |
+| 24 | 278006, 166674 | **A forked group.** The founder's disk was rolled back to the milliseconds in which it was the only voter. | Such a founder deletes its replica. |
+| 25 | 438663, 83736, 134923 | Shard count and commands were sized by the manager's metadata map, not the voters'. Recovery was one command. A single shard's command exceeded the 2 KiB that were always allowed. | Limits follow the voters; recovery takes several commands; 8 KiB. |
+| 26 | 653519, 1001301 | A stalled disk answers pings. Without hedge credit each step of a settlement took 0.5 s, and another gateway took over after 1 s. | A member that left the fence unanswered is late. |
+| 27 | 541130 | A new disk was recognized only at the old address. | The monitor also looks the name up. |
+| 28 | 12308 | Only the leaderless group knew the erased identity, so `server remove` missed it. | The command asks the voters. |
+| 29 | 433730 | The directory listed only former voters. | The client looks for the layout. |
+| | 599520, 605748, 760394 | Wrong assumptions of the simulator, listed below | |
+
+Raising the smallest metadata map would have hidden 25, but not for disks of very different sizes. Replacing voters that
+are short of space was rejected, because a fleet in which all are short would change voters forever.
+
+## Focused seeds
+
+A failure in 70,000 seeds costs 3 core-hours to see. `--focus` restricts the fleet and the fault kinds, and changes no
+check. Bug 30 showed in 6 of 219,000 focused seeds and in none of 133,200 others. Bugs 33 and 34 showed in over half of
+the first 200 `lost_voters` seeds, although a directed test of that path passed: it had never changed a voter.
+
+| | Found by | Cause | Fix |
+|---|---|---|---|
+| 30 | `small_groups` | The group of a deleted pool lacked a quorum for good, and no command could find it. | Its voters ask the directory. |
+| 31 | No focus | A voter that had just heard from its leader served a layout without an existing volume. | It must have applied the leader's commits. |
+| 32 | `contention` | The 3 s wait of fix 3 restarted with each epoch, and competing gateways end an epoch after 1 s. | The wait carries over. |
+| 33 | `lost_voters` | A former voter's tombstone refused to recreate the group. | It refuses only old terms. |
+| 34 | `lost_voters` | A recreated group began at term 1 again. | It starts above every old term and index. |
+| 35 | `lost_voters` | The directory still listed a running former voter. | That server confirms that it is none. |
+| 36 | No focus | Without a manager or the directory, a gateway kept the layout of an old disk. | It searches on if no majority confirms the layout. |
+| 37 | `small_groups` | **A forked directory.** A former voter with an old disk saw its fellow voters removed, rebuilt the group alone, and deposed the real leader. | It first probes the published voters. |
+
+The first fixes for 30 and 31 were wrong or incomplete: one discarded a voter that had meanwhile found a leader, and the
+other trusted a new leader's commit index. Run 7 showed both.
+
+| Run | Seeds without a focus | Failures | Focused seeds | Failures |
+|---|---|---|---|---|
+| 5 | 133,200 | 1 | 300,630 | 63, of which 56 had the symptom of a mistake in the simulator |
+| 6 | 322,000 | 1 | 181,950 | 0 |
+| 7 | 331,500 | 2 | 62,000 | 2 |
+
+All were reported by liveness checks. Bugs 24 and 37 break Raft's safety, but no check compares the logs of the directory
+or of short-lived pools.
+
+## Directed tests
+
+Bugs 1 to 3, 16 to 19 and 23 to 37 have a directed test. Except for 16, 19, 28, 33 and 34, each was run with its fix
+switched off. Three passed that way at first and were rewritten: in one, a retry on a dead link hid the missing rule, and
+in two the timing never reached it. The test for 28 covers the collection of voters, not the command, and the corrections
+to 30 and 31 have none.
+
 ## Mistakes in the simulator
 
 - Four planted bugs first counted as caught because they changed a seed's schedule, which then hit an unrelated liveness
@@ -86,6 +141,12 @@ out one of similar rarity.
   A review by a second model found that, and that single failures were allowed an operator's help. Both are narrowed.
 - The narrowed exemption was then too tight: the other holder can return the write just after the rollback. It now ends at
   the block's next acknowledged write.
+- A rollback to a disk that was not yet formatted gave a new identity, which the simulated operator never removed.
+- A group counted as converged before a new voter had the config that names it. The next step then destroyed all its
+  real voters.
+- A gateway was expected to start when three of its join addresses had changed and the fourth server was down. The first
+  correction counted an added address before the gateway had restarted with it.
+- Reads were expected under a config that only the silenced servers knew.
 
 ## Limits that the runs showed
 

@@ -40,7 +40,6 @@ void Member::apply_config(const proto::ShardConfig& config) {
   quorum_ = std::move(quorum);
   index_ = index;
   if (index && Incarnation{quorum_->get_members()[*index]->incarnation()} != context_.incarnation) index_.reset();
-  shaped_store_.set_standby(is_standby());
   // A catch-up is short and frees a standby. A move that retains one replica is one failure away from data loss.
   shaped_store_.set_repair_urgent(config.next_replicas().empty() ||
                                   (quorum_->get_replicas() & quorum_->get_next_replicas()).count() <= 1);

@@ -45,7 +45,7 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
 Task<Status> ShapedStore::run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
                                           Task<Status> operation) {
   const Result<shaper::Permit> permit =
-      co_await shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write, is_repair_urgent_, is_standby_});
+      co_await shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write, is_repair_urgent_});
   if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
   co_return co_await operation;
 }

@@ -13,7 +13,6 @@ class ShapedStore {
       : scheduler_(scheduler), store_(store), shaper_(shaper), pool_id_(pool_id) {}
 
   void set_repair_urgent(bool is_urgent) { is_repair_urgent_ = is_urgent; }
-  void set_standby(bool is_standby) { is_standby_ = is_standby; }
   [[nodiscard]] uint64_t get_max_piece_blocks(shaper::IoClass io_class) const;
 
   // As BlockStore::read_blocks, but each piece is read at its own instant. Fails with kUnavailable on a full queue.
@@ -42,7 +41,6 @@ class ShapedStore {
   shaper::Shaper& shaper_;
   PoolId pool_id_;
   bool is_repair_urgent_ = false;
-  bool is_standby_ = false;
 };
 
 // Returns the part of `write` that covers `blocks`.

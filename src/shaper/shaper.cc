@@ -109,7 +109,7 @@ class DeadlineShaper final : public Shaper {
     const Tier tier = classify_request(*pool, request.io_class, units, now);
     double& delivered_units = pool->counters.delivered_units[static_cast<size_t>(request.io_class)];
     const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
-    if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s && !request.is_hedge) {
+    if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
       co_await join_write_batch(now + delay);
     } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
       delivered_units += units;

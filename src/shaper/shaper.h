@@ -22,7 +22,6 @@ struct IoRequest {
   uint64_t byte_count = 0;
   bool is_write = false;
   bool is_urgent = false;  // Gives a repair a larger share than other repairs.
-  bool is_hedge = false;   // Has often spent half of its target already, and so waits for no batch.
 };
 
 // The sum of one pool's grants on this server.

@@ -17,6 +17,8 @@ constexpr double kHedgesPerRequest = 0.05;
 constexpr double kMaxHedgeCredit = 100;
 // A request above the budget may wait in a queue, so it is hedged later.
 constexpr int kAboveBudgetDelayFactor = 8;
+// A hedge goes only to a member whose latency is below the hedge delay, or this many times below the wait so far.
+constexpr int kSaturationDivisor = 8;
 
 }  // namespace
 
@@ -69,6 +71,15 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       next_time_(start_time_ + policy.get_hedge_delay()),
       late_members_(policy.find_late_members(route, route.get_all(), options)) {
   if (!options.is_above_budget) policy.record_request();
+}
+
+MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
+  MemberSet saturated;
+  if (pending.none() || (pending & route_.find_unresponsive(kCertainSilence)).any()) return saturated;
+  const Duration limit = std::max(policy_.get_hedge_delay(), get_elapsed_time() / kSaturationDivisor);
+  for (const size_t index : MemberIndices(route_.get_all()))
+    saturated[index] = route_.get_channel(index).is_saturated(limit);
+  return saturated;
 }
 
 void HedgeTimer::advance(MemberSet pending) {

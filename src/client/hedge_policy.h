@@ -43,6 +43,8 @@ class HedgeTimer {
   [[nodiscard]] bool is_past_deadline() const { return scheduler_.get_time() >= options_.deadline; }
   // The members on which the request should not count.
   [[nodiscard]] MemberSet get_late_members() const { return late_members_; }
+  // Returns the members that should get no hedge for `pending`, because it would only lengthen their queues.
+  [[nodiscard]] MemberSet find_saturated_members(MemberSet pending) const;
   // Call at get_next_time(), with the members that have not answered.
   void advance(MemberSet pending);
 

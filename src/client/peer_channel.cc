@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kUnansweredPingInterval = 50ms;
 constexpr Duration kAnsweredPingInterval = 2ms;
 constexpr Duration kBlockedSilence = 1s;
+constexpr Duration kReportLifetime = 200ms;
 constexpr size_t kBlockedBytes = rpc::kMaxPendingWriteBytes / 2;
 
 }  // namespace
@@ -54,6 +55,10 @@ bool PeerChannel::is_unresponsive(Duration timeout, TimePoint now) {
 bool PeerChannel::is_blocked() const {
   return get_silence(scheduler_.get_time()) >= kBlockedSilence ||
          (link_ && link_->get_pending_write_bytes() >= kBlockedBytes);
+}
+
+bool PeerChannel::is_saturated(Duration limit) const {
+  return expected_latency_ > limit && scheduler_.get_time() < report_time_ + kReportLifetime;
 }
 
 void PeerChannel::maybe_ping() {

@@ -27,7 +27,10 @@ class PeerChannel {
   rpc::Link& start_request();
   void record_reply();
   void record_close();
-  void set_expected_latency(Duration latency) { expected_latency_ = latency; }
+  void set_expected_latency(Duration latency) {
+    expected_latency_ = latency;
+    report_time_ = scheduler_.get_time();
+  }
 
   // Whether the link has failed since the last reply, or the server has left requests unanswered for `timeout`.
   // Pings such a server, so that its recovery is noticed.
@@ -37,6 +40,8 @@ class PeerChannel {
   // Sends a ping unless one was sent recently. A server answers it even if its device is busy.
   void maybe_ping();
   [[nodiscard]] Duration get_expected_latency() const { return expected_latency_; }
+  // Whether the server has recently reported a latency above `limit`.
+  [[nodiscard]] bool is_saturated(Duration limit) const;
 
  private:
   [[nodiscard]] Duration get_silence(TimePoint now) const;
@@ -51,6 +56,7 @@ class PeerChannel {
   std::optional<TimePoint> unanswered_since_;
   TimePoint next_ping_time_ = TimePoint::min();
   Duration expected_latency_{};
+  TimePoint report_time_;
 };
 
 }  // namespace fedpool::client

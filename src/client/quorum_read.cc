@@ -46,7 +46,7 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
     if (!required_.empty()) {
       if (std::optional<BlockContents> contents = assemble_contents()) co_return *std::move(contents);
     }
-    if (mode_ == Mode::kData) request_data(late);
+    if (mode_ == Mode::kData) request_data(timer, late);
     if (should_exclude_corrupt_holders(late)) {
       FEDPOOL_COVER("client.all_holders_corrupt");
       excluded_ |= missing_holders_;
@@ -160,9 +160,9 @@ std::optional<BlockContents> QuorumRead::assemble_contents() {
   return contents;
 }
 
-void QuorumRead::request_data(MemberSet late) {
+void QuorumRead::request_data(const HedgeTimer& timer, MemberSet late) {
   while ((data_requests_.get_pending() & ~late).none()) {
-    const MemberSet unsent = data_requests_.get_unsent();
+    const MemberSet unsent = data_requests_.get_unsent() & ~timer.find_saturated_members(data_requests_.get_pending());
     // Until the versions are resolved, data that has arrived is presumed to be the latest.
     if (required_.empty() && with_data_.any()) return;
     const MemberSet preferred =

@@ -34,7 +34,7 @@ class QuorumRead : private ReplyObserver {
   // Returns the contents, or sets missing_holders_ if no reply has the data of a required version.
   std::optional<BlockContents> assemble_contents();
   [[nodiscard]] std::optional<size_t> find_data_source(const replication::MergedExtent& required, uint64_t block) const;
-  void request_data(MemberSet late);
+  void request_data(const HedgeTimer& timer, MemberSet late);
   void request_versions(MemberSet late);
   [[nodiscard]] bool should_exclude_corrupt_holders(MemberSet late) const;
   void retry_members(HedgeTimer& timer);

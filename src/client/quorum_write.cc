@@ -39,7 +39,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
       if (!uncommitted_.is_readable) report_missed_quorum();
       ownership_->mark_readable(uncommitted_);
     }
-    send_requests(timer.get_late_members() | ownership_->get_stalled_members());
+    send_requests(timer, timer.get_late_members() | ownership_->get_stalled_members());
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (timer.is_past_deadline()) co_return make_write_quorum_error(route_);
     timer.advance(requests_.get_pending());
@@ -66,13 +66,16 @@ void QuorumWrite::report_missed_quorum() {
   }
 }
 
-void QuorumWrite::send_requests(MemberSet late) {
+void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   for (const size_t index : MemberIndices(requests_.get_unsent() & ~route_.get_standbys())) {
     requests_.send_request(index, checksums_, data_);
   }
   MemberSet standbys = requests_.get_unsent();
   const MemberSet expected = requests_.get_succeeded() | (requests_.get_pending() & ~late);
   if (standbys.none() || route_.is_write_quorum(expected)) return;
+  if (route_.is_write_quorum(requests_.get_succeeded() | requests_.get_pending())) {
+    standbys &= ~timer.find_saturated_members(requests_.get_pending());
+  }
   for (const size_t index : MemberIndices(standbys)) {
     if (route_.is_write_quorum(expected | MemberSet(standbys).reset(index))) standbys.reset(index);
   }

@@ -26,7 +26,7 @@ class QuorumWrite {
 
  private:
   void report_missed_quorum();
-  void send_requests(MemberSet late);
+  void send_requests(const HedgeTimer& timer, MemberSet late);
   [[nodiscard]] bool is_write_quorum_delayed(const HedgeTimer& timer) const;
 
   OwnershipPtr ownership_;

@@ -8,7 +8,7 @@ from harness.cli import JsonObject
 from harness.load import LoadResult
 from scenario.fleet import Fleet
 from scenario.monitor import Monitor
-from scenario.spec import MIB, Scenario
+from scenario.spec import IO_UNIT_BYTES, MIB, Scenario
 
 MIN_WINDOW_SAMPLES = 300
 # The expectations that a slow host meets later, and those that it meets in any case.
@@ -72,6 +72,14 @@ def summarize_latency(scenario: Scenario, results: dict[str, LoadResult], affect
     }
 
 
+def compute_repair_bound_s(scenario: Scenario, monitor: Monitor) -> float | None:
+    """Return the time in which the idle IOPS of all running servers would read and write the lost data."""
+    fleet_iops = sum(server["advertised"]["iops"] for server in monitor.servers.values() if server["state"] != "down")
+    idle_iops: float = fleet_iops - sum(pool.offered_units for pool in scenario.pools.values())
+    repair_units = 2 * sum(monitor.lost_bytes_by_server.values()) / IO_UNIT_BYTES
+    return round(repair_units / idle_iops, 1) if idle_iops > 0 else None
+
+
 def summarize_repair(scenario: Scenario, monitor: Monitor) -> JsonObject:
     def get_elapsed(time_s: float | None, origin_s: float) -> float | None:
         return None if time_s is None else round(max(0, time_s - origin_s), 1)
@@ -84,6 +92,7 @@ def summarize_repair(scenario: Scenario, monitor: Monitor) -> JsonObject:
         "healthy_after_s": get_elapsed(monitor.healthy_since_s, scenario.last_event_s),
         "first_move_after_s": get_elapsed(monitor.first_move_s, first_event_s),
         "redundant_after_s": get_elapsed(monitor.redundant_since_s, first_event_s),
+        "repair_bound_s": compute_repair_bound_s(scenario, monitor),
         "degraded_count": sum(pool["state"] != "healthy" for pool in monitor.pools.values()),
         "affected_count": len(monitor.affected_pools),
         "move_count": monitor.get_increase("completed_move_count"),

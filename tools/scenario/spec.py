@@ -4,10 +4,12 @@ import dataclasses
 import json
 from dataclasses import dataclass, field
 from pathlib import Path
+from statistics import fmean
 
 from harness.cli import JsonObject
 
 MIB = 1 << 20
+IO_UNIT_BYTES = 16384
 
 TARGET_FLAGS = {
     "capacity_mib": "--capacity={}MiB",
@@ -67,6 +69,16 @@ class Pool:
             "capacity_bytes": self.capacity_mib * MIB * self.copies,
             "iops": self.iops * (100 + (self.copies - 1) * self.write_percent) // 100,
         }
+
+    @property
+    def offered_units(self) -> float:
+        """The mean device units per second of the load, up to the budget."""
+        load, burst = self.load, self.load.burst or {"duty": 1, "idle_fraction": 1}
+        sizes, weights = zip(*load.block_sizes, strict=True)
+        request_units = fmean([max(1, size / IO_UNIT_BYTES) for size in sizes], weights)
+        rate = self.iops * load.rate_fraction * (burst["duty"] + (1 - burst["duty"]) * burst["idle_fraction"])
+        copy_count = self.copies - (self.copies - 1) * load.read_percent / 100
+        return min(self.costs["iops"], rate * request_units * copy_count)
 
     @property
     def is_within_budget(self) -> bool:

@@ -56,12 +56,17 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
                                  {pool->voters().begin(), pool->voters().end()});
   const TimePoint deadline = runtime_.get_time() + kManagerTimeout;
   auto response = co_await client.call_leader(request, kManagerTimeout);
-  // An early failure means that none of these servers has the group: the directory's entry may lag behind its voters.
-  if (absl::IsUnavailable(response.status()) && runtime_.get_time() < deadline - kManagerTimeout / 2) {
+  // An early failure means that none of these servers has the group: they may be starting, or the directory's entry may
+  // lag behind its voters.
+  for (Duration delay = kRetryDelay;
+       absl::IsUnavailable(response.status()) && runtime_.get_time() + delay < deadline - kManagerTimeout / 2;
+       delay *= 2) {
+    co_await sleep_for(runtime_, delay);
     const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_name);
+    if (absl::IsNotFound(layout.status())) break;
     if (layout.ok() && runtime_.get_time() < deadline) {
       client.add_voters({layout->voters().begin(), layout->voters().end()});
-      response = co_await client.call_leader(std::move(request), deadline - runtime_.get_time());
+      response = co_await client.call_leader(request, deadline - runtime_.get_time());
     }
   }
   if (!absl::IsUnavailable(response.status())) co_return response;
@@ -73,8 +78,12 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
 template <typename Request>
 Task<Result<typename Request::Response>> AdminClient::call_server(std::string server_name, Request request) {
   const Result<std::vector<proto::ServerRecord>> identities = co_await fleet_.find_servers_by_name(server_name);
-  if (!identities.ok()) co_return identities.status();
-  const proto::ServerRef& server = identities->front().server();
+  std::vector<proto::ServerRef> servers;
+  if (identities.ok()) servers = {identities->front().server()};
+  // After a cold start, gossip lacks the servers that have not yet joined.
+  if (absl::IsNotFound(identities.status())) servers = co_await find_referenced_identities(server_name);
+  if (servers.empty()) co_return identities.status();
+  const proto::ServerRef& server = servers.front();
   if (!co_await probe_server(server)) {
     co_return absl::UnavailableError(fmt::format(
         "server '{}' does not answer at {}; its pools replace it without a drain", server_name, server.address()));
@@ -102,17 +111,6 @@ Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
   pool.set_name(pool_name);
   *pool.mutable_voters() = layout->voters();
   co_return pool;
-}
-
-Task<Status> AdminClient::visit_layouts(std::vector<std::string> pool_names,
-                                        std::function<void(const proto::PoolLayout&)> visit_layout) {
-  Status status;
-  co_await run_paced_queries(runtime_, pool_names.size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
-    const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_names[index]);
-    status.Update(layout.status());
-    if (layout.ok()) visit_layout(*layout);
-  });
-  co_return status;
 }
 
 Task<Result<directory::InitResult>> AdminClient::initialize_cluster() {
@@ -195,20 +193,22 @@ Task<std::vector<proto::ServerRef>> AdminClient::find_referenced_identities(std:
     add_voters(directory::get_directory_group_id(record->cluster()), record->cluster().directory_voters());
   }
   std::vector<std::string> pool_names;
-  for (const proto::PoolRef& pool : (co_await directory_.list_pools()).value_or(std::vector<proto::PoolRef>())) {
+  const auto pools = co_await directory_.list_pools(/*accepts_partial_list=*/true);
+  for (const proto::PoolRef& pool : pools.value_or(std::vector<proto::PoolRef>())) {
     pool_names.push_back(pool.name());
     add_voters(consensus::GroupId{pool.pool_id()}, pool.voters());
   }
-  const Status status = co_await visit_layouts(std::move(pool_names), [&](const proto::PoolLayout& layout) {
-    add_voters(consensus::GroupId{layout.pool_id()}, layout.voters());
-    for (const proto::ShardConfig& shard : layout.shards()) {
+  co_await run_paced_queries(runtime_, pool_names.size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
+    const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_names[index]);
+    // A removal is the remedy for an unavailable pool or directory, so it must not depend on them.
+    if (!layout.ok()) co_return;
+    add_voters(consensus::GroupId{layout->pool_id()}, layout->voters());
+    for (const proto::ShardConfig& shard : layout->shards()) {
       for (const auto* members : {&shard.replicas(), &shard.next_replicas(), &shard.standbys()}) {
         add_matches(*members | std::views::transform(&proto::ShardMember::server));
       }
     }
   });
-  // A removal is the remedy for an unavailable pool or directory, so it must not depend on them.
-  status.IgnoreError();
   auto next_group = voters_by_group.begin();
   co_await run_paced_queries(runtime_, voters_by_group.size(), kLayoutWindowSize, [&](size_t /*index*/) -> Task<> {
     const auto group = next_group++;
@@ -329,18 +329,36 @@ Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volum
 }
 
 Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool_name) {
-  Result<std::vector<std::string>> pool_names = std::vector{pool_name};
-  if (pool_name.empty()) pool_names = co_await directory_.list_pool_names();
-  if (!pool_names.ok()) co_return pool_names.status();
+  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name);
+  if (!layout.ok()) co_return layout.status();
   std::vector<VolumeInfo> volumes;
-  const Status status = co_await visit_layouts(*pool_names, [&](const proto::PoolLayout& layout) {
-    for (const proto::VolumeLayout& volume : layout.volumes()) {
-      volumes.push_back({layout.name(), volume.name(), volume.size_bytes()});
-    }
-  });
-  if (!status.ok()) co_return status;
+  for (const proto::VolumeLayout& volume : layout->volumes()) {
+    volumes.push_back({pool_name, volume.name(), volume.size_bytes()});
+  }
   std::ranges::sort(volumes);
   co_return volumes;
+}
+
+Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
+  const Result<std::vector<std::string>> pool_names = co_await directory_.list_pool_names();
+  if (!pool_names.ok()) co_return pool_names.status();
+  VolumeListing listing;
+  size_t omitted_count = 0;
+  co_await run_paced_queries(runtime_, pool_names->size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
+    const Result<std::vector<VolumeInfo>> volumes = co_await list_volumes((*pool_names)[index]);
+    if (volumes.ok()) {
+      std::ranges::copy(*volumes, std::back_inserter(listing.volumes));
+    } else if (!absl::IsNotFound(volumes.status())) {
+      ++omitted_count;
+      listing.status.Update(volumes.status());
+    }
+  });
+  std::ranges::sort(listing.volumes);
+  if (omitted_count > 0) {
+    listing.status = absl::UnavailableError(fmt::format("the list omits {} of {} pools: {}", omitted_count,
+                                                        pool_names->size(), get_message(listing.status)));
+  }
+  co_return listing;
 }
 
 Task<Result<proto::PoolCredential>> AdminClient::issue_credential(std::string pool_name, std::string label) {
@@ -364,7 +382,7 @@ Task<Status> AdminClient::revoke_credential(std::string pool_name, std::string l
 }
 
 Task<Result<std::vector<std::string>>> AdminClient::list_credentials(std::string pool_name) {
-  const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_name);
+  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name);
   if (!layout.ok()) co_return layout.status();
   std::vector<std::string> labels;
   for (const proto::PoolCredential& credential : layout->credentials()) {

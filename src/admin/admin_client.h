@@ -26,6 +26,11 @@ struct VolumeInfo {
   auto operator<=>(const VolumeInfo&) const = default;
 };
 
+struct VolumeListing {
+  std::vector<VolumeInfo> volumes;
+  Status status;  // An error if `volumes` omits an unreachable pool.
+};
+
 enum class CreateOutcome {
   kCreated,
   kAlreadyExists,  // With the same name and the same parameters.
@@ -78,8 +83,8 @@ class AdminClient {
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
   Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
   Task<Status> delete_volume(std::string pool_name, std::string volume_name);
-  // An empty `pool_name` selects all pools.
   Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);
+  Task<Result<VolumeListing>> list_all_volumes();
 
   // The identity of a credential is "POOL+LABEL". Issuing it again returns the same key.
   Task<Result<proto::PoolCredential>> issue_credential(std::string pool_name, std::string label);
@@ -99,9 +104,6 @@ class AdminClient {
   // Returns the identities with this name that the directory and the pools refer to; gossip may not know them.
   Task<std::vector<proto::ServerRef>> find_referenced_identities(std::string server_name);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
-  // Visits each layout that is found, and returns the first error.
-  Task<Status> visit_layouts(std::vector<std::string> pool_names,
-                             std::function<void(const proto::PoolLayout&)> visit_layout);
   Task<Status> send_pool_creation(proto::CreatePoolRequest request);
 
   Runtime& runtime_;

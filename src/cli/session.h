@@ -18,13 +18,16 @@ struct Session {
   rpc::Endpoint& endpoint;
   admin::AdminClient& admin;
 
-  // Prints `result` as JSON if the command has --json, and as text otherwise. Returns its status.
+  // Prints JSON if the command has --json, and text otherwise.
+  void print_document(const auto& document) const {
+    print_text(arguments.is_enabled("--json") ? admin::serialize_json(admin::make_json(document))
+                                              : format_text(document));
+  }
+
+  // Prints the document of `result`, if any, and returns its status.
   template <typename Document>
   [[nodiscard]] Status print_result(const Result<Document>& result) const {
-    if (result.ok()) {
-      print_text(arguments.is_enabled("--json") ? admin::serialize_json(admin::make_json(*result))
-                                                : format_text(*result));
-    }
+    if (result.ok()) print_document(*result);
     return result.status();
   }
 };

@@ -25,7 +25,13 @@ Task<Status> resize_volume(Session session) {
 }
 
 Task<Status> list_volumes(Session session) {
-  co_return session.print_result(co_await session.admin.list_volumes(session.arguments.get_text("POOL")));
+  if (session.arguments.contains("POOL")) {
+    co_return session.print_result(co_await session.admin.list_volumes(session.arguments.get_text("POOL")));
+  }
+  const Result<admin::VolumeListing> listing = co_await session.admin.list_all_volumes();
+  FEDPOOL_CO_RETURN_IF_ERROR(listing.status());
+  session.print_document(listing->volumes);
+  co_return listing->status;
 }
 
 Task<Status> delete_volume(Session session) {
@@ -62,6 +68,7 @@ CommandGroup make_volume_commands() {
             .run = run_in_session<resize_volume>},
            {.name = "list",
             .summary = "List volumes",
+            .details = "If a pool is unreachable, lists the volumes of the others and exits 1.",
             .parameters = {{.name = "POOL", .type = ValueType::kName, .help = "List only the volumes of this pool"},
                            make_json_parameter()},
             .run = run_in_session<list_volumes>},

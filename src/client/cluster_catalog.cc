@@ -12,6 +12,16 @@ constexpr Duration kEvictionInterval = 60s;
 // A revoked credential is accepted for up to this long.
 constexpr Duration kKeyLifetime = 1s;
 
+const proto::VolumeLayout* find_volume(const proto::PoolLayout& layout, const std::string& volume_name) {
+  const auto volume = std::ranges::find(layout.volumes(), volume_name, &proto::VolumeLayout::name);
+  return volume != layout.volumes().end() ? &*volume : nullptr;
+}
+
+const proto::PoolCredential* find_credential(const proto::PoolLayout& layout, const std::string& identity) {
+  const auto credential = std::ranges::find(layout.credentials(), identity, &proto::PoolCredential::identity);
+  return credential != layout.credentials().end() ? &*credential : nullptr;
+}
+
 class ClusterCatalog final : public VolumeCatalog {
  public:
   ClusterCatalog(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
@@ -21,25 +31,29 @@ class ClusterCatalog final : public VolumeCatalog {
   }
 
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string pool_name, std::string volume_name) override {
-    const Result<std::shared_ptr<PoolSession>> pool = co_await open_pool(pool_name);
+    const Result<std::shared_ptr<PoolSession>> pool = co_await open_pool(
+        pool_name, [&](const proto::PoolLayout& layout) { return find_volume(layout, volume_name) != nullptr; });
     if (!pool.ok()) co_return pool.status();
-    for (const proto::VolumeLayout& layout : (*pool)->get_layout().volumes()) {
-      if (layout.name() != volume_name) continue;
-      const Result<VolumeMap> map = VolumeMap::create(layout);
-      if (!map.ok()) co_return map.status();
-      const VolumeId volume_id{layout.volume_id()};
-      std::shared_ptr<StripedVolume>& volume = volumes_[{PoolId{(*pool)->get_layout().pool_id()}, volume_id}];
-      if (!volume) volume = std::make_shared<StripedVolume>(*pool, volume_id, *map, request_timeout_);
-      volume->grow_map(*map);
-      co_return volume;
+    const proto::VolumeLayout* layout = find_volume((*pool)->get_layout(), volume_name);
+    if (layout == nullptr) {
+      co_return absl::NotFoundError(fmt::format("pool '{}' has no volume '{}'", pool_name, volume_name));
     }
-    co_return absl::NotFoundError(fmt::format("pool '{}' has no volume '{}'", pool_name, volume_name));
+    const Result<VolumeMap> map = VolumeMap::create(*layout);
+    if (!map.ok()) co_return map.status();
+    const VolumeId volume_id{layout->volume_id()};
+    std::shared_ptr<StripedVolume>& volume = volumes_[{PoolId{(*pool)->get_layout().pool_id()}, volume_id}];
+    if (!volume) volume = std::make_shared<StripedVolume>(*pool, volume_id, *map, request_timeout_);
+    volume->grow_map(*map);
+    co_return volume;
   }
 
-  Task<Result<std::vector<std::string>>> list_pools() override { return directory_.list_pool_names(); }
+  Task<Result<std::vector<std::string>>> list_pools() override {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await directory_.wait_for_cluster(request_timeout_));
+    co_return co_await directory_.list_pool_names();
+  }
 
   Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name) override {
-    const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(std::move(pool_name));
+    const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(std::move(pool_name));
     if (!layout.ok()) co_return layout.status();
     std::vector<std::string> names;
     for (const proto::VolumeLayout& volume : layout->volumes()) names.push_back(volume.name());
@@ -49,25 +63,35 @@ class ClusterCatalog final : public VolumeCatalog {
   Task<Result<std::string>> get_credential_key(std::string pool_name, std::string identity) override {
     const auto cached = keys_.find({pool_name, identity});
     if (cached != keys_.end() && gateway_.runtime.get_time() < cached->second.expiry_time) co_return cached->second.key;
-    const Result<std::shared_ptr<PoolSession>> pool = co_await open_pool(pool_name);
+    // A layout without the credential proves its revocation only if it is newer than one with the credential.
+    const uint64_t valid_revision = cached != keys_.end() ? cached->second.layout_revision : UINT64_MAX;
+    const Result<std::shared_ptr<PoolSession>> pool =
+        co_await open_pool(pool_name, [&](const proto::PoolLayout& layout) {
+          return find_credential(layout, identity) != nullptr || layout.revision() > valid_revision;
+        });
     if (!pool.ok()) co_return pool.status();
-    for (const proto::PoolCredential& credential : (*pool)->get_layout().credentials()) {
-      if (credential.identity() != identity) continue;
-      keys_[{pool_name, identity}] = {credential.key(), gateway_.runtime.get_time() + kKeyLifetime};
-      co_return credential.key();
+    const proto::PoolLayout& layout = (*pool)->get_layout();
+    const proto::PoolCredential* credential = find_credential(layout, identity);
+    if (credential == nullptr) {
+      co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, identity));
     }
-    co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, identity));
+    keys_[{pool_name, identity}] = {credential->key(), layout.revision(), gateway_.runtime.get_time() + kKeyLifetime};
+    co_return credential->key();
   }
 
  private:
   struct CachedKey {
     std::string key;
+    uint64_t layout_revision = 0;
     TimePoint expiry_time;
   };
 
-  // Returns the pool's session, with the newer of its layout and a newly fetched one.
-  Task<Result<std::shared_ptr<PoolSession>>> open_pool(std::string pool_name) {
-    Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_name);
+  // Returns the pool's session, with the newer of its layout and that of DirectoryClient::fetch_current_layout().
+  Task<Result<std::shared_ptr<PoolSession>>> open_pool(std::string pool_name,
+                                                       directory::LayoutPredicate is_sufficient) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await directory_.wait_for_cluster(request_timeout_));
+    Result<proto::PoolLayout> layout =
+        co_await directory_.fetch_current_layout(pool_name, request_timeout_, std::move(is_sufficient));
     if (!layout.ok()) co_return layout.status();
     std::shared_ptr<PoolSession>& pool = pools_[PoolId{layout->pool_id()}];
     if (pool) {
@@ -85,7 +109,8 @@ class ClusterCatalog final : public VolumeCatalog {
       co_await sleep_for(gateway_.runtime, kEvictionInterval);
       std::erase_if(volumes_, is_unused);
       std::erase_if(pools_, is_unused);
-      keys_.clear();
+      const TimePoint now = gateway_.runtime.get_time();
+      std::erase_if(keys_, [&](const auto& entry) { return entry.second.expiry_time + kEvictionInterval < now; });
     }
   }
 

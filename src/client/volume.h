@@ -68,7 +68,7 @@ class VolumeCatalog {
  public:
   virtual ~VolumeCatalog() = default;
 
-  // Fails with kNotFound if the pool or the volume does not exist.
+  // Waits during a cold start or an election. Fails with kNotFound only if the pool or the volume does not exist.
   virtual Task<Result<std::shared_ptr<Volume>>> open_volume(std::string pool_name, std::string volume_name) = 0;
   virtual Task<Result<std::vector<std::string>>> list_pools() = 0;
   virtual Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name) = 0;

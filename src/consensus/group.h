@@ -52,6 +52,8 @@ class Group {
   [[nodiscard]] virtual bool is_recovering() const = 0;
   // Whether this replica has a leader, and has applied all that the leader has reported as committed.
   [[nodiscard]] virtual bool is_current() const = 0;
+  // Whether the state machine has been current at any time since the start. Until then it may lack old commands.
+  [[nodiscard]] virtual bool has_caught_up() const = 0;
   [[nodiscard]] virtual uint64_t get_term() const = 0;
   // During apply_command(), the index of that command.
   [[nodiscard]] virtual uint64_t get_applied_index() const = 0;

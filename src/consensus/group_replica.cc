@@ -235,6 +235,9 @@ void GroupReplica::notify_state_machine() {
     notified_config_ = std::move(config);
     state_machine_->handle_voter_change();
   }
+  has_caught_up_ =
+      has_caught_up_ || (node_.get_leader() && !node_.is_recovering() && applied_index_ == node_.get_commit_index() &&
+                         log.get_term(applied_index_) == node_.get_term());
   if (leadership_ && !leadership_->is_started && applied_index_ >= log.get_snapshot().index() &&
       log.get_term(applied_index_) == leadership_->term) {
     log_debug("group {:016x}: leading term {}", to_number(group_id_), leadership_->term);

@@ -61,6 +61,7 @@ class GroupReplica final : public Group {
   [[nodiscard]] bool is_leader() const override { return leadership_ && leadership_->is_started; }
   [[nodiscard]] bool is_recovering() const override { return node_.is_recovering(); }
   [[nodiscard]] bool is_current() const override;
+  [[nodiscard]] bool has_caught_up() const override { return has_caught_up_; }
   [[nodiscard]] uint64_t get_term() const override { return leadership_ ? leadership_->term : node_.get_term(); }
   [[nodiscard]] uint64_t get_applied_index() const override { return applied_index_; }
   [[nodiscard]] std::optional<proto::ServerRef> get_leader() const override { return node_.get_leader(); }
@@ -118,6 +119,7 @@ class GroupReplica final : public Group {
   uint64_t durable_commit_index_;
   uint64_t applied_index_ = 0;
   uint64_t applied_bytes_ = 0;  // Since the latest snapshot.
+  bool has_caught_up_ = false;
   std::string notified_config_;
   std::map<ServerId, uint64_t> free_bytes_by_voter_;
   std::optional<ReplicaOwner::StopReason> stop_reason_;

@@ -14,8 +14,12 @@
 namespace fedpool::directory {
 namespace {
 
-// Covers several elections.
-constexpr Duration kLeaderTimeout = 8s;
+using LayoutResult = Result<proto::GetPoolLayoutRequest::Response>;
+
+// Covers the detection of a failed manager and one election.
+constexpr Duration kFailoverTimeout = 2s;
+constexpr Duration kMinPollInterval = 25ms;
+constexpr Duration kMaxPollInterval = 500ms;
 constexpr Duration kPromptTimeout = 300ms;
 // The voters are looked up again at this interval.
 constexpr Duration kAttemptTimeout = 3s;
@@ -37,22 +41,44 @@ class DirectoryClient::Implementation {
         join_addresses_(std::move(join_addresses)),
         finder_(runtime, endpoint) {}
 
+  Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, Duration timeout,
+                                                       LayoutPredicate is_sufficient) {
+    const TimePoint start_time = runtime_.get_time();
+    for (Duration interval = kMinPollInterval;; interval *= 2) {
+      LayoutResult answer = co_await find_layout(pool_name, Confirmation::kRequired);
+      if (!answer.ok() && (!absl::IsUnavailable(answer.status()) || !leader_client_)) co_return answer.status();
+      const Duration elapsed_time = runtime_.get_time() - start_time;
+      if (answer.ok()) {
+        const bool is_usable = elapsed_time >= kFailoverTimeout && !answer->is_from_restarted_server() &&
+                               (!is_sufficient || is_sufficient(answer->layout()));
+        if (answer->is_from_manager() || is_usable) co_return std::move(*answer->mutable_layout());
+        // Without an answer the interval keeps growing, because each attempt searches the fleet.
+        interval = std::min(interval, kMaxPollInterval);
+        answer = absl::UnavailableError(
+            fmt::format("pool '{}' has no manager; a majority of its voters must be running", pool_name));
+      }
+      if (elapsed_time >= timeout) co_return answer.status();
+      co_await sleep_for(runtime_, std::min(interval, timeout - elapsed_time));
+    }
+  }
+
   // Voters that are only overloaded look like lost ones. If all gateways then searched a large fleet, their connections
   // would keep it overloaded.
-  Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name) {
+  Task<LayoutResult> find_layout(std::string pool_name, Confirmation confirmation) {
     const TimePoint search_time = runtime_.get_time() + kLargeFleetSearchDelay;
     while (true) {
       const bool may_search_large_fleet = runtime_.get_time() >= search_time;
-      auto layout = co_await try_fetch_layout(pool_name, may_search_large_fleet);
+      auto layout = co_await try_find_layout(pool_name, confirmation, may_search_large_fleet);
       if (layout) co_return *std::move(layout);
       co_await sleep_for(runtime_, runtime_.get_random().add_jitter(kLayoutRetryDelay));
     }
   }
 
   // Returns nullopt if only a search that is not permitted could find the pool.
-  Task<std::optional<Result<proto::PoolLayout>>> try_fetch_layout(std::string pool_name, bool may_search_large_fleet) {
-    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name);
-    if (answer && answer->is_from_manager()) co_return std::move(*answer->mutable_layout());
+  Task<std::optional<LayoutResult>> try_find_layout(std::string pool_name, Confirmation confirmation,
+                                                    bool may_search_large_fleet) {
+    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, confirmation);
+    if (answer && answer->is_from_manager()) co_return *std::move(answer);
 
     // Only a pool that nothing else finds is worth waiting for an election of the directory.
     Status error;
@@ -63,7 +89,7 @@ class DirectoryClient::Implementation {
       if (!error.ok() && !absl::IsUnavailable(error)) co_return error;
       if (pool.ok()) {
         if (answer && answer->layout().pool_id() != pool->pool_id()) answer.reset();
-        LayoutAnswer other = co_await finder_.query_voters(*pool);
+        LayoutAnswer other = co_await finder_.query_voters(*pool, confirmation);
         if (!answer || (other && other->layout().revision() >= answer->layout().revision())) answer = std::move(other);
       }
       proto::PoolRef name_only;
@@ -72,22 +98,25 @@ class DirectoryClient::Implementation {
         const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
         if (server_count.value_or(0) > membership::kMaxSmallFleetSize && !may_search_large_fleet)
           co_return std::nullopt;
-        if (server_count.ok()) answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only));
+        if (server_count.ok())
+          answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only), confirmation);
       }
       if (answer && answer->lacks_majority()) {
-        if (LayoutAnswer other = co_await search_moved_pool(answer->layout())) answer = std::move(other);
+        if (LayoutAnswer other = co_await search_moved_pool(answer->layout(), confirmation)) answer = std::move(other);
       }
-      if (answer) co_return std::move(*answer->mutable_layout());
+      if (answer) co_return *std::move(answer);
       if (pool.ok()) co_return absl::UnavailableError(fmt::format("no server of pool '{}' answers", pool_name));
     }
     co_return error;
   }
 
-  // Waits up to `timeout` for a leader if no voter knows the pool.
+  // Waits up to `timeout` for a leader if no voter that has caught up knows the pool.
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name, Duration timeout) {
     proto::FindPoolRequest request;
     request.set_name(pool_name);
-    const auto response = co_await run_query(request, timeout, [](const auto& answer) { return answer.has_pool(); });
+    const auto response = co_await run_query(request, timeout, [timeout](const auto& answer) {
+      return answer.has_pool() && (timeout == 0s || !answer.is_catching_up());
+    });
     FEDPOOL_CO_RETURN_IF_ERROR(response.status());
     if (!response->has_pool()) co_return absl::NotFoundError(fmt::format("pool '{}' does not exist", pool_name));
     co_return response->pool();
@@ -125,18 +154,20 @@ class DirectoryClient::Implementation {
     }
   }
 
-  Task<> wait_for_initialization() {
-    const TimePoint deadline = runtime_.get_time() + kGossipTimeout;
-    while (!leader_client_ && runtime_.get_time() < deadline &&
-           absl::IsFailedPrecondition(co_await locate_directory())) {
+  Task<Status> wait_for_cluster(Duration timeout) {
+    for (const TimePoint deadline = runtime_.get_time() + timeout; !leader_client_;) {
+      const Status status = co_await locate_directory();
+      const bool is_transient = absl::IsUnavailable(status) || absl::IsFailedPrecondition(status);
+      if (!is_transient || runtime_.get_time() >= deadline) co_return status;
       co_await sleep_for(runtime_, kRetryDelay);
     }
+    co_return absl::OkStatus();
   }
 
  private:
   // A server with an old disk may know only servers that have left the pool or are silent. In a large fleet, a search
   // after each loss of a majority would cost too much.
-  Task<LayoutAnswer> search_moved_pool(const proto::PoolLayout& layout) {
+  Task<LayoutAnswer> search_moved_pool(const proto::PoolLayout& layout, Confirmation confirmation) {
     Throttle& throttle = search_throttles_.try_emplace(layout.name(), kMovedPoolSearchInterval).first->second;
     if (!throttle.try_acquire(runtime_.get_time())) co_return std::nullopt;
     const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
@@ -144,7 +175,7 @@ class DirectoryClient::Implementation {
     proto::PoolRef pool;
     pool.set_pool_id(layout.pool_id());
     pool.set_name(layout.name());
-    co_return co_await finder_.search_fleet(make_fleet_client(), std::move(pool), true);
+    co_return co_await finder_.search_fleet(make_fleet_client(), std::move(pool), confirmation, true);
   }
 
   // Succeeds if any location is known afterwards.
@@ -192,15 +223,25 @@ DirectoryClient::DirectoryClient(Runtime& runtime, rpc::Endpoint& endpoint, std:
 
 DirectoryClient::~DirectoryClient() = default;
 
+Task<Status> DirectoryClient::wait_for_cluster(Duration timeout) { return implementation_->wait_for_cluster(timeout); }
+
 Task<Result<proto::PoolLayout>> DirectoryClient::fetch_layout(std::string pool_name) {
-  return implementation_->fetch_layout(std::move(pool_name));
+  auto answer = co_await implementation_->find_layout(std::move(pool_name), Confirmation::kOptional);
+  FEDPOOL_CO_RETURN_IF_ERROR(answer.status());
+  co_return std::move(*answer->mutable_layout());
 }
 
-Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools() {
+Task<Result<proto::PoolLayout>> DirectoryClient::fetch_current_layout(std::string pool_name, Duration timeout,
+                                                                      LayoutPredicate is_sufficient) {
+  return implementation_->fetch_current_layout(std::move(pool_name), timeout, std::move(is_sufficient));
+}
+
+Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accepts_partial_list) {
+  const auto is_usable = [&](const auto& page) { return accepts_partial_list || !page.is_catching_up(); };
   std::vector<proto::PoolRef> pools;
   proto::ListDirectoryRequest request;
   while (true) {
-    auto page = co_await implementation_->run_query(request, kLeaderTimeout, [](const auto& /*page*/) { return true; });
+    auto page = co_await implementation_->run_query(request, kLeaderTimeout, is_usable);
     FEDPOOL_CO_RETURN_IF_ERROR(page.status());
     for (proto::PoolRef& pool : *page->mutable_pools()) pools.push_back(std::move(pool));
     if (!page->has_more() || page->pools().empty()) co_return pools;
@@ -234,7 +275,7 @@ Task<Status> DirectoryClient::register_pool(proto::PoolRef pool, uint64_t revisi
   proto::RegisterPoolRequest request;
   *request.mutable_pool() = std::move(pool);
   request.set_revision(revision);
-  co_await implementation_->wait_for_initialization();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_cluster(kGossipTimeout));
   co_return (co_await implementation_->call_leader(request, kLeaderTimeout)).status();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,6 +12,11 @@
 
 namespace fedpool::directory {
 
+// Covers several elections.
+inline constexpr Duration kLeaderTimeout = 8s;
+
+using LayoutPredicate = std::function<bool(const proto::PoolLayout&)>;
+
 // Access to the directory for tools, gateways and servers. Calls may run concurrently; the client must outlive them.
 // All methods are idempotent. They fail with kFailedPrecondition if the cluster is not initialized, and with
 // kUnavailable if no server or no directory answers.
@@ -20,13 +26,23 @@ class DirectoryClient {
   DirectoryClient(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> join_addresses);
   ~DirectoryClient();
 
-  // Returns the manager's layout if it answers promptly, otherwise the newest from a voter or member. Needs no manager,
-  // pool quorum or directory. Fails with kNotFound only if the directory's leader confirms that there is no such pool.
-  Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name);
+  // Returns once any server has named the directory. Waits up to `timeout` while the join addresses do not answer or
+  // are not initialized.
+  Task<Status> wait_for_cluster(Duration timeout);
 
-  // The next three prefer the leader's answer, and use another voter's if there is none within 0.3 s.
-  // Sorted by name.
-  Task<Result<std::vector<proto::PoolRef>>> list_pools();
+  // Returns the manager's layout if it answers promptly, otherwise the newest from a voter or member, which may lack
+  // committed changes. Needs no manager, pool quorum or directory. Fails with kNotFound only if the directory's leader
+  // confirms that there is no such pool.
+  Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name);
+  // Returns a layout with every change that was committed before the call, and waits up to `timeout` for it. If the
+  // pool has no manager after the time of an election, returns the last known layout instead, provided that it
+  // satisfies `is_sufficient`.
+  Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, Duration timeout = kLeaderTimeout,
+                                                       LayoutPredicate is_sufficient = nullptr);
+
+  // The next three prefer the leader's answer. If there is none within 0.3 s, they use that of a voter that has caught
+  // up since its start. Sorted by name. With `accepts_partial_list`, any voter's answer is used.
+  Task<Result<std::vector<proto::PoolRef>>> list_pools(bool accepts_partial_list = false);
   Task<Result<std::vector<std::string>>> list_pool_names();
   // kNotFound is always confirmed by the leader.
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);

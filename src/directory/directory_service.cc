@@ -135,7 +135,9 @@ class Service final : public DirectoryService {
   Reply<Request> run_query(Request request) {
     const Result<const DirectoryState*> state = co_await read_state(request.is_stale_allowed());
     FEDPOOL_CO_RETURN_IF_ERROR(state.status());
-    co_return (*state)->answer_query(request);
+    typename Request::Response response = (*state)->answer_query(request);
+    response.set_is_catching_up(!(*find_group())->has_caught_up());
+    co_return response;
   }
 
   // The result is valid until the caller's next suspension point.

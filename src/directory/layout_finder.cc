@@ -15,60 +15,66 @@ constexpr rpc::HedgeOptions kSearchOptions = {.delay = 5ms, .timeout = 1s};
 constexpr size_t kSearchBatchSize = 512;
 constexpr size_t kMaxMemberAddressCount = 3;
 
+proto::GetPoolLayoutRequest make_request(uint64_t pool_id, Confirmation confirmation) {
+  proto::GetPoolLayoutRequest request;
+  request.set_pool_id(pool_id);
+  request.set_requires_confirmation(confirmation == Confirmation::kRequired);
+  return request;
+}
+
 }  // namespace
 
-Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name) {
+Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name, Confirmation confirmation) {
   const auto entry = locations_by_name_.find(pool_name);
   if (entry == locations_by_name_.end()) co_return std::nullopt;
   Location location = entry->second;
-  if (LayoutAnswer answer = co_await query_servers(pool_name, location)) co_return answer;
+  if (LayoutAnswer answer = co_await query_servers(pool_name, location, confirmation)) co_return answer;
   location.addresses = std::move(location.member_addresses);
-  co_return co_await query_servers(pool_name, std::move(location));
+  co_return co_await query_servers(pool_name, std::move(location), confirmation);
 }
 
-Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool) {
+Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool, Confirmation confirmation) {
   Location location{.pool_id = pool.pool_id()};
   for (const proto::ServerRef& voter : pool.voters()) location.addresses.push_back(voter.address());
-  return query_servers(pool.name(), std::move(location));
+  return query_servers(pool.name(), std::move(location), confirmation);
 }
 
 Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, proto::PoolRef pool,
-                                              bool requires_majority) {
+                                              Confirmation confirmation, bool requires_majority) {
   FEDPOOL_COVER("directory.fleet_searched");
   auto servers = (co_await fleet.list_servers()).value_or(std::vector<proto::ServerRecord>());
   std::ranges::sort(servers, {}, [](const proto::ServerRecord& record) { return record.liveness(); });
   // A search opens hundreds of connections at once, which the next one can use again.
   Mutex::Guard lock;
   if (servers.size() > kSearchBatchSize) lock = co_await search_mutex_.lock();
-  proto::GetPoolLayoutRequest request;
-  request.set_pool_id(pool.pool_id());
+  proto::GetPoolLayoutRequest request = make_request(pool.pool_id(), confirmation);
   request.set_name(pool.name());
   request.set_requires_majority(requires_majority);
   for (size_t index = 0; index < servers.size();) {
     std::vector<Address> batch;
     if (index > 0) {
-      if (LayoutAnswer answer = co_await query_voters(pool)) co_return answer;
+      if (LayoutAnswer answer = co_await query_voters(pool, confirmation)) co_return answer;
     }
     while (index < servers.size() && batch.size() < kSearchBatchSize)
       batch.push_back(servers[index++].server().address());
     auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions);
     if (!response.ok() || !response->has_layout()) continue;
     cache_location(pool.name(), response->layout(), {});
-    LayoutAnswer answer = co_await query_known_servers(pool.name());
+    LayoutAnswer answer = co_await query_known_servers(pool.name(), confirmation);
     if (answer && answer->layout().revision() >= response->layout().revision()) co_return answer;
     co_return *std::move(response);
   }
   co_return std::nullopt;
 }
 
-Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location location) {
-  proto::GetPoolLayoutRequest request;
-  request.set_pool_id(location.pool_id);
+Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location location, Confirmation confirmation) {
+  const proto::GetPoolLayoutRequest request = make_request(location.pool_id, confirmation);
   auto result =
       co_await rpc::gather_responses(runtime_, endpoint_, std::move(location.addresses), request, kQueryOptions,
                                      [](const auto& response) { return response.is_from_manager(); });
   const auto best = std::ranges::max_element(result.responses, {}, [](const auto& entry) {
-    return std::pair(entry.second.is_from_manager(), entry.second.layout().revision());
+    return std::tuple(entry.second.is_from_manager(), entry.second.layout().revision(),
+                      !entry.second.is_from_restarted_server());
   });
   if (best == result.responses.end() || !best->second.has_layout()) co_return std::nullopt;
   cache_location(pool_name, best->second.layout(), best->first);

@@ -13,6 +13,9 @@ namespace fedpool::directory {
 
 using LayoutAnswer = std::optional<proto::GetPoolLayoutRequest::Response>;
 
+// Whether an answer counts as the manager's only after a majority of the voters has confirmed it.
+enum class Confirmation { kOptional, kRequired };
+
 // Asks servers for a pool's layout without the directory, and remembers the voters and members of each pool found.
 // Each query returns the manager's answer if it is prompt, otherwise the highest revision, or nullopt.
 class LayoutFinder {
@@ -20,10 +23,11 @@ class LayoutFinder {
   LayoutFinder(Runtime& runtime, rpc::Endpoint& endpoint) : runtime_(runtime), endpoint_(endpoint) {}
 
   // Asks the voters of the last layout found under this name, and some members if no voter answers.
-  Task<LayoutAnswer> query_known_servers(std::string pool_name);
-  Task<LayoutAnswer> query_voters(proto::PoolRef pool);
+  Task<LayoutAnswer> query_known_servers(std::string pool_name, Confirmation confirmation);
+  Task<LayoutAnswer> query_voters(proto::PoolRef pool, Confirmation confirmation);
   // Asks every server until one knows the pool. pool.pool_id() may be 0.
-  Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool, bool requires_majority = false);
+  Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool, Confirmation confirmation,
+                                  bool requires_majority = false);
   void forget_pool(const std::string& pool_name) { locations_by_name_.erase(pool_name); }
 
  private:
@@ -33,7 +37,7 @@ class LayoutFinder {
     std::vector<Address> member_addresses;
   };
 
-  Task<LayoutAnswer> query_servers(std::string pool_name, Location location);
+  Task<LayoutAnswer> query_servers(std::string pool_name, Location location, Confirmation confirmation);
   void cache_location(const std::string& pool_name, const proto::PoolLayout& layout, const Address& responder_address);
 
   Runtime& runtime_;

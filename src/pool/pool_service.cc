@@ -5,11 +5,15 @@
 #include "pool/pool_creation.h"
 #include "pool/recovery.h"
 #include "runtime/scoped_call.h"
+#include "runtime/timeout.h"
 
 namespace fedpool::pool {
 namespace {
 
 constexpr Duration kLayoutCollectionTimeout = 400ms;
+constexpr Duration kConfirmationTimeout = 1s;
+// Covers the first election after a cold start.
+constexpr Duration kRestartPeriod = 15s;
 
 Status make_no_voter_error() { return absl::UnavailableError("this server is no voter of the pool"); }
 Status make_no_manager_error() { return absl::UnavailableError("this server is not the pool's manager"); }
@@ -126,11 +130,21 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::find_layout(PoolId pool_i
 }
 
 ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::GetPoolLayoutRequest request) {
-  auto response = co_await find_layout(find_pool_id(request));
+  const PoolId pool_id = find_pool_id(request);
+  bool may_answer_as_manager = !request.requires_confirmation();
+  if (!may_answer_as_manager && find_manager(pool_id) != nullptr) {
+    consensus::Group& group = *server_.group_host.find_group(get_group_id(pool_id));
+    const std::optional<Status> status =
+        co_await run_with_timeout(server_.runtime, kConfirmationTimeout, group.confirm_leadership());
+    may_answer_as_manager = status && status->ok();
+  }
+  auto response = co_await find_layout(pool_id);
   FEDPOOL_CO_RETURN_IF_ERROR(response.status());
   if (request.requires_majority() && response->lacks_majority()) {
     co_return absl::UnavailableError("no majority confirms this server's layout of the pool");
   }
+  if (!may_answer_as_manager) response->clear_is_from_manager();
+  response->set_is_from_restarted_server(server_.runtime.get_time() < server_.restart_time + kRestartPeriod);
   if (response->layout().revision() <= request.known_revision()) response->clear_layout();
   co_return response;
 }

@@ -76,14 +76,18 @@ Task<Result<Address>> LeaderClient::find_leader(TimePoint deadline, std::optiona
   request.set_group_id(to_number(group_id_));
   Result<Address> result = absl::UnavailableError("no voter answers");
   bool has_leaderless_voter = false;
+  std::vector<Address> failed_addresses;
   std::set<Address> polled_addresses = {ignored_address.value_or(""), ""};
   Condition progress(runtime_);
   const auto poll_server = [&](Address address) -> Task<> {
     for (Duration delay = kMinPollInterval; !result.ok(); delay = std::min(2 * delay, kMaxPollInterval)) {
       const auto response = co_await endpoint_.call(address, request, deadline - runtime_.get_time());
       progress.notify_all();
-      if (result.ok() || (!response.ok() && !has_leaderless_voter)) co_return;
+      if (result.ok()) co_return;
+      if (!response.ok() && !has_leaderless_voter) co_return failed_addresses.push_back(address);
       if (response.ok()) {
+        // A server that was still starting may win the election.
+        for (const Address& failed : std::exchange(failed_addresses, {})) polled_addresses.erase(failed);
         add_voters({response->voters().begin(), response->voters().end()});
         has_leaderless_voter = true;
         result = response->is_leader()

@@ -8,6 +8,7 @@ are in [docs/](../docs).
 | Data path | [data-path](data-path.md) | Replication without failover; unacknowledged writes of a former owner |
 | | [store-layout](store-layout.md) | Four disk layouts and their device cost |
 | | [shaper](shaper.md) | Scheduling, hedging and latency admission |
+| | [busy-repair](busy-repair.md) | Hedges, standby space and repair time on a full fleet |
 | | [nbd-server](nbd-server.md) | The NBD front end |
 | Control plane | [market](market.md) | Bids, prices and packing |
 | | [pool-manager](pool-manager.md) | Repair, moves and bidding storms |

@@ -64,9 +64,10 @@ keep 10 ms pools off 600-IOPS disks, whose capacity a full fleet needs; gateways
 It ignores batching, hedging and the device's burst allowance, and so is 1.2 to 2.2 times the result. That margin is kept
 for failover, fragmentation and host jitter, so admission does refuse some targets that a quiet fleet would keep.
 
-## Open: `busy_repair` on real processes
+## `busy_repair` on real processes
 
-Simulated, six runs gave 0.977 to 1.0. Measured, it has not passed. In two of three runs, writes of the two-copy pools
+[busy-repair.md](busy-repair.md) has the diagnosis of these failures. Simulated, six runs gave 0.977 to 1.0. Measured, it
+did not pass. In two of three runs, writes of the two-copy pools
 stalled, most likely on a standby that other shards had filled. With half of the standby space guaranteed to voting
 standbys, two further runs had no stall above 1.2 s. But they shared a host that was 70% to 79% busy and scored 0.68 and
 0.84, with the 10 ms pools getting later after the repair. The simulation shows the devices at 84% to 94% by then, so

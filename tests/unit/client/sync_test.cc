@@ -56,6 +56,18 @@ TEST_F(Sync, StandbyKeepsAHedgeThatAReplicaLacks) {
   EXPECT_EQ(servers[3].get_status().used_bytes, 2 * kBlockBytes);
 }
 
+TEST_F(Sync, WritesBesideASilentReplicaMayUseAllStandbySpace) {
+  create_shard(3, 1);
+  servers[3].instance->host->set_standby_capacity(10 * kBlockBytes);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  servers[2].process.pause();
+  ASSERT_OK(write_blocks(gateway, 0, 2, 8));
+  const TimePoint start_time = simulation.get_time();
+  ASSERT_OK(write_blocks(gateway, 8, 2));
+  EXPECT_LT(simulation.get_time() - start_time, 200ms);
+}
+
 TEST_F(Sync, OldDiskAnswersOnlyAfterItHasMergedAHolderOfEveryWrite) {
   write_without_third_replica();
   stop_server(0);

@@ -184,5 +184,15 @@ TEST_F(LedgerTest, BoundsTheStampsOfFormerPools) {
   EXPECT_EQ(metadata.get_entries().size(), 256);
 }
 
+TEST_F(LedgerTest, RejectsGrowthWhoseBidIsStale) {
+  std::vector<proto::Grant> grants = {make_grant(1, 1, 300), make_grant(2, 1, 300)};
+  for (proto::Grant& grant : grants) grant.set_max_utilization(0.5);
+  EXPECT_THAT(get_rejections(make_award(grants)), ElementsAre("", "more utilized than when it bid"));
+  proto::AwardRequest repair = make_award(grants);
+  repair.set_priority(proto::GRANT_PRIORITY_REPAIR);
+  EXPECT_THAT(get_rejections(repair), ElementsAre("", ""));
+  EXPECT_THAT(get_rejections(make_award(grants)), ElementsAre("", ""));
+}
+
 }  // namespace
 }  // namespace fedpool::market

@@ -33,7 +33,8 @@ struct ShapedDevice {
 
   Task<> run_request(PoolId pool_id, IoClass io_class, Latencies& latencies) {
     const TimePoint start_time = process.get_time();
-    const Result<Permit> permit = co_await shaper->acquire_permit({pool_id, io_class, kBlockBytes});
+    const Result<Permit> permit =
+        co_await shaper->acquire_permit({pool_id, io_class, kBlockBytes, false, pool_id == urgent_pool_id});
     if (!permit.ok()) co_return;
     EXPECT_OK(co_await shaper->get_metered_device().read(0, kBlockBytes));
     latencies.push_back(process.get_time() - start_time);
@@ -65,6 +66,7 @@ struct ShapedDevice {
   simulation::SimulatedDevice backing{process};
   EmulatedDevice emulated;
   std::unique_ptr<Shaper> shaper = make_shaper(process, emulated, kDeclaredProfile);
+  PoolId urgent_pool_id{};
   std::deque<Latencies> results;
   TaskScope tasks;
 };
@@ -98,6 +100,15 @@ TEST(Shaper, RepairKeepsItsFloorUnderTenantOverload) {
   const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
   device.simulation.advance_time(kRunTime);
   EXPECT_NEAR(get_iops(repair), 20, 3);
+}
+
+TEST(Shaper, UrgentRepairGetsMostOfTheRepairTime) {
+  ShapedDevice device;
+  device.urgent_pool_id = kOtherPool;
+  const Latencies& urgent = device.start_closed_loop(kOtherPool, IoClass::kRepair, 16);
+  const Latencies& other = device.start_closed_loop(kStrictPool, IoClass::kRepair, 200);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_NEAR(get_iops(urgent) / get_iops(other), 8, 0.5);
 }
 
 TEST(Shaper, UsesADeviceThatIsFasterThanDeclared) {

@@ -340,6 +340,7 @@ class Planner {
     const auto lists_grants = [](const Bidder& bidder) { return !bidder.response->movable_grants().empty(); };
     if (short_shards_.empty() || std::ranges::none_of(bidders_, lists_grants)) return;
     std::vector<ListedBid> bids;
+    bids.reserve(bidders_.size());
     for (const Bidder& bidder : bidders_) bids.push_back({&bidder.bid, &bidder.response->movable_grants()});
     plan_.placement.evictions = plan_evictions(request_, std::move(short_shards_), bids, random_);
   }

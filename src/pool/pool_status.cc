@@ -30,6 +30,7 @@ struct Problem {
   NameSet silent_servers;
   NameSet lost_servers;
   std::string shortfall;
+  bool lacks_replicas = false;  // The config has fewer replicas than the target.
 
   void add_shard(const proto::ShardRecord& shard, const Observations& observations) {
     ++shard_count;
@@ -52,7 +53,7 @@ struct Problem {
     std::vector<std::string> clauses;
     if (!silent_servers.empty()) clauses.push_back(format_names(silent_servers) + " unreachable");
     if (!lost_servers.empty()) clauses.push_back(format_names(lost_servers) + " removed or without the data");
-    if (clauses.empty()) return "replicas are catching up";
+    if (clauses.empty()) return lacks_replicas ? "the target needs more replicas" : "replicas are catching up";
     return fmt::to_string(fmt::join(clauses, ", and "));
   }
 
@@ -95,7 +96,10 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
   } else if (!quorum.is_write_quorum(usable)) {
     problems.unwritable.add_shard(shard, observations);
   }
-  if (copy_count < state.get_target().copies()) problems.by_copy_count[copy_count].add_shard(shard, observations);
+  if (copy_count >= state.get_target().copies()) return;
+  Problem& problem = problems.by_copy_count[copy_count];
+  problem.add_shard(shard, observations);
+  problem.lacks_replicas |= quorum.get_replicas().count() < state.get_target().copies();
 }
 
 void inspect_grants(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations,

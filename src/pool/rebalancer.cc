@@ -12,6 +12,7 @@ constexpr Duration kFirstJoinPollInterval = 1ms;
 constexpr Duration kMaxJoinPollInterval = 100ms;
 constexpr Duration kArrivalDelay = 10s;
 // While servers are down, their repairs get this server's capacity and the fleet's device time first.
+// The delay starts when the last repair to this server ends.
 constexpr Duration kRepairDelay = 1min;
 constexpr Duration kFirstProbationTime = 5min;
 constexpr uint32_t kMaxProbationDoublingCount = 8;
@@ -61,7 +62,13 @@ Task<> Rebalancer::run_arrival() {
     co_await sleep_for(context_.server.runtime, delay);
   }
   co_await sleep_for(context_.server.runtime, kArrivalDelay);
-  co_await offer_capacity(sum_over_racks(membership, &proto::RackSummary::down_count) > 0 ? kRepairDelay : 0s);
+  if (sum_over_racks(membership, &proto::RackSummary::down_count) > 0) {
+    for (Duration idle_time{}; idle_time < kRepairDelay;) {
+      co_await sleep_for(context_.server.runtime, kRoundInterval);
+      idle_time = count_incomplete_replicas() > 0 ? Duration() : idle_time + kRoundInterval;
+    }
+  }
+  co_await offer_capacity(0s);
 }
 
 void Rebalancer::handle_abandonment() {

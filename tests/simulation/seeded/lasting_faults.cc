@@ -69,8 +69,8 @@ bool has_majority(RunContext& context, const SimulatedGateway& gateway, const pr
 
 // A config that was committed just before the silence may have reached no member that the gateway can reach. Without a
 // manager, the gateway then needs a majority under the newest config of those members.
-const proto::ShardConfig& get_delivered_config(RunContext& context, const SimulatedGateway& gateway,
-                                               const proto::ShardConfig& config) {
+proto::ShardConfig get_delivered_config(RunContext& context, const SimulatedGateway& gateway,
+                                        const proto::ShardConfig& config) {
   const PoolId pool_id{config.pool_id()};
   if (context.cluster.find_manager(pool_id) != nullptr) return config;
   uint64_t number = 0;

@@ -31,7 +31,11 @@ Task<bool> confirm_extents(Member& member, std::shared_ptr<const ShardQuorum> qu
 // Discards the versions up to the watermark if all replicas store them, and returns whether they do. Such a version is
 // committed, so a copy of it that arrives after the listing counts toward no quorum.
 Task<bool> discard_replicated_writes(Member& member, std::shared_ptr<const ShardQuorum> quorum, VolumeId volume_id) {
-  const VersionRange versions{.through = member.get_volume_state(volume_id).commit_state.get_watermark()};
+  if (member.list_extents(volume_id, kAllBlocks).empty()) co_return true;
+  const VolumeState& state = member.get_volume_state(volume_id);
+  const VersionRange versions{.through = state.commit_state.get_watermark()};
+  // The watermark also covers the writes of a deposed owner, which can complete a quorum here until it is fenced.
+  if (state.epoch < versions.through.epoch || member.is_any_write_running(state.earlier_write_count)) co_return false;
   BlockRange rest = kAllBlocks;
   ExtentList extents;
   do {

@@ -68,6 +68,43 @@ TEST_F(Sync, WritesBesideASilentReplicaMayUseAllStandbySpace) {
   EXPECT_LT(simulation.get_time() - start_time, 200ms);
 }
 
+TEST_F(Sync, StandbyThatMissedAFenceKeepsTheLateHedgeOfTheDeposedGateway) {
+  create_shard(3, 1);
+  Gateway& deposed = add_gateway();
+  ASSERT_OK(write_blocks(deposed, 0, 1));
+  // The standby holds a hedge, which server 2 cannot confirm yet.
+  const auto standby_partition = simulation.get_network().partition({&servers[3].process}, {&servers[2].process});
+  servers[2].process.pause();
+  ASSERT_OK(write_blocks(deposed, 0, 2));
+  servers[2].process.resume();
+  simulation.advance_time(1s);
+
+  cut_links(deposed, {2});
+  start_write(deposed, 1, 3);
+  ASSERT_TRUE(simulation.wait_until([&] { return servers[0].get_status().used_bytes > kBlockBytes; }, 1s, 10us));
+  deposed.process.pause();
+  simulation.advance_time(100ms);
+  ASSERT_EQ(servers[3].get_status().used_bytes, kBlockBytes);
+  cut_links(deposed, {0, 1});
+  Gateway& successor = add_gateway();
+  cut_links(successor, {2, 3});
+  ASSERT_EQ(read_block(successor, 1), 3);
+  simulation.advance_time(6s);
+
+  // The standby has the successor's watermark. The late hedge arrives while it waits for server 2 to confirm.
+  servers[2].process.pause();
+  simulation.get_network().heal(standby_partition);
+  simulation.advance_time(3s);
+  deposed.process.resume();
+  ASSERT_TRUE(simulation.wait_until([&] { return deposed.started_write_status.has_value(); }, 500ms));
+  ASSERT_OK(*deposed.started_write_status);
+  servers[2].process.resume();
+  simulation.advance_time(10s);
+  const auto holder_count =
+      std::ranges::count_if(servers, [](const Server& server) { return server.get_status().used_bytes > kBlockBytes; });
+  EXPECT_EQ(holder_count, 3);
+}
+
 TEST_F(Sync, OldDiskAnswersOnlyAfterItHasMergedAHolderOfEveryWrite) {
   write_without_third_replica();
   stop_server(0);

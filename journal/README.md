@@ -18,6 +18,7 @@ are in [docs/](../docs).
 | Speed | [baseline](baseline.md) | The commit that later versions are measured against |
 | | [event-loop](event-loop.md) | The event loop and peer links |
 | | [data-path-speed](data-path-speed.md) | The roofline, and each optimization by itself |
+| | [polling](polling.md) | When an event loop polls, on fast and on slow devices |
 | Operation | [command-line](command-line.md) | Command line, configuration and HTTP |
 | | [pool-listing](pool-listing.md) | Listing thousands of pools |
 | Verification | [simulation](simulation.md) | The seeded simulator and the bugs that it found |

@@ -50,14 +50,17 @@ Cells are minimum-maximum.
 | 1 MiB stripes | 1,925-2,104 | 3,632-4,686 | No gain |
 
 **Threads.** A connection moves to the thread that owns its volume after negotiation, TLS session included. Threads share
-nothing, so the protocol code stays single-threaded. Spreading connections without regard to the volume would be simpler,
+no protocol state, so the protocol code stays single-threaded. Spreading connections without regard to the volume would be simpler,
 but two owners of one volume get 39 kIOPS where one gets 59. The costs: smaller batches (15% fewer IOPS per core), one
-thread at most per volume, and a separate pool budget per thread, as with separate gateways.
+thread at most per volume, and at first a separate pool budget per thread. The threads now share a pool's tokens as one atomic
+refill time (the generic cell rate algorithm), which takes 0.3% of the gateway's profile. Routing all volumes of a pool to one
+thread would need no sharing, but limits the pool to the first row above. The bound on requests above the budget is still per
+thread.
 
 **Polling.** Plain spinning made QD1 reads slower in two of three runs. The likely cause is that the kernel wakes the
 receiver on the sender's CPU, where the spinning sender delays it. With `sched_yield` in the loop and a 1 ms limit, QD1
-writes go from 400 to 134 µs and reads from 241 to 139 µs. It is `--busy-poll`, and off by default: at QD1 it takes 1.7 to
-3.4 times the CPU time per request.
+writes go from 400 to 134 µs and reads from 241 to 139 µs. At QD1 that takes 1.7 to 3.4 times the CPU time per
+request. [polling.md](polling.md) has the policy that became the default.
 
 The following were measured only on a busy machine, where two copies of one binary differed by up to 30%. To reduce that,
 all processes were pinned to one CPU, or profile shares were compared.
@@ -72,6 +75,56 @@ all processes were pinned to one CPU, or profile shares were compared.
 | A custom OpenSSL BIO instead of memory BIOs | libc's share falls by 0.5 to 4 points; throughput within noise | Kept |
 | No kernel timer for deadlines below 20 µs | CPU time per QD1 write 3 to 17% lower in four of five pairs | Kept |
 
+## Second round
+
+With 4 x QD32 reads, the gateway spent 57% of its time in `sendmsg`, 21 points of that for waking the receivers, and 22% in user
+space. So the trials aimed at fewer messages and wake-ups. Commit 2df6c54 holds them. Each ran three times for 1 s on the idle
+machine. The first row is two identical clusters, so it shows the noise. CPU time counts fio, the gateway and the servers.
+
+| Variant | Read kIOPS | CPU µs per read | Write kIOPS | Sequential write MiB/s | Decision |
+|---|---|---|---|---|---|
+| Unchanged | 183-221 | 47-53 | 134-161 | 1,986-2,267 | |
+| Handle further input for up to 100 µs before sending | 186-226 | 45-51 | 143-155 | 1,791-1,951 | 4% less CPU, but slower sequential writes |
+| The same for 200 µs, waiting 15 µs for more input | 169-185 | 50-55 | 90-148 | 1,752-2,192 | Worse |
+| Probe a server that already has a frame queued | 185-219 | 46-52 | 141-160 | 2,144-2,288 | No gain |
+| Choose the data source that way too | 202-238 | 44-49 | 142-159 | 2,193-2,419 | See below |
+| Each thread reads from a fixed pair of replicas | 216-230 | 45-48 | 130-164 | 2,206-2,335 | See below |
+| Unix sockets between processes of one host | 223-231 | 44-45 | 158-185 | 2,221-2,587 | See below |
+| Reno instead of BBR | 193-227 | 47-50 | 146-158 | 2,069-2,297 | No gain |
+| Poll for 50 µs | 246-279 | 44-49 | 147-161 | 1,977-2,185 | |
+| **Poll for 300 µs** | 253-294 | 43-51 | 153-178 | 1,994-2,507 | Kept: [polling.md](polling.md) |
+
+Both ways of concentrating reads gain about 7%, but only because 32 requests share six servers. On slow devices they would put
+a burst on one replica.
+
+Unix sockets save 10% here and 13% of the CPU time with 96 servers on one host. They do nothing for a cluster of several hosts,
+and they would bypass firewall rules on the servers' ports, including those of the partition tests. Shared-memory rings have the
+same limits and were not built.
+
+## Sequential I/O on a disk
+
+Huge pages and larger stripes had gained nothing on tmpfs, and were dismissed for that reason. That was wrong for the disk.
+These are means of two runs of 1 s on the idle machine; the repetitions were lost when that machine failed.
+
+| Variant | Write MiB/s | Read MiB/s | Decision |
+|---|---|---|---|
+| Unchanged | 332 | 1,617 | |
+| **Large buffers from huge pages** (a8f9391) | 387 | 2,506 | Kept |
+| That, and **commits of up to 1 MiB** instead of 256 KiB | 629 | 2,451 | Kept for writes of 64 KiB or more (1e87a31) |
+| That, and 256 KiB stripes instead of larger commits | 679 | 2,648 | Spreads skewed traffic less; large volumes have them anyway |
+
+The likely causes: a buffer of 4 KiB pages needs one DMA segment per page, and this disk takes 254 per request; and it has no
+FUA, so each commit flushes its cache. A server uses huge pages only with direct I/O and once it holds more than 2 MiB of large
+buffers. It returns them when idle: 3 s after sequential I/O, three servers held 5 to 6 MiB each, against 11 to 28 MiB with the heap.
+
+## Block status
+
+`nbdinfo --map` sends one request at a time, and a request covers at most 4 GiB. So 40 TB take over 9,000 round trips, each to
+every shard. We expected the loop over 4,096 stripes per request to matter. Skipping it for empty ranges changed little: half of
+the gateway's time was `sendmsg`, because only 64 probes ran at a time and the rest followed in small batches. Starting all at
+once took the time from 15.2 to 8.8 s (one run each, on four cores of a busy machine). Answering from a cache would miss the writes
+of another gateway. NBD's 64-bit extension would need one request, but the clients in Debian 12 lack it.
+
 ## Wrong guesses
 
 - malloc had 10% of the profile, but the cache gained 5% at most. The time was mostly the cache miss on a cold block, and
@@ -79,8 +132,8 @@ all processes were pinned to one CPU, or profile shares were compared.
 - Delaying a loop to batch more was expected to trade latency for efficiency. It lost both.
 - The QD1 write of d49b316 is 100 µs slower than the baseline's. strace showed an extra wait of about 1 µs per write, from
   the shaper's write batching. That looked like an extra sleep, but context switches per write were the same with and
-  without the timer (3.4). Avoiding it saves some CPU time. It has not been measured on an idle machine, and part of the
-  regression is unexplained.
+  without the timer (3.4). Avoiding it saves some CPU time. A later run on the idle machine gave 328 µs against the
+  baseline's 308 µs, and 318 µs with scrub disabled.
 
 ## Unwritten extents
 
@@ -95,7 +148,9 @@ So `--allocation zeroed` is an option. Block devices are not affected.
   the NBD hop, or reads without a version probe, which would make safety depend on leases.
 - Sequential I/O. A gateway thread receives each written byte once and sends it three times, and on loopback it also runs
   the receivers' TCP stack. The roofline gives each of those copies its own core. Not tried: several threads per volume,
-  and `MSG_ZEROCOPY`, which copies anyway on loopback.
+  sends by io_uring workers, and `MSG_ZEROCOPY`, which copies anyway on loopback.
+- Repair. Its data travels in a Protobuf field, and copying or clearing memory in user space takes a fifth of its CPU time.
+  A response with a separate payload would avoid most of that.
 
 A first comparison with Vitastor, on a machine at a load average above 100, gave total IOPS factors of 1.0, 0.6 and 0.8 for
 writes, reads and the mix on tmpfs. On the idle machine they are 2.7, 1.5 and 3.0. Interleaving does not cancel an overload.

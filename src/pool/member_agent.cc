@@ -58,6 +58,19 @@ void MemberAgent::check_device() {
   if (std::exchange(is_device_slow_, is_slow) != is_slow) schedule_reports();
 }
 
+Task<> MemberAgent::announce_stop() {
+  constexpr Duration kTimeout = 1s;
+  constexpr Duration kPollInterval = 5ms;
+  Runtime& runtime = context_.server.runtime;
+  const TimePoint deadline = runtime.get_time() + kTimeout;
+  context_.is_stopping = true;
+  schedule_reports();
+  const auto is_announced = [](const auto& entry) { return entry.second.has_announced_stop(); };
+  while (!std::ranges::all_of(pools_, is_announced) && runtime.get_time() < deadline) {
+    co_await sleep_for(runtime, kPollInterval);
+  }
+}
+
 bool MemberAgent::is_drained() const {
   return context_.ledger.is_draining() && context_.ledger.get_grants().empty() &&
          context_.server.group_host.get_group_count() == 0;

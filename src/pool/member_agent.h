@@ -22,6 +22,8 @@ class MemberAgent {
   Status start(bool is_newly_formatted, std::function<void()> handle_ledger_change);
   // Call about once a second. Tells the managers if the device has become slow or has recovered.
   void check_device();
+  // Tells the managers that a restart is likely. Returns within a second.
+  Task<> announce_stop();
 
   // Whether the server is draining, and has neither grants nor groups.
   [[nodiscard]] bool is_drained() const;

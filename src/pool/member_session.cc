@@ -82,6 +82,7 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   view_.has_report = true;
   view_.report_time = context_.get_time();
   if (std::exchange(view_.is_draining, report.is_draining()) != report.is_draining()) reset_standby_auctions();
+  view_.is_stopping = report.is_stopping();
   view_.is_slow = report.is_slow();
   view_.grants.clear();
   for (const proto::GrantReport& grant : report.grants()) view_.grants[GrantId{grant.grant().grant_id()}] = grant;

@@ -26,11 +26,12 @@ struct Backoff {
 
 struct MemberView {
   consensus::PeerState peer;
-  // Whether peer.incarnation has reported since it was last silent. The next four fields are from the last report.
+  // Whether peer.incarnation has reported since it was last silent. The next five fields are from the last report.
   bool has_report = false;
   TimePoint report_time;
   bool is_draining = false;
   bool is_slow = false;
+  bool is_stopping = false;
   std::map<GrantId, proto::GrantReport> grants;
   // Awards or releases are in progress, so `grants` may not show their effect yet.
   bool is_busy = false;

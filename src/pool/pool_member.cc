@@ -44,6 +44,7 @@ proto::MemberReport MemberContext::make_empty_report() {
   report.set_incarnation(to_number(server.monitor.get_local_state().incarnation));
   report.set_sequence(++report_sequence);
   report.set_is_draining(ledger.is_draining());
+  report.set_is_stopping(is_stopping);
   report.set_is_slow(shaper.get_device_health().is_slow);
   return report;
 }
@@ -177,12 +178,14 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
   proto::ReportMemberRequest request;
   request.set_pool_id(to_number(pool_id_));
   *request.mutable_report() = make_report();
+  const bool is_stopping = context_.is_stopping;
   const Address previous_address = manager_address_;
   const auto response = co_await rpc::call_any(context_.server.runtime, context_.server.endpoint, std::move(addresses),
                                                std::move(request), kReportHedging);
   // If a new manager has called meanwhile, the report may have gone to its deposed predecessor.
   if (manager_address_ == previous_address) {
     manager_address_ = response.ok() ? response->manager_address() : "";
+    has_announced_stop_ |= is_stopping && response.ok();
   } else {
     is_report_due_ = true;
   }

@@ -22,6 +22,7 @@ struct MemberContext {
   std::function<void()> handle_abandonment;
   uint64_t report_sequence = 0;
   std::optional<TimePoint> directory_call_time;
+  bool is_stopping = false;
 
   // Returns a report without grants.
   proto::MemberReport make_empty_report();
@@ -42,6 +43,8 @@ class PoolMember {
   void apply_update(proto::UpdateMemberRequest update);
   [[nodiscard]] proto::MemberReport make_report() const;
   void schedule_report();
+  // Whether the manager has answered a report with is_stopping.
+  [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
   void request_move(proto::MoveGrantRequest request);
 
   [[nodiscard]] const std::string& get_pool_name() const { return pool_name_; }
@@ -62,6 +65,7 @@ class PoolMember {
   Address manager_address_;  // Empty if unknown.
   std::string blocked_reason_;
   bool is_report_due_ = false;
+  bool has_announced_stop_ = false;
   Condition report_scheduled_;
   TaskScope tasks_;
 };

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kStandbyGracePeriod = 3s;
 // An auction in a large fleet opens dozens of connections, which would prolong an overload that caused the silence.
 constexpr Duration kMinLargeFleetGracePeriod = 15s;
+// The least grace periods of a replica whose server has stopped cleanly; the second if writes are waiting for it.
+constexpr Duration kRestartGracePeriod = 15s;
+constexpr Duration kBlockingRestartGracePeriod = 8s;
 // The first rejection may precede the release of the grants that an old ledger wrongly holds.
 constexpr uint32_t kRejectionsUntilLost = 3;
 
@@ -39,8 +42,13 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
                          rejection->second.failure_count >= kRejectionsUntilLost;
     return is_lost ? proto::MOVE_CAUSE_LOST : proto::MOVE_CAUSE_NONE;
   }
-  if (observations.blocking_grants.contains(grant_id)) return proto::MOVE_CAUSE_SILENT;
   const Silence& silence = context_.silent_servers.at(get_server_id(record.server()));
+  const bool is_reported = observations.blocking_grants.contains(grant_id);
+  if (member.is_stopping && !record.grant().is_standby() &&
+      silence.duration < (is_reported || !has_write_quorum() ? kBlockingRestartGracePeriod : kRestartGracePeriod)) {
+    return proto::MOVE_CAUSE_NONE;
+  }
+  if (is_reported) return proto::MOVE_CAUSE_SILENT;
   if (silence.may_be_starting) return proto::MOVE_CAUSE_NONE;
   const Duration grace_period = std::max(record.grant().is_standby() ? kStandbyGracePeriod : silence.grace_period,
                                          observations.is_large_fleet ? kMinLargeFleetGracePeriod : 0s);

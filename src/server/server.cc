@@ -73,7 +73,10 @@ class StorageServer final : public Server {
     co_return start_control_plane();
   }
 
-  Task<> prepare_shutdown() override { return group_host_->transfer_leaderships(); }
+  Task<> prepare_shutdown() override {
+    co_await group_host_->transfer_leaderships();
+    co_await agent_->announce_stop();
+  }
 
   [[nodiscard]] const proto::ServerRef& get_ref() const override { return ref_; }
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }

@@ -213,6 +213,20 @@ TEST(Return, StallOfEveryProcessDoesNotUseUpTheGracePeriod) {
   EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0);
 }
 
+TEST(Return, CleanStopExtendsTheGracePeriod) {
+  for (const bool is_manager : {false, true}) {
+    LoadedCluster cluster;
+    const PoolId pool_id = cluster.create_loaded_pool({.p99 = 1min});
+    SimulatedServer& server = is_manager ? *cluster.find_manager(pool_id) : cluster.get_plain_member(pool_id);
+    cluster.run_task(server.get_instance()->prepare_shutdown());
+    server.crash();
+    cluster.advance_time(12s);
+    server.start();
+    EXPECT_OK(cluster.verify_final_state());
+    EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0) << "is_manager=" << is_manager;
+  }
+}
+
 TEST(FullFleet, RepairBorrowsTheCapacityReserveUntilAServerArrives) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const proto::Bid& totals = cluster.get_server("server-0").get_instance()->get_ledger().get_totals();

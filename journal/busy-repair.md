@@ -30,6 +30,11 @@ synchronizations per 10 s, also after the repair. But nearly every hedged write 
 The result is the state that the write would have left without the standby. A voting standby must not do this: a read
 could combine a replica's reply from before the write with the standby's reply from after the discard.
 
+**The first version was unsafe.** A standby that had missed a takeover got the new owner's watermark from the replicas,
+accepted a write of the deposed owner after the listing, and discarded it. That acknowledged write stayed in two racks of
+three. A review found it; the simulator counts copies only at the acknowledgment and could not. The standby now discards
+only once it has the watermark's epoch.
+
 **Requests above the budget queued until they timed out.** A pool could have 2,048 units in flight, while a saturated
 device gives that class 2% of its time. Writes to a hot block then waited for each other, and reads for those writes. The
 window now halves whenever such a request is older than 100 ms, and grows by a tenth of what it admits.

@@ -40,6 +40,8 @@ constexpr double kMaxRackFraction = 0.05;
 constexpr double kRacksPerReplicaRoot = 0.4;
 constexpr double kCandidatesPerReplicaRoot = 12;
 constexpr size_t kMinLargeFleetRackLimit = 5;  // One per voter.
+// Beyond this, new pools are placed as in a small fleet, which packs tighter.
+constexpr double kMaxSpreadingSoldFraction = 0.82;
 
 // The fraction of a mean server, in either dimension, that one replica may take.
 constexpr double kReplicaFraction = 0.02;
@@ -50,6 +52,18 @@ constexpr uint32_t kMaxShardCount = 4096;
 double get_fraction(const proto::RackSummary& rack, double capacity_bytes, double iops) {
   return std::max(capacity_bytes / static_cast<double>(rack.advertised_capacity_bytes() + 1),
                   iops / static_cast<double>(rack.advertised_iops() + 1));
+}
+
+double get_granted_fraction(const proto::RackSummary& rack) {
+  return get_fraction(rack, static_cast<double>(rack.granted_capacity_bytes()),
+                      static_cast<double>(rack.granted_iops()));
+}
+
+bool is_nearly_sold_out(const std::vector<proto::RackSummary>& racks) {
+  const auto is_full = [](const proto::RackSummary& rack) {
+    return get_granted_fraction(rack) > kMaxSpreadingSoldFraction;
+  };
+  return 2 * std::ranges::count_if(racks, is_full) > std::ssize(racks);
 }
 
 size_t count_replicas(const PlacementRequest& request) {
@@ -89,10 +103,7 @@ std::set<std::string> choose_preferred_racks(const PlacementRequest& request, st
   const size_t rack_count = std::max(
       request.rack_limit, static_cast<size_t>(std::min<double>(kMaxSampleSize, rack_fraction / kMaxRackFraction)));
   racks.resize(std::min(racks.size(), 2 * rack_count));
-  std::ranges::sort(racks, {}, [](const proto::RackSummary& rack) {
-    return get_fraction(rack, static_cast<double>(rack.granted_capacity_bytes()),
-                        static_cast<double>(rack.granted_iops()));
-  });
+  std::ranges::sort(racks, {}, get_granted_fraction);
   for (const proto::RackSummary& rack : racks) {
     if (preferred_racks.size() < rack_count) preferred_racks.insert(rack.rack());
   }
@@ -284,7 +295,8 @@ uint32_t Auction::choose_shard_count(const proto::PoolTarget& target) const {
 
 Task<Placement> Auction::plan_placement(PlacementRequest request) {
   Random& random = runtime_.get_random();
-  request.is_large_fleet = membership_.is_large_fleet();
+  request.is_large_fleet = membership_.is_large_fleet() && (request.purpose != Purpose::kGrowth ||
+                                                            !is_nearly_sold_out(membership_.get_rack_summaries()));
   request.rack_limit = choose_rack_limit(request);
   BidCollector collector(runtime_, endpoint_, request);
   size_t grant_count = 0;

@@ -6,6 +6,8 @@ namespace fedpool::store {
 namespace {
 
 constexpr double kMinFillFraction = 0.55;
+// Below this, redirection alone needs less device time, so write-back uses only idle time.
+constexpr double kMinUrgentFillFraction = 0.7;
 constexpr double kMinMultiBlockShare = 0.05;
 constexpr double kMinLogShare = 0.3;
 constexpr double kShareSmoothing = 1.0 / 256;
@@ -91,7 +93,9 @@ void WriteBackController::handle_write(const WriteRecord& write, const Buffer& d
   if (multi_block_share_ < kMinMultiBlockShare || cache_.get_home_count() >= get_limit_blocks() + kMaxExcessBlocks) {
     return;
   }
-  cache_.add_write(write, data, commit_number, is_write_back_useful(), freed_runs);
+  const bool may_add_home = cache_.get_home_count() < get_limit_blocks() ||
+                            index_.get_data_block_count() >= kMinUrgentFillFraction * geometry_.capacity_blocks;
+  cache_.add_write(write, data, commit_number, may_add_home && is_write_back_useful(), freed_runs);
   has_recent_write_ = true;
   is_draining_ = false;
   if (!idle_timer_.is_pending()) idle_timer_.start_after(kIdlePeriod);

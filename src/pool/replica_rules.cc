@@ -216,11 +216,13 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
     demand.destination = observations.move_requests.at(first.replaced_grant_id).destination;
   } else if (first.cause == proto::MOVE_CAUSE_EVICTION) {
     demand.may_borrow_capacity = observations.move_requests.at(first.replaced_grant_id).may_borrow_capacity;
-  } else if (is_repair(first.cause) || first.cause == proto::MOVE_CAUSE_REDUCED_REPAIR) {
+  } else if (is_repair(first.cause) || first.cause == proto::MOVE_CAUSE_REDUCED_REPAIR ||
+             first.cause == proto::MOVE_CAUSE_DRAIN) {
     const ShardProgress& progress = editor.get_progress();
     const bool has_own_misses = progress.repair_time || !is_repair(first.cause);
-    demand.may_borrow_capacity = has_own_misses && progress.replica_auctions.failure_count >=
-                                                       (retained.size() == 1 ? 1 : market::kMissesUntilBorrowing);
+    demand.may_borrow_capacity =
+        has_own_misses && progress.replica_auctions.failure_count >=
+                              (retained.size() == 1 && is_repair(first.cause) ? 1 : market::kMissesUntilBorrowing);
   }
   // A raised target that does not fit must neither block a repair nor gain the priority of one.
   demand.shard.grant = replace_amounts(std::move(demand.shard.grant), editor.get_repair_amounts(replaced));

@@ -48,7 +48,8 @@ class Server {
  public:
   virtual ~Server() = default;
 
-  // Hands its leaderships to other servers, so that a planned stop causes no election. Returns within a second.
+  // Hands its leaderships to other servers, and tells the managers, so that a planned stop causes neither an election
+  // nor a move. Returns within two seconds.
   virtual Task<> prepare_shutdown() = 0;
 
   [[nodiscard]] virtual const proto::ServerRef& get_ref() const = 0;

@@ -8,9 +8,9 @@ import pytest
 
 from harness.cli import Cli
 from harness.local_cluster import LocalCluster, run_local_cluster
+from harness.logs import print_log_tails
 
 DEFAULT_FLAGS = ("--uncapped", "--capacity=512MiB")
-LOG_TAIL_LINE_COUNT = 25
 
 
 @pytest.fixture
@@ -26,9 +26,13 @@ def cluster(binary: Path) -> Iterator[LocalCluster]:
         yield local_cluster
 
 
-def print_logs(cluster: LocalCluster) -> None:
-    for path in sorted((cluster.directory / "logs").iterdir()):
-        print(f"--- {path.name}", *path.read_text().splitlines()[-LOG_TAIL_LINE_COUNT:], sep="\n")
+@pytest.fixture(autouse=True)
+def print_shared_cluster_logs(request: pytest.FixtureRequest) -> Iterator[None]:
+    """pytest shows this output only for a failed test."""
+    cluster = request.getfixturevalue("cluster") if "cluster" in request.fixturenames else None
+    yield
+    if cluster:
+        print_log_tails(cluster.directory / "logs")
 
 
 @pytest.fixture
@@ -40,7 +44,7 @@ def start_cluster(binary: Path) -> Iterator[Callable[..., LocalCluster]]:
             cluster = cleanup.enter_context(
                 run_local_cluster(binary, server_count, rack_count, *(flags or DEFAULT_FLAGS))
             )
-            cleanup.callback(print_logs, cluster)
+            cleanup.callback(print_log_tails, cluster.directory / "logs")
             return cluster
 
         yield start_private_cluster

@@ -9,6 +9,7 @@ import pytest
 
 from harness.cli import Cli, CommandError
 from harness.local_cluster import LocalCluster
+from harness.logs import wait_for_log_text
 from harness.waiting import wait_until
 
 MIB = 1 << 20
@@ -161,5 +162,4 @@ def test_server_is_removed_only_if_drained_or_stopped(start_cluster: Callable[..
     cluster.cli.run("server", "remove", drained, stopped)
     wait_until(lambda: not {drained, stopped} & cluster.cli.list_servers().keys(), "the servers to leave the list")
     cluster.wait_for_healthy_pool("db", drained, stopped)
-    log_path = cluster.directory / f"logs/{drained}.log"
-    wait_until(lambda: "was removed from the cluster" in log_path.read_text(), "the removed server to exit")
+    wait_for_log_text(cluster.directory / f"logs/{drained}.log", "was removed from the cluster")

@@ -11,6 +11,7 @@ import pytest
 
 from background_load import run_background_load
 from harness.local_cluster import LocalCluster
+from harness.logs import wait_for_log_text
 from harness.waiting import wait_until
 
 MIB = 1 << 20
@@ -37,7 +38,7 @@ def test_new_gateway_reads_without_manager_pool_quorum_or_directory(start_cluste
     log_path = cluster.directory / "logs" / "new-gateway.log"
     with cluster.cli.start_process(log_path, "gateway", "run", "--nbd-socket", cluster.nbd_socket) as gateway:
         try:
-            wait_until(cluster.nbd_socket.exists, "the gateway's socket")
+            wait_for_log_text(log_path, "serving NBD")
             assert connect_volume(uri).pread(MIB, 0) == data
         finally:
             gateway.kill()

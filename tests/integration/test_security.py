@@ -14,6 +14,7 @@ import pytest
 
 from harness.cli import Cli
 from harness.local_cluster import LocalCluster
+from harness.logs import wait_for_log_text
 from harness.nbd_clients import connect_libnbd, run_client
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
@@ -56,10 +57,6 @@ def run_process(cli: Cli, log_path: Path, *arguments: object) -> Iterator[None]:
             yield
         finally:
             process.kill()
-
-
-def wait_for_log_text(log_path: Path, text: str) -> None:
-    wait_until(lambda: text in log_path.read_text(), f"{text!r} in {log_path}")
 
 
 @pytest.fixture(scope="module")
@@ -169,9 +166,11 @@ def test_process_with_another_secret_gets_nothing(binary: Path, cluster: LocalCl
     assert (result.returncode, result.stdout) == (1, "")
     assert "secret" in result.stderr
     with reserve_ports(1) as port, run_process(outsider, tmp_path / "log", *make_server_arguments(tmp_path, port)):
+        local_cli = Cli(binary, f"127.0.0.1:{port}", tmp_path / "secret")
+        wait_until(local_cli.list_servers, "the outsider to listen")
         wait_for_log_text(cluster.directory / "logs/server-0.log", "wrong cluster secret")
         assert "outsider" not in cluster.cli.list_servers()
-        assert list(Cli(binary, f"127.0.0.1:{port}", tmp_path / "secret").list_servers()) == ["outsider"]
+        assert list(local_cli.list_servers()) == ["outsider"]
 
 
 def test_server_of_another_cluster_with_the_same_secret_is_ignored(

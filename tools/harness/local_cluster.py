@@ -72,9 +72,11 @@ class LocalCluster:
     def wait_for_healthy_pool(self, pool_name: str, *excluded_servers: str) -> JsonObject:
         """Return the status of the pool once it is healthy and has no replica on excluded_servers."""
 
-        def get_healthy_pool() -> JsonObject | None:
+        def get_healthy_pool() -> JsonObject:
             pool = self.cli.get_pool(pool_name)
-            return pool if pool["state"] == "healthy" and not set(pool["members"]) & set(excluded_servers) else None
+            if pool["state"] != "healthy" or set(pool["members"]) & set(excluded_servers):
+                raise CommandError(f"state={pool['state']}, members={pool['members']}, reasons={pool['reasons']}")
+            return pool
 
         return wait_until(get_healthy_pool, f"pool {pool_name} to be healthy without {excluded_servers}")
 

@@ -7,6 +7,7 @@
 
 #include "admin/fleet_summary.h"
 #include "admin/json_views.h"
+#include "base/name_list.h"
 #include "base/quantity.h"
 #include "cli/output.h"
 #include "membership/server_record.h"
@@ -33,9 +34,7 @@ std::string format_names(const Range& range) {
   std::vector<std::string> names(range.begin(), range.end());
   if (names.empty()) return "-";
   std::ranges::sort(names, compare_names);
-  if (names.size() <= kMaxListedNameCount) return fmt::to_string(fmt::join(names, ", "));
-  return fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kMaxListedNameCount, ", "),
-                     names.size() - kMaxListedNameCount);
+  return format_name_list(names, kMaxListedNameCount);
 }
 
 // Lists the first state, and the others if their count is not zero: "29 up, 1 down".

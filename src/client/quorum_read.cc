@@ -15,7 +15,6 @@ using replication::FrameType;
 using replication::MergedExtent;
 using replication::ReplyStatus;
 
-constexpr Duration kStallTime = 50ms;
 // Outlasts a reconnection or retransmission to a healthy member.
 constexpr Duration kVoidVersionTimeout = 3s;
 // Waits that follow each other within kMaxVoidWaitGap share that timeout, but each lasts at least kMinVoidWait.

@@ -7,7 +7,6 @@
 namespace fedpool::client {
 namespace {
 
-constexpr Duration kStallTime = 50ms;
 // The longest time for which a write that has a majority but no write quorum delays reads.
 constexpr Duration kMaxReadDelay = 500ms;
 

@@ -9,6 +9,9 @@
 
 namespace fedpool::client {
 
+// A member that has not answered for this long counts as stalled.
+inline constexpr Duration kStallTime = 50ms;
+
 using replication::MemberIndices;
 using replication::MemberSet;
 

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "base/name_list.h"
 #include "base/quantity.h"
 
 namespace fedpool::pool {
@@ -17,10 +18,7 @@ constexpr size_t kMaxListedNameCount = 4;
 using NameSet = std::set<std::string>;
 
 std::string format_names(const NameSet& names) {
-  const auto end = std::next(names.begin(), std::min(names.size(), kMaxListedNameCount));
-  std::string text = fmt::to_string(fmt::join(names.begin(), end, ", "));
-  if (end != names.end()) text += fmt::format(" and {} more", names.size() - kMaxListedNameCount);
-  return text + (names.size() == 1 ? " is" : " are");
+  return format_name_list(names, kMaxListedNameCount) + (names.size() == 1 ? " is" : " are");
 }
 
 // The shards that have one kind of problem.

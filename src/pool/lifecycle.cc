@@ -19,6 +19,8 @@ namespace {
 
 using proto::PoolHeader;
 
+// Bounds the directory's size, and spares it a write for each move of a large pool.
+constexpr size_t kMaxRegisteredMemberCount = 16;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kVoterTimeout = 3s;
 constexpr int kMaxRegistrationAttemptCount = 3;
@@ -144,6 +146,12 @@ proto::PoolRef Lifecycle::make_pool_ref() const {
     return voter.server_id() == context_.server.get_local_server().server_id();
   });
   *pool.mutable_target() = context_.state.get_header().target();
+  std::set<std::string> members;
+  for (const proto::ShardRecord& shard : context_.state.get_shards()) {
+    for (const proto::ShardMember& replica : shard.config().replicas()) members.insert(replica.server().name());
+    if (members.size() > kMaxRegisteredMemberCount) return pool;
+  }
+  pool.mutable_members()->Assign(members.begin(), members.end());
   return pool;
 }
 

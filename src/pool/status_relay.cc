@@ -26,6 +26,7 @@ proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
   status.add_reasons("no voter of the pool answers: restart them, or run 'fedpool server remove' if they are gone");
   *status.mutable_voters() = pool.voters();
   *status.mutable_target() = pool.target();
+  *status.mutable_members() = pool.members();
   return status;
 }
 

@@ -310,7 +310,9 @@ components:
         manager:
           type: string
           nullable: true
-          description: Null during an election. Then delivered, used_bytes, min_copy_count and move_count are unknown, and 0.
+          description: >-
+            Null during an election. Then delivered, used_bytes, min_copy_count and move_count are unknown, and 0. If no
+            voter answers, only target, voters and, in a pool of up to 16 servers, members keep their last known values.
         members: {$ref: "#/components/schemas/Strings"}
         standbys: {$ref: "#/components/schemas/Strings"}
         voters: {$ref: "#/components/schemas/Strings"}

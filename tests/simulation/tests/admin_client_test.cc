@@ -49,7 +49,7 @@ TEST(AdminClient, RelayedListingIsCompleteWithinTwoSimulatedSecondsOfARackFailur
 
 class SilentVoters : public testing::TestWithParam<uint64_t> {};
 
-TEST_P(SilentVoters, PoolIsListedWithItsTargetWithinTwoSimulatedSeconds) {
+TEST_P(SilentVoters, PoolIsListedWithItsTargetAndMembersWithinTwoSimulatedSeconds) {
   SimulatedCluster cluster({.seed = GetParam(), .rack_count = 6, .servers_per_rack = 4});
   const proto::PoolStatus before = cluster.get_pool_status(cluster.create_pool());
   cluster.advance_time(10s);
@@ -62,6 +62,7 @@ TEST_P(SilentVoters, PoolIsListedWithItsTargetWithinTwoSimulatedSeconds) {
   ASSERT_EQ(pools->size(), 1);
   EXPECT_EQ(pools->front().state(), proto::POOL_STATE_UNAVAILABLE);
   EXPECT_EQ(pools->front().target().iops(), before.target().iops());
+  EXPECT_THAT(pools->front().members(), testing::ElementsAreArray(before.members()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SilentVoters, testing::Range<uint64_t>(1, 9));

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from harness.cli import Cli, JsonObject
+from harness.cli import Cli, CommandError, JsonObject
 from harness.load import make_nbd_uri
 from harness.ports import reserve_ports
 from harness.waiting import wait_until

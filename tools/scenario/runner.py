@@ -66,7 +66,9 @@ class ScenarioRun:
             loads = self._prefill_volumes(cleanup)
             monitor = Monitor(self._scenario, self._fleet) if self._hosts.is_coordinator else None
             self._run_workloads(loads, monitor)
-            if monitor and len(self._hosts.addresses) > 1:  # A run on many hosts is too costly to lose to a later error.
+            if (
+                monitor and len(self._hosts.addresses) > 1
+            ):  # A run on many hosts is too costly to lose to a later error.
                 self._log_progress(json.dumps(report.summarize_repair(self._scenario, monitor)))
             restart_time = time.monotonic()
             self._restart_processes()
@@ -80,9 +82,10 @@ class ScenarioRun:
             return None
         monitor.failures.update(*failures)
         raw_results = {name: result for share in results for name, result in share.items()}
-        return {"cold_start_s": cold_start_s, "untouched_move_causes": monitor.untouched_move_causes} | self._build_report(
-            monitor, raw_results
-        )
+        return {
+            "cold_start_s": cold_start_s,
+            "untouched_move_causes": monitor.untouched_move_causes,
+        } | self._build_report(monitor, raw_results)
 
     def _log_progress(self, message: str) -> None:
         if self._hosts.is_coordinator:

@@ -75,9 +75,8 @@ so it is used only from 70% full and when some writes are larger. Three faults a
 ## Result
 
 The target of 1.15 at 85% holds with batching (0.86 skewed, 1.15 uniform) and is **missed for single writes** (1.24 and
-1.74). We found no layout with 4 KiB alignment and 97% capacity that could meet it for uniform single writes. A device
-whose free space is already fragmented stays in layout 3 until much data leaves it; a background defragmenter would
-cure that.
+1.74). We found no layout with 4 KiB alignment and 97% capacity that could meet it for uniform single writes.
+[store-background-work](store-background-work.md) continues with pacing, caching and defragmentation.
 
 ## Index and CPU (measured)
 

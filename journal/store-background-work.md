@@ -48,7 +48,7 @@ saw no test fail from it; they now reserve it.
 | Cache without write-back at 50% full, 1/64 of the device | Reads 1.38 to 0.81 |
 | 1/16 of the device | Reads 0.61 at 50% full; at 85%, 1.16 / 0.62 to 1.12 / 0.53 (2,000 IOPS) |
 | Keep written-back blocks as clean entries | Reads 0.65 to 0.54 at 95% full |
-| Evict by write frequency (commit 6462f86) | Writes 1.42 to 1.47 over 16 settings, against 1.42 without. Removed. |
+| Evict by write frequency (commit 6462f86) | Writes 1.42 to 1.47 depending on the settings, against 1.42 without. Removed. |
 | Write-back from 55% full, not 70% | At 66% and 800/s: 1.00 / 0.65, p99 11 ms, scan 3.2, to 1.21 / 0.47, 1.8 ms, 1.0 |
 | Below 70%, only in idle time | Uniform at 62% and 650/s: p99 48 to 16 ms; Zipf unchanged |
 | Write-back for 4 KiB-only traffic at 720/s | Zipf: 0.95 / 1.00 and 5.6 ms to 1.12 / 0.43 and 1.8 ms. Uniform: 17 to 86 ms. Not adopted. |

@@ -31,6 +31,9 @@ The last run also had more idle CPU, 20% against 7-16%. The disk was saturated a
 all three, so the scenario still needs tmpfs or a faster disk. Flushing through another, clean file would avoid the inode
 write, but no specification makes that durable, so we did not try it.
 
+`steady` (12 servers) scored 0.67 on the disk, 0 there before both changes, and 0.83 on tmpfs, at a load average above
+170. Confined to two shared cores it scored 0. These runs mostly measure the host; a quiet one is still to be measured.
+
 ## Large writes
 
 A 1 MiB write made 2.3 durable requests, and only eight commits may be in flight. With up to 4 MiB per commit, three

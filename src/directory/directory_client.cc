@@ -131,8 +131,9 @@ class DirectoryClient::Implementation {
     FEDPOOL_COVER("directory.stale_read");
     Request stale_request = request;
     stale_request.set_is_stale_allowed(true);
-    auto stale = co_await rpc::call_any(runtime_, endpoint_, list_voter_addresses(), stale_request, kStaleReadOptions);
-    if (stale.ok() && is_usable(*stale)) co_return stale;
+    auto stale = co_await rpc::call_any(runtime_, endpoint_, list_voter_addresses(), stale_request, kStaleReadOptions,
+                                        is_usable);
+    if (stale.ok()) co_return stale;
     if (timeout > 0s) response = co_await call_leader(request, timeout);
     co_return response;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/task_scope.h"
@@ -16,10 +17,11 @@ struct HedgeOptions {
 
 // Sends an idempotent request to `addresses` in order, and returns the first successful response. A failed call is
 // replaced at once. If all fail, returns a callee's refusal in preference to a connection failure or a timeout.
+// A response for which `is_usable` returns false counts as a refusal.
 template <typename Request>
-Task<Result<typename Request::Response>> call_any(Scheduler& scheduler, Endpoint& endpoint,
-                                                  std::vector<Address> addresses, Request request,
-                                                  HedgeOptions options) {
+Task<Result<typename Request::Response>> call_any(
+    Scheduler& scheduler, Endpoint& endpoint, std::vector<Address> addresses, Request request, HedgeOptions options,
+    std::function<bool(const typename Request::Response&)> is_usable = nullptr) {
   const TimePoint deadline = scheduler.get_time() + options.timeout;
   Result<typename Request::Response> result = absl::UnavailableError("there is no address to call");
   const size_t address_count = addresses.size();
@@ -29,6 +31,9 @@ Task<Result<typename Request::Response>> call_any(Scheduler& scheduler, Endpoint
     while (!result.ok() && next_index < addresses.size() && scheduler.get_time() < deadline) {
       const size_t index = next_index++;
       auto response = co_await endpoint.call(addresses[index], request, deadline - scheduler.get_time());
+      if (response.ok() && is_usable && !is_usable(*response)) {
+        response = absl::FailedPreconditionError("the response of " + addresses[index] + " is not usable");
+      }
       // A link from before the callee's restart fails its first call, so each address gets a second attempt.
       if (absl::IsUnavailable(response.status()) && index < address_count) addresses.push_back(addresses[index]);
       if (!result.ok() && (response.ok() || is_outcome_unknown(result.status()))) result = std::move(response);

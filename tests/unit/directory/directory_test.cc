@@ -123,6 +123,22 @@ TEST_F(DirectoryTest, KeepsPoolsWhileEveryOriginalVoterFailsInTurn) {
   EXPECT_TRUE(std::ranges::is_sorted(names));
 }
 
+TEST_F(DirectoryTest, ListsPoolsWithoutALeaderWhileOneVoterHasCaughtUp) {
+  const proto::ClusterRecord cluster = run_init();
+  ASSERT_OK(simulation.run_task(register_pool(1, "db")));
+  simulation.advance_time(5s);
+  for (const int index : {3, 4}) get_server(cluster.directory_voters(index)).process.pause();
+  for (const int index : {0, 1}) {
+    TestServer& server = get_server(cluster.directory_voters(index));
+    server.crash_process();
+    start_server(server);
+  }
+  simulation.advance_time(5s);
+  const Result<std::vector<std::string>> names = simulation.run_task(client.list_pool_names());
+  ASSERT_OK(names);
+  EXPECT_EQ(*names, std::vector<std::string>{"db"});
+}
+
 TEST_F(DirectoryTest, FullDirectoryRefusesNewPoolsUntilOthersAreDeleted) {
   const proto::ClusterRecord cluster = run_init();
   for (TestServer& server : servers) {

@@ -22,6 +22,7 @@ are in [docs/](../docs).
 | | [data-path-speed](data-path-speed.md) | The roofline, and each optimization by itself |
 | | [polling](polling.md) | When an event loop polls, on fast and on slow devices |
 | Operation | [command-line](command-line.md) | Command line, configuration and HTTP |
+| | [cold-start](cold-start.md) | Clients that arrive before the first election |
 | | [pool-listing](pool-listing.md) | Listing thousands of pools |
 | Verification | [simulation](simulation.md) | The seeded simulator and the bugs that it found |
 | | [history-check](history-check.md) | Recorded client histories on real processes |

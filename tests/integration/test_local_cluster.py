@@ -69,7 +69,7 @@ def test_join_adds_servers_to_an_existing_cluster(binary: Path, start_cluster: C
     with run_local_cluster(
         binary, 4, 4, f"--join=127.0.0.1:{first.base_port}", "--secret-file", first.directory / "secret"
     ):
-        assert len(first.cli.list_servers()) == 7
+        wait_until(lambda: len(first.cli.list_servers()) == 7, "gossip to reach the first servers")
 
 
 def test_occupied_port_is_refused_before_anything_is_written(cli: Cli, tmp_path: Path) -> None:

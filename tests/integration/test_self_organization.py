@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.directories import choose_emulation_directory
+from harness.logs import print_log_tails
 from scenario.spec import load_scenario
 
 REPOSITORY = Path(__file__).parents[2]
@@ -21,4 +22,7 @@ def test_scenario_meets_its_expectations(binary: Path, path: Path) -> None:
         pytest.skip("partitions need the privilege to create a network namespace")
     with tempfile.TemporaryDirectory(dir=choose_emulation_directory()) as directory:
         command = [sys.executable, REPOSITORY / "tools/run_scenario.py", "--untimed", binary, path]
-        assert subprocess.call(command, env=os.environ | {"TMPDIR": directory}) == 0
+        exit_code = subprocess.call(command, env=os.environ | {"TMPDIR": directory})
+        for log_directory in Path(directory).iterdir():
+            print_log_tails(log_directory)
+        assert exit_code == 0

@@ -20,6 +20,7 @@ constexpr double kMaxPoolBytes = 40 * kTB;
 constexpr size_t kJoinAddressCount = 4;
 constexpr Duration kStartupDuration = 10s;
 constexpr size_t kMinCreationConcurrency = 16;
+constexpr size_t kServersPerConcurrentCreation = 50;
 constexpr Duration kSetupTimeout = 10min;
 
 // Scales `weights` to add up to `total`, with none above `limit`.
@@ -99,7 +100,7 @@ std::vector<proto::PoolTarget> Fleet::draw_targets() {
 std::vector<std::string> Fleet::create_pools() {
   const std::vector<proto::PoolTarget> targets = draw_targets();
   std::vector<std::string> errors;
-  const size_t concurrency = std::max(kMinCreationConcurrency, servers_.size() / kServersPerHost);
+  const size_t concurrency = std::max(kMinCreationConcurrency, servers_.size() / kServersPerConcurrentCreation);
   run_as_operator([&](Runtime& runtime, admin::AdminClient& client) {
     return run_in_parallel(runtime, targets.size(), concurrency, [&](size_t index) -> Task<> {
       const std::string name = fmt::format("pool-{}", index);

@@ -16,7 +16,7 @@ class Node;
 class ParallelSimulation;
 
 // One way. Far above that of a data center, because it also bounds how far the threads run without synchronizing.
-inline constexpr Duration kNetworkLatency = 5ms;
+inline constexpr Duration kNetworkLatency = 10ms;
 
 // Runs on the recipient's thread, so it must own what it uses.
 using Delivery = std::function<void(Node& recipient)>;

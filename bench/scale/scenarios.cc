@@ -273,6 +273,7 @@ void run_cold_start(Fleet& fleet, Report& report) {
   const bool has_recovered = fleet.wait_until(is_serving, kColdStartTimeout - kStartupSpread, 3s);
   report.add_target("cold_start_s", has_recovered ? to_seconds(simulation.get_time() - start_time) : INFINITY,
                     to_seconds(kColdStartTimeout));
+  if (!has_recovered) report.add_violation("the pools have not recovered from the cold start");
   report.add_figure("cold_start_attached_pools", static_cast<double>(attached_count));
   report.add_target("cold_start_moves", static_cast<double>(subtract_counters(after, before).started_move_count()), 0);
   meter.report_costs("cold_start", report);

@@ -17,6 +17,8 @@ are in [docs/](../docs).
 | | [consensus](consensus.md) | Raft on disks that may be old or cloned |
 | | [membership](membership.md) | Gossip within and between racks |
 | | [scale](scale.md) | What failed on the way to 18,000 servers |
+| | [overload](overload.md) | The feedback loops that kept a large fleet saturated, and the cost of an idle server |
+| | [repair spread](repair-spread.md) | Over how many servers and racks to spread a pool |
 | Speed | [baseline](baseline.md) | The commit that later versions are measured against |
 | | [event-loop](event-loop.md) | The event loop and peer links |
 | | [data-path-speed](data-path-speed.md) | The roofline, and each optimization by itself |

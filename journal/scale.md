@@ -6,7 +6,7 @@ The seeded simulator runs on one thread, and the control plane of 18,000 servers
 simulated second. A stub for gossip would have been cheaper, but would have hidden the sample bias below. Instead
 `bench/scale` runs partitions of the servers in parallel, in windows of one network latency.
 
-That alone did not suffice: the repair of a rack takes hours of simulated time, so the copy phase runs 100 times as fast.
+That alone did not suffice: the repair of a rack takes hours of simulated time, so the copy phase runs 50 times as fast.
 Under the idle scheduling class on a busy host the barriers nearly stop it; it needs cores of its own.
 
 ## Found in simulation
@@ -61,5 +61,13 @@ The simulator models no connections and no CPU limit, and missed all of these. A
    out; they later idled at 35% of the host. With it, steps of 500 were not ready at 2,000. Counting a server as ready
    once it had been seen alive got to 2,500, and was not kept.
 
-Unexplained: 1,571 moves in untouched pools at 80% sold. Rebalancing onto the emptied rack after its return would
-produce them, but the events were not kept.
+That run also had 1,571 moves in untouched pools. The guess was rebalancing onto the returned rack, and was wrong: see
+[overload](overload.md). [Repair spread](repair-spread.md) continues the price on a pool's share.
+
+## The simulator's own speed
+
+With windows of 5 ms, the 18,000-server rack failure had not finished after 560 s on 32 cores, of which it used 11 on
+average (measured). The likely limit is that a window lasts as long as its longest event, such as a pass over a pool of
+1,000 shards. The latency is now 10 ms and more pools are created at once; that has not been timed on 32 cores. Until
+the pools exist, gossip takes about 60% of the CPU time, mostly in merging records. A server takes 1.5 MB, so 50,000 need
+more than 75 GB.

@@ -2,6 +2,7 @@
 
 import itertools
 import signal
+import socket
 import subprocess
 from collections import Counter
 from dataclasses import dataclass
@@ -33,6 +34,11 @@ class Server:
     def is_active(self) -> bool:
         """Whether a healthy pool may keep a replica on this server."""
         return self.is_running and not self.is_draining and not self.is_impaired
+
+
+def _is_listening(path: Path) -> bool:
+    with socket.socket(socket.AF_UNIX) as connection:
+        return connection.connect_ex(str(path)) == 0
 
 
 class Fleet:
@@ -111,7 +117,7 @@ class Fleet:
         for path in socket_paths:
             path.unlink(missing_ok=True)
             self._start_process(path.stem, "gateway", "run", "--nbd-socket", path)
-        wait_until(lambda: all(path.exists() for path in socket_paths), "gateway sockets")
+        wait_until(lambda: all(map(_is_listening, socket_paths)), "gateway sockets")
 
     def find_crashed_processes(self) -> list[str]:
         """Describe the processes that a signal other than the runner's SIGKILL has ended."""

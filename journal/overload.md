@@ -1,0 +1,67 @@
+# Overload in a large fleet
+
+At 80% sold, 18,000 real processes had 1,571 moves in pools that no fault had touched, and their cold start never
+settled. Both reproduce cheaply. Each figure is from one run.
+
+## Reproduction
+
+**1,800 processes on one machine, measured.** The scenario runner now reads the causes from the event logs.
+
+- The rack failure caused 1,270 repairs and 198 evictions. Every pool of that scenario had the same ratio of IOPS to
+  capacity, so the two slow generations ran out of IOPS and the others out of capacity. By calculation the fleet could
+  hold 80.0%: it was full before it lost a rack. Evictions are then correct, and are the likely cause of the 1,571
+  moves. `full_fleet.json` now has pools of several shapes, like the simulation. That changes the workload, not the
+  product.
+- The cold start saturated 32 cores until the run was stopped after 90 s. The host had 650,000 TCP sockets. Managers
+  started 1,700 moves off "unreachable" servers and 1,960 off "slow" disks, all of them healthy.
+
+**1,800 simulated servers.** The simulator had no CPU limit and no connections. With `--host-cores 3`, 133 servers share
+three cores; a message costs 150 us and a handshake 3 ms. After 57 s only 130 of 400 pools had a manager, and none was
+healthy.
+
+## The loops
+
+Each reacts to a late answer with more work, mostly new connections. They were found by reading the code against the
+connection counts, and fixed together, so their separate gains are unknown.
+
+| Reaction to a late answer | Now, above 720 servers |
+|---|---|
+| A gateway whose voters did not answer in 2 s made every rack probe itself, then called every server | It retries the voters for 30 s, then searches for one pool at a time |
+| Five leaderless voters each collected the layout from every member | Not in the 90 s after a restart |
+| A member without a manager called all five voters | After a restart it waits 30 s for the manager's call |
+| A silent peer was looked up at 16 servers | At two (at any size), after 8 s |
+| A hedged listing made up to 32 servers probe one rack | Only the choice of the server is hedged (at any size) |
+| Each restarted member caused a config and a synchronization | The members of a shard rejoin together |
+| A process that waited for the CPU took its disk for slow | The threshold includes the lateness of its timers (at any size) |
+| Silence started moves | Not in the 90 s after a restart, unless writes are blocked |
+
+The simulated cold start then took 30 s with no move.
+
+## What the simulation still missed
+
+It has no tenant I/O. All figures here are measured.
+
+1. **900 servers on 21 one-core hosts collapsed in the prefill.** Gossip rose from 86 to 600 datagrams a second per
+   host. A late acknowledgment now lengthens the probe timeouts, since a dead server sends none. An auction whose bids
+   mostly time out no longer widens, and the shortest grace period is 15 s.
+2. **On 27 hosts the rack's repair started an overload that lasted until the load ended.** A host reached 19,000 sockets:
+   nearly every auction counted as tight and tripled its sample. A gateway also pinged each late member every 50 ms, so
+   its messages grew with the latency. Now one ping is outstanding, standbys go to members, and tight plans are kept.
+3. **18,000 servers on 180 hosts** repaired the rack without a lasting overload. The cold start ended by itself, but
+   only after 97 s, and reads timed out meanwhile. A median host reached 37,000 sockets, at 300 to 500 outgoing
+   connections a second. By count, most join the replicas of a shard, nine per shard, and
+   [spreading the pools](repair-spread.md) has made them more. Not tried: one link for both directions, and comparing
+   digests through the manager, so that equal replicas need no link.
+
+## The idle server
+
+It used 0.40% of a core, nearly all for waking up: about 35 times a second, by count of its timers and messages.
+
+- A link woke 500 ms after each call, only to find itself idle. The end of the call now moves that timer.
+- Periodic timers count from one origin per process, and share their wake-ups.
+- All four followers sent the leader 2.5 heartbeats a second. Now one does, and tells the others of a miss. Longer
+  intervals for all would have delayed every election.
+- Members get a heartbeat every 8 s instead of 1.6 s, and gossip runs at half the rate.
+
+Simulated at 18,000 servers, idle messages fell from 35 to 17 a second, although a pool has twice as many members.
+Small fleets keep the short timeouts: their pools share the same few server pairs, so they would gain little.

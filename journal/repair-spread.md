@@ -1,0 +1,41 @@
+# Spreading a pool for a fast repair
+
+After a simulated rack failure at 18,000 servers, full redundancy took 4.1 h. If every disk took an equal part, it would
+take 10 minutes.
+
+## Cause
+
+A pool had 7 racks and about 128 candidates whatever its size, so a large pool filled whole servers. When one of its
+racks failed, such a server was a source for 2/7 of all its data, at 40 MB/s on the oldest disks. Destinations were
+chosen by free space, which is mostly on those disks too: one replica takes them 940 s.
+
+A pool with N replicas on S servers in R racks makes each server a source for 2N / (S (R - 1)) shards. Heartbeats follow
+the sum of S over all pools, and the pools that a rack failure touches follow the sum of R. For a given load on the
+sources, both sums are smallest if S and R grow with the square root of N. So small pools now have 5 racks instead of 7,
+which pays for about 24 racks of a 40 TB pool.
+
+## Options
+
+Simulated with 1,800 servers in 45 racks, 400 pools, 80% sold, one seed. The bound is 590 to 640 s.
+
+| Each row adds to the one above | Servers per pool | Pools touched | Busiest source | Busiest destination | Full redundancy |
+|---|---|---|---|---|---|
+| Racks by the square root; destinations priced by the time of the copy | 40 | 52 | 3,850 s | 1,070 s | 4,140 s |
+| A price on the shards that a server shares with one rack, and on two slow servers in a shard | 62 | 57 | 1,440 s | 1,300 s | 1,810 s |
+| Five times the weight on the time of the copy; 16 candidates per grant | 64 | 56 | 1,230 s | 740 s | 1,435 s |
+| Shards of 1% of a server instead of 2% | 91 | 70 | 950 s | 690 s | 1,215 s |
+
+The third row was chosen, but with 8 candidates and without a second round of bids, because their connections
+[overloaded real hosts](overload.md). Smaller shards gain 15% for twice the state and a quarter more pools touched.
+
+The model changed at the same time: a new replica now copies from both sources at once, as the real one does, where it
+had alternated at random. That share of the gain over 4.1 h was not measured.
+
+## Costs
+
+- The prices lowered the sold fraction at the first refusal to 94.8% and 94.5% of the LP bound, from 95.5% and 96.3%.
+  Once the fleet is 82% sold, new pools are therefore placed without them: 95.2% and 96.0%. Those pools repair slowly.
+- A pool has twice as many members, and a cold start opens more connections.
+
+Not tried: a ledger that tracks the shards it shares with each rack over all its pools. Each pool now limits only its
+own, so the sum on a server is still random.

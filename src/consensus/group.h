@@ -85,6 +85,8 @@ class Group {
   // Commits the end of the group. Every voter then deletes its state, an unreachable one after it returns. A task that
   // the state machine owns is cancelled instead of resumed.
   virtual Task<Status> destroy_group() = 0;
+  // Contacts servers that may be voters. If this server is no longer one, their leader dismisses it.
+  virtual void probe_servers(const std::vector<proto::ServerRef>& servers) = 0;
   // Deletes this replica without a commit. With `is_destroyed`, so does each voter that contacts this server later.
   virtual void discard_replica(bool is_destroyed) = 0;
 

@@ -60,6 +60,11 @@ void GroupReplica::handle_message(const proto::RaftMessage& message) {
   iteration_timer_.post();
 }
 
+void GroupReplica::probe_servers(const std::vector<proto::ServerRef>& servers) {
+  node_.probe_servers(servers);
+  iteration_timer_.post();
+}
+
 void GroupReplica::discard_replica(bool is_destroyed) {
   if (!stop_reason_) stop_reason_ = is_destroyed ? StopReason::kDestroyed : StopReason::kDismissed;
   iteration_timer_.post();
@@ -302,8 +307,7 @@ Task<> GroupReplica::search_moved_group() {
   while (node_.has_lost_majority()) {
     const std::vector<proto::ServerRef> servers = co_await state_machine_->find_published_voters();
     for (int round = 0; round < kSearchProbeCount && !node_.get_leader(); ++round) {
-      node_.probe_servers(servers);
-      iteration_timer_.post();
+      probe_servers(servers);
       co_await sleep_for(context_.runtime, kSearchProbeInterval);
     }
     if (node_.get_leader()) break;

@@ -76,6 +76,7 @@ class GroupReplica final : public Group {
   Task<Status> confirm_leadership() override { return await_confirmation(leadership_); }
   Task<Status> wait_for_voters() override { return await_settled_voters(leadership_); }
   Task<Status> destroy_group() override { return propose_destruction(leadership_); }
+  void probe_servers(const std::vector<proto::ServerRef>& servers) override;
   void discard_replica(bool is_destroyed) override;
   void set_preferred_voters(std::vector<proto::ServerRef> servers) override;
 

@@ -90,11 +90,11 @@ class LayoutCollector {
 }  // namespace
 
 bool CollectedLayout::has_majority() const {
-  return std::ranges::all_of(layout.shards(), [&](const proto::ShardConfig& config) {
-    const replication::ShardQuorum quorum(config);
-    return quorum.is_majority(quorum.select_members(
-        [&](const proto::ShardMember& member) { return members.contains(get_server_id(member.server())); }));
-  });
+  return layout.shards().empty() || std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& config) {
+           const replication::ShardQuorum quorum(config);
+           return quorum.is_majority(quorum.select_members(
+               [&](const proto::ShardMember& member) { return members.contains(get_server_id(member.server())); }));
+         });
 }
 
 Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLayout layout, proto::PoolRoster roster,

@@ -16,7 +16,7 @@ struct CollectedLayout {
   std::set<std::string> silent_servers;  // Names of those that did not answer and are not removed.
   bool has_voter = false;                // A server that answered has a replica of the pool's group.
 
-  // Whether `members` has a majority of every shard.
+  // Whether `members` has a majority of any shard. Its roster then names the present members of all.
   [[nodiscard]] bool has_majority() const;
 };
 

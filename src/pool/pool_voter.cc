@@ -61,7 +61,10 @@ Task<> PoolVoter::discard_if_orphaned() {
     co_await sleep_for(server_.runtime,
                        kOrphanCheckInterval + server_.get_directory_call_interval(kFleetOrphanChecksPerSecond));
     if (group_.get_leader()) continue;
-    const Status status = (co_await server_.directory.find_pool_by_id(pool_id_)).status();
+    const Result<proto::PoolRef> pool = co_await server_.directory.find_pool_by_id(pool_id_);
+    // Former voters that all missed their dismissal may know only each other.
+    if (pool.ok()) group_.probe_servers({pool->voters().begin(), pool->voters().end()});
+    const Status& status = pool.status();
     // A rebuilt directory may have lost the entry of an active pool.
     const bool is_abandoned = absl::IsFailedPrecondition(status) && state_.get_phase() != proto::PoolHeader::ACTIVE;
     if (group_.get_leader() || (!is_abandoned && !absl::IsNotFound(status))) continue;

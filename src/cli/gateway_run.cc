@@ -129,25 +129,24 @@ Command make_gateway_run_command() {
           "Run one on each host that uses volumes; it keeps no durable state. Stays in the foreground, logs to "
           "standard error and stops cleanly on SIGTERM.",
       .example = "--nbd-socket /run/fedpool/nbd.sock --http-listen 127.0.0.1:7080",
-      .parameters =
-          {{.name = "--nbd-socket",
-            .type = ValueType::kPath,
-            .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME"},
-           {.name = "--nbd-listen",
-            .type = ValueType::kAddress,
-            .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},
-           {.name = "--http-listen",
-            .type = ValueType::kAddress,
-            .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "
-                    "token', and is not encrypted"},
-           {.name = "--threads",
-            .type = ValueType::kCount,
-            .help = "Threads for NBD; each volume is served by one [default: a quarter of the cores, 1 to 4]",
-            .max_count = 256},
-           // Polling saves a quarter of the latency at queue depth 1 on fast devices. It is off because it takes a core
-           // per busy volume from the tenants' host; turn it on if that host has cores to spare
-           // (journal/data-path-speed.md).
-           make_busy_poll_parameter("0")},
+      .parameters = {{.name = "--nbd-socket",
+                      .type = ValueType::kPath,
+                      .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME"},
+                     {.name = "--nbd-listen",
+                      .type = ValueType::kAddress,
+                      .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},
+                     {.name = "--http-listen",
+                      .type = ValueType::kAddress,
+                      .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "
+                              "token', and is not encrypted"},
+                     {.name = "--threads",
+                      .type = ValueType::kCount,
+                      .help = "Threads for NBD; each volume is served by one [default: a quarter of the cores, 1 to 4]",
+                      .max_count = 256},
+                     // Polling saves a quarter of the latency at queue depth 1 on fast devices. It is off because it
+                     // takes a core per busy volume from the tenants' host; turn it on if that host has cores to spare
+                     // (journal/data-path-speed.md).
+                     make_busy_poll_parameter("0")},
       .run = run_gateway};
 }
 

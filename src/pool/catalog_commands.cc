@@ -208,9 +208,10 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   const Result<uint64_t> size_bytes = round_volume_size(request.size_bytes());
   FEDPOOL_RETURN_IF_ERROR(size_bytes.status());
   if (*size_bytes < volume->size_bytes()) {
-    return absl::FailedPreconditionError(
-        fmt::format("volume {}/{} cannot shrink from {} to {}: that would discard data; copy it to a smaller volume, then delete it", state.get_header().name(),
-                    request.name(), format_size(volume->size_bytes()), format_size(*size_bytes)));
+    return absl::FailedPreconditionError(fmt::format(
+        "volume {}/{} cannot shrink from {} to {}: that would discard data; copy it to a smaller volume, then delete "
+        "it",
+        state.get_header().name(), request.name(), format_size(volume->size_bytes()), format_size(*size_bytes)));
   }
   proto::PoolCommand command;
   if (*size_bytes == volume->size_bytes()) return command;

@@ -220,8 +220,9 @@ class ScenarioRun {
                                [&](double sum, double units) { return sum + units / bid.device_iops(); });
       }
     }
-    fmt::print(stderr, "{} iops={} granted_bytes={:.2f} granted_iops={:.2f} class_s={:.1f} device_s={:.1f}\n", server.get_name(),
-               bid.device_iops(), static_cast<double>(bid.granted_bytes()) / bid.sellable_bytes(), bid.granted_iops() / bid.device_iops(), fmt::join(class_seconds, ","),
+    fmt::print(stderr, "{} iops={} granted_bytes={:.2f} granted_iops={:.2f} class_s={:.1f} device_s={:.1f}\n",
+               server.get_name(), bid.device_iops(), static_cast<double>(bid.granted_bytes()) / bid.sellable_bytes(),
+               bid.granted_iops() / bid.device_iops(), fmt::join(class_seconds, ","),
                shaper.get_device_counters().io_units / bid.device_iops());
   }
 

@@ -25,8 +25,6 @@ class Impact:
     gateways: Sequence[Gateway] = ()
     # False if the remaining servers may be unreachable or recovering too, so that only safety is promised.
     is_exact: bool = True
-    # False if a standby may be in the course of replacement, and so have no vote.
-    do_standbys_vote: bool = True
 
 
 Fault = AbstractContextManager[Impact]
@@ -140,7 +138,7 @@ class Faults:
         with self._apply_actions([server], self._actions.drain, self._cancel_drain):
             self._sleep_up_to(1)
             with self._fail_servers([manager]):
-                yield Impact([manager], do_standbys_vote=False)
+                yield Impact([manager])
 
     @contextmanager
     def fail_server_during_copy_count_change(self) -> Iterator[Impact]:

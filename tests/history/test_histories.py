@@ -43,9 +43,10 @@ def list_runs() -> Iterator[object]:
         names = shuffle_fault_names(seed)
         for index, (rack_count, copy_counts) in enumerate(TOPOLOGIES):
             selected_names = names if seed_count else names[index :: len(TOPOLOGIES)]
-            # The availability of two copies depends on whether a fault happens to follow a move closely.
-            selected_counts = copy_counts if seed_count else tuple(count for count in copy_counts if count > 2)
-            yield pytest.param(seed, rack_count, selected_counts, selected_names, id=f"seed{seed}-racks{rack_count}")
+            # This fault destroys two racks only if every pool has at least three copies.
+            if min(copy_counts) > 2 and "destroy_all_but_one_copy" not in selected_names:
+                selected_names.append("destroy_all_but_one_copy")
+            yield pytest.param(seed, rack_count, copy_counts, selected_names, id=f"seed{seed}-racks{rack_count}")
 
 
 class RecordedVolume:
@@ -79,7 +80,7 @@ class RecordedVolume:
         has_enough_racks = len(usable_racks) >= self._copy_count
         start_time = time.monotonic_ns()
         self._track_overlap(impact)
-        voter_count = self._copy_count + (self._copy_count % 2 == 0 and impact.do_standbys_vote)
+        voter_count = self._copy_count + (self._copy_count % 2 == 0)
         if impact.is_exact and 2 * len(failed_racks) < voter_count:
             self._probe_gateways(impact, expects_writes=has_enough_racks)
         if usable_racks and not has_enough_racks:

@@ -12,10 +12,12 @@ using MemberField = google::protobuf::RepeatedPtrField<proto::ShardMember>;
 void check_ledger(SimulatedServer& server, const proto::Bid& first_bid) {
   constexpr double kRoundingTolerance = 1e-6;
   uint64_t granted_bytes = 0;
+  uint64_t sold_bytes = 0;
   double granted_iops = 0;
   for (const auto& [grant_id, grant] : server.get_instance()->get_ledger().get_grants()) {
     if (grant.is_standby()) continue;
     granted_bytes += grant.capacity_bytes();
+    if (!grant.may_borrow_capacity()) sold_bytes += grant.capacity_bytes();
     granted_iops += grant.iops();
   }
   const uint64_t limit_bytes =
@@ -24,6 +26,9 @@ void check_ledger(SimulatedServer& server, const proto::Bid& first_bid) {
   FEDPOOL_CHECK(granted_bytes <= limit_bytes && granted_iops <= limit_iops + kRoundingTolerance,
                 "overcommit: {} has granted {} of {} bytes and {} of {} IOPS", server.get_name(), granted_bytes,
                 limit_bytes, granted_iops, limit_iops);
+  FEDPOOL_CHECK(sold_bytes <= first_bid.sellable_bytes(),
+                "overcommit: {} has granted {} of {} bytes without may_borrow_capacity", server.get_name(), sold_bytes,
+                first_bid.sellable_bytes());
 }
 
 bool has_distinct_racks(const MemberField& members) {

@@ -50,3 +50,24 @@ The cause is unknown. It did not recur in 361 further pauses during changes of t
 | A probe's connection stays open. | A takeover closes it if two gateways write one block. Probes now resend, but never after `EIO`. |
 | A pool is degraded when five of seven racks are cut off. | The five stayed a healthy cluster, and the command line reached them. Each rack is now isolated by itself. |
 | Writes continue on three racks when one server fails. | The other server of its rack was draining. The fault now drains a server in another rack. |
+
+## Second review
+
+A model that had written none of the changes read the hedge discard, the hand-over of a standby's vote, the recovery of
+groups, capacity borrowing and the store's background work, and repeated the checks.
+
+**The hedge discard could drop a counted copy** ([busy-repair.md](busy-repair.md)). Its comment said that a version up to
+the watermark is committed, which is false for the writes of a deposed owner. A simulated test left an acknowledged write
+in two of three racks for 5 of 13 arrival times of the late hedge. Neither the seeds nor the histories had shown it:
+a client sees the missing copy only if two racks are destroyed before the next synchronization.
+
+**`pool list` failed for as long as the directory had no leader,** in 2 of 6 default runs. The client rejected the answer
+of a restarted voter, but asked no other. It now does.
+
+**Two-copy pools are back in the default run, and must stay available during a drain.** With the joint config they passed
+42 failures during a drain, and no run of 10 failed on their availability (load average 70 to 290, on 2 or 8 cores). A
+fleet with such a pool can lose only one rack for good, so the fleet of 3 and 5 copies now repeats that fault with two.
+
+Wrong guesses, refuted by reading alone: that zeroing ahead races with a write to the same chunk (`spawn` runs the task
+before it returns), and that a standby with a replica's watermark hides a void version from a fence (the fence sends
+the seals).

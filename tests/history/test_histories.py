@@ -1,6 +1,6 @@
 """The four guarantees, as NBD clients on three gateways see them while real processes fail.
 
-By default, each fault is applied once. FEDPOOL_SEED_COUNT=N applies each fault to each topology with N seeds.
+By default, the topologies divide the faults. FEDPOOL_SEED_COUNT=N applies each fault to each topology with N seeds.
 """
 
 import os

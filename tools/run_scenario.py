@@ -44,7 +44,7 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
     parser.add_argument(
         "--untimed",
         action="store_true",
-        help="ignore the expectations that depend on the host's speed, and wait until the cluster has settled",
+        help="ignore the expectations on wall-clock time, and wait until the cluster has settled",
     )
     group = parser.add_argument_group(
         "multi-host runs", "Start one runner per host, all with the same --base-port and secret."

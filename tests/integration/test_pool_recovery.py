@@ -1,5 +1,6 @@
 """Pools lose their quorum, are interrupted while they are created or deleted, or fill the fleet."""
 
+import mmap
 import os
 import re
 import signal
@@ -108,3 +109,27 @@ def test_trim_and_delete_work_on_a_full_fleet(start_cluster: Callable[..., Local
     for pool_name in cluster.cli.list_pools():
         cluster.cli.run("pool", "delete", pool_name)
     wait_until(lambda: sum_granted_bytes(cluster) == 0, "every grant to be released")
+
+
+def test_scrub_repairs_blocks_that_no_tenant_reads(start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(3, 3, "--uncapped", "--capacity=32MiB")
+    uri, data = cluster.create_volume("db", "1MiB"), os.urandom(MIB)
+    connect_volume(uri).pwrite(data, 0)
+    block_indices = {0, 101, 255}
+    device_path = max(cluster.directory.glob("**/server-0/*"), key=lambda path: path.stat().st_size)
+    with device_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as device:
+        for block_index in block_indices:
+            offset = device.find(data[4096 * block_index :][:4096])
+            assert offset >= 0, f"block_index={block_index} is not in {device_path}"
+            device[offset] ^= 0xFF
+        device.flush()
+
+    def list_repaired_blocks() -> set[int]:
+        log = (cluster.directory / "logs" / "server-0.log").read_text()
+        return set(map(int, re.findall(r"repaired corrupt block (\d+)", log)))
+
+    wait_until(lambda: list_repaired_blocks() == block_indices, f"the repair of block_indices={block_indices}")
+    cluster.kill_processes("server-1", "server-2")
+    cluster.cli.run("server", "remove", "server-1", "server-2")
+    wait_until(lambda: cluster.cli.get_pool("db")["members"] == ["server-0"], "server-0 to hold the only copy")
+    assert connect_volume(uri).pread(MIB, 0) == data

@@ -1,4 +1,4 @@
-"""Runs the functional scenarios, without the expectations that depend on the speed of the machine."""
+"""Runs the functional scenarios, without the expectations on wall-clock time."""
 
 import os
 import subprocess

@@ -26,6 +26,7 @@ class Workload:
     burst_duty: float = 1
     idle_fraction: float = 1
     block_sizes: Sequence[Sequence[int]] = ((4096, 70), (8192, 15), (16384, 15))
+    max_in_flight_count: int = 1024
 
 
 @dataclass(frozen=True)

@@ -119,6 +119,10 @@ class Actions:
         for _ in range(count):
             self._fleet.start_server(self._fleet.define_server(self._scenario.generations[generation], rack_index))
 
+    def arm_stop_point(self, *, step: str) -> None:
+        """Make the first server that reaches `step` pause itself. Needs the test build and a single host."""
+        self._fleet.stop_points.arm_step(step)
+
     def set_target(self, *, pool: str, **target: Any) -> None:
         self._scenario.pools[pool] = dataclasses.replace(self._scenario.pools[pool], **target)
         self._run_command("pool", "set", pool, *format_target(target))

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness.cli import Cli
+from harness.stop_points import DIRECTORY_VARIABLE, StopPoints
 from harness.waiting import wait_until
 from scenario.hosts import HostGroup
 from scenario.spec import Generation, Scenario
@@ -57,6 +58,9 @@ class Fleet:
                 self.define_server(generation, len(self.servers) % scenario.rack_count)
         join_servers = list(self.servers.values())[:JOIN_ADDRESS_COUNT]
         self.cli = Cli(binary, ",".join(f"{server.host}:{server.port}" for server in join_servers), secret_file)
+        self.stop_points = StopPoints(directory / "stop_points")
+        if scenario.has_action("arm_stop_point"):
+            self.cli.environment[DIRECTORY_VARIABLE] = str(self.stop_points.directory)
 
     def list_rack_hosts(self, rack_index: int) -> range:
         """Return host indices. A host serves a single rack if there are at least as many hosts as racks."""

@@ -1,6 +1,7 @@
 """Scores a run and checks it against the safety gates and the expectations of its scenario."""
 
 import math
+import re
 from collections.abc import Iterable, Iterator
 from statistics import fmean
 
@@ -11,9 +12,9 @@ from scenario.monitor import Monitor
 from scenario.spec import IO_UNIT_BYTES, MIB, Scenario
 
 MIN_WINDOW_SAMPLES = 300
-# The expectations that a slow host meets later, and those that it meets in any case.
-SETTLING_EXPECTATIONS = {"degraded_expected", "max_leaked_grant_bytes", "min_move_count"}
-UNTIMED_EXPECTATIONS = {*SETTLING_EXPECTATIONS, "max_write_error_count"}
+# The expectations that a slow host meets later, and those on wall-clock time, which it may never meet.
+SETTLING_EXPECTATIONS = {"healthy_within_s", "degraded_expected", "max_leaked_grant_bytes", "min_move_count"}
+TIMED_EXPECTATION = re.compile(r"_m?s$|attainment|p99|missed_window|delivered")
 
 
 def count_met_windows(windows: list[dict[str, int]]) -> int:
@@ -165,13 +166,14 @@ def check_expectations(expectations: JsonObject, report: JsonObject) -> Iterator
             yield f"{field}={report[field]} violates {key}={limit}"
 
 
-def select_expectations(scenario: Scenario, untimed_keys: set[str]) -> JsonObject:
+def select_expectations(scenario: Scenario) -> JsonObject:
     if not scenario.is_untimed:
         return scenario.expect
-    return {key: scenario.expect[key] for key in untimed_keys & scenario.expect.keys()} | {"healthy_within_s": math.inf}
+    untimed = {key: limit for key, limit in scenario.expect.items() if not TIMED_EXPECTATION.search(key)}
+    return untimed | {"healthy_within_s": math.inf}
 
 
 def has_settled(scenario: Scenario, monitor: Monitor) -> bool:
     monitor.poll_cluster()
-    expectations = select_expectations(scenario, SETTLING_EXPECTATIONS)
+    expectations = {key: limit for key, limit in select_expectations(scenario).items() if key in SETTLING_EXPECTATIONS}
     return not any(check_expectations(expectations, summarize_repair(scenario, monitor)))

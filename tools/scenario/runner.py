@@ -27,6 +27,8 @@ POOL_CREATION_CONCURRENCY = 8
 TOKEN_REFILL_DELAY_S = 5
 SETTLE_TIMEOUT_S = 180
 RESTART_DELAY_S = 10
+# On a host that cannot keep up with the open-loop rate, a longer queue would reach the 25 s request timeout.
+UNTIMED_IN_FLIGHT_COUNT = 64
 
 
 def validate_event(event: Event) -> None:
@@ -157,6 +159,7 @@ class ScenarioRun:
             burst_duty=burst["duty"],
             idle_fraction=burst["idle_fraction"],
             block_sizes=load.block_sizes,
+            max_in_flight_count=UNTIMED_IN_FLIGHT_COUNT if self._scenario.is_untimed else Workload.max_in_flight_count,
         )
 
     def _prefill_volumes(self, cleanup: ExitStack) -> dict[str, LoadProcess]:
@@ -185,6 +188,8 @@ class ScenarioRun:
         for event in self._scenario.events:
             time.sleep(max(0, start_time + event.at_s - time.monotonic()))
             self._apply_event(event, monitor)
+            if self._scenario.is_untimed:  # A late event must not overlap with the next.
+                start_time = time.monotonic() - event.at_s
         for load in loads.values():
             load.wait_for_workload()
         if monitor:
@@ -233,8 +238,6 @@ class ScenarioRun:
         failures = {
             *monitor.failures,
             *report.check_load_results(self._scenario, self._fleet, results),
-            *report.check_expectations(
-                report.select_expectations(self._scenario, report.UNTIMED_EXPECTATIONS), summary
-            ),
+            *report.check_expectations(report.select_expectations(self._scenario), summary),
         }
         return summary | {"failures": sorted(failures)}

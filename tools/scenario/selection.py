@@ -8,7 +8,17 @@ from scenario.fleet import Fleet
 
 ROLE_FIELDS = {"member_of": "members", "standby_of": "standbys", "voter_of": "voters"}
 MOVE_FIELDS = {"move_source_of": "sources", "move_destination_of": "destinations"}
-SELECTOR_KEYS = {"label", "manager_of", "rack_index", "random", "count", "during_move_of", *ROLE_FIELDS, *MOVE_FIELDS}
+SELECTOR_KEYS = {
+    "label",
+    "manager_of",
+    "rack_index",
+    "random",
+    "count",
+    "during_move_of",
+    "stopped_at",
+    *ROLE_FIELDS,
+    *MOVE_FIELDS,
+}
 
 
 class ServerSelector:
@@ -28,6 +38,13 @@ class ServerSelector:
             self._wait_for_moves(selector["during_move_of"])
         if "label" in selector:
             return self._names_by_label[selector["label"]]
+        if "stopped_at" in selector:
+            process_id = self._fleet.stop_points.wait_for_process(selector["stopped_at"])
+            return [
+                name
+                for name, server in self._fleet.servers.items()
+                if server.process and server.process.pid == process_id
+            ]
         if "manager_of" in selector:
             return [wait_for_manager(cli, selector["manager_of"])]
         servers = [server for server in self._fleet.servers.values() if server.is_active]
@@ -39,18 +56,7 @@ class ServerSelector:
             moves = self._wait_for_moves(selector[key])
             names = [name for name in names if any(name in move[MOVE_FIELDS[key]] for move in moves)]
         count = selector.get("random") or selector.get("count")
-        return (
-            self._random.sample(names, count)
-            if count and (names or not MOVE_FIELDS.keys() & selector.keys())
-            else names
-        )
+        return self._random.sample(names, count) if count else names
 
     def _wait_for_moves(self, pool_name: str) -> list[JsonObject]:
-        """Return no moves if a drain has finished between two polls."""
-        draining_names = {server.name for server in self._fleet.servers.values() if server.is_draining}
-
-        def get_pool_after_move_start() -> JsonObject | None:
-            pool = self._fleet.cli.get_pool(pool_name)
-            return pool if pool["moves"] or (draining_names and draining_names.isdisjoint(pool["members"])) else None
-
-        return list(wait_until(get_pool_after_move_start, f"a move in pool {pool_name}")["moves"])
+        return wait_until(lambda: list(self._fleet.cli.get_pool(pool_name)["moves"]), f"a move in pool {pool_name}")

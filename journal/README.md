@@ -14,6 +14,7 @@ are in [docs/](../docs).
 | | [nbd-server](nbd-server.md) | The NBD front end |
 | Control plane | [market](market.md) | Bids, prices and packing |
 | | [pool-manager](pool-manager.md) | Repair, moves and bidding storms |
+| | [full-fleet-repair](full-fleet-repair.md) | Making room at 90% sold |
 | | [consensus](consensus.md) | Raft on disks that may be old or cloned |
 | | [membership](membership.md) | Gossip within and between racks |
 | | [scale](scale.md) | What failed on the way to 18,000 servers |

@@ -78,7 +78,7 @@ first refusal, three seeds had sold 95.5%, 96.3% and 96.0% of it; with the small
 The reserve is 5% of IOPS but only 2% of capacity, because the store takes 3% and `rack_failure` needs 92% of the raw
 capacity. A repair escalates: latency risk; 60% of the IOPS reserve, at a surcharge; evictions; a slow server; fewer
 IOPS. The reserve step was added after a fleet at 90% had spare capacity on one half of its servers and spare IOPS on the
-other: no victim fit anywhere, and a swap of two replicas is not implemented.
+other: no victim fit anywhere. [full-fleet-repair](full-fleet-repair.md) adds chains and exchanges.
 
 Waiting for every bidder cost 400 ms per round with a silent rack. A round now ends shortly after half have answered, and
 waits for the rest only before it reports a shortfall.

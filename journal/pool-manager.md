@@ -47,6 +47,56 @@ the later raise the priority of a repair did not change that, nor did dropping t
 seeds healthy); giving repairs the whole IOPS reserve made it 2 of 3. Servers with spare capacity have no IOPS and the
 reverse, so a cure needs an exchange of two replicas, for which neither has room.
 
+[full-fleet-repair](full-fleet-repair.md) has the cure.
+
+## The delay of the storm
+
+On 240 real processes, a trace on a busy host showed that collecting bids took 160 ms at the median and 1.7 s at worst,
+against 45 ms for a commit and 44 ms for an award. The slowest pools had been outbid three to five times. Each rejection
+counted as a shortfall, so the next auction asked up to four times as many servers for lists of their grants, and its
+bids were stale again by the time of the award. The processor profile is flat: sockets, allocation and protobuf.
+
+Three changes, measured only together: a rejection no longer widens the sample; a first repair asks only servers that
+have room according to gossip, and skips the second round; and no auction waits for a rack in which the pool has a
+silent server.
+
+| `bidding_storm.json`, measured alternately on an idle 32-core VM | Decision to grant, worst | Rejected awards per replica |
+|---|---|---|
+| Before | 0.60, 1.00, 1.36 s | 0.034, 0.096, 0.143 |
+| After | 0.39, 0.22, 0.22 s | 0.020, 0.013, 0.015 |
+
+So the earlier 2.31 s was partly its host. The storm needs 21 to 28 cores for one second. Beside compilers that left it
+about 11, it took 21 s and 41 s, and in the second run reads timed out.
+
+## The vote of a standby
+
+With two copies the standby is the third voter. Replacing it took three synchronizations, during two of which nobody
+voted in its place, so one failure blocked reads. A replica that moved into the standby's rack had the same effect for
+the whole move. The replacement is now a joint config, as for a move: a majority is needed with the old and with the new
+standby. That left 19 ms (six racks) and 176 ms (three racks) per drain in which some shard depended on one rack
+(simulated), because a displaced standby got its successor only after the move had started. The replica's auction now
+places both, and the time is 0.
+
+## A slow host
+
+With 11 scenarios on 4 or 5 cores, and with all processes frozen for seconds at a time (measured), four things failed:
+
+- Requests reached their 25 s timeout, because the open-loop load queued 1,024 per volume. `--untimed` now keeps 64.
+- A repair that took over 70 s overlapped with rebalancing, which raised the moved bytes to 1.1 to 1.5 per lost byte. A
+  new server now waits for a minute after the last repair to it.
+- Late events ran back to back, so a disk was erased while a 2-copy shard was apparently still recovering from an old
+  one. The shard correctly stayed unavailable, but did not name the lost standby, and was rebalanced meanwhile.
+- A restart that took 2.7 s moved two replicas, because a shard without a write quorum gets no grace period. A server
+  now tells its managers when it stops cleanly, and then gets at least 8 s.
+
+A manager also no longer counts its own stall toward a grace period.
+
+## Volumes do not shrink
+
+Gateways serve from a cached layout, also without a manager. After a shrink, one could still acknowledge writes beyond
+the new end, and a later growth would expose the old blocks. A safe shrink needs a fence on every shard, and its only
+effect is to discard data, so `volume resize` refuses it.
+
 ## What members store
 
 A gateway must be able to attach with no manager, so members keep the layout. A whole layout on every member means 280 KB

@@ -40,3 +40,5 @@ Each row adds to the one before. Other changes shift the random sequence, so a s
 - Rejected awards count as misses. A repair that had been outbid nine times therefore accepted fewer IOPS at its first
   shortfall, without a search. It now does so only after a search has found nothing.
 - The search took the first server with room as the end of a chain, and gave up if that server was part of the chain.
+- At first only repairs could borrow. On a slow host a drain outlasted the repair, and its last two replicas then fitted
+  nowhere (measured).

@@ -144,6 +144,7 @@ class ScenarioRun:
         pool = self._scenario.pools[name]
         load = pool.load
         burst = load.burst or {"period_s": 1, "duty": 1, "idle_fraction": 1}
+        untimed_count = math.ceil(UNTIMED_IN_FLIGHT_COUNT / len(self._scenario.pools))
         return Workload(
             uri=make_nbd_uri(socket_path, f"{name}/disk"),
             seed=self._local_pool_seeds[name],
@@ -159,7 +160,7 @@ class ScenarioRun:
             burst_duty=burst["duty"],
             idle_fraction=burst["idle_fraction"],
             block_sizes=load.block_sizes,
-            max_in_flight_count=UNTIMED_IN_FLIGHT_COUNT if self._scenario.is_untimed else Workload.max_in_flight_count,
+            max_in_flight_count=untimed_count if self._scenario.is_untimed else Workload.max_in_flight_count,
         )
 
     def _prefill_volumes(self, cleanup: ExitStack) -> dict[str, LoadProcess]:

@@ -10,7 +10,7 @@ from tempfile import TemporaryDirectory
 from harness.cli import Cli
 from harness.directories import choose_emulation_directory
 from harness.load import make_nbd_uri
-from harness.waiting import wait_until
+from harness.waiting import wait_for_listener
 from history.network import Network
 from scenario.fleet import Fleet, Server
 from scenario.hosts import HostGroup
@@ -81,7 +81,7 @@ class NetworkedFleet(Fleet):
         gateway.socket_path.unlink(missing_ok=True)
         with self.network.enter_host(gateway.host):
             gateway.process = self._start_process(gateway.name, "gateway", "run", *flags)
-        wait_until(gateway.socket_path.exists, f"the socket of {gateway.name}")
+        wait_for_listener(gateway.socket_path)
 
 
 @contextmanager

@@ -1,7 +1,9 @@
 """Polls for a condition."""
 
+import socket
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import TypeVar
 
 from harness.cli import Cli, CommandError
@@ -27,3 +29,13 @@ def wait_until(condition: Callable[[], Value | None], description: str, timeout_
 
 def wait_for_manager(cli: Cli, pool_name: str) -> str:
     return wait_until(lambda: str(cli.get_pool(pool_name)["manager"] or ""), f"a manager of pool {pool_name}")
+
+
+def wait_for_listener(socket_path: Path) -> None:
+    """The file of a Unix socket exists before the socket accepts connections."""
+
+    def is_listening() -> bool:
+        with socket.socket(socket.AF_UNIX) as connection:
+            return connection.connect_ex(str(socket_path)) == 0
+
+    wait_until(is_listening, f"a listener at {socket_path}")

@@ -15,6 +15,7 @@ namespace {
 constexpr uint64_t kBlocksPerMiB = 256;
 constexpr uint64_t kScanRequestBlocks = 16;
 constexpr uint64_t kScanQueueDepth = 8;
+constexpr uint64_t kMaxInFlight = 1024;
 constexpr double kWindowSeconds = 10;
 constexpr double kCompletionTimeoutSeconds = 45;
 
@@ -105,8 +106,9 @@ void LoadGenerator::run_workload() {
     const auto [first_block, block_count] = ranges.draw_range(random);
     const bool is_write = draw_fraction(random) >= workload_.read_percent / 100;
     Window& window = statistics_.windows[static_cast<size_t>(offset / kWindowSeconds)];
-    ++window.request_count;  // A request that is dropped at max_in_flight_count counts as failed.
-    if (count_in_flight() < workload_.max_in_flight_count)
+    ++window.request_count;  // A request that is dropped at a limit counts as failed.
+    const auto& operation = is_write ? statistics_.writes : statistics_.reads;
+    if (count_in_flight() < kMaxInFlight && operation.in_flight_count < workload_.max_in_flight_count)
       submit_request(is_write, first_block, block_count, &window, scheduled_time);
   }
   wait_for_in_flight(0);

@@ -31,6 +31,7 @@ struct Workload {
   double idle_fraction = 1;
   // Pairs of request size in bytes and weight.
   std::vector<std::pair<uint64_t, double>> block_sizes;
+  // Of reads and of writes separately, so that reads are still sent while writes are blocked.
   uint64_t max_in_flight_count = 0;
 };
 

@@ -120,7 +120,17 @@ class Actions:
             self._fleet.start_server(self._fleet.define_server(self._scenario.generations[generation], rack_index))
 
     def arm_stop_point(self, *, step: str) -> None:
-        """Make the first server that reaches `step` pause itself. Needs the test build and a single host."""
+        """Wait for earlier moves, then make the first server that reaches `step` pause itself. Needs the test build."""
+
+        def have_moves_ended() -> bool:
+            return all(
+                pool["state"] == "healthy"
+                and not pool["move_count"]
+                and all(self._fleet.servers[name].is_active for name in pool["members"])
+                for pool in self._fleet.cli.list_pools().values()
+            )
+
+        wait_until(have_moves_ended, "earlier moves to end")
         self._fleet.stop_points.arm_step(step)
 
     def set_target(self, *, pool: str, **target: Any) -> None:

@@ -2,7 +2,6 @@
 
 import itertools
 import signal
-import socket
 import subprocess
 from collections import Counter
 from dataclasses import dataclass
@@ -10,7 +9,7 @@ from pathlib import Path
 
 from harness.cli import Cli
 from harness.stop_points import DIRECTORY_VARIABLE, StopPoints
-from harness.waiting import wait_until
+from harness.waiting import wait_for_listener
 from scenario.hosts import HostGroup
 from scenario.spec import Generation, Scenario
 
@@ -35,11 +34,6 @@ class Server:
     def is_active(self) -> bool:
         """Whether a healthy pool may keep a replica on this server."""
         return self.is_running and not self.is_draining and not self.is_impaired
-
-
-def _is_listening(path: Path) -> bool:
-    with socket.socket(socket.AF_UNIX) as connection:
-        return connection.connect_ex(str(path)) == 0
 
 
 class Fleet:
@@ -121,7 +115,8 @@ class Fleet:
         for path in socket_paths:
             path.unlink(missing_ok=True)
             self._start_process(path.stem, "gateway", "run", "--nbd-socket", path)
-        wait_until(lambda: all(map(_is_listening, socket_paths)), "gateway sockets")
+        for path in socket_paths:
+            wait_for_listener(path)
 
     def find_crashed_processes(self) -> list[str]:
         """Describe the processes that a signal other than the runner's SIGKILL has ended."""

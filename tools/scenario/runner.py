@@ -27,8 +27,8 @@ POOL_CREATION_CONCURRENCY = 8
 TOKEN_REFILL_DELAY_S = 5
 SETTLE_TIMEOUT_S = 180
 RESTART_DELAY_S = 10
-# On a host that cannot keep up with the open-loop rate, a longer queue would reach the 25 s request timeout.
-UNTIMED_IN_FLIGHT_COUNT = 64
+# On a slow host, requests queue up on the hottest block. A longer queue would reach the 25 s request timeout.
+UNTIMED_IN_FLIGHT_COUNT = 8
 
 
 def validate_event(event: Event) -> None:
@@ -144,7 +144,6 @@ class ScenarioRun:
         pool = self._scenario.pools[name]
         load = pool.load
         burst = load.burst or {"period_s": 1, "duty": 1, "idle_fraction": 1}
-        untimed_count = math.ceil(UNTIMED_IN_FLIGHT_COUNT / len(self._scenario.pools))
         return Workload(
             uri=make_nbd_uri(socket_path, f"{name}/disk"),
             seed=self._local_pool_seeds[name],
@@ -160,7 +159,7 @@ class ScenarioRun:
             burst_duty=burst["duty"],
             idle_fraction=burst["idle_fraction"],
             block_sizes=load.block_sizes,
-            max_in_flight_count=untimed_count if self._scenario.is_untimed else Workload.max_in_flight_count,
+            max_in_flight_count=UNTIMED_IN_FLIGHT_COUNT if self._scenario.is_untimed else Workload.max_in_flight_count,
         )
 
     def _prefill_volumes(self, cleanup: ExitStack) -> dict[str, LoadProcess]:

@@ -28,6 +28,10 @@ Simulated with 1,800 servers in 45 racks, 400 pools, 80% sold, one seed. The bou
 The third row was chosen, but with 8 candidates and without a second round of bids, because their connections
 [overloaded real hosts](overload.md). Smaller shards gain 15% for twice the state and a quarter more pools touched.
 
+Those savings cost time. The result takes 1,490 s at 1,000 servers and 2,225 s at 6,000, where the busiest source needs
+1,940 s. Without the second round, the estimated worst repair of one server at 6,000 rose from 1,010 to 1,610 s, so
+restoring it for new pools is the first thing to try.
+
 The model changed at the same time: a new replica now copies from both sources at once, as the real one does, where it
 had alternated at random. That share of the gain over 4.1 h was not measured.
 

@@ -18,7 +18,7 @@ Each row adds to the one before. Other changes shift the random sequence, so a s
 | Chains of up to six victims; bids name each victim's forbidden racks; an undersized replica needs only the difference on its own server | 3 of 10 |
 | After five misses, borrow 75% of the 2% capacity reserve | 6 of 8 |
 | Choose the chain that strands the least, instead of a random shortest one | 4 of 4, including the 2 that had failed |
-| **Final** | 15 of 15, within 19 s of the failure, with 1.1 to 1.4 bytes moved per lost byte |
+| **Final**, with later changes to sampling and prices | 30 of 30, within 20 s of the failure, with 1.0 to 1.4 bytes moved per lost byte |
 
 - **Wrong guess:** that chains alone would do. A chain needs an end, a server with room in both dimensions. Random chains
   used up those ends, and replicas that had accepted fewer IOPS then took the last IOPS of every small server.
@@ -33,7 +33,7 @@ Each row adds to the one before. Other changes shift the random sequence, so a s
 | Other scenario | Before | After |
 |---|---|---|
 | `three_racks_server_kill`, simulated | 6 of 7 seeds | 40 of 40 (at 2% load), within 16 s of the kill |
-| `full_fleet_repair.json`, measured | 4 of 5 runs | 10 of 10 runs end healthy on a loaded host; in one, reads timed out while the host was starved |
+| `full_fleet_repair.json`, measured | 4 of 5 runs | 13 of 13 runs end healthy on a loaded host; in one, reads timed out while the host was starved |
 
 ## Mistakes
 

@@ -73,6 +73,9 @@ at creation.
 the two fleet-wide constraints, which is at least the optimum of the program with constraints per server and rack. At the
 first refusal, three seeds had sold 95.5%, 96.3% and 96.0% of it; with the smaller pools that followed, 96.9% to 97.7%.
 
+**Miss:** after the later changes to prices and sampling, two seeds gave 94.5% and 94.8% at the first refusal (target
+95%), and 95.7% and 95.9% at the end. Which change costs that point was not isolated.
+
 ## When nothing fits
 
 The reserve is 5% of IOPS but only 2% of capacity, because the store takes 3% and `rack_failure` needs 92% of the raw

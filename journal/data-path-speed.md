@@ -117,6 +117,8 @@ The likely causes: a buffer of 4 KiB pages needs one DMA segment per page, and t
 FUA, so each commit flushes its cache. A server uses huge pages only with direct I/O and once it holds more than 2 MiB of large
 buffers. It returns them when idle: 3 s after sequential I/O, three servers held 5 to 6 MiB each, against 11 to 28 MiB with the heap.
 
+The full benchmark then read only 1,544 MiB/s. Unlike this trial it runs random writes first, so fragmentation is the likely cause.
+
 ## Block status
 
 `nbdinfo --map` sends one request at a time, and a request covers at most 4 GiB. So 40 TB take over 9,000 round trips, each to

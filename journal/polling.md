@@ -49,3 +49,6 @@ each request takes a millisecond, so it polls for no gain, and the longest reque
 
 Servers poll for 300 µs by default. Gateways do not poll, which also leaves the cores of a tenant's host to its guests.
 `--busy-poll` changes either.
+
+The choice was made without a trial on the disk, which was a mistake. There the device limits the throughput, and the final
+benchmark gave 11 to 16% fewer IOPS per core than the baseline. Not polling while device operations are in flight is the next thing to try.

@@ -81,8 +81,9 @@ places both, and the time is 0.
 
 With 11 scenarios on 4 or 5 cores, and with all processes frozen for seconds at a time (measured), four things failed:
 
-- Requests reached their 25 s timeout, because the open-loop load queued 1,024 per volume. `--untimed` now keeps 8 reads and
-  8 writes; with 64, writes to the hottest block still timed out.
+- Requests reached their 25 s timeout, because the open-loop load queued 1,024 per volume. With 64, writes to the hottest
+  block still timed out. A limit of 8 reads and 8 writes passed, but weakened the tests and was reverted. The product
+  should coalesce the writes that wait for one block.
 - A repair that took over 70 s overlapped with rebalancing, which raised the moved bytes to 1.1 to 1.5 per lost byte. A
   new server now waits for a minute after the last repair to it.
 - Late events ran back to back, so a disk was erased while a 2-copy shard was apparently still recovering from an old

@@ -27,8 +27,6 @@ POOL_CREATION_CONCURRENCY = 8
 TOKEN_REFILL_DELAY_S = 5
 SETTLE_TIMEOUT_S = 180
 RESTART_DELAY_S = 10
-# On a slow host, requests queue up on the hottest block. A longer queue would reach the 25 s request timeout.
-UNTIMED_IN_FLIGHT_COUNT = 8
 
 
 def validate_event(event: Event) -> None:
@@ -159,7 +157,6 @@ class ScenarioRun:
             burst_duty=burst["duty"],
             idle_fraction=burst["idle_fraction"],
             block_sizes=load.block_sizes,
-            max_in_flight_count=UNTIMED_IN_FLIGHT_COUNT if self._scenario.is_untimed else Workload.max_in_flight_count,
         )
 
     def _prefill_volumes(self, cleanup: ExitStack) -> dict[str, LoadProcess]:

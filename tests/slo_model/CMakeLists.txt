@@ -1,2 +1,2 @@
-add_executable(slo_benchmark slo_benchmark.cc tenant.cc)
+add_executable(slo_benchmark repair_timeline.cc slo_benchmark.cc tenant.cc)
 target_link_libraries(slo_benchmark PRIVATE fedpool_simulated_cluster)

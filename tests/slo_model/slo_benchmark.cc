@@ -8,6 +8,7 @@
 
 #include "runtime/parallel.h"
 #include "simulation/cluster/simulated_cluster.h"
+#include "slo_model/repair_timeline.h"
 #include "slo_model/tenant.h"
 
 namespace fedpool::simulation {
@@ -20,6 +21,7 @@ struct Options {
   uint64_t seed = 1;
   double iops_scale = 1;
   double prefill_scale = 1;
+  double load_scale = 1;
   double stall_fraction = 0;
   bool is_verbose = false;
 };
@@ -48,6 +50,7 @@ class ScenarioRun {
     for (json pool : scenario_.at("pools")) {
       pool["iops"] = std::lround(pool.at("iops").get<double>() * options.iops_scale);
       pool["prefill_mib"] = std::lround(std::ceil(pool.at("prefill_mib").get<double>() * options.prefill_scale));
+      pool["load"]["rate_fraction"] = pool.at("load").at("rate_fraction").get<double>() * options.load_scale;
       for (int index = 0; index < pool.at("count").get<int>(); ++index) create_pool(pool, index);
     }
   }
@@ -62,15 +65,17 @@ class ScenarioRun {
       tasks_.spawn(inject_stalls(gateway.get_process(), stall_fraction));
     for (Tenant& tenant : tenants_) tenant.start_load(duration_);
     describe_devices();
+    RepairTimeline timeline(cluster_, pool_ids_);
     for (Duration time = 0s; time < duration_; time += 1s) {
       for (const json& event : scenario_.at("events")) {
-        if (event.at("at_s").get<int>() * 1s == time) apply_event(event);
+        if (event.at("at_s").get<int>() * 1s == time) apply_event(event, timeline);
       }
-      cluster_.advance_time(1s);
+      timeline.advance_time(1s);
       end_stalls();
       if (!has_converged()) converged_time_ = time + 2s;
       if ((time + 1s) % kWindowTime == 0s) window_descriptions_.push_back(describe_devices());
     }
+    repair_report_ = timeline.format_report();
     cluster_.advance_time(5s);
   }
 
@@ -85,7 +90,7 @@ class ScenarioRun {
       fmt::print("window={} missed={} {}\n", index, missed_counts[index], window_descriptions_[index]);
     }
     const size_t missed_count = std::reduce(missed_counts.begin(), missed_counts.end());
-    fmt::print("attainment={:.5f} missed={}/{} converged_at_s={}\n",
+    fmt::print("{}attainment={:.5f} missed={}/{} converged_at_s={}\n", repair_report_,
                1 - static_cast<double>(missed_count) / window_count, missed_count, window_count,
                converged_time_ > duration_ ? "never" : std::to_string(converged_time_ / 1s));
   }
@@ -121,7 +126,7 @@ class ScenarioRun {
                               .copy_count = pool.at("copies"),
                               .write_percent = pool.at("write_percent")};
     PoolGroup& group = groups_[prefix];
-    group.pool_ids.push_back(cluster_.create_pool(options));
+    group.pool_ids.push_back(pool_ids_.emplace_back(cluster_.create_pool(options)));
     SimulatedGateway& gateway = cluster_.get_gateways()[tenants_.size() % cluster_.get_gateways().size()];
     group.tenants.push_back(&tenants_.emplace_back(gateway, options.name, pool));
     group.promised_iops += static_cast<double>(options.iops);
@@ -157,12 +162,18 @@ class ScenarioRun {
                               server.get_rack() == fmt::format("rack-{}", selector.value("rack_index", 0));
       if (is_in_rack && !impaired_servers_.contains(server.get_name())) servers.push_back(&server);
     }
+    if (selector.contains("member_of")) {
+      const proto::PoolStatus pool = cluster_.run_task(cluster_.get_admin().get_pool(selector.at("member_of"))).value();
+      std::erase_if(servers, [&](const SimulatedServer* server) {
+        return std::ranges::count(pool.members(), server->get_name()) == 0;
+      });
+    }
     std::ranges::shuffle(servers, cluster_.get_simulation().get_random());
     servers.resize(std::min(servers.size(), selector.value("random", selector.value("count", servers.size()))));
     return servers;
   }
 
-  void apply_event(const json& event) {
+  void apply_event(const json& event, RepairTimeline& timeline) {
     const std::string action = event.at("action");
     if (action == "add") {
       const json generation = *std::ranges::find_if(
@@ -174,6 +185,7 @@ class ScenarioRun {
       return;
     }
     for (SimulatedServer* server : select_servers(event.at("select"))) {
+      timeline.record_fault(*server);
       impaired_servers_.insert(server->get_name());
       if (server->get_process().is_paused()) server->resume();
       if (action == "kill") {
@@ -290,6 +302,8 @@ class ScenarioRun {
   SimulatedCluster cluster_;
   std::deque<Tenant> tenants_;
   std::map<std::string, PoolGroup> groups_;
+  std::vector<PoolId> pool_ids_;
+  std::string repair_report_;
   std::set<std::string> impaired_servers_;
   std::map<size_t, Duration> busy_times_;
   std::vector<std::string> window_descriptions_;
@@ -309,6 +323,8 @@ int main(int argc, char** argv) {
   app.add_option("--iops-scale", options.iops_scale, "Multiplies every pool's IOPS target")->check(CLI::PositiveNumber);
   app.add_option("--prefill-scale", options.prefill_scale, "Multiplies every pool's working set")
       ->check(CLI::Range(0.001, 1.0));
+  app.add_option("--load-scale", options.load_scale, "Multiplies every tenant's request rate")
+      ->check(CLI::PositiveNumber);
   app.add_option("--stall-fraction", options.stall_fraction,
                  "Fraction of the time for which each process gets no processor")
       ->check(CLI::Range(0.0, 0.5));

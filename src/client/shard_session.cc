@@ -51,17 +51,9 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
 }
 
 Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
-  QueuedWrite queued(locator_.get_pool().gateway.runtime, write_queue_, std::move(write), options, origin);
-  if (!queued.has_lock()) co_await queued.wait();
-  if (!queued.has_lock()) co_return queued.get_merged_result();
-  Status status = co_await write_locked_blocks(queued.get_write(), queued.get_options(), origin);
-  queued.complete_merged_writes(status);
-  co_return status;
-}
-
-Task<Status> ShardSession::write_locked_blocks(const ShardWrite& write, const RequestOptions& options,
-                                               const RequestOrigin& origin) {
   const GatewayContext& gateway = locator_.get_pool().gateway;
+  RangeLock lock(gateway.runtime, write_locks_, write.blocks);
+  if (!lock.is_granted()) co_await lock.wait();
   SentWrite sent{.blocks = write.blocks, .data = write.data};
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;

@@ -1,10 +1,20 @@
 #pragma once
 
 #include "client/epoch_controller.h"
-#include "client/queued_write.h"
+#include "client/range_lock.h"
 #include "client/volume.h"
 
 namespace fedpool::client {
+
+// A write to one shard.
+struct ShardWrite {
+  BlockRange blocks;
+  // The new bytes, from `first_byte` within the first block to any byte of the last. Empty: zeros for all of `blocks`.
+  Buffer data;
+  uint64_t first_byte = 0;
+
+  [[nodiscard]] bool is_partial() const { return !data.empty() && data.size() != blocks.size() * kBlockBytes; }
+};
 
 // Linearizable access to the blocks of one volume within one shard, across epochs. Errors are those of Volume.
 class ShardSession {
@@ -15,7 +25,6 @@ class ShardSession {
   Task<Status> write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
 
  private:
-  Task<Status> write_locked_blocks(const ShardWrite& write, const RequestOptions& options, const RequestOrigin& origin);
   // Both fail with kCancelled if the epoch ends.
   Task<Result<BlockContents>> read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
                                             const RequestOptions& options);
@@ -25,7 +34,7 @@ class ShardSession {
   Task<Status> wait_for_write_quorum(TimePoint deadline);
 
   ShardLocator& locator_;
-  QueuedWrite::Queue write_queue_;
+  RangeLock::Queue write_locks_;
   EpochController epochs_;
 };
 

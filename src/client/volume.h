@@ -56,8 +56,7 @@ class Volume {
     if (!data.ok()) co_return data.status();
     co_return BufferList{*std::move(data)};
   }
-  // Both return once the write is durable on a write quorum. `origin` must outlive the task. A cancelled write can take
-  // effect until the earlier writes of its `origin` have ended.
+  // Both return once the write is durable on a write quorum. `origin` must outlive the task.
   virtual Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) = 0;
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) = 0;
   // Describes a nonempty prefix of the range, with the consistency of a read. Adjacent extents differ in is_zero.

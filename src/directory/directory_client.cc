@@ -96,7 +96,7 @@ class DirectoryClient::Implementation {
       name_only.set_name(pool_name);
       if (!answer) {
         const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
-        if (server_count.value_or(0) > membership::kMaxSmallFleetSize && !may_search_large_fleet)
+        if (membership::is_large_fleet_size(server_count.value_or(0)) && !may_search_large_fleet)
           co_return std::nullopt;
         if (server_count.ok())
           answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only), confirmation);
@@ -172,7 +172,7 @@ class DirectoryClient::Implementation {
     Throttle& throttle = search_throttles_.try_emplace(layout.name(), kMovedPoolSearchInterval).first->second;
     if (!throttle.try_acquire(runtime_.get_time())) co_return std::nullopt;
     const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
-    if (!server_count.ok() || *server_count > membership::kMaxSmallFleetSize) co_return std::nullopt;
+    if (!server_count.ok() || membership::is_large_fleet_size(*server_count)) co_return std::nullopt;
     proto::PoolRef pool;
     pool.set_pool_id(layout.pool_id());
     pool.set_name(layout.name());

@@ -63,6 +63,8 @@ class GossipMembership final : public Membership, private FleetView::Observer {
 
   bool is_large_fleet() const override { return view_.is_large_fleet(); }
 
+  std::vector<ServerRecord> list_known_servers() const override { return list_newest_identities(view_); }
+
   std::optional<ServerRecord> find_server(ServerId server_id) const override {
     return look_up_server(view_, server_id);
   }
@@ -102,6 +104,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   }
 
   Task<Status> wait_for_cluster_save() override { return storage_.wait_for_cluster_save(); }
+  Task<Status> save_known_servers() override { return storage_.save_racks(); }
 
  private:
   void handle_record_change(const ServerRecord& record, bool is_urgent) override {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/test_hooks.h"
 #include "membership/membership.pb.h"
 #include "rpc/cluster_secret.h"
 #include "rpc/endpoint.h"
@@ -17,6 +18,10 @@ namespace fedpool::membership {
 // Up to this size, the pools share their server pairs, and a server can afford a connection to every other. A larger
 // fleet detects failures later, with fewer messages (docs/scale.md).
 inline constexpr uint64_t kMaxSmallFleetSize = 720;
+
+inline bool is_large_fleet_size(uint64_t server_count) {
+  return server_count > (FEDPOOL_TEST_SWITCH("large_fleet") ? 0 : kMaxSmallFleetSize);
+}
 
 struct CandidateQuery {
   enum class Weighting { kUniform, kSpareResources };
@@ -44,6 +49,8 @@ class Membership {
   // Whether the fleet had more than kMaxSmallFleetSize servers a second ago. Costs nothing.
   [[nodiscard]] virtual bool is_large_fleet() const = 0;
 
+  // Returns the newest identity of each name in the local view, alive or not.
+  [[nodiscard]] virtual std::vector<proto::ServerRecord> list_known_servers() const = 0;
   // Both search the local view only. Of several identities with one name, the newest is returned.
   [[nodiscard]] virtual std::optional<proto::ServerRecord> find_server(ServerId server_id) const = 0;
   [[nodiscard]] virtual std::optional<proto::ServerRecord> find_server_by_name(std::string_view name) const = 0;
@@ -63,6 +70,8 @@ class Membership {
   virtual Status publish_cluster_record(const proto::ClusterRecord& record) = 0;
   // Returns once the present cluster record and forgotten servers are durable on this server.
   virtual Task<Status> wait_for_cluster_save() = 0;
+  // Makes the known servers durable now, which otherwise takes seconds.
+  virtual Task<Status> save_known_servers() = 0;
 };
 
 struct MembershipOptions {

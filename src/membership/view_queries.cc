@@ -71,6 +71,16 @@ std::vector<proto::RackSummary> summarize_racks(const FleetView& view) {
   return summaries;
 }
 
+std::vector<ServerRecord> list_newest_identities(const FleetView& view) {
+  RecordPointers records;
+  for (const auto& [name, rack] : view.get_racks()) std::ranges::copy(list_records(rack), std::back_inserter(records));
+  std::vector<ServerRecord> servers;
+  for (const ServerRecord* record : select_newest_identities(std::move(records))) {
+    servers.push_back(apply_rack_liveness(view, *record));
+  }
+  return servers;
+}
+
 std::optional<ServerRecord> look_up_server(const FleetView& view, ServerId server_id) {
   const ServerRecord* record = view.find_record(server_id);
   if (record == nullptr) return std::nullopt;

@@ -10,7 +10,8 @@ namespace fedpool::membership {
 std::vector<proto::ServerRecord> draw_candidates(const FleetView& view, const CandidateQuery& query, Random& random);
 std::vector<proto::RackSummary> summarize_racks(const FleetView& view);
 
-// Both report a server of a silent rack as DOWN.
+// All three report a server of a silent rack as DOWN.
+std::vector<proto::ServerRecord> list_newest_identities(const FleetView& view);
 std::optional<proto::ServerRecord> look_up_server(const FleetView& view, ServerId server_id);
 std::optional<proto::ServerRecord> look_up_server(const FleetView& view, std::string_view name);
 

@@ -41,8 +41,7 @@ Task<> ViewStorage::save_entry(Entry& entry) {
       co_await sleep_for(runtime_, entry.delay);
     }
     entry.is_dirty = false;
-    std::vector<store::MetadataChange> changes = {{entry.key, encode_entry(entry)}};
-    const Status status = co_await metadata_.commit_metadata(std::move(changes));
+    const Status status = co_await commit_entry(entry);
     if (status.ok()) continue;
     log_warning("cannot save metadata key={}: {}", entry.key, get_message(status));
     entry.is_dirty = true;

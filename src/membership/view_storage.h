@@ -18,6 +18,7 @@ class ViewStorage {
   void schedule_cluster_save() { schedule_save(cluster_); }
   void schedule_racks_save() { schedule_save(racks_); }
   Task<Status> wait_for_cluster_save();
+  Task<Status> save_racks() { return commit_entry(racks_); }
 
  private:
   struct Entry {
@@ -29,6 +30,9 @@ class ViewStorage {
 
   void schedule_save(Entry& entry);
   Task<> save_entry(Entry& entry);
+  Task<Status> commit_entry(const Entry& entry) {
+    return metadata_.commit_metadata({{entry.key, encode_entry(entry)}});
+  }
   [[nodiscard]] std::string encode_entry(const Entry& entry) const;
 
   Runtime& runtime_;

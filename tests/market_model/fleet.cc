@@ -62,7 +62,7 @@ Task<Result<Buffer>> Fleet::DirectEndpoint::call_method(Address address, uint32_
 
 class Fleet::OfferSnapshot final : public membership::Membership {
  public:
-  [[nodiscard]] bool is_large_fleet() const override { return records_.size() > membership::kMaxSmallFleetSize; }
+  [[nodiscard]] bool is_large_fleet() const override { return membership::is_large_fleet_size(records_.size()); }
 
   void replace_offers(std::vector<proto::Bid> bids) {
     const auto get_weight = [](const proto::Bid& bid) {
@@ -137,6 +137,8 @@ class Fleet::OfferSnapshot final : public membership::Membership {
   [[nodiscard]] const proto::ClusterRecord& get_cluster_record() const override {
     return proto::ClusterRecord::default_instance();
   }
+  [[nodiscard]] std::vector<proto::ServerRecord> list_known_servers() const override { return records_; }
+  Task<Status> save_known_servers() override { co_return absl::OkStatus(); }
   Task<Status> wait_for_cluster_save() override { co_return absl::OkStatus(); }
   Status publish_cluster_record(const proto::ClusterRecord& /*record*/) override { return absl::OkStatus(); }
 

@@ -2,10 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <spawn.h>
 #include <sys/file.h>
 #include <sys/wait.h>
 
+#include <array>
+#include <charconv>
 #include <fstream>
 #include <thread>
 
@@ -22,6 +23,29 @@ constexpr int kInheritedLockDescriptor = 3;
 constexpr Duration kExitTimeout = 15s;
 constexpr Duration kExitPollInterval = 20ms;
 
+// Async-signal-safe.
+bool write_process_id(int descriptor, pid_t process_id) {
+  std::array<char, 16> line{};
+  char* end = std::to_chars(line.begin(), line.end(), process_id).ptr;
+  *end++ = '\n';
+  return pwrite(descriptor, line.data(), end - line.data(), 0) > 0;
+}
+
+// Runs in the child of fork(), so it makes only async-signal-safe calls.
+[[noreturn]] void execute_daemon(char* const* argv, int log_descriptor, int lock_descriptor) {
+  // The parent may be killed before it writes the process ID.
+  if (write_process_id(lock_descriptor, getpid()) && setsid() >= 0 &&
+      dup2(open("/dev/null", O_RDONLY), STDIN_FILENO) >= 0 && dup2(log_descriptor, STDOUT_FILENO) >= 0 &&
+      dup2(log_descriptor, STDERR_FILENO) >= 0 && dup2(lock_descriptor, kInheritedLockDescriptor) >= 0 &&
+      fcntl(kInheritedLockDescriptor, F_SETFD, 0) == 0) {
+    closefrom(kInheritedLockDescriptor + 1);
+    execv(argv[0], argv);
+  }
+  constexpr std::string_view kMessage = "cannot execute the fedpool binary\n";
+  std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  _exit(EXIT_FAILURE);
+}
+
 Result<pid_t> spawn_process(std::vector<std::string> words, const Path& log_path, int lock_descriptor) {
   std::error_code error;
   std::string executable = std::filesystem::read_symlink("/proc/self/exe", error);
@@ -30,21 +54,11 @@ Result<pid_t> spawn_process(std::vector<std::string> words, const Path& log_path
   for (std::string& word : words) argv.push_back(word.data());
   argv.push_back(nullptr);
 
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, lock_descriptor, kInheritedLockDescriptor);
-  posix_spawn_file_actions_addclosefrom_np(&actions, kInheritedLockDescriptor + 1);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  pid_t process_id = 0;
-  const int result = posix_spawn(&process_id, executable.c_str(), &actions, &attributes, argv.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (result != 0) return absl::ErrnoToStatus(result, "cannot start " + executable);
+  const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!log.is_open()) return absl::ErrnoToStatus(errno, "cannot open " + log_path.string());
+  const pid_t process_id = fork();
+  if (process_id == 0) execute_daemon(argv.data(), log.get(), lock_descriptor);
+  if (process_id < 0) return absl::ErrnoToStatus(errno, "cannot start " + executable);
   return process_id;
 }
 
@@ -53,11 +67,14 @@ bool is_unlocked(const Path& pid_path) {
   return !file.is_open() || flock(file.get(), LOCK_SH | LOCK_NB) == 0;
 }
 
-Status send_signal(const Path& pid_path, int signal_number) {
-  const auto process_id = static_cast<pid_t>(parse_count(read_small_file(pid_path).value_or("")).value_or(0));
-  if (process_id <= 0) return absl::DataLossError(pid_path.string() + " holds no process ID");
+// Returns 0 if the file holds none.
+pid_t read_process_id(const Path& pid_path) {
+  return static_cast<pid_t>(parse_count(read_small_file(pid_path).value_or("")).value_or(0));
+}
+
+Status send_signal(const std::string& name, pid_t process_id, int signal_number) {
   if (kill(process_id, signal_number) != 0 && errno != ESRCH) {
-    return absl::ErrnoToStatus(errno, "cannot stop " + pid_path.stem().string());
+    return absl::ErrnoToStatus(errno, "cannot stop " + name);
   }
   kill(process_id, SIGCONT);
   return absl::OkStatus();
@@ -78,8 +95,8 @@ Status DaemonSet::start_daemon(const std::string& name, std::vector<std::string>
   if (!process_id.ok()) return process_id.status();
   child_names_[*process_id] = name;
   started_names_.insert(name);
-  return dprintf(file.get(), "%d\n", *process_id) > 0 ? absl::OkStatus()
-                                                      : absl::ErrnoToStatus(errno, "cannot write " + pid_path.string());
+  return write_process_id(file.get(), *process_id) ? absl::OkStatus()
+                                                   : absl::ErrnoToStatus(errno, "cannot write " + pid_path.string());
 }
 
 std::optional<DaemonSet::Exit> DaemonSet::reap_exited_daemon() {
@@ -105,14 +122,25 @@ Result<size_t> DaemonSet::stop_all_daemons() {
   std::erase_if(pid_paths, is_unlocked);
   const size_t running_count = pid_paths.size();
   for (const int signal_number : {SIGTERM, SIGKILL}) {
-    for (const Path& pid_path : pid_paths) FEDPOOL_RETURN_IF_ERROR(send_signal(pid_path, signal_number));
+    std::set<Path> signalled_paths;
     const auto deadline = std::chrono::steady_clock::now() + kExitTimeout;
     while (!pid_paths.empty() && std::chrono::steady_clock::now() < deadline) {
+      for (const Path& pid_path : pid_paths) {
+        if (signalled_paths.contains(pid_path)) continue;
+        // A process that is starting has not yet written its ID.
+        const pid_t process_id = read_process_id(pid_path);
+        if (process_id <= 0) continue;
+        FEDPOOL_RETURN_IF_ERROR(send_signal(pid_path.stem(), process_id, signal_number));
+        signalled_paths.insert(pid_path);
+      }
       std::this_thread::sleep_for(kExitPollInterval);
       std::erase_if(pid_paths, is_unlocked);
     }
   }
   if (pid_paths.empty()) return running_count;
+  if (read_process_id(pid_paths.front()) <= 0) {
+    return absl::DataLossError(pid_paths.front().string() + " is locked but holds no process ID");
+  }
   return absl::DeadlineExceededError(pid_paths.front().stem().string() + " has not exited after SIGKILL");
 }
 

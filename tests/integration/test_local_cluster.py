@@ -11,6 +11,7 @@ import pytest
 
 from harness.cli import Cli, CommandError
 from harness.local_cluster import LocalCluster, run_local_cluster
+from harness.ports import reserve_ports
 from harness.waiting import wait_until
 
 
@@ -82,3 +83,17 @@ def test_down_ignores_a_reused_process_id(cli: Cli, tmp_path: Path) -> None:
     (tmp_path / "run").mkdir()
     (tmp_path / "run/server-0.pid").write_text(f"{os.getpid()}\n")
     assert "Stopped 0 processes" in cli.run("cluster", "down", "--dir", tmp_path)
+
+
+@pytest.mark.parametrize("server_index", range(1, 6))
+def test_down_stops_every_process_of_a_killed_up(cli: Cli, tmp_path: Path, server_index: int) -> None:
+    directory = tmp_path / "f"
+    with reserve_ports(8) as base_port:
+        flags = ("--dir", directory, "--servers=8", "--racks=4", "--capacity=32MiB", f"--base-port={base_port}")
+        with cli.start_process(tmp_path / "up.log", "cluster", "up", *flags) as process:
+            # Without a delay, so that the signal arrives while this server is being started.
+            while process.poll() is None and not (directory / f"logs/server-{server_index}.log").exists():
+                pass
+            process.kill()
+        assert "Stopped 0 " not in cli.run("cluster", "down", "--dir", directory)
+        assert "Stopped 0 " in cli.run("cluster", "down", "--dir", directory)

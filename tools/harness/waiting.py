@@ -32,7 +32,7 @@ def wait_for_manager(cli: Cli, pool_name: str) -> str:
 
 
 def wait_for_listener(socket_path: Path) -> None:
-    """The file of a Unix socket exists before the socket accepts connections."""
+    """The file of a Unix socket may be left from a killed process."""
 
     def is_listening() -> bool:
         with socket.socket(socket.AF_UNIX) as connection:

@@ -29,29 +29,61 @@ void remove_stale_unix_socket(const SocketAddress& address) {
   if (connect(probe.get(), address.get_pointer(), address.length) != 0 && errno == ECONNREFUSED) unlink(path.c_str());
 }
 
-Result<FileDescriptor> open_bound_socket(const Address& address, int type) {
+// Returns 0, or -1 with errno.
+int bind_socket(int socket, const SocketAddress& address, int type) {
+  if (bind(socket, address.get_pointer(), address.length) != 0) return -1;
+  return type == SOCK_STREAM ? listen(socket, SOMAXCONN) : 0;
+}
+
+// Listens under a temporary name and then links it, so that a client that sees the file can connect. Returns an errno.
+int listen_on_unix_socket(int socket, const SocketAddress& address) {
+  // Linux gives the socket file the mode of the descriptor.
+  if (fchmod(socket, 0600) != 0) return errno;
+  const auto bind_path = [&](const SocketAddress& path) {
+    return acquire_with_retry(EADDRINUSE, [&] {
+      remove_stale_unix_socket(path);
+      return bind_socket(socket, path, SOCK_STREAM);
+    });
+  };
+  const Result<SocketAddresses> temporary = parse_numeric_address(address.to_string() + "~");
+  if (!temporary.ok()) return bind_path(address);  // The path has the maximum length.
+  if (const int error = bind_path(temporary->front()); error != 0) return error;
+  const std::string temporary_path = temporary->front().get_host();
+  const int error = acquire_with_retry(EEXIST, [&] {
+    remove_stale_unix_socket(address);
+    return link(temporary_path.c_str(), address.get_host().c_str());
+  });
+  unlink(temporary_path.c_str());
+  return error == EEXIST ? EADDRINUSE : error;
+}
+
+struct BoundSocket {
+  FileDescriptor descriptor;
+  SocketAddress address;
+};
+
+Result<BoundSocket> open_bound_socket(const Address& address, int type) {
   const Result<SocketAddresses> candidates = resolve_address(address);
   if (!candidates.ok()) return candidates.status();
   const SocketAddress& local_address = candidates->front();
   const bool is_unix = local_address.get_family() == AF_UNIX;
   FileDescriptor socket = open_socket(local_address, type);
-  const int error = acquire_with_retry(EADDRINUSE, [&] {
-    // Linux gives the socket file the mode of the descriptor.
-    if (!socket.is_open() || (is_unix && fchmod(socket.get(), 0600) != 0)) return -1;
-    if (is_unix) remove_stale_unix_socket(local_address);
-    if (bind(socket.get(), local_address.get_pointer(), local_address.length) != 0) return -1;
-    return type == SOCK_STREAM ? listen(socket.get(), SOMAXCONN) : 0;
-  });
+  int error = errno;
+  if (socket.is_open()) {
+    error = is_unix ? listen_on_unix_socket(socket.get(), local_address)
+                    : acquire_with_retry(EADDRINUSE, [&] { return bind_socket(socket.get(), local_address, type); });
+  }
   if (error != 0) return absl::ErrnoToStatus(error, "cannot listen on " + address);
-  return socket;
+  const SocketAddress bound_address = is_unix ? local_address : SocketAddress::get_local_address(socket.get());
+  return BoundSocket{std::move(socket), bound_address};
 }
 
 class SocketListener final : public Listener {
  public:
-  SocketListener(EventLoop& loop, FileDescriptor socket, Network::AcceptHandler handler)
+  SocketListener(EventLoop& loop, BoundSocket socket, Network::AcceptHandler handler)
       : loop_(loop),
-        socket_(std::move(socket)),
-        address_(SocketAddress::get_local_address(socket_.get())),
+        socket_(std::move(socket.descriptor)),
+        address_(socket.address),
         handler_(std::move(handler)),
         watch_(loop, socket_.get(), [this](uint32_t) { accept_connection(); }),
         retry_timer_(loop, [this] { watch_.set_events(EPOLLIN); }) {
@@ -124,16 +156,16 @@ class UdpSocket final : public DatagramSocket {
 }  // namespace
 
 Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address, AcceptHandler handler) {
-  Result<FileDescriptor> socket = open_bound_socket(address, SOCK_STREAM);
+  Result<BoundSocket> socket = open_bound_socket(address, SOCK_STREAM);
   if (!socket.ok()) return socket.status();
   return std::make_unique<SocketListener>(loop_, *std::move(socket), std::move(handler));
 }
 
 Result<std::unique_ptr<DatagramSocket>> SocketNetwork::bind_datagram_socket(const Address& address,
                                                                             DatagramHandler handler) {
-  Result<FileDescriptor> socket = open_bound_socket(address, SOCK_DGRAM);
+  Result<BoundSocket> socket = open_bound_socket(address, SOCK_DGRAM);
   if (!socket.ok()) return socket.status();
-  return std::make_unique<UdpSocket>(loop_, resolver_, *std::move(socket), std::move(handler));
+  return std::make_unique<UdpSocket>(loop_, resolver_, std::move(socket->descriptor), std::move(handler));
 }
 
 Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect(Address address, Duration timeout) {

@@ -2,8 +2,10 @@
 #include <fstream>
 #include <future>
 
+#include "base/file_descriptor.h"
 #include "base/task_scope.h"
 #include "runtime/condition.h"
+#include "runtime/linux/socket_address.h"
 #include "runtime/thread_mailbox.h"
 #include "runtime/tls_stream.h"
 #include "simulation/runtime/status_matchers.h"
@@ -115,6 +117,25 @@ TEST_F(LinuxNetworkTest, ReplacesAStaleUnixSocketButNotALiveOne) {
   ASSERT_OK(start_listening("unix:" + socket_path));
   EXPECT_EQ(std::filesystem::status(socket_path).permissions(), std::filesystem::perms{0600});
   EXPECT_THAT(network.listen("unix:" + socket_path, {}), has_error(StatusCode::kFailedPrecondition, "in use"));
+}
+
+TEST_F(LinuxNetworkTest, UnixSocketAcceptsConnectionsOnceItsFileExists) {
+  const SocketAddress address = parse_numeric_address("unix:" + socket_path)->front();
+  for (int round_index = 0; round_index < 100; ++round_index) {
+    std::atomic<bool> has_started = false;
+    auto first_error = std::async(std::launch::async, [&] {
+      const FileDescriptor client(socket(AF_UNIX, SOCK_STREAM, 0));
+      while (true) {
+        const int error = connect(client.get(), address.get_pointer(), address.length) == 0 ? 0 : errno;
+        has_started = true;
+        has_started.notify_one();
+        if (error != ENOENT) return error;
+      }
+    });
+    has_started.wait(false);
+    const auto unix_listener = network.listen("unix:" + socket_path, {}).value();
+    ASSERT_EQ(first_error.get(), 0);
+  }
 }
 
 TEST_F(LinuxNetworkTest, KeepsARegularFileAtTheSocketPath) {

@@ -93,10 +93,12 @@ def kill_manager_rack(cluster: LocalCluster) -> list[str]:
 def print_progress(cluster: LocalCluster, elapsed_s: int) -> None:
     status = cluster.cli.run_json("cluster", "status")
     pools = {pool["name"]: pool for pool in status["pools"]}
-    line = f"{elapsed_s:3} s {status['server_counts']['up']:3} {sum(pool['move_count'] for pool in pools.values()):5}"
+    move_count = sum(pool["move_count"] or 0 for pool in pools.values())
+    line = f"{elapsed_s:3} s {status['server_counts']['up']:3} {move_count:5}"
     for pool in (pools[demo_pool.name] for demo_pool in POOLS):
         line += f" | {pool['min_copy_count'] if pool['manager'] else '?':>4}/{pool['target']['copies']}"
-        line += f" {pool['delivered']['iops']:5} {pool['delivered']['p99_ms']:6.1f} ms"
+        delivered = pool["delivered"]
+        line += f" {delivered['iops']:5} {delivered['p99_ms']:6.1f} ms" if delivered else f" {'?':>5} {'?':>6} ms"
     print(line)
 
 

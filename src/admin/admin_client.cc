@@ -28,6 +28,14 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kLayoutWindowSize = 32;
 constexpr size_t kRemovalWindowSize = 8;
 
+std::vector<VolumeInfo> make_volume_infos(const std::string& pool_name, const auto& volumes) {
+  std::vector<VolumeInfo> infos;
+  infos.reserve(volumes.size());
+  for (const auto& volume : volumes) infos.push_back({pool_name, volume.name(), volume.size_bytes()});
+  std::ranges::sort(infos);
+  return infos;
+}
+
 }  // namespace
 
 proto::PoolTarget make_target(const TargetChange& fields) {
@@ -331,21 +339,26 @@ Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volum
 Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool_name) {
   const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name);
   if (!layout.ok()) co_return layout.status();
-  std::vector<VolumeInfo> volumes;
-  for (const proto::VolumeLayout& volume : layout->volumes()) {
-    volumes.push_back({pool_name, volume.name(), volume.size_bytes()});
-  }
-  std::ranges::sort(volumes);
-  co_return volumes;
+  co_return make_volume_infos(pool_name, layout->volumes());
 }
 
 Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
-  const Result<std::vector<std::string>> pool_names = co_await directory_.list_pool_names();
-  if (!pool_names.ok()) co_return pool_names.status();
+  const Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
+  if (!pools.ok()) co_return pools.status();
   VolumeListing listing;
+  // A status costs less than a layout, but only a confirmed one is certain to have every volume.
+  std::vector<std::string> unconfirmed_names;
+  for (const proto::PoolStatus& pool :
+       co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, /*requests_confirmation=*/true)) {
+    if (pool.is_confirmed() && pool.state() != proto::POOL_STATE_UNAVAILABLE) {
+      std::ranges::move(make_volume_infos(pool.name(), pool.volumes()), std::back_inserter(listing.volumes));
+    } else {
+      unconfirmed_names.push_back(pool.name());
+    }
+  }
   size_t omitted_count = 0;
-  co_await run_paced_queries(runtime_, pool_names->size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
-    const Result<std::vector<VolumeInfo>> volumes = co_await list_volumes((*pool_names)[index]);
+  co_await run_paced_queries(runtime_, unconfirmed_names.size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
+    const Result<std::vector<VolumeInfo>> volumes = co_await list_volumes(unconfirmed_names[index]);
     if (volumes.ok()) {
       std::ranges::copy(*volumes, std::back_inserter(listing.volumes));
     } else if (!absl::IsNotFound(volumes.status())) {
@@ -355,8 +368,8 @@ Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
   });
   std::ranges::sort(listing.volumes);
   if (omitted_count > 0) {
-    listing.status = absl::UnavailableError(fmt::format("the list omits {} of {} pools: {}", omitted_count,
-                                                        pool_names->size(), get_message(listing.status)));
+    listing.status = absl::UnavailableError(
+        fmt::format("the list omits {} of {} pools: {}", omitted_count, pools->size(), get_message(listing.status)));
   }
   co_return listing;
 }

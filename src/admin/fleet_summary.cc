@@ -32,6 +32,7 @@ proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks) {
     sum.set_advertised_iops(sum.advertised_iops() + rack.advertised_iops());
     sum.set_granted_capacity_bytes(sum.granted_capacity_bytes() + rack.granted_capacity_bytes());
     sum.set_granted_iops(sum.granted_iops() + rack.granted_iops());
+    sum.set_used_bytes(sum.used_bytes() + rack.used_bytes());
   }
   return sum;
 }

@@ -8,6 +8,9 @@ inline constexpr std::array kPoolStates{proto::POOL_STATE_HEALTHY, proto::POOL_S
                                         proto::POOL_STATE_UNAVAILABLE};
 
 // Returns "healthy", "degraded" or "unavailable".
+// If false, only the name, target, voters and members are known.
+inline bool is_from_voter(const proto::PoolStatus& pool) { return pool.has_counters(); }
+
 std::string get_state_name(proto::PoolState state);
 
 // Returns the sums of the counts and resources of `racks`.

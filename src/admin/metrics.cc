@@ -55,6 +55,7 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   metrics.add_sample("pool_target_iops", "IOPS of the target.", labels, target.iops());
   metrics.add_sample("pool_target_latency_seconds", "p99 latency of the target.", labels, target.p99_us() / 1e6);
   metrics.add_sample("pool_target_copies", "Copies of the target.", labels, target.copies());
+  if (!is_from_voter(pool)) return;
   metrics.add_sample("pool_moves_total", "Completed replica moves.", labels, pool.counters().completed_move_count());
   metrics.add_sample("pool_moved_bytes_total", "Data copied by replica moves.", labels, pool.counters().moved_bytes());
   // Only a manager measures the remaining values.

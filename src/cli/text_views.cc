@@ -55,6 +55,14 @@ std::string format_measurement(const proto::PoolStatus& pool, const std::string&
   return pool.manager().empty() ? "?" : text;
 }
 
+std::string format_committed_value(const proto::PoolStatus& pool, const std::string& text) {
+  return admin::is_from_voter(pool) ? text : "?";
+}
+
+std::string format_move_count(const proto::PoolStatus& pool) {
+  return format_measurement(pool, format_count(pool.move_count()));
+}
+
 std::string format_copy_count(const proto::PoolStatus& pool) {
   return format_measurement(pool, format_count(pool.min_copy_count()));
 }
@@ -82,7 +90,10 @@ std::string summarize_moves(const std::vector<proto::PoolStatus>& pools) {
       remaining_ms = std::max(remaining_ms, move.remaining_ms());
     }
   }
-  if (move_count == 0) return "none";
+  if (move_count == 0) {
+    const bool lacks_manager = std::ranges::count(pools, "", &proto::PoolStatus::manager) > 0;
+    return lacks_manager ? "none in the pools that have a manager" : "none";
+  }
   return fmt::format("{} in progress, {} to copy{}", format_count(move_count), format_size(remaining_bytes),
                      remaining_ms == 0 ? "" : ", about " + format_time_left(remaining_ms) + " left");
 }
@@ -198,15 +209,16 @@ std::string format_text(const proto::PoolStatus& pool) {
   summary.add_row({"State", admin::get_state_name(pool.state())});
   for (const std::string& reason : pool.reasons()) summary.add_row({"Reason", reason});
   for (const std::string& warning : pool.warnings()) summary.add_row({"Warning", warning});
-  summary.add_row({"Volumes", format_names(volumes)});
+  summary.add_row({"Volumes", format_committed_value(pool, format_names(volumes))});
   summary.add_row({"Manager", pool.manager().empty() ? "none" : pool.manager()});
   summary.add_row({"Voters", format_names(voters)});
   summary.add_row({"Members", format_names(pool.members())});
-  summary.add_row({"Standbys", format_names(pool.standbys())});
-  summary.add_row({"Shards", format_count(pool.shard_count())});
-  summary.add_row({"Moves", fmt::format("{} in progress, {} completed ({})", pool.move_count(),
-                                        format_count(pool.counters().completed_move_count()),
-                                        format_size(pool.counters().moved_bytes()))});
+  summary.add_row({"Standbys", format_committed_value(pool, format_names(pool.standbys()))});
+  summary.add_row({"Shards", format_committed_value(pool, format_count(pool.shard_count()))});
+  summary.add_row(
+      {"Moves", format_committed_value(pool, fmt::format("{} in progress, {} completed ({})", format_move_count(pool),
+                                                         format_count(pool.counters().completed_move_count()),
+                                                         format_size(pool.counters().moved_bytes())))});
 
   const proto::PoolTarget& target = pool.target();
   Table comparison({"", ">TARGET", ">CURRENT"});
@@ -228,7 +240,7 @@ std::string format_text(const std::vector<proto::PoolStatus>& pools) {
     table.add_row({pool.name(), admin::get_state_name(pool.state()),
                    fmt::format("{}/{}", format_copy_count(pool), target.copies()), format_used_size(pool),
                    format_size(target.capacity_bytes()), format_delivered_iops(pool), format_count(target.iops()),
-                   format_delivered_p99(pool), format_microseconds(target.p99_us()), format_count(pool.move_count()),
+                   format_delivered_p99(pool), format_microseconds(target.p99_us()), format_move_count(pool),
                    pool.manager().empty() ? "-" : pool.manager()});
     for (const std::string& reason : pool.reasons()) notes += fmt::format("{}: {}\n", pool.name(), reason);
     for (const std::string& warning : pool.warnings()) notes += fmt::format("{}: warning: {}\n", pool.name(), warning);

@@ -19,8 +19,10 @@ namespace {
 
 using proto::PoolHeader;
 
-// Bounds the directory's size, and spares it a write for each move of a large pool.
-constexpr size_t kMaxRegisteredMemberCount = 16;
+// Keeps a registration small enough for a directory that is short of space to accept it.
+constexpr size_t kMaxRegistrationBytes = 7 * kKiB;
+// Bounds the directory of a large fleet, and spares it a write for each move of a large pool.
+constexpr size_t kMaxLargeFleetMemberCount = 16;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kVoterTimeout = 3s;
 constexpr int kMaxRegistrationAttemptCount = 3;
@@ -149,9 +151,10 @@ proto::PoolRef Lifecycle::make_pool_ref() const {
   std::set<std::string> members;
   for (const proto::ShardRecord& shard : context_.state.get_shards()) {
     for (const proto::ShardMember& replica : shard.config().replicas()) members.insert(replica.server().name());
-    if (members.size() > kMaxRegisteredMemberCount) return pool;
+    if (members.size() > kMaxLargeFleetMemberCount && context_.server.membership.is_large_fleet()) return pool;
   }
   pool.mutable_members()->Assign(members.begin(), members.end());
+  if (pool.ByteSizeLong() > kMaxRegistrationBytes) pool.clear_members();
   return pool;
 }
 

@@ -13,10 +13,12 @@ constexpr Duration kHedgeDelay = 200ms;
 
 }  // namespace
 
-Task<Result<proto::PoolStatus>> fetch_pool_status(Runtime& runtime, rpc::Endpoint& endpoint, proto::PoolRef pool) {
+Task<Result<proto::PoolStatus>> fetch_pool_status(Runtime& runtime, rpc::Endpoint& endpoint, proto::PoolRef pool,
+                                                  bool requests_confirmation) {
   const TimePoint deadline = runtime.get_time() + kStatusTimeout;
   proto::GetPoolStatusRequest request;
   request.set_pool_id(pool.pool_id());
+  request.set_requests_confirmation(requests_confirmation);
   Result<proto::PoolStatus> status = absl::UnavailableError("no voter of pool " + pool.name() + " answers");
   bool is_from_manager = false;
   Condition call_finished(runtime);

@@ -70,16 +70,26 @@ ResponseTask<proto::DeleteVoterlessPoolRequest> PoolService::handle_request(prot
   return delete_voterless_pool(server_, request.name());
 }
 
+Task<bool> PoolService::confirm_manager(PoolId pool_id) {
+  if (find_manager(pool_id) == nullptr) co_return false;
+  consensus::Group& group = *server_.group_host.find_group(get_group_id(pool_id));
+  const std::optional<Status> status =
+      co_await run_with_timeout(server_.runtime, kConfirmationTimeout, group.confirm_leadership());
+  co_return status && status->ok();
+}
+
 ResponseTask<proto::GetPoolStatusRequest> PoolService::handle_request(proto::GetPoolStatusRequest request) {
   const PoolId pool_id{request.pool_id()};
   if (Manager* manager = find_manager(pool_id)) {
     (co_await call_in_scope(server_.runtime, manager->get_scope(), manager->wait_for_reports(), Status()))
         .IgnoreError();
   }
+  const bool is_confirmed = request.requests_confirmation() && co_await confirm_manager(pool_id);
   const PoolVoter* voter = find_voter(pool_id);
   if (voter == nullptr) co_return make_no_voter_error();
   proto::GetPoolStatusRequest::Response response;
   *response.mutable_status() = voter->make_status();
+  response.mutable_status()->set_is_confirmed(is_confirmed);
   response.set_is_from_manager(voter->get_manager() != nullptr);
   co_return response;
 }
@@ -131,13 +141,7 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::find_layout(PoolId pool_i
 
 ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::GetPoolLayoutRequest request) {
   const PoolId pool_id = find_pool_id(request);
-  bool may_answer_as_manager = !request.requires_confirmation();
-  if (!may_answer_as_manager && find_manager(pool_id) != nullptr) {
-    consensus::Group& group = *server_.group_host.find_group(get_group_id(pool_id));
-    const std::optional<Status> status =
-        co_await run_with_timeout(server_.runtime, kConfirmationTimeout, group.confirm_leadership());
-    may_answer_as_manager = status && status->ok();
-  }
+  const bool may_answer_as_manager = !request.requires_confirmation() || co_await confirm_manager(pool_id);
   auto response = co_await find_layout(pool_id);
   FEDPOOL_CO_RETURN_IF_ERROR(response.status());
   if (request.requires_majority() && response->lacks_majority()) {

@@ -20,6 +20,8 @@ class PoolService {
 
  private:
   [[nodiscard]] Manager* find_manager(PoolId pool_id) const;
+  // Returns whether a majority of the voters confirms promptly that this server is the manager.
+  Task<bool> confirm_manager(PoolId pool_id);
   [[nodiscard]] PoolId find_pool_id(const proto::GetPoolLayoutRequest& request) const;
   ResponseTask<proto::GetPoolLayoutRequest> find_layout(PoolId pool_id);
 

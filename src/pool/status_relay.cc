@@ -27,14 +27,16 @@ proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
   *status.mutable_voters() = pool.voters();
   *status.mutable_target() = pool.target();
   *status.mutable_members() = pool.members();
+  if (pool.members().empty()) status.add_warnings("the members are unknown until a voter answers");
   return status;
 }
 
 Task<Statuses> fetch_from_voters(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools,
-                                 size_t window_size) {
+                                 bool requests_confirmation, size_t window_size) {
   Statuses statuses(pools.size());
   co_await run_paced_queries(runtime, pools.size(), window_size, [&](size_t index) -> Task<> {
-    Result<proto::PoolStatus> status = co_await fetch_pool_status(runtime, endpoint, pools[index]);
+    Result<proto::PoolStatus> status =
+        co_await fetch_pool_status(runtime, endpoint, pools[index], requests_confirmation);
     statuses[index] = status.ok() ? *std::move(status) : make_silent_pool_status(pools[index]);
   });
   co_return statuses;
@@ -52,29 +54,34 @@ std::vector<Address> choose_relays(std::span<const proto::PoolRef> pools) {
   return relays;
 }
 
-Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, std::span<const proto::PoolRef> pools) {
+Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, std::span<const proto::PoolRef> pools,
+                                   bool requests_confirmation) {
   RelayPoolStatusRequest request;
+  request.set_requests_confirmation(requests_confirmation);
   request.mutable_pools()->Add(pools.begin(), pools.end());
   const auto response =
       co_await rpc::call_any(runtime, endpoint, choose_relays(pools), std::move(request), kRelayOptions);
   if (response.ok() && response->statuses_size() == std::ssize(pools)) {
     co_return Statuses(response->statuses().begin(), response->statuses().end());
   }
-  co_return co_await fetch_from_voters(runtime, endpoint, {pools.begin(), pools.end()}, kRelayWindowSize);
+  co_return co_await fetch_from_voters(runtime, endpoint, {pools.begin(), pools.end()}, requests_confirmation,
+                                       kRelayWindowSize);
 }
 
 }  // namespace
 
-Task<Statuses> fetch_pool_statuses(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools) {
+Task<Statuses> fetch_pool_statuses(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools,
+                                   bool requests_confirmation) {
   if (pools.size() <= 2 * kClientWindowSize) {
-    co_return co_await fetch_from_voters(runtime, endpoint, std::move(pools), kClientWindowSize);
+    co_return co_await fetch_from_voters(runtime, endpoint, std::move(pools), requests_confirmation, kClientWindowSize);
   }
   Statuses statuses(pools.size());
   co_await run_paced_queries(
       runtime, divide_rounding_up(pools.size(), kBatchSize), kClientWindowSize, [&](size_t batch_index) -> Task<> {
         const size_t first_index = batch_index * kBatchSize;
         const auto batch = std::span(pools).subspan(first_index, std::min(kBatchSize, pools.size() - first_index));
-        std::ranges::move(co_await fetch_through_relay(runtime, endpoint, batch), statuses.begin() + first_index);
+        std::ranges::move(co_await fetch_through_relay(runtime, endpoint, batch, requests_confirmation),
+                          statuses.begin() + first_index);
       });
   co_return statuses;
 }
@@ -86,8 +93,9 @@ rpc::Registration serve_status_relay(Runtime& runtime, rpc::Endpoint& endpoint) 
           co_return absl::InvalidArgumentError(
               fmt::format("pool_count={} exceeds {}", request.pools_size(), kBatchSize));
         }
-        const Statuses statuses = co_await fetch_from_voters(
-            runtime, endpoint, {request.pools().begin(), request.pools().end()}, kRelayWindowSize);
+        const Statuses statuses =
+            co_await fetch_from_voters(runtime, endpoint, {request.pools().begin(), request.pools().end()},
+                                       request.requests_confirmation(), kRelayWindowSize);
         RelayPoolStatusRequest::Response response;
         response.mutable_statuses()->Add(statuses.begin(), statuses.end());
         co_return response;

@@ -11,7 +11,8 @@ namespace fedpool::pool {
 // Returns the status of each of `pools`, in order. A pool whose voters are all silent is unavailable, with the values
 // of its PoolRef. A long list is sent in batches to servers, which share the cost of connecting to every manager.
 Task<std::vector<proto::PoolStatus>> fetch_pool_statuses(Runtime& runtime, rpc::Endpoint& endpoint,
-                                                         std::vector<proto::PoolRef> pools);
+                                                         std::vector<proto::PoolRef> pools,
+                                                         bool requests_confirmation = false);
 
 [[nodiscard]] rpc::Registration serve_status_relay(Runtime& runtime, rpc::Endpoint& endpoint);
 

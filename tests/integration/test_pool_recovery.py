@@ -44,6 +44,7 @@ def test_new_gateway_reads_without_manager_pool_quorum_or_directory(start_cluste
         finally:
             gateway.kill()
     wait_until(lambda: re.search(r"Copies +3 +\?", cluster.cli.run("pool", "show", "db")), "an unknown copy count")
+    assert wait_until(lambda: cluster.cli.get_pool("db"), "the status of the pool")["used_bytes"] is None
 
 
 def test_server_remove_recovers_shards_and_groups_without_a_majority(

@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from contextlib import suppress
 
-from harness.cli import CommandError
+from harness.cli import CommandError, JsonObject
 from scenario.fleet import Fleet
 from scenario.spec import MIB, Scenario
 
@@ -13,11 +13,19 @@ MAX_EXPLAINED_POOL_COUNT = 8
 MAX_POLLED_SERVERS_PER_S = 6000
 
 
+def fill_unknown_fields(pools: dict[str, JsonObject], previous_pools: dict[str, JsonObject]) -> dict[str, JsonObject]:
+    """Give each pool whose voters are all silent its previous counters, grants and standbys."""
+    defaults: JsonObject = {"counters": Counter(), "granted": Counter(), "standbys": []}
+    for name, pool in pools.items():
+        pool |= {field: previous_pools.get(name, defaults)[field] for field in defaults if pool[field] is None}
+    return pools
+
+
 class Monitor:
     """Times are in seconds since start_polling()."""
 
     def __init__(self, scenario: Scenario, fleet: Fleet) -> None:
-        self.pools = self.initial_pools = fleet.cli.list_pools()
+        self.pools = self.initial_pools = fill_unknown_fields(fleet.cli.list_pools(), {})
         self.servers = self.initial_servers = fleet.cli.list_servers()
         self.failures: set[str] = set()
         # The pools with a replica on a selected server, and those with any role on one.
@@ -91,13 +99,13 @@ class Monitor:
                     self.failures.add(f"status query failed: {error!r}"[:240])
 
     def _poll_pools(self, now_s: float) -> None:
-        self.pools = self._fleet.cli.list_pools()
+        self.pools = fill_unknown_fields(self._fleet.cli.list_pools(), self.pools)
         pools = self.pools.values()
         is_placed = self.pools.keys() >= self._scenario.pools.keys() and all(
             self._fleet.servers[name].is_active for pool in pools for name in pool["members"]
         )
         is_healthy = is_placed and all(pool["state"] == "healthy" for pool in pools)
-        is_redundant = is_placed and all(pool["min_copy_count"] >= pool["target"]["copies"] for pool in pools)
+        is_redundant = is_placed and all((pool["min_copy_count"] or 0) >= pool["target"]["copies"] for pool in pools)
         self.healthy_since_s = (self.healthy_since_s or now_s) if is_healthy else None
         self.redundant_since_s = (self.redundant_since_s or now_s) if is_redundant else None
         if any(pool["move_count"] for pool in pools) or self.get_increase("completed_move_count") > 0:

@@ -50,7 +50,7 @@ class ServerSelector:
         servers = [server for server in self._fleet.servers.values() if server.is_active]
         names = [server.name for server in servers if selector.get("rack_index") in (None, server.rack_index)]
         for key in ROLE_FIELDS.keys() & selector.keys():
-            role_names = cli.get_pool(selector[key])[ROLE_FIELDS[key]]
+            role_names = cli.get_pool(selector[key])[ROLE_FIELDS[key]] or []
             names = [name for name in names if name in role_names]
         for key in MOVE_FIELDS.keys() & selector.keys():
             moves = self._wait_for_moves(selector[key])
@@ -59,4 +59,6 @@ class ServerSelector:
         return self._random.sample(names, count) if count else names
 
     def _wait_for_moves(self, pool_name: str) -> list[JsonObject]:
-        return wait_until(lambda: list(self._fleet.cli.get_pool(pool_name)["moves"]), f"a move in pool {pool_name}")
+        return wait_until(
+            lambda: list(self._fleet.cli.get_pool(pool_name)["moves"] or []), f"a move in pool {pool_name}"
+        )

@@ -22,8 +22,8 @@ function createMoveEntry(move) {
 }
 
 export function renderMoves(pools) {
-  const moves = pools.flatMap((pool) => pool.moves.map((move) => ({ poolName: pool.name, ...move })));
-  const moveCount = pools.reduce((sum, pool) => sum + pool.move_count, 0);
+  const moves = pools.flatMap((pool) => (pool.moves ?? []).map((move) => ({ poolName: pool.name, ...move })));
+  const moveCount = pools.reduce((sum, pool) => sum + (pool.move_count ?? 0), 0);
   const remainingBytes = moves.reduce((sum, move) => sum + move.remaining_bytes, 0);
   const isCopying = (move) => move.copied_bytes > 0 && move.remaining_bytes > 0;
   moves.sort((left, right) => isCopying(right) - isCopying(left));

@@ -294,6 +294,7 @@ components:
         remaining_ms: {type: integer, nullable: true}
     Delivered:
       type: object
+      nullable: true
       required: [iops, p99_ms]
       properties:
         iops: {type: integer}
@@ -311,21 +312,25 @@ components:
           type: string
           nullable: true
           description: >-
-            Null during an election. Then delivered, used_bytes, min_copy_count and move_count are unknown, and 0. If no
-            voter answers, only target, voters and, in a pool of up to 16 servers, members keep their last known values.
+            Null during an election. Then delivered, used_bytes, min_copy_count, move_count and moves are null. If no
+            voter answers, so are standbys, granted, volumes, shard_count and counters, and the rest is as last known.
         members: {$ref: "#/components/schemas/Strings"}
-        standbys: {$ref: "#/components/schemas/Strings"}
+        standbys: {type: array, nullable: true, items: {type: string}}
         voters: {$ref: "#/components/schemas/Strings"}
         target: {$ref: "#/components/schemas/Target"}
-        granted: {$ref: "#/components/schemas/Resources"}
+        granted:
+          type: object
+          nullable: true
+          required: [capacity_bytes, iops]
+          additionalProperties: {type: integer, format: int64}
         delivered: {$ref: "#/components/schemas/Delivered"}
-        used_bytes: {type: integer, format: int64, description: "Tenant data, counted once."}
-        volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
-        shard_count: {type: integer}
-        min_copy_count: {type: integer, description: "Fewest complete, reachable copies of any shard."}
-        move_count: {type: integer, description: "Moves in progress. The field moves has the first 32."}
-        moves: {type: array, items: {$ref: "#/components/schemas/Move"}}
-        counters: {$ref: "#/components/schemas/Counts"}
+        used_bytes: {type: integer, format: int64, nullable: true, description: "Tenant data, counted once."}
+        volumes: {type: array, nullable: true, items: {$ref: "#/components/schemas/Volume"}}
+        shard_count: {type: integer, nullable: true}
+        min_copy_count: {type: integer, nullable: true, description: "Fewest complete, reachable copies of any shard."}
+        move_count: {type: integer, nullable: true, description: "Moves in progress. The field moves has the first 32."}
+        moves: {type: array, nullable: true, items: {$ref: "#/components/schemas/Move"}}
+        counters: {type: object, nullable: true, additionalProperties: {type: integer, format: int64}}
     Rack:
       type: object
       required: [name, server_counts, advertised, granted, used_bytes]

@@ -16,7 +16,8 @@ export function recordPoolHistory(pools) {
   const time = performance.now();
   historyByPool = new Map(pools.map((pool) => {
     const history = historyByPool.get(pool.name) ?? [];
-    history.push({ time, ...pool.delivered });
+    // Without a manager, the charts hold the last known values.
+    history.push({ iops: 0, p99_ms: 0, ...history.at(-1), ...pool.delivered, time });
     while (history[0].time < time - HISTORY_DURATION_MS) history.shift();
     return [pool.name, history];
   }));
@@ -38,7 +39,7 @@ function createChart(pool, field) {
   const getY = (value) => CHART_HEIGHT * (1 - value / maximum);
   const points = history.map((sample) =>
     [CHART_WIDTH * (1 - (history.at(-1).time - sample.time) / (getTimeSpan(history) || 1)), getY(sample[field])]);
-  const isMissed = field === "p99_ms" && pool.delivered[field] > target;
+  const isMissed = field === "p99_ms" && pool.delivered?.[field] > target;
   return createShape("svg", { class: isMissed ? "chart missed" : "chart", width: CHART_WIDTH, height: CHART_HEIGHT },
     createShape("polygon", { points: [[points[0][0], CHART_HEIGHT], ...points, [CHART_WIDTH, CHART_HEIGHT]].join(" ") }),
     createShape("line", { x1: 0, x2: CHART_WIDTH, y1: getY(target), y2: getY(target) }),
@@ -48,16 +49,16 @@ function createChart(pool, field) {
 function createRows(pool, isSelected) {
   const { target, delivered } = pool;
   const createNote = (text) => createElement("small", "", text);
-  const formatMeasurement = (text) => (pool.manager === null ? "?" : text);
+  const formatMeasurement = (formatValue) => (pool.manager === null ? "?" : formatValue());
   const cells = [
     [createElement("button", "", pool.name)],
     [createElement("span", `badge ${pool.state}`, pool.state)],
-    [`${formatMeasurement(pool.min_copy_count)} of ${target.copies}`],
-    [formatMeasurement(formatSize(pool.used_bytes)), createNote(`of ${formatSize(target.capacity_bytes)}`)],
+    [`${formatMeasurement(() => pool.min_copy_count)} of ${target.copies}`],
+    [formatMeasurement(() => formatSize(pool.used_bytes)), createNote(`of ${formatSize(target.capacity_bytes)}`)],
     [createChart(pool, "iops")],
-    [formatMeasurement(formatCount(delivered.iops)), createNote(`of ${formatCount(target.iops)}`)],
+    [formatMeasurement(() => formatCount(delivered.iops)), createNote(`of ${formatCount(target.iops)}`)],
     [createChart(pool, "p99_ms")],
-    [formatMeasurement(delivered.p99_ms ? formatDuration(delivered.p99_ms) : "idle"),
+    [formatMeasurement(() => delivered.p99_ms ? formatDuration(delivered.p99_ms) : "idle"),
       createNote(`of ${formatDuration(target.p99_ms)}`)],
   ];
   const row = createElement("tr", isSelected ? "pool selected" : "pool",

@@ -118,5 +118,19 @@ TEST(VolumeListing, OmitsOnlyTheUnreachablePool) {
   EXPECT_THAT(listing->volumes, ElementsAre(VolumeInfo("db", "disk", kMiB)));
 }
 
+TEST(PoolListing, KeepsTheMembersOfALargePoolWithSilentVoters) {
+  SimulatedCluster cluster({.rack_count = 8, .servers_per_rack = 6});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 8 * ServerHardware().device_bytes, .iops = 100});
+  cluster.advance_time(20s);
+  const proto::PoolStatus expected = cluster.get_pool_status(pool_id);
+  ASSERT_GT(expected.members_size(), 16);
+  for (const proto::ServerRef& voter : expected.voters()) cluster.get_server(voter.name()).crash();
+
+  const auto pools = cluster.run_task(cluster.get_admin().list_pools());
+  ASSERT_OK(pools);
+  EXPECT_FALSE(pools->front().has_counters());
+  EXPECT_THAT(pools->front().members(), testing::ElementsAreArray(expected.members()));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -1,0 +1,45 @@
+#include "admin/json_views.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "admin/metrics.h"
+
+namespace fedpool::admin {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::IsSupersetOf;
+using testing::Not;
+using testing::UnorderedElementsAre;
+
+std::vector<std::string> list_null_keys(const proto::PoolStatus& pool) {
+  const Json document = make_json(pool);
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : document.items()) {
+    if (value.is_null()) keys.push_back(key);
+  }
+  return keys;
+}
+
+TEST(PoolJson, UnknownValuesAreNull) {
+  proto::PoolStatus pool;
+  EXPECT_THAT(list_null_keys(pool),
+              IsSupersetOf({"used_bytes", "standbys", "granted", "volumes", "shard_count", "counters"}));
+  EXPECT_THAT(format_metrics(ClusterStatus{.pools = {pool}}), Not(HasSubstr("_total")));
+  pool.mutable_counters();
+  EXPECT_THAT(list_null_keys(pool),
+              UnorderedElementsAre("manager", "delivered", "used_bytes", "min_copy_count", "move_count", "moves"));
+  pool.set_manager("server-1");
+  EXPECT_THAT(list_null_keys(pool), IsEmpty());
+}
+
+TEST(ClusterJson, SumsTheUsedBytesOfTheRacks) {
+  ClusterStatus status;
+  for (const uint64_t used_bytes : {kMiB, 2 * kMiB}) status.racks.emplace_back().set_used_bytes(used_bytes);
+  EXPECT_EQ(make_json(status)["used_bytes"], 3 * kMiB);
+}
+
+}  // namespace
+}  // namespace fedpool::admin

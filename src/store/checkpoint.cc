@@ -34,7 +34,7 @@ Task<Result<bool>> load_groups(Device& device, const Geometry& geometry, Checkpo
   for (uint64_t offset = 0; offset < location.byte_count; offset += kGroupBytes) {
     const uint64_t byte_count = std::min(kGroupBytes, location.byte_count - offset);
     const BlockRun run = remainder.remove_prefix(divide_rounding_up(byte_count, kBlockBytes));
-    Result<Buffer> blocks = co_await read_redundant_run(device, run);
+    Result<Buffer> blocks = co_await read_run(device, run);
     FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
     if (repairs != nullptr) {
       const Result<Buffer> parity = co_await read_run(device, get_parity_run(region, offset / kGroupBytes));

@@ -238,7 +238,8 @@ void CommitPipeline::add_relocations(Commit& commit) {
         return false;
     }
     const uint64_t record_bytes = get_max_encoded_bytes(relocation);
-    if (record_bytes > journal_.get_free_bytes()) return false;
+    if (record_bytes > journal_.get_free_bytes() && !FEDPOOL_PLANTED_BUG("journal.relocate_without_space"))
+      return false;
     const Result<Growth> growth = admit_record(relocation, state_, sum_pending_growth(), geometry_);
     is_index_full = !growth.ok();
     if (is_index_full) return false;

@@ -64,22 +64,6 @@ Task<Result<std::vector<Buffer>>> read_runs(Scheduler& scheduler, Device& device
   co_return contents;
 }
 
-Task<Result<Buffer>> read_redundant_run(Device& device, BlockRun run) {
-  Result<Buffer> whole = co_await read_run(device, run);
-  if (whole.ok()) co_return whole;
-  Buffer blocks = Buffer::allocate_zeroed(to_byte_count(run.block_count));
-  bool has_failed = false;
-  for (uint32_t index = 0; index < run.block_count; ++index) {
-    const Result<Buffer> block = co_await read_run(device, {run.address + index, 1});
-    if (block.ok()) {
-      std::ranges::copy(*block, blocks.data() + to_byte_count(index));
-    } else if (std::exchange(has_failed, true)) {
-      co_return block;
-    }
-  }
-  co_return blocks;
-}
-
 Buffer repeat_block(const Buffer& block, uint32_t copy_count) {
   if (copy_count == 1) return block;
   Buffer copies = Buffer::allocate(to_byte_count(copy_count));

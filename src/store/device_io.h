@@ -36,9 +36,6 @@ inline bool is_all_zeros(ByteSpan bytes) {
 // Returns the contents of each run. Runs may overlap; nearby ones share a request if that costs no more I/O units.
 Task<Result<std::vector<Buffer>>> read_runs(Scheduler& scheduler, Device& device, std::span<const BlockRun> runs);
 
-// As read_run() for blocks that have redundancy: if only one of them is unreadable, it reads as zeros.
-Task<Result<Buffer>> read_redundant_run(Device& device, BlockRun run);
-
 // Returns `copy_count` copies of `block`.
 Buffer repeat_block(const Buffer& block, uint32_t copy_count);
 

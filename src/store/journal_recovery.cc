@@ -129,8 +129,7 @@ class JournalReplay {
     if (read_ahead_.empty()) {
       const uint32_t page_count = std::min({kReadAheadPages, end_page_number_ - page_number,
                                             geometry_.get_page_count() - page_number % geometry_.get_page_count()});
-      Result<Buffer> pages =
-          co_await (copy_count > 1 ? read_redundant_run : read_run)(device_, {address, page_count * copy_count});
+      Result<Buffer> pages = co_await read_run(device_, {address, page_count * copy_count});
       FEDPOOL_CO_RETURN_IF_ERROR(pages.status());
       read_ahead_ = *std::move(pages);
     }

@@ -6,6 +6,7 @@
 #include "store/checkpoint.h"
 #include "store/commit_pipeline.h"
 #include "store/journal_recovery.h"
+#include "store/recovery_device.h"
 
 namespace fedpool::store {
 namespace {
@@ -181,7 +182,8 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
   Superblock superblock{.device_bytes = device_bytes};
   if (existing->has_value()) {
     superblock = **existing;
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await recover_state(runtime, device, superblock, state, free_space));
+    RecoveryDevice recovery_device(device);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await recover_state(runtime, recovery_device, superblock, state, free_space));
   } else {
     superblock.server_id = runtime.get_random().draw_id<ServerId>();
   }

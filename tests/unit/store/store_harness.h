@@ -7,6 +7,7 @@
 #include "simulation/runtime/device.h"
 #include "simulation/runtime/status_matchers.h"
 #include "store/store.h"
+#include "unit/store/faulty_device.h"
 
 namespace fedpool::store {
 
@@ -40,7 +41,7 @@ struct StoreHarness {
       : simulation(seed), process(simulation.add_process("server")), device(process, {.size_bytes = size_bytes}) {}
 
   Status open(StoreOptions options = {}) {
-    Result<std::unique_ptr<Store>> result = simulation.run_task(open_store(process, device, std::move(options)));
+    Result<std::unique_ptr<Store>> result = simulation.run_task(open_store(process, faults, std::move(options)));
     FEDPOOL_RETURN_IF_ERROR(result.status());
     store = *std::move(result);
     return absl::OkStatus();
@@ -84,6 +85,7 @@ struct StoreHarness {
   simulation::Simulation simulation;
   simulation::SimulatedProcess& process;
   simulation::SimulatedDevice device;
+  FaultyDevice faults{process, device};
   std::unique_ptr<Store> store;
   TaskScope tasks;
 };

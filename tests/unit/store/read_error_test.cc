@@ -1,0 +1,138 @@
+#include "store/journal_page.h"
+#include "unit/store/store_harness.h"
+
+namespace fedpool::store {
+namespace {
+
+using absl::StatusCode;
+using simulation::has_error;
+
+// A store with a checkpoint of two parity groups, complete journal pages, and single writes with inline tails.
+class StoreReadErrorTest : public testing::Test, public StoreHarness {
+ protected:
+  static constexpr uint64_t kBlockCount = 6;
+
+  StoreReadErrorTest() : StoreHarness(kMirroredDeviceBytes) {}
+
+  void SetUp() override {
+    ASSERT_OK(open());
+    ASSERT_OK(commit({{"checkpointed", std::string(kMiB + kBlockBytes, 'c')}}));
+    ASSERT_TRUE(simulation.wait_until([&] { return device.get_counters().written_bytes > 3 * kMiB; }, 1min));
+    simulation.advance_time(1min);
+    checkpoint = simulation.run_task(read_superblock(device)).value()->checkpoint;
+    ASSERT_GT(checkpoint.byte_count, kMiB);
+    ASSERT_OK(commit({{"journaled", std::string(8 * kPagePayloadBytes, 'j')}}));
+    metadata = store->list_metadata("");
+    for (uint64_t index = 0; index < kBlockCount; ++index) ASSERT_OK(write(make_write({index, index + 1}, {1, 1})));
+    unconfirmed_image = device.get_image();
+    simulation.advance_time(1s);
+    confirmed_image = device.get_image();
+  }
+
+  Status restart_from(const simulation::DiskImage& image, std::set<uint64_t> unreadable_addresses) {
+    device.restore_image(image);
+    device.get_counters() = {};
+    faults.read_count = 0;
+    faults.unreadable_addresses = std::move(unreadable_addresses);
+    return restart();
+  }
+
+  // Expects the first `block_count` blocks to exist, and returns the number of those whose read fails.
+  uint64_t count_failing_reads(uint64_t block_count) {
+    EXPECT_TRUE(store->list_metadata("") == metadata);
+    uint64_t failure_count = 0;
+    for (uint64_t index = 0; index < block_count; ++index) {
+      if (absl::IsDataLoss(read({index, index + 1}).status())) {
+        ++failure_count;
+      } else {
+        EXPECT_TRUE(has_data({index, index + 1}, {1, 1}));
+      }
+    }
+    return failure_count;
+  }
+
+  [[nodiscard]] uint64_t get_checkpoint_address() const {
+    return geometry.checkpoints[checkpoint.region_index].address;
+  }
+  [[nodiscard]] uint64_t get_inline_tail_address() const {
+    return std::ranges::max(unconfirmed_image.list_nonzero_blocks(), {}, [&](uint64_t address) {
+      Buffer block = Buffer::allocate(kBlockBytes);
+      unconfirmed_image.read_bytes(to_byte_count(address), block);
+      return decode_page(block).value_or(JournalPage{}).header.commit_number;
+    });
+  }
+  [[nodiscard]] uint64_t get_journal_address() const {
+    return geometry.get_page_address(checkpoint.start_position / kPagePayloadBytes + 1);
+  }
+
+  const Geometry geometry = compute_geometry(kMirroredDeviceBytes);
+  CheckpointLocation checkpoint;
+  std::vector<std::pair<std::string, std::string>> metadata;
+  // Before and after the confirmation of the last write.
+  simulation::DiskImage unconfirmed_image;
+  simulation::DiskImage confirmed_image;
+};
+
+TEST_F(StoreReadErrorTest, OpensWithAnyOneUnreadableBlock) {
+  std::set<uint64_t> addresses;
+  for (const uint64_t address : confirmed_image.list_nonzero_blocks()) addresses.insert(address);
+  // Recovery also reads the unused tail slots and the free blocks of the tail areas.
+  for (uint64_t index = 0; index < 60; ++index) addresses.insert({index, geometry.data.address + index});
+  uint64_t failure_count = 0;
+  for (const uint64_t address : addresses) {
+    SCOPED_TRACE(testing::Message() << "address=" << address);
+    ASSERT_OK(restart_from(confirmed_image, {address}));
+    failure_count += count_failing_reads(kBlockCount);
+  }
+  EXPECT_EQ(failure_count, kBlockCount);
+}
+
+TEST_F(StoreReadErrorTest, UnreadableDataOrTailOfAnUnconfirmedWriteDropsOnlyThatWrite) {
+  for (const uint64_t address : {get_inline_tail_address() - 1, get_inline_tail_address()}) {
+    ASSERT_OK(restart_from(unconfirmed_image, {address}));
+    EXPECT_EQ(count_failing_reads(kBlockCount - 1), 0);
+    EXPECT_EQ(list_extents(), (ExtentList{{{0, kBlockCount - 1}, {1, 1}}}));
+  }
+}
+
+TEST_F(StoreReadErrorTest, RewritesOneBlockOfEachRedundantGroup) {
+  ASSERT_OK(restart_from(confirmed_image, {0, get_checkpoint_address(), get_checkpoint_address() + 256,
+                                           get_journal_address() + 1, get_journal_address() + 2}));
+  EXPECT_EQ(count_failing_reads(kBlockCount), 0);
+  EXPECT_THAT(faults.unreadable_addresses, testing::IsEmpty());
+}
+
+TEST_F(StoreReadErrorTest, NeedsNoParityOfAnIntactGroup) {
+  const uint64_t first_parity_address = geometry.checkpoints[checkpoint.region_index].get_end() - 1;
+  const uint64_t second_parity_address = first_parity_address - 2;
+  ASSERT_OK(restart_from(confirmed_image, {first_parity_address, get_checkpoint_address() + 256}));
+  EXPECT_EQ(count_failing_reads(kBlockCount), 0);
+  ASSERT_OK(restart_from(confirmed_image, {second_parity_address, get_checkpoint_address()}));
+  EXPECT_EQ(count_failing_reads(kBlockCount), 0);
+}
+
+TEST_F(StoreReadErrorTest, RefusesTwoUnreadableBlocksOfOneGroupAndWritesNothing) {
+  for (const uint64_t address :
+       {uint64_t{0}, uint64_t{kTailSlots.address}, get_journal_address(), get_checkpoint_address()}) {
+    EXPECT_THAT(restart_from(confirmed_image, {address, address + 1}), has_error(StatusCode::kDataLoss)) << address;
+    EXPECT_EQ(device.get_counters().write_count, 0);
+  }
+}
+
+TEST_F(StoreReadErrorTest, OutageDuringRecoveryLosesNoAcknowledgedWrite) {
+  ASSERT_OK(restart_from(unconfirmed_image, {}));
+  const uint64_t read_count = faults.read_count;
+  for (uint64_t first_index = 0; first_index < read_count; ++first_index) {
+    for (const uint64_t length : {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 20, 200}) {
+      SCOPED_TRACE(testing::Message() << "first_index=" << first_index << " length=" << length);
+      for (uint64_t index = 0; index < length; ++index) faults.failing_read_indices.insert(first_index + index);
+      const Status status = restart_from(unconfirmed_image, {});
+      faults.failing_read_indices.clear();
+      if (!status.ok()) ASSERT_OK(restart());
+      ASSERT_EQ(count_failing_reads(kBlockCount), 0);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fedpool::store

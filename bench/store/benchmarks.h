@@ -13,6 +13,7 @@ struct IoUnitsOptions {
   double backfill_fraction = 0;
   double read_fraction = 0.3;
   double zipf_theta = 0;
+  double compressible_share = 0;
   // The relative frequencies of requests of 1, 2, 3, ... blocks.
   std::vector<double> size_weights{1};
   double request_rate = 300;

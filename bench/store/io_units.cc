@@ -97,6 +97,7 @@ class IoUnitsBenchmark {
   void run_phase(double backfill_fraction) {
     memory_.io_units = memory_.read_units = paced_units_ = 0;
     memory_.write_count = memory_.allocating_write_count = 0;
+    memory_.write_units_by_region.clear();
     read_latencies_.clear();
     write_latencies_.clear();
     std::exponential_distribution<> draw_interval(options_.request_rate);
@@ -110,6 +111,9 @@ class IoUnitsBenchmark {
     }
     FEDPOOL_CHECK(simulation_.wait_until([&] { return requests.is_empty(); }, 1h), "requests are unfinished");
     fmt::print("allocating_share={:.2f} ", static_cast<double>(memory_.allocating_write_count) / memory_.write_count);
+    for (const auto& [region, units] : memory_.write_units_by_region) {
+      fmt::print("{}={:.3f} ", region, units / write_latencies_.size());
+    }
     fmt::print(
         "units_per_write={:.3f} of_which_paced={:.3f} units_per_read={:.3f} write_p50_ms={:.2f} write_p99_ms={:.2f} "
         "read_p99_ms={:.2f}\n",
@@ -160,7 +164,7 @@ class IoUnitsBenchmark {
   EmulatedDevice device_{process_, memory_, profile_};
   std::unique_ptr<shaper::Shaper> shaper_ = shaper::make_shaper(process_, device_, profile_);
   std::unique_ptr<Store> store_;
-  WriteFactory writes_;
+  WriteFactory writes_{options_.compressible_share};
   std::vector<uint64_t> blocks_by_rank_;
   std::discrete_distribution<size_t> draw_rank_;
   std::discrete_distribution<uint64_t> draw_size_;

@@ -15,6 +15,8 @@ int main(int argc, char** argv) {
   units->add_option("--backfill", options.backfill_fraction, "Share of the device first written in the second phase");
   units->add_option("--read-fraction", options.read_fraction)->check(CLI::Range(0.0, 1.0));
   units->add_option("--zipf-theta", options.zipf_theta);
+  units->add_option("--compressible", options.compressible_share, "Share of the writes with 6% zeros in each block")
+      ->check(CLI::Range(0.0, 1.0));
   units->add_option("--size-weights", options.size_weights, "Frequencies of 1, 2, 3, ... blocks")->delimiter(',');
   units->add_option("--rate", options.request_rate, "Requests per second")->check(CLI::PositiveNumber);
   units->add_option("--request-count", options.request_count);

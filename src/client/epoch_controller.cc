@@ -36,9 +36,9 @@ Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoin
     const ScopedIncrement waiting(waiting_count_);
     state_.changed.notify_all();
     if (!co_await epoch_opened_.wait_until(deadline)) {
-      co_return absl::DeadlineExceededError(fmt::format("shard {} is unavailable: {}",
-                                                        state_.locator.get_route()->get_config().shard_index(),
-                                                        get_message(last_failure_)));
+      co_return absl::DeadlineExceededError(
+          fmt::format("shard {} is unavailable: {}", state_.locator.get_route()->get_config().shard_index(),
+                      last_failure_.ok() ? "its fence is being renewed" : get_message(last_failure_)));
     }
   }
   co_return Admission{ownership_, ScopedIncrement(active_count_, &requests_finished_)};

@@ -1,44 +1,57 @@
 #pragma once
 
-#include <algorithm>
-
+#include "base/task.h"
+#include "base/units.h"
 #include "runtime/condition.h"
 #include "store/extent.h"
 
 namespace fedpool::client {
 
-// An exclusive lock on a block range, requested on construction and released on destruction. Overlapping requests are
-// granted in FIFO order.
+// A write's exclusive lock on the blocks that contain its bytes, requested on construction and released on destruction.
+// Overlapping requests are granted in FIFO order.
 class RangeLock : public ListHook {
  public:
   using Queue = IntrusiveList<RangeLock>;
 
-  RangeLock(Scheduler& scheduler, Queue& queue, BlockRange blocks)
+  RangeLock(Scheduler& scheduler, Queue& queue, uint64_t begin_byte, uint64_t end_byte)
       : queue_(queue),
-        blocks_(blocks),
-        predecessor_count_(
-            std::ranges::count_if(queue, [&](const auto& lock) { return lock.blocks_.overlaps(blocks); })),
-        granted_(scheduler) {
-    queue.push_back(*this);
+        begin_byte_(begin_byte),
+        end_byte_(end_byte),
+        blocks_{begin_byte / kBlockBytes, divide_rounding_up(end_byte, kBlockBytes)},
+        changed_(scheduler) {
+    enter_queue();
   }
   RangeLock(const RangeLock&) = delete;
   RangeLock& operator=(const RangeLock&) = delete;
+  ~RangeLock();
 
-  ~RangeLock() {
-    for (auto lock = std::next(queue_.iterator_to(*this)); lock != queue_.end(); ++lock) {
-      if (lock->blocks_.overlaps(blocks_) && --lock->predecessor_count_ == 0) lock->granted_.notify_all();
-    }
-  }
+  [[nodiscard]] bool is_granted() const { return state_ == State::kQueued && predecessor_count_ == 0; }
+  // Whether a later write that replaces all bytes of this one is durable, which completes this one too.
+  [[nodiscard]] bool is_overwritten() const { return state_ == State::kOverwritten; }
 
-  [[nodiscard]] bool is_granted() const { return predecessor_count_ == 0; }
-  // Requires !is_granted().
-  Waiter wait() { return granted_.wait(); }
+  // Returns once is_granted() or is_overwritten(), or at `deadline` with neither. If a waiting write replaces all bytes
+  // of this one, it goes first, so that the rate of writes to one block is not limited by the write latency.
+  Task<> wait_until(TimePoint deadline);
+  // Requires is_granted().
+  void mark_durable() { resume_deferred_writes(State::kOverwritten); }
 
  private:
+  // kQueued is linked into queue_, and kDeferred into the deferred_writes_ of a later write.
+  enum class State { kQueued, kDeferred, kOverwritten, kUnlinked };
+
+  void enter_queue();
+  void leave_queue();
+  RangeLock* find_last_covering_write();
+  void resume_deferred_writes(State state);
+
   Queue& queue_;
+  uint64_t begin_byte_;
+  uint64_t end_byte_;
   BlockRange blocks_;
-  size_t predecessor_count_;
-  Condition granted_;
+  State state_ = State::kUnlinked;
+  size_t predecessor_count_ = 0;
+  Queue deferred_writes_;
+  Condition changed_;
 };
 
 }  // namespace fedpool::client

@@ -52,8 +52,15 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
 
 Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
   const GatewayContext& gateway = locator_.get_pool().gateway;
-  RangeLock lock(gateway.runtime, write_locks_, write.blocks);
-  if (!lock.is_granted()) co_await lock.wait();
+  const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
+  RangeLock lock(gateway.runtime, write_locks_, begin_byte,
+                 write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size());
+  if (!lock.is_granted()) {
+    co_await lock.wait_until(options.deadline);
+    if (lock.is_overwritten()) co_return absl::OkStatus();
+    if (!lock.is_granted())
+      co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
+  }
   SentWrite sent{.blocks = write.blocks, .data = write.data};
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
@@ -80,6 +87,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
+    if (status.ok()) lock.mark_durable();
     if (!absl::IsCancelled(status)) co_return status;
   }
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <array>
+
 #include "base/byte_queue.h"
 #include "runtime/parallel.h"
 
@@ -120,12 +122,18 @@ Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const
   const uint64_t end = offset + length;
   const uint64_t head_end = std::min(end, round_up(offset, kBlockBytes));
   const uint64_t tail_begin = std::max(head_end, end - end % kBlockBytes);
-  for (const auto& [edge_begin, edge_end] : {std::pair(offset, head_end), std::pair(tail_begin, end)}) {
-    if (edge_begin == edge_end) continue;
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await write(edge_begin, Buffer::allocate_zeroed(edge_end - edge_begin), origin));
-  }
-  if (head_end == tail_begin) co_return absl::OkStatus();
-  const std::vector<ShardRange> ranges = map_.map_range({head_end / kBlockBytes, tail_begin / kBlockBytes});
+  const std::array boundaries{offset, head_end, tail_begin, end};
+  co_return co_await run_until_failure(pool_->get_runtime(), 3, 3, [&](size_t index) -> Task<Status> {
+    const uint64_t part_offset = boundaries[index];
+    const uint64_t part_length = boundaries[index + 1] - part_offset;
+    if (part_length == 0) co_return absl::OkStatus();
+    if (part_length < kBlockBytes) co_return co_await write(part_offset, Buffer::allocate_zeroed(part_length), origin);
+    co_return co_await write_zero_blocks(get_covering_blocks(part_offset, part_length), origin);
+  });
+}
+
+Task<Status> StripedVolume::write_zero_blocks(BlockRange blocks, const RequestOrigin& origin) {
+  const std::vector<ShardRange> ranges = map_.map_range(blocks);
   co_return co_await run_requests(
       ranges.size(), true, [](size_t) { return 1.0; },
       [&](size_t index, RequestOptions options) {

@@ -45,6 +45,7 @@ class StripedVolume final : public Volume {
   Task<Status> run_requests(size_t count, bool is_write, UnitFunction get_units, Operation operation);
   [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
   Task<Result<BlockContents>> read_shard(ShardRange range, QuorumRead::Mode mode, RequestOptions options);
+  Task<Status> write_zero_blocks(BlockRange blocks, const RequestOrigin& origin);
   Task<Status> write_shard(uint32_t shard_index, ShardWrite write, RequestOptions options, const RequestOrigin& origin);
   // Both return `operation(session)` for the session of the shard.
   template <typename Operation>

@@ -81,6 +81,11 @@ class Member {
   // Returns at most kMaxListedExtents extents.
   [[nodiscard]] ExtentList list_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions = {}) const;
 
+  // Unlike list_extents(), this includes the versions that a standby has handed off.
+  [[nodiscard]] bool has_stored_blocks(VolumeId volume_id, VersionRange versions) const {
+    return !context_.store.list_extents(get_object_id(volume_id), kAllBlocks, versions, 1).empty();
+  }
+
   // Returns how many of `blocks` have a lower version than `version`. Blocks beyond kMaxListedExtents extents count
   // too.
   [[nodiscard]] uint64_t count_missing_blocks(VolumeId volume_id, BlockRange blocks, Version version) const;

@@ -7,10 +7,6 @@ namespace {
 
 constexpr Duration kReclaimInterval = 10ms;
 
-bool has_blocks(const Member& member, VolumeId volume_id, VersionRange versions) {
-  return !member.get_context().store.list_extents(member.get_object_id(volume_id), kAllBlocks, versions, 1).empty();
-}
-
 // Returns whether there was anything to free.
 Task<bool> reclaim_space(Member& member) {
   bool has_reclaimed = false;
@@ -19,7 +15,7 @@ Task<bool> reclaim_space(Member& member) {
     if (member.is_deleted(volume_id)) {
       co_await member.delete_volume(volume_id);
       has_reclaimed = true;
-    } else if (member.is_standby() && has_blocks(member, volume_id, {.through = handed_off})) {
+    } else if (member.is_standby() && member.has_stored_blocks(volume_id, {.through = handed_off})) {
       FEDPOOL_COVER("replication.standby_hand_off");
       // Only a failed device makes this fail, and that stops the server.
       (co_await member.get_context().store.discard_blocks(member.get_object_id(volume_id), handed_off)).IgnoreError();

@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kMaxHoldTime = 5min;
 constexpr double kStandbyUsageThreshold = 0.25;
 
+bool has_volume_writes(const Member& member, VolumeId volume_id) {
+  return member.has_stored_blocks(volume_id, {.after = member.get_handed_off_version()});
+}
+
 // Returns whether every replica stores `extents`. Also fetches their watermarks, which an idle standby gets from no
 // gateway.
 Task<bool> confirm_extents(Member& member, std::shared_ptr<const ShardQuorum> quorum, VolumeId volume_id,
@@ -31,7 +35,7 @@ Task<bool> confirm_extents(Member& member, std::shared_ptr<const ShardQuorum> qu
 // Discards the versions up to the watermark if all replicas store them, and returns whether they do. Such a version is
 // committed, so a copy of it that arrives after the listing counts toward no quorum.
 Task<bool> discard_replicated_writes(Member& member, std::shared_ptr<const ShardQuorum> quorum, VolumeId volume_id) {
-  if (member.list_extents(volume_id, kAllBlocks).empty()) co_return true;
+  if (!has_volume_writes(member, volume_id)) co_return true;
   const VolumeState& state = member.get_volume_state(volume_id);
   const VersionRange versions{.through = state.commit_state.get_watermark()};
   // The watermark also covers the writes of a deposed owner, which can complete a quorum here until it is fenced.
@@ -51,7 +55,7 @@ Task<bool> discard_replicated_writes(Member& member, std::shared_ptr<const Shard
 
 bool has_writes(const Member& member) {
   return std::ranges::any_of(member.get_context().store.list_volumes(member.get_grant_id()),
-                             [&](VolumeId volume_id) { return !member.list_extents(volume_id, kAllBlocks).empty(); });
+                             [&](VolumeId volume_id) { return has_volume_writes(member, volume_id); });
 }
 
 }  // namespace

@@ -112,6 +112,8 @@ Task<Status> CheckedVolume::run_allocation_query(client::Volume& volume, History
 
 Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation operation) {
   operation.kind = Kind::kIndeterminateWrite;
+  const size_t write_index = started_writes_.size();
+  started_writes_.push_back(operation);
   const absl::Cleanup record_on_exit = [&] { record_operation(std::move(operation)); };
   const uint64_t offset = context_.codec.get_offset(operation.first_sector);
   Task<Status> write =
@@ -122,11 +124,21 @@ Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation o
   FEDPOOL_COVER("workload.acknowledged_write");
   operation.kind = Kind::kWrite;
   for (const uint64_t sector : list_first_sectors(operation)) {
-    FEDPOOL_CHECK(find_holders(operation, sector, TimePoint::max()).quorum_version != Version(),
+    FEDPOOL_CHECK(has_write_quorum(write_index, sector),
                   "under-replicated write: {} acknowledged value={} of sector={}", operation.client,
                   operation.values.front(), sector);
   }
   co_return absl::OkStatus();
+}
+
+// A gateway does not send a write whose bytes a later write of the same gateway replaces.
+bool CheckedVolume::has_write_quorum(size_t write_index, uint64_t sector) const {
+  const std::span writes = std::span(started_writes_).subspan(write_index);
+  return std::ranges::any_of(writes, [&](const HistoryOperation& write) {
+    return write.client == writes.front().client && sector >= write.first_sector &&
+           sector < write.first_sector + write.values.size() &&
+           find_holders(write, sector, TimePoint::max()).quorum_version != Version();
+  });
 }
 
 void CheckedVolume::record_operation(HistoryOperation operation) {

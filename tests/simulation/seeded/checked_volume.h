@@ -47,6 +47,7 @@ class CheckedVolume {
   Task<Status> run_read(client::Volume& volume, HistoryOperation operation);
   Task<Status> run_allocation_query(client::Volume& volume, HistoryOperation operation);
   Task<Status> run_write(client::Volume& volume, HistoryOperation operation);
+  [[nodiscard]] bool has_write_quorum(size_t write_index, uint64_t sector) const;
   void record_operation(HistoryOperation operation);
   [[nodiscard]] uint64_t get_length(const HistoryOperation& operation) const;
   void split_history_by_block();
@@ -60,6 +61,7 @@ class CheckedVolume {
   client::VolumeMap map_;
   TenantConnection connection_;
   uint64_t last_value_ = 0;
+  std::vector<HistoryOperation> started_writes_;
   std::vector<HistoryOperation> history_;
 };
 

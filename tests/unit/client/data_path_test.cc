@@ -1,3 +1,4 @@
+#include "runtime/parallel.h"
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -49,6 +50,40 @@ TEST_F(DataPath, AllocationDistinguishesDataFromZeros) {
   using testing::FieldsAre;
   EXPECT_THAT(*extents, testing::ElementsAre(FieldsAre(60 * kBlockBytes - 512, true), FieldsAre(8 * kBlockBytes, false),
                                              FieldsAre(kVolumeBytes - 68 * kBlockBytes, true)));
+}
+
+TEST_F(DataPath, OverwrittenWritesAreNotSentAndTheLastWriteWins) {
+  constexpr size_t kWriteCount = 1000;
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  Random random(1);
+  for (const uint64_t block_count : {1, 4}) {
+    std::vector<uint8_t> expected(block_count * kBlockBytes);
+    ASSERT_OK(simulation.run_task(gateway.volume.write_zeroes(0, expected.size(), gateway)));
+    servers[0].device.get_counters() = {};
+    simulation.run_task(run_in_parallel(gateway.context.runtime, kWriteCount, 100, [&](size_t index) -> Task<> {
+      const uint64_t length = 1 + random.draw_below(std::min(expected.size(), 3 * kBlockBytes) - 1);
+      const uint64_t offset = random.draw_below(expected.size() - length);
+      const std::span<uint8_t> range(expected.data() + offset, length);
+      std::ranges::fill(range, index);
+      EXPECT_OK(co_await gateway.volume.write(offset, Buffer::copy_from(range), gateway));
+    }));
+    const Result<Buffer> data = simulation.run_task(gateway.volume.read(0, expected.size()));
+    ASSERT_OK(data);
+    EXPECT_TRUE(std::ranges::equal(*data, expected)) << "block_count=" << block_count;
+    EXPECT_LT(servers[0].device.get_counters().write_count, kWriteCount / 2) << "block_count=" << block_count;
+  }
+}
+
+TEST_F(DataPath, DeferredWritesFailWithoutWriteQuorum) {
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  stop_server(2);
+  simulation.run_task(run_in_parallel(gateway.context.runtime, 5, 5, [&](size_t) -> Task<> {
+    const Status status = co_await gateway.volume.write(0, Buffer::allocate_zeroed(kBlockBytes), gateway);
+    EXPECT_TRUE(absl::IsDeadlineExceeded(status)) << status;
+  }));
 }
 
 TEST_F(DataPath, AnyPausedMemberCostsOnlyAHedge) {

@@ -6,6 +6,7 @@ find_package(PkgConfig REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
@@ -15,4 +16,4 @@ target_link_libraries(
   fedpool_dependencies
   INTERFACE absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::status
             absl::statusor absl::strings absl::time Boost::headers fmt::fmt OpenSSL::SSL PkgConfig::isal
-            PkgConfig::uring PkgConfig::xxhash protobuf::libprotobuf-lite spdlog::spdlog)
+            PkgConfig::lz4 PkgConfig::uring PkgConfig::xxhash protobuf::libprotobuf-lite spdlog::spdlog)

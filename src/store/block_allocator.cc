@@ -9,6 +9,8 @@ namespace {
 
 // No data is cold while at least one in this many free blocks follows another free block.
 constexpr uint64_t kAdjacencyDivisor = 5;
+// Below this adjacent share, many commits find no run for an inline tail.
+constexpr double kScarceAdjacentShare = 0.3;
 // A larger write is never scattered on purpose.
 constexpr uint64_t kMaxColdBlocks = 4;
 // Overwrites need these, so new data takes them only after the isolated free blocks.
@@ -71,8 +73,24 @@ BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> write
   const BlockAddress data_end = writes.back()->runs.back().get_end();
   if (tail_address == kNoAddress && tail_areas_.try_pin_tail(data_end)) tail_address = data_end;
   if (ages_) record_ages(writes, previous_ages);
-  if (tail_address == kNoAddress && options_.uses_inline_tails) tail_areas_.renew_areas();
+  needs_new_areas_ = tail_address == kNoAddress && hot_block_count > 0 && has_free_run(2);
   return tail_address;
+}
+
+void BlockAllocator::renew_tail_areas() {
+  if (options_.uses_inline_tails) tail_areas_.renew_areas();
+}
+
+bool BlockAllocator::should_pack_block() const {
+  return !needs_new_areas_ && compute_adjacent_share() < kScarceAdjacentShare;
+}
+
+bool BlockAllocator::try_move_to_tail_area(BlockAddress& address) {
+  const std::optional<BlockAddress> destination = tail_areas_.allocate_single_block();
+  if (!destination) return false;
+  if (ages_) ages_->copy_age(address, *destination);
+  free_space_.mark_free({std::exchange(address, *destination), 1});
+  return true;
 }
 
 uint64_t BlockAllocator::count_adjacent_blocks() const {

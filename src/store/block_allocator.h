@@ -22,10 +22,16 @@ class BlockAllocator {
   // Returns whether a commit can have `block_count` blocks.
   bool prepare_blocks(uint64_t block_count);
   // Sets the runs of `writes`, after a successful prepare_blocks() for their total size. Returns the address for an
-  // inline tail, or kNoAddress if the commit must write a tail slot with list_tail_areas(). If
+  // inline tail, or kNoAddress if the commit needs a packed block or a tail slot. If
   // `are_overwrites_temporary`, new data is kept apart from overwrites, so that these leave long free runs behind; the
   // total size must then be kMaxTransferBlocks at most.
   BlockAddress allocate_commit(std::span<WriteRecord* const> writes, bool are_overwrites_temporary);
+  // Returns whether a packed block is better than a tail slot for the latest commit.
+  [[nodiscard]] bool should_pack_block() const;
+  // Exchanges the block at `address`, which allocate_commit() has just allocated, for one that recovery scans.
+  bool try_move_to_tail_area(BlockAddress& address);
+  // The current commit must then write a tail slot with list_tail_areas().
+  void renew_tail_areas();
 
   void free_run(BlockRun run) { free_space_.mark_free(run); }
   void free_tail(BlockAddress tail_address) { tail_areas_.unpin_tail(tail_address); }
@@ -61,6 +67,8 @@ class BlockAllocator {
   const StoreOptions& options_;
   FreeSpaceMap free_space_;
   TailAreas tail_areas_;
+  // The hot data of the latest commit found no area. Packing it would mix it with the cold data.
+  bool needs_new_areas_ = false;
   // Exists from the time that adjacent free blocks first become scarce.
   std::optional<WriteAges> ages_;
 };

@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "base/test_hooks.h"
+#include "store/packed_block.h"
 
 namespace fedpool::store {
 namespace {
@@ -68,13 +69,13 @@ ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectI
   return plan;
 }
 
-// Returns the index in `result` of the first block with a wrong checksum.
-std::optional<uint32_t> find_corrupt_block(const ReadPlan& plan, const BlockData& result) {
+// Unpacks the blocks in `result`, and returns the index of the first one with a wrong checksum.
+std::optional<uint32_t> verify_blocks(const ReadPlan& plan, BlockData& result) {
   for (size_t run_index = 0; run_index < plan.runs.size(); ++run_index) {
     const uint32_t first_block = plan.first_blocks[run_index];
     for (uint32_t index = first_block; index < first_block + plan.runs[run_index].block_count; ++index) {
-      const ByteSpan block = ByteSpan(result.data).subspan(to_byte_count(index), kBlockBytes);
-      if (compute_crc32c(block) != result.checksums[index]) return index;
+      const std::span block(result.data.data() + to_byte_count(index), kBlockBytes);
+      if (!verify_and_unpack_block(block, result.checksums[index])) return index;
     }
   }
   return std::nullopt;
@@ -109,7 +110,7 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
       std::ranges::copy((*contents)[index], result.data.data() + to_byte_count(plan.first_blocks[index]));
     }
   }
-  if (const std::optional<uint32_t> index = find_corrupt_block(plan, result)) {
+  if (const std::optional<uint32_t> index = verify_blocks(plan, result)) {
     FEDPOOL_COVER("store.corrupt_block_read");
     co_return absl::DataLossError(fmt::format("checksum mismatch in grant_id={:016x} volume_id={} block_index={}",
                                               to_number(object_id.grant_id), to_number(object_id.volume_id),

@@ -16,41 +16,10 @@ constexpr size_t kMaxCommitChanges = 256;
 constexpr size_t kMaxSmallCommitsInFlight = 4;
 // Bounds the time for which applying one commit occupies the event loop.
 constexpr size_t kMaxCommitExtents = 4096;
-// After this idle time an empty commit confirms the last one, so that later damage to it is not taken for a torn write.
+// This long after the last tail, another one confirms the commits, so that later damage is not taken for a torn write.
 constexpr Duration kConfirmationDelay = 250ms;
 
 }  // namespace
-
-bool CommitPipeline::Change::overlaps(const WriteRecord& write) const {
-  const auto overlaps_write = [&](const auto* other) {
-    return other != nullptr && other->object_id == write.object_id && other->blocks.overlaps(write.blocks);
-  };
-  return overlaps_write(std::get_if<WriteRecord>(&record)) || overlaps_write(std::get_if<DiscardRecord>(&record));
-}
-
-void CommitPipeline::Change::finish(const Status& status) const {
-  if (!completion) return;
-  completion->status = status;
-  completion->finished.notify_all();
-}
-
-CommitPipeline::Change CommitPipeline::Change::split_prefix(uint64_t end) {
-  Change prefix{.record = record};
-  if (auto* discard = std::get_if<DiscardRecord>(&record)) {
-    std::get<DiscardRecord>(prefix.record).blocks.end = discard->blocks.begin = end;
-    return prefix;
-  }
-  auto& first = std::get<WriteRecord>(prefix.record);
-  auto& second = std::get<WriteRecord>(record);
-  first.blocks.end = second.blocks.begin = end;
-  if (second.has_data()) {
-    first.checksums.resize(first.blocks.size());
-    second.checksums.erase(second.checksums.begin(), second.checksums.begin() + first.blocks.size());
-    prefix.data = slice_blocks(data, 0, first.blocks.size());
-    data = slice_blocks(data, first.blocks.size(), second.blocks.size());
-  }
-  return prefix;
-}
 
 CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geometry& geometry,
                                const Superblock& superblock, StoreState& state, FreeSpaceMap free_space,
@@ -66,8 +35,9 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
       reclaimer_(allocator_, commit_timer_),
       confirmation_timer_(scheduler,
                           [this] {
-                            const TimePoint deadline = last_completion_time_ + kConfirmationDelay;
-                            if (scheduler_.get_time() < deadline) return confirmation_timer_.start_at(deadline);
+                            if (scheduler_.get_time() < confirmation_deadline_) {
+                              return confirmation_timer_.start_at(confirmation_deadline_);
+                            }
                             maybe_write_confirmation();
                           }),
       failure_timer_(scheduler,
@@ -84,7 +54,7 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
 }
 
 Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
-  const auto completion = std::make_shared<Completion>(Condition(scheduler_));
+  const auto completion = std::make_shared<Change::Completion>(Condition(scheduler_));
   waiting_changes_.emplace_back(std::move(record), std::move(data), completion);
   commit_timer_.post();
   co_await completion->finished.wait();
@@ -119,7 +89,7 @@ void CommitPipeline::advance_commits() {
   if (get_cache().get_relocation_count() >= kMaxCommitChanges) maybe_write_confirmation();
   write_back_.start_write_backs();
   checkpointer_.maybe_start_checkpoint();
-  if (needs_confirmation() && !confirmation_timer_.is_pending()) confirmation_timer_.start_after(kConfirmationDelay);
+  if (needs_confirmation() && !confirmation_timer_.is_pending()) confirmation_timer_.start_at(confirmation_deadline_);
 }
 
 bool CommitPipeline::can_start_commit() const {
@@ -212,23 +182,6 @@ void CommitPipeline::reject_change(const Status& status) {
   waiting_changes_.pop_front();
 }
 
-void CommitPipeline::add_data_writes(Commit& commit) {
-  absl::InlinedVector<WriteRecord*, kMaxCommitBlocks> records;
-  for (Change& change : commit.changes) {
-    if (!change.data.empty()) records.push_back(&std::get<WriteRecord>(change.record));
-  }
-  if (records.empty()) return;
-  commit.inline_tail = allocator_.allocate_commit(records, get_cache().get_home_count() > 0);
-  for (Change& change : commit.changes) {
-    if (change.data.empty()) continue;
-    uint32_t first_block = 0;
-    for (const BlockRun run : std::get<WriteRecord>(change.record).runs) {
-      writes_.push_back({run.address, slice_blocks(change.data, first_block, run.block_count)});
-      first_block += run.block_count;
-    }
-  }
-}
-
 void CommitPipeline::add_relocations(Commit& commit) {
   bool is_index_full = false;
   write_back_.get_cache().take_relocations([&](const WriteRecord& relocation) {
@@ -254,17 +207,11 @@ void CommitPipeline::add_relocations(Commit& commit) {
 }
 
 void CommitPipeline::write_commit(Commit& commit) {
-  add_data_writes(commit);
+  const CommitEncoder::Options options{
+      .are_overwrites_temporary = get_cache().get_home_count() > 0,
+      .may_pack = geometry_.has_packed_blocks && scheduler_.get_time() < confirmation_deadline_};
   add_relocations(commit);
-  for (const Change& change : commit.changes) journal_.append_record(change.record);
-  commit.confirmed_number = journal_.get_durable_commit().number;
-  if (commit.inline_tail != kNoAddress) {
-    commit.mark = journal_.commit_inline(commit.inline_tail, writes_);
-  } else {
-    commit.mark = journal_.commit_to_slot(allocator_.list_tail_areas(), writes_);
-  }
-  commit.needs_confirmation = writes_.size() > 1;
-  coalesce_writes(writes_);
+  commit.layout = encoder_.encode_commit(commit.changes, options, writes_);
   commit.pending_write_count = writes_.size();
   for (DeviceWrite& write : writes_) tasks_.spawn(run_write(commit, std::move(write)));
   writes_.clear();
@@ -288,11 +235,12 @@ Task<> CommitPipeline::run_write(Commit& commit, DeviceWrite write) {
 }
 
 void CommitPipeline::complete_commit(Commit& commit) {
-  const uint64_t number = commit.mark.number;
-  journal_.set_durable_commit(commit.mark);
+  const CommitLayout& layout = commit.layout;
+  const uint64_t number = layout.mark.number;
+  journal_.set_durable_commit(layout.mark);
   reclaimer_.complete_commit(number,
-                             FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : commit.confirmed_number);
-  if (commit.needs_confirmation) reclaimer_.request_confirmation();
+                             FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : layout.confirmed_number);
+  if (layout.needs_confirmation) reclaimer_.request_confirmation();
   for (Change& change : commit.changes) {
     change.finish(absl::OkStatus());
     state_.apply_record(change.record, freed_runs_);
@@ -304,9 +252,11 @@ void CommitPipeline::complete_commit(Commit& commit) {
   if (defragmenter_ && commit.growth.data_blocks > commit.relocated_block_count) {
     defragmenter_->handle_write(commit.growth.data_blocks - commit.relocated_block_count);
   }
+  // A packed block extends the previous tail and does not supersede it.
+  if (!layout.confirmed_number) return;
   if (durable_inline_tail_ != kNoAddress) allocator_.free_tail(durable_inline_tail_);
-  durable_inline_tail_ = commit.inline_tail;
-  last_completion_time_ = scheduler_.get_time();
+  durable_inline_tail_ = layout.inline_tail;
+  confirmation_deadline_ = scheduler_.get_time() + kConfirmationDelay;
 }
 
 void CommitPipeline::handle_background_result(const Status& status) {

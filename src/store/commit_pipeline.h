@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "store/admission.h"
-#include "store/block_allocator.h"
 #include "store/checkpointer.h"
+#include "store/commit_encoder.h"
 #include "store/defragmenter.h"
 #include "store/store.h"
 #include "store/write_back_controller.h"
@@ -30,31 +30,12 @@ class CommitPipeline {
   const WriteBackCache& get_cache() { return write_back_.get_cache(); }
 
  private:
-  struct Completion {
-    Condition finished;
-    Status status;
-  };
-
-  struct Change {
-    JournalRecord record;
-    Buffer data;
-    std::shared_ptr<Completion> completion;  // Null in all parts of a split change but the last.
-
-    void finish(const Status& status) const;
-    [[nodiscard]] bool overlaps(const WriteRecord& write) const;
-    // Removes the blocks before `end` from a write or discard, and returns them as a change of their own.
-    Change split_prefix(uint64_t end);
-  };
-
   struct Commit {
     std::vector<Change> changes;
     Growth growth;
     uint64_t relocated_block_count = 0;  // Part of growth.data_blocks.
-    CommitMark mark;
-    uint64_t confirmed_number = 0;  // The latest commit that its tail reports as durable.
-    BlockAddress inline_tail = kNoAddress;
+    CommitLayout layout;
     size_t pending_write_count = 0;
-    bool needs_confirmation = false;  // Wrote something besides the two copies in a tail slot.
   };
 
   void advance_commits();
@@ -69,8 +50,6 @@ class CommitPipeline {
   std::optional<uint64_t> find_split_point(const JournalRecord& record);
   // Fails the first waiting change, with all its remaining parts.
   void reject_change(const Status& status);
-  // Allocates blocks for the data of `commit`, and moves the data to writes_.
-  void add_data_writes(Commit& commit);
   void add_relocations(Commit& commit);
   void write_commit(Commit& commit);
   bool needs_confirmation();
@@ -89,10 +68,11 @@ class CommitPipeline {
   JournalWriter journal_;
   BlockAllocator allocator_;
   BlockReclaimer reclaimer_;
+  CommitEncoder encoder_{journal_, allocator_};
 
   std::deque<Change> waiting_changes_;
   std::deque<Commit> commits_;
-  TimePoint last_completion_time_;
+  TimePoint confirmation_deadline_;
   BlockAddress durable_inline_tail_ = kNoAddress;
   Status failure_;
 

@@ -4,7 +4,7 @@ namespace fedpool::store {
 
 Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version) {
   const uint64_t device_blocks = device_bytes / kBlockBytes;
-  Geometry geometry;
+  Geometry geometry{.has_packed_blocks = format_version >= 3};
   geometry.index_capacity_bytes = device_blocks * (kEncodedExtentBytes + kEncodedChecksumBytes) + 32 * kKiB;
   geometry.metadata_capacity_bytes =
       std::clamp(std::min(device_bytes / 64, std::max(2 * kMiB, device_bytes / 2048)), 256 * kKiB, 256 * kMiB);

@@ -8,9 +8,10 @@
 
 namespace fedpool::store {
 
-// Version 2 keeps two copies of each journal page on all but small devices. A device keeps its version.
+// Version 2 keeps two copies of each journal page on all but small devices, and version 3 adds packed blocks. A device
+// keeps its version.
 inline constexpr uint32_t kMinFormatVersion = 1;
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
 
 // The index of a block on the device. Address 0 holds a superblock, so it also stands for "no data".
 using BlockAddress = uint32_t;
@@ -54,6 +55,7 @@ struct Geometry {
   uint32_t page_copy_count = 1;  // The copies of a journal page are adjacent.
   BlockRun checkpoints[2];
   BlockRun data;
+  bool has_packed_blocks = false;
   // Less than data.block_count: the remainder lets overwrites proceed on a full device.
   uint32_t capacity_blocks = 0;
   uint64_t index_capacity_bytes = 0;

@@ -6,6 +6,8 @@
 
 #include "base/test_hooks.h"
 #include "store/journal_page.h"
+#include "store/packed_block.h"
+#include "store/tail_scan.h"
 
 namespace fedpool::store {
 namespace {
@@ -32,7 +34,10 @@ class JournalReplay {
     if (page_number > kMaxPageNumber) {
       co_return absl::DataLossError(fmt::format("the superblock is corrupt: it names page_number={}", page_number));
     }
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await find_tails());
+    Result<JournalTails> tails = co_await scan_tails(scheduler_, device_, geometry_, superblock_.journal_key);
+    FEDPOOL_CO_RETURN_IF_ERROR(tails.status());
+    durable_position_ = std::max(durable_position_, tails->durable_position);
+    tail_by_page_number_ = std::move(tails->payload_by_page_number);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await apply_pages());
     if (applied_position_ < durable_position_) {
       co_return absl::DataLossError(
@@ -43,61 +48,6 @@ class JournalReplay {
   }
 
  private:
-  // Collects the tails in the slots and in the areas that these announce.
-  Task<Status> find_tails() {
-    const Result<Buffer> slots = co_await read_run(device_, kTailSlots);
-    FEDPOOL_CO_RETURN_IF_ERROR(slots.status());
-    std::vector<PageHeader> headers;
-    for (uint32_t index = 0; index < kTailSlotCount; ++index) {
-      const Buffer slot = slice_blocks(*slots, index * kTailSlotBlocks, kTailSlotBlocks);
-      if (is_slot_destroyed(slot)) {
-        co_return absl::DataLossError(fmt::format("both copies in journal tail slot_index={} are corrupt", index));
-      }
-      add_tails(slot, &headers);
-    }
-    const std::vector<BlockRun> areas = list_announced_areas(std::move(headers));
-    const Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, areas);
-    FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
-    for (const Buffer& area : *contents) add_tails(area, nullptr);
-    co_return absl::OkStatus();
-  }
-
-  // A torn write leaves each header either intact or never written.
-  static bool is_slot_destroyed(const Buffer& slot) {
-    for (uint32_t copy = 0; copy < kTailSlotBlocks; ++copy) {
-      const Buffer block = slice_blocks(slot, copy, 1);
-      if (is_all_zeros(ByteSpan(block).first(sizeof(PageHeader))) || decode_page(block)) return false;
-    }
-    return true;
-  }
-
-  void add_tails(const Buffer& blocks, std::vector<PageHeader>* headers) {
-    for (size_t index = 0; index < blocks.size() / kBlockBytes; ++index) {
-      const std::optional<JournalPage> page = decode_page(slice_blocks(blocks, index, 1));
-      if (!page || page->header.key != superblock_.journal_key) continue;
-      if (headers != nullptr) headers->push_back(page->header);
-      durable_position_ = std::max(durable_position_, page->header.durable_position);
-      if (!page->payload) continue;
-      Buffer& longest = tail_by_page_number_[page->header.page_number];
-      if (page->payload->size() > longest.size()) longest = *page->payload;
-    }
-  }
-
-  // The last completed commit used the areas of the last completed slot write. That is the latest one which another
-  // slot proves durable, or any later one.
-  [[nodiscard]] std::vector<BlockRun> list_announced_areas(std::vector<PageHeader> headers) const {
-    std::ranges::sort(headers, std::greater(), &PageHeader::commit_number);
-    std::vector<BlockRun> areas;
-    for (const PageHeader& header : headers) {
-      for (size_t index = 0; index < header.area_count; ++index) {
-        const BlockRun area{header.area_addresses[index], header.area_block_counts[index]};
-        if (area.block_count > 0 && geometry_.data.contains(area)) areas.push_back(area);
-      }
-      if (header.commit_number <= headers.front().durable_commit_number) break;
-    }
-    return areas;
-  }
-
   Task<Status> apply_pages() {
     end_page_number_ = superblock_.first_page_number;
     if (!tail_by_page_number_.empty()) end_page_number_ = tail_by_page_number_.rbegin()->first;
@@ -178,11 +128,14 @@ class JournalReplay {
   }
 
   Task<Status> detect_torn_data(const WriteRecord& write) {
-    const Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, write.runs);
+    Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, write.runs);
     FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
-    BlockChecksums checksums;
-    for (const Buffer& run : *contents) std::ranges::copy(compute_block_checksums(run), std::back_inserter(checksums));
-    has_torn_data_ = checksums != write.checksums;
+    const uint32_t* checksum = write.checksums.data();
+    for (Buffer& run : *contents) {
+      for (size_t offset = 0; offset < run.size(); offset += kBlockBytes) {
+        has_torn_data_ |= !verify_and_unpack_block({run.data() + offset, kBlockBytes}, *checksum++);
+      }
+    }
     if (has_torn_data_) FEDPOOL_COVER("store.torn_data_dropped");
     co_return absl::OkStatus();
   }

@@ -1,5 +1,7 @@
 #include "store/journal_writer.h"
 
+#include "store/packed_block.h"
+
 namespace fedpool::store {
 
 JournalWriter::JournalWriter(const Geometry& geometry, const Superblock& superblock)
@@ -8,10 +10,6 @@ JournalWriter::JournalWriter(const Geometry& geometry, const Superblock& superbl
       start_position_(superblock.checkpoint.start_position),
       page_number_(superblock.first_page_number),
       durable_commit_{.end_position = get_end_position()} {}
-
-void JournalWriter::append_record(const JournalRecord& record) {
-  std::visit([&](const auto& alternative) { encode_record(alternative, unwritten_); }, record);
-}
 
 PageHeader JournalWriter::start_commit() {
   return {.key = key_,
@@ -22,7 +20,7 @@ PageHeader JournalWriter::start_commit() {
 
 CommitMark JournalWriter::commit_inline(BlockAddress tail_address, std::vector<DeviceWrite>& writes) {
   PageHeader header = start_commit();
-  return finish_commit(header, {tail_address, 1}, writes);
+  return write_pages(header, {tail_address, 1}, writes);
 }
 
 CommitMark JournalWriter::commit_to_slot(std::span<const BlockRun> tail_areas, std::vector<DeviceWrite>& writes) {
@@ -32,10 +30,10 @@ CommitMark JournalWriter::commit_to_slot(std::span<const BlockRun> tail_areas, s
     header.area_block_counts.at(header.area_count++) = area.block_count;
   }
   const uint32_t slot_index = slot_write_count_++ % kTailSlotCount;
-  return finish_commit(header, {kTailSlots.address + slot_index * kTailSlotBlocks, kTailSlotBlocks}, writes);
+  return write_pages(header, {kTailSlots.address + slot_index * kTailSlotBlocks, kTailSlotBlocks}, writes);
 }
 
-CommitMark JournalWriter::finish_commit(PageHeader& header, BlockRun tail_run, std::vector<DeviceWrite>& writes) {
+CommitMark JournalWriter::write_pages(PageHeader& header, BlockRun tail_run, std::vector<DeviceWrite>& writes) {
   const ByteSpan stream = unwritten_.get_bytes();
   const size_t full_page_count = stream.size() / kPagePayloadBytes;
   const size_t tail_bytes = stream.size() % kPagePayloadBytes;
@@ -55,7 +53,21 @@ CommitMark JournalWriter::finish_commit(PageHeader& header, BlockRun tail_run, s
     unwritten_.clear();
     unwritten_.put_bytes({tail.data() + sizeof(PageHeader), tail_bytes});
   }
+  return end_commit();
+}
+
+CommitMark JournalWriter::commit_packed(DeviceWrite block, std::vector<DeviceWrite>& writes) {
+  ++commit_count_;
+  finish_packed_block(
+      {key_, page_number_ * kPagePayloadBytes + committed_bytes_, unwritten_.get_bytes().subspan(committed_bytes_)},
+      block.data);
+  writes.push_back(std::move(block));
+  return end_commit();
+}
+
+CommitMark JournalWriter::end_commit() {
   reserved_bytes_ = 0;
+  committed_bytes_ = unwritten_.size();
   return {commit_count_, get_end_position()};
 }
 

@@ -183,6 +183,10 @@ void encode_record(const ExtentsRecord& record, Encoder& encoder) {
   }
 }
 
+void encode_journal_record(const JournalRecord& record, Encoder& encoder) {
+  std::visit([&](const auto& alternative) { encode_record(alternative, encoder); }, record);
+}
+
 uint64_t get_max_encoded_bytes(const JournalRecord& record) {
   uint64_t byte_count = kMaxHeaderBytes;
   if (const auto* write = std::get_if<WriteRecord>(&record)) {

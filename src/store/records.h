@@ -54,6 +54,7 @@ void encode_record(const WriteRecord& record, Encoder& encoder);
 void encode_record(const DiscardRecord& record, Encoder& encoder);
 void encode_record(const MetadataRecord& record, Encoder& encoder);
 void encode_record(const ExtentsRecord& record, Encoder& encoder);
+void encode_journal_record(const JournalRecord& record, Encoder& encoder);
 
 // Returns an upper bound of the encoded size, whatever the runs of a write will be.
 uint64_t get_max_encoded_bytes(const JournalRecord& record);

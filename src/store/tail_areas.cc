@@ -13,11 +13,13 @@ struct AreaClass {
   size_t area_count;
 };
 constexpr std::array<AreaClass, 4> kAreaClasses{{{17, 8}, {5, 16}, {3, 14}, {2, 20}}};
+constexpr size_t kSingleBlockAreas = 24;
+constexpr uint32_t kSingleBlockRenewals = 16;
 // Bounds what recovery must scan. Holds three writes of 64 KiB.
 constexpr uint32_t kMaxAreaBlocks = 49;
 constexpr uint32_t kMinSeparateBlocks = 5;
 
-// Returns kAreaClasses.size() for a run that is too short for an area.
+// Returns kAreaClasses.size() for a run that is too short for an inline tail.
 size_t get_area_class(BlockRun run) {
   const auto is_long_enough = [&](const AreaClass& area_class) { return run.block_count >= area_class.min_blocks; };
   return std::ranges::find_if(kAreaClasses, is_long_enough) - kAreaClasses.begin();
@@ -53,6 +55,16 @@ std::optional<BlockRun> TailAreas::allocate_run(uint32_t block_count) {
   if (best == nullptr) return std::nullopt;
   best->is_pinned = true;
   return take_prefix(*best, block_count);
+}
+
+std::optional<BlockAddress> TailAreas::allocate_single_block() {
+  single_block_renewal_count_ = kSingleBlockRenewals;
+  const auto area =
+      std::ranges::find_if(areas_, [](const Area& area) { return area.is_for_packed_block && !area.is_pinned; });
+  if (area == areas_.end()) return std::nullopt;
+  const BlockAddress address = take_prefix(*area, 1).address;
+  areas_.erase(area);
+  return address;
 }
 
 BlockRun TailAreas::take_prefix(Area& area, uint32_t max_blocks) {
@@ -111,10 +123,21 @@ uint32_t TailAreas::get_max_run_blocks() const {
   return block_count;
 }
 
+void TailAreas::add_single_block_areas() {
+  for (size_t count = std::ranges::count_if(areas_, &Area::is_for_packed_block);
+       count < kSingleBlockAreas && areas_.size() < kMaxTailAreas; ++count) {
+    const std::optional<BlockRun> run = free_space_.find_first_run(1);
+    if (!run) break;
+    add_area({run->address, 1}).is_for_packed_block = true;
+  }
+}
+
 void TailAreas::renew_areas() {
+  if (single_block_renewal_count_ > 0) --single_block_renewal_count_;
   std::array<size_t, kAreaClasses.size()> counts{};
   release_areas([&](const Area& area) {
     if (area.is_separate) return !has_used_separate_areas_;
+    if (area.is_for_packed_block) return single_block_renewal_count_ == 0;
     const size_t index = get_area_class(area.run);
     return index == kAreaClasses.size() || ++counts[index] > kAreaClasses[index].area_count;
   });
@@ -125,6 +148,7 @@ void TailAreas::renew_areas() {
       add_area(*run);
     }
   }
+  if (single_block_renewal_count_ > 0) add_single_block_areas();
   has_used_separate_areas_ = false;
   for (Area& area : areas_) area.announced_blocks = std::min(area.run.block_count, max_area_blocks_);
 }

@@ -19,6 +19,8 @@ class TailAreas {
   std::optional<BlockRun> allocate_run(uint32_t block_count);
   // Allocates up to `max_blocks` in an area that allocate_run() does not use. A block must be free in the map.
   BlockRun allocate_separate_run(uint32_t max_blocks);
+  // Allocates an area of one block, for a packed block. The next renewals keep such areas even if this fails.
+  std::optional<BlockAddress> allocate_single_block();
   // Returns false unless `tail_address` is the announced first block of an area.
   bool try_pin_tail(BlockAddress tail_address);
   void unpin_tail(BlockAddress tail_address);
@@ -40,11 +42,13 @@ class TailAreas {
     // Only this prefix is announced. Holding the whole run avoids an isolated free block after each prefix.
     uint32_t announced_blocks = 0;
     bool is_separate = false;
+    bool is_for_packed_block = false;
   };
 
   BlockRun find_separate_run();
   BlockRun take_prefix(Area& area, uint32_t max_blocks);
   Area& add_area(BlockRun free_run);
+  void add_single_block_areas();
   template <typename Predicate>
   void release_areas(Predicate should_release);
 
@@ -52,7 +56,8 @@ class TailAreas {
   uint32_t max_area_blocks_;
   std::vector<Area> areas_;
   uint64_t block_count_ = 0;
-  bool has_used_separate_areas_ = false;  // Since the last renewal.
+  uint32_t single_block_renewal_count_ = 0;  // How many more renewals keep areas of one block.
+  bool has_used_separate_areas_ = false;     // Since the last renewal.
 };
 
 }  // namespace fedpool::store

@@ -21,6 +21,7 @@ class WriteAges {
   }
 
   [[nodiscard]] uint8_t get_age(BlockAddress address) const { return kMaxAge - complements_[address]; }
+  void copy_age(BlockAddress source, BlockAddress destination) { complements_[destination] = complements_[source]; }
 
   // Records that `address` receives the successor of a block with `previous_age`.
   void record_write(BlockAddress address, uint8_t previous_age) {

@@ -64,12 +64,19 @@ class CrashTester : StoreHarness {
       : StoreHarness(seed % 5 == 0 ? kMirroredDeviceBytes : kMinDeviceBytes * (1 + seed % 3), seed), random_(seed) {}
   ~CrashTester() { tasks.cancel_all(); }
 
+  // Single-block writes to a nearly full device exhaust the adjacent free blocks, so that the store packs blocks.
+  void run_fragmented() {
+    is_fragmented_ = true;
+    device.get_options().size_bytes = kMinDeviceBytes;
+    run();
+  }
+
   void run() {
     ASSERT_OK(open(draw_options()));
     // In some runs the objects together exceed the capacity.
     const uint64_t max_object_bytes = std::min(store->get_capacity_bytes(), 3 * kMinDeviceBytes);
     object_blocks_ = 4 + random_.draw_below(max_object_bytes / kBlockBytes / (draw_bool(0.3) ? 100 : 1));
-    is_nearly_full_ = draw_bool(0.6) && device.get_size_bytes() < kMirroredDeviceBytes;
+    is_nearly_full_ = is_fragmented_ || (draw_bool(0.6) && device.get_size_bytes() < kMirroredDeviceBytes);
     if (is_nearly_full_) {
       object_blocks_ =
           store->get_capacity_bytes() / kBlockBytes / kObjects.size() * (85 + random_.draw_below(16)) / 100;
@@ -101,6 +108,7 @@ class CrashTester : StoreHarness {
 
   BlockRange draw_range(uint64_t max_blocks) {
     const uint64_t begin = random_.draw_below(draw_bool(0.3) ? object_blocks_ / 16 + 1 : object_blocks_);
+    if (is_fragmented_ && draw_bool(0.99)) return {begin, begin + 1};
     return {begin, std::min(object_blocks_, begin + 1 + random_.draw_below(draw_bool(large_share_) ? max_blocks : 4))};
   }
 
@@ -120,7 +128,8 @@ class CrashTester : StoreHarness {
       }
       return changes;
     }
-    if (draw_bool(0.005)) return Discard{draw_object(), draw_bool(0.3) ? kMaxVersion : draw_version()};
+    if (draw_bool(is_fragmented_ ? 0.0002 : 0.005))
+      return Discard{draw_object(), draw_bool(0.3) ? kMaxVersion : draw_version()};
     BlockWrite write = draw_bool(0.1) ? make_zero_write(draw_range(object_blocks_), draw_version(), draw_object())
                                       : make_write(draw_range(kMaxTransferBlocks), draw_version(), draw_object());
     write.watermark = draw_version();
@@ -173,6 +182,9 @@ class CrashTester : StoreHarness {
       for (uint64_t begin = 0; begin < object_blocks_; begin += 16) {
         apply_change(make_write({begin, std::min(object_blocks_, begin + 16)}, {1, 1}, object_id));
       }
+    }
+    for (uint64_t count = 0; is_fragmented_ && count < 3 * object_blocks_; ++count) {
+      apply_change(make_write(draw_range(1), draw_version(), draw_object()));
     }
   }
 
@@ -263,6 +275,7 @@ class CrashTester : StoreHarness {
   Random random_;
   uint64_t object_blocks_ = 0;
   bool is_nearly_full_ = false;
+  bool is_fragmented_ = false;
   uint64_t clock_ = 0;
   double metadata_share_ = 0;
   double large_share_ = 0;
@@ -284,6 +297,17 @@ TEST(StoreCrashTest, MatchesModelAcrossCrashes) {
   }
 }
 
+TEST(StoreCrashTest, MatchesModelWithPackedBlocks) {
+  static uint64_t next_seed = GTEST_FLAG_GET(random_seed) * uint64_t{1000000};
+  uint64_t& recovered_count = test_hooks::get_coverage_counts().at("store.fragment_recovered") = 0;
+  for (int count = 0; count < 60 && !HasFailure(); ++count) {
+    const uint64_t seed = ++next_seed;
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    CrashTester(seed).run_fragmented();
+  }
+  EXPECT_GT(recovered_count, 0);
+}
+
 TEST(StoreCrashTest, DetectsPlantedBugs) {
   for (auto& [name, is_enabled] : test_hooks::get_planted_bugs()) {
     if (!name.starts_with("store.")) continue;
@@ -291,7 +315,7 @@ TEST(StoreCrashTest, DetectsPlantedBugs) {
     is_enabled = true;
     for (uint64_t seed = 1; seed <= 500 && failures.size() == 0; ++seed) {
       const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-      CrashTester(seed).run();
+      name.starts_with("store.packed") ? CrashTester(seed).run_fragmented() : CrashTester(seed).run();
     }
     is_enabled = false;
     EXPECT_GT(failures.size(), 0) << name;

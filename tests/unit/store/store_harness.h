@@ -15,12 +15,19 @@ inline constexpr ObjectId kObject{GrantId{7}, VolumeId{1}};
 // Large enough for two copies of each journal page.
 inline constexpr uint64_t kMirroredDeviceBytes = kGiB;
 
-// Returns data that differs for each object, block and version, in every sector.
+// Returns data that differs for each object, block and version, in every sector. The epoch modulo 3 selects whether it
+// is barely compressible (0), mostly zeros (1) or incompressible (2).
 inline Buffer make_data(ObjectId object_id, BlockRange blocks, Version version) {
+  constexpr std::array<size_t, 3> kPlainBytesPerSector{32, 512, 0};
   Buffer data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
   for (uint64_t offset = 0; offset < data.size(); offset += 512) {
-    const std::array<uint64_t, 5> words{to_number(object_id.grant_id), to_number(object_id.volume_id),
-                                        blocks.begin * kBlockBytes + offset, version.epoch, version.sequence};
+    std::array<uint64_t, 64> words{to_number(object_id.grant_id), to_number(object_id.volume_id),
+                                   blocks.begin * kBlockBytes + offset, version.epoch, version.sequence};
+    uint64_t state = words[2] ^ version.sequence << 32;
+    for (uint64_t& word : std::span(words).subspan(kPlainBytesPerSector.at(version.epoch % 3) / 8)) {
+      state = state * 6364136223846793005 + 1442695040888963407;
+      word ^= state;
+    }
     std::memcpy(data.data() + offset, words.data(), sizeof(words));
   }
   return data;

@@ -5,6 +5,8 @@ namespace {
 
 // Blocks that were written only once are evicted first while they exceed this fraction of the cache.
 constexpr size_t kWrittenOnceDivisor = 8;
+// Five adjacent blocks cost 1.25 I/O units in one request, and 2 in two.
+constexpr size_t kMaxWriteBackBlocks = 7;
 
 using AddressList = absl::InlinedVector<BlockAddress, WriteBackCache::kMaxWriteBlocks>;
 
@@ -51,8 +53,8 @@ WriteBackCache::Entry* WriteBackCache::find_neighbor(const Entry& entry, int ste
   const auto position = entries_.find({entry.key.first, entry.key.second + step});
   if (position == entries_.end()) return nullptr;
   Entry& neighbor = position->second;
-  return neighbor.state == entry.state && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor
-                                                                                                     : nullptr;
+  const bool is_compatible = neighbor.state == entry.state || (neighbor.is_idle() && entry.is_idle());
+  return is_compatible && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor : nullptr;
 }
 
 void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number, bool reserves_home,
@@ -79,7 +81,7 @@ void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uin
     } else if (entry.has_write_in_flight()) {
       set_state(entry, kWritingBackOldData);
     } else {
-      set_state(entry, is_new || entry.state == kClean ? kWrittenOnce : kRewritten);
+      set_state(entry, is_new ? kWrittenOnce : kRewritten);
     }
     entry.version = write.version;
     entry.checksum = write.checksums[offset];
@@ -136,9 +138,10 @@ WriteBackCache::WriteBack WriteBackCache::start_write_back(Eviction eviction, ui
     return entry != nullptr && entry->reserving_commit_number <= reusable_number;
   };
   Entry* entry = find_victim(eviction);
-  absl::InlinedVector<Entry*, kMaxWriteBlocks> group{entry};
-  while (group.size() < kMaxWriteBlocks && is_ready(entry = find_neighbor(*group.back(), 1))) group.push_back(entry);
-  while (group.size() < kMaxWriteBlocks && is_ready(entry = find_neighbor(*group.front(), -1))) {
+  absl::InlinedVector<Entry*, kMaxWriteBackBlocks> group{entry};
+  while (group.size() < kMaxWriteBackBlocks && is_ready(entry = find_neighbor(*group.back(), 1)))
+    group.push_back(entry);
+  while (group.size() < kMaxWriteBackBlocks && is_ready(entry = find_neighbor(*group.front(), -1))) {
     group.insert(group.begin(), entry);
   }
   const auto [object_id, begin] = group.front()->key;

@@ -96,6 +96,7 @@ class WriteBackCache {
     uint32_t checksum = 0;
     std::array<uint8_t, kBlockBytes> data;
 
+    [[nodiscard]] bool is_idle() const { return state == kWrittenOnce || state == kRewritten; }
     [[nodiscard]] bool has_write_in_flight() const { return state == kWritingBack || state == kWritingBackOldData; }
   };
 
@@ -110,7 +111,7 @@ class WriteBackCache {
     return is_current(entry.key, entry.version, entry.checksum);
   }
   [[nodiscard]] bool is_current(Key key, Version version, uint32_t checksum) const;
-  // Returns the current entry in the same state whose block index and home are both `step` away, or nullptr.
+  // Returns the current entry whose block index and home are both `step` away, if both are idle or in the same state.
   Entry* find_neighbor(const Entry& entry, int step);
 
   const BlockIndex& index_;

@@ -17,12 +17,17 @@ constexpr double kSaturatingLateCount = 2;
 constexpr Duration kMaxExcessLatency = 20ms;
 constexpr int kExcessLatencyGain = 8;
 constexpr double kMaxSlowdown = 100;
-// A period is slow if even its fastest operation took kSlowRatio times the declared latency plus kLatencyTolerance.
+// An operation is late if it takes kSlowRatio times the sum of its declared latency, kLatencyTolerance and the
+// scheduling delay. A period is slow if most are late: a throttled device still serves the first operation after a
+// pause at once.
+constexpr double kSlowOperationFraction = 0.7;
 constexpr double kSlowRatio = 3;
 constexpr Duration kLatencyTolerance = 300us;
-constexpr int kSlowPeriodLimit = 50;
+constexpr Duration kSlowTimeLimit = 5s;
 constexpr Duration kDelaySampleWait = 10ms;
 constexpr Duration kProbeInterval = 500ms;
+// A probe of one block would show the latency, but not the throughput.
+constexpr Duration kProbeServiceTime = 2ms;
 
 }  // namespace
 
@@ -113,18 +118,36 @@ void MeteredDevice::record_latency(Duration latency, Duration service_time, Dura
   period_service_time_ += service_time;
   period_min_slowdown_ =
       std::min(period_min_slowdown_, to_seconds(latency) / to_seconds(declared_latency + kLatencyTolerance));
+  ++period_operation_count_;
+  if (latency > kSlowRatio * (declared_latency + kLatencyTolerance + scheduling_delay_)) ++period_late_count_;
 }
 
 Task<> MeteredDevice::probe_while_slow() {
+  uint64_t probe_bytes = kBlockBytes;
+  while (profile_.get_service_time(probe_bytes) < kProbeServiceTime && probe_bytes < kMiB) probe_bytes *= 2;
   while (is_slow_) {
     co_await sleep_for(scheduler_, kProbeInterval);
-    (co_await read(0, kBlockBytes)).IgnoreError();
+    (co_await read(0, probe_bytes)).IgnoreError();
   }
 }
 
 void MeteredDevice::record_scheduling_delay() {
   const Duration delay = std::min(scheduler_.get_time() - delay_sample_time_, kMeasurementPeriod);
   scheduling_delay_ += (delay - scheduling_delay_) / 16;
+}
+
+void MeteredDevice::update_slow_state(TimePoint now) {
+  const bool is_period_slow =
+      std::exchange(period_late_count_, 0) > kSlowOperationFraction * std::exchange(period_operation_count_, 0);
+  if ((is_period_slow || period_min_slowdown_ > kSlowRatio) && !delay_sample_timer_.is_pending()) {
+    delay_sample_time_ = now + kDelaySampleWait;
+    delay_sample_timer_.start_at(delay_sample_time_);
+  }
+  const Duration change = is_period_slow ? std::min(now - period_start_, 2 * kMeasurementPeriod) : -kMeasurementPeriod;
+  slow_time_ = std::clamp(slow_time_ + change, Duration::zero(), kSlowTimeLimit);
+  if (slow_time_ == kSlowTimeLimit) is_slow_ = true;
+  if (slow_time_ == Duration::zero()) is_slow_ = false;
+  if (is_slow_) probe_timer_.post();
 }
 
 void MeteredDevice::finish_period(TimePoint now) {
@@ -136,17 +159,7 @@ void MeteredDevice::finish_period(TimePoint now) {
       std::min(1.0, period_seconds / kUtilizationSeconds));
   sustained_slowdown_ = period_min_slowdown_;
   slowdown_ = std::lerp(slowdown_, period_min_slowdown_, 1.0 / 16);
-  if (period_min_slowdown_ > kSlowRatio && !delay_sample_timer_.is_pending()) {
-    delay_sample_time_ = now + kDelaySampleWait;
-    delay_sample_timer_.start_at(delay_sample_time_);
-  }
-  const double slow_ratio =
-      kSlowRatio * (1 + to_seconds(scheduling_delay_) / to_seconds(profile_.latency + kLatencyTolerance));
-  slow_period_count_ =
-      std::clamp(slow_period_count_ + (period_min_slowdown_ > slow_ratio ? 1 : -1), 0, kSlowPeriodLimit);
-  if (slow_period_count_ == kSlowPeriodLimit) is_slow_ = true;
-  if (slow_period_count_ == 0) is_slow_ = false;
-  if (is_slow_) probe_timer_.post();
+  update_slow_state(now);
   period_start_ = now;
   period_service_time_ = {};
   period_min_slowdown_ = kMaxSlowdown;

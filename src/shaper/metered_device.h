@@ -59,6 +59,7 @@ class MeteredDevice final : public Device {
   class Operation;
 
   void record_latency(Duration latency, Duration service_time, Duration queued_time);
+  void update_slow_state(TimePoint now);
   void finish_period(TimePoint now);
   void record_scheduling_delay();
   // A slow device loses its traffic, so only these reads can show that it has recovered.
@@ -85,7 +86,9 @@ class MeteredDevice final : public Device {
   double sustained_slowdown_ = 1;
   double utilization_ = 0;
   double slowdown_ = 1;
-  int slow_period_count_ = 0;
+  int period_operation_count_ = 0;
+  int period_late_count_ = 0;
+  Duration slow_time_{};  // Of the slow periods, less that of the others.
   bool is_slow_ = false;
   // The mean lateness of this process's timers, which a busy host adds to every latency. Sampled after slow periods.
   Duration scheduling_delay_{};

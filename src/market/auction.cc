@@ -272,6 +272,12 @@ Task<> request_evictions(Scheduler& scheduler, rpc::Endpoint& endpoint, std::vec
                           });
 }
 
+Task<> request_reclaims(Scheduler& scheduler, rpc::Endpoint& endpoint, const std::vector<Reclaim>& reclaims) {
+  co_await run_in_parallel(scheduler, reclaims.size(), kMaxConcurrentCalls, [&](size_t index) -> Task<> {
+    (co_await endpoint.call(reclaims[index].server.address(), reclaims[index].request, kBidTimeout)).IgnoreError();
+  });
+}
+
 }  // namespace
 
 Auction::Auction(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership)
@@ -334,6 +340,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     if (collector.get_bids().size() > bid_count) plan = make_plan(request, collector.get_bids(), random);
   }
 
+  co_await request_reclaims(runtime_, endpoint_, plan.placement.reclaims);
   co_await request_evictions(runtime_, endpoint_, plan.placement.evictions, request);
   co_return std::move(plan.placement);
 }

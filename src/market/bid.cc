@@ -188,7 +188,7 @@ Status validate_grant(const proto::Grant& grant) {
 }
 
 bool is_valid_bid(const proto::Bid& bid) {
-  double load_sum = bid.granted_iops() + bid.device_iops();
+  double load_sum = bid.granted_iops() + bid.device_iops() + bid.provisional().iops() + bid.shiftable_iops();
   for (const auto& load : bid.latency_classes()) load_sum += load.iops() + load.write_iops();
   for (const auto& load : bid.standby_loads()) load_sum += load.write_iops();
   return std::isfinite(load_sum) && bid.sellable_bytes() > 0 && bid.granted_bytes() <= kMaxCapacityBytes &&

@@ -20,6 +20,10 @@ proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const prot
   return grant;
 }
 
+uint64_t get_backfill_bytes(const proto::Grant& grant) {
+  return std::min(grant.capacity_bytes(), grant.has_backfill_bytes() ? grant.backfill_bytes() : UINT64_MAX);
+}
+
 proto::GrantPriority get_priority(Purpose purpose) {
   const bool is_optional = purpose == Purpose::kGrowth || purpose == Purpose::kResize || purpose == Purpose::kRebalance;
   return is_optional ? proto::GRANT_PRIORITY_GROWTH : proto::GRANT_PRIORITY_REPAIR;

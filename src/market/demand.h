@@ -41,6 +41,11 @@ struct Eviction {
   State state = State::kReady;
 };
 
+struct Reclaim {
+  proto::ServerRef server;
+  proto::ReclaimRequest request;
+};
+
 // The new members that one shard needs.
 struct ShardDemand {
   // Template for the new grants, from make_replica_grant().
@@ -94,6 +99,7 @@ struct Placement {
   // The undersized replicas whose servers have room now. They get no assignment.
   std::vector<Assignment> resizable_replicas;
   // Under way, to end the shortfall.
+  std::vector<Reclaim> reclaims;
   std::vector<Eviction> evictions;
 };
 
@@ -101,6 +107,9 @@ struct Placement {
 // `traffic_fraction` of the pool's requests.
 proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const proto::PoolTarget& target,
                                 uint64_t capacity_bytes, double traffic_fraction);
+
+// Returns the size of the data that a new replica has to copy, or its capacity if the manager gave none.
+uint64_t get_backfill_bytes(const proto::Grant& grant);
 
 proto::GrantPriority get_priority(Purpose purpose);
 

@@ -14,8 +14,8 @@ namespace {
 
 constexpr size_t kMaxSearchCount = 8;
 constexpr size_t kMaxChainLength = 6;
-// Three moves exchange a grant between two servers. A longer chain is used only if there is no other.
-constexpr size_t kMaxOptionalChainLength = 3;
+// The part of a server's shiftable IOPS that a repair can count on, in addition to those of its victims.
+constexpr double kShiftedIopsFraction = 0.25;
 constexpr size_t kMaxVictimsPerServer = 4;
 // Spare resources are usable if they suit a grant with this fraction of the mean IOPS per byte.
 constexpr double kLowDensityFraction = 0.5;
@@ -137,6 +137,8 @@ class EvictionSearch {
       if (shard.leaving_server && shard.leaving_server->server_id() == ref.server_id()) continue;
       if (request_.destination && request_.destination->server_id() != ref.server_id()) continue;
       Target& target = targets.emplace_back(&server, get_resources(shard.grant));
+      if (priority_ == proto::GRANT_PRIORITY_REPAIR)
+        target.required.iops -= std::min(target.required.iops, kShiftedIopsFraction * server.bid->shiftable_iops());
       if (shard.undersized_replica && shard.undersized_replica->server.server_id() == ref.server_id()) {
         target.held_grant = &shard.undersized_replica->grant;
         target.required = target.required - get_resources(*target.held_grant);
@@ -183,7 +185,7 @@ class EvictionSearch {
     return {victim, arriving, previous, (previous == nullptr ? 0 : previous->gain) + gain - cost};
   }
 
-  // Plans the chain that strands the fewest resources, if there is any. It continues an earlier chain if it can.
+  // Of the shortest chains, plans one that continues an earlier chain, or else strands the fewest resources.
   bool search_chain(const ShardDemand& shard, const std::vector<Target>& targets) {
     for (Server& server : servers_) server.unvisited_victims = server.victims;
     std::deque<std::vector<ChainLink>> levels(1);
@@ -200,7 +202,7 @@ class EvictionSearch {
       std::ranges::sort(links, std::greater(),
                         [&](const ChainLink& link) { return std::pair(link.victim.is_earlier, link.gain); });
       for (const ChainLink& link : links) update_best_end(link, best);
-      if (levels.size() >= (best.link == nullptr ? kMaxChainLength : kMaxOptionalChainLength) || best.rank.first) break;
+      if (best.link != nullptr || levels.size() >= kMaxChainLength) break;
       std::vector<ChainLink>& next_links = levels.emplace_back();
       // Each level gets a share of the comparisons.
       const size_t comparison_limit = comparison_count_ + kMaxComparisonCount / kMaxChainLength;

@@ -33,6 +33,19 @@ bool is_older(const proto::ManagerStamp& left, const proto::ManagerStamp& right)
   return std::pair(left.term(), left.log_index()) < std::pair(right.term(), right.log_index());
 }
 
+// `bid` does not include `held`.
+Rejection check_resize(const proto::Bid& bid, const proto::Grant& held, proto::Grant grant,
+                       proto::GrantPriority priority) {
+  if (grant.is_standby()) return Rejection::kNone;
+  if (held.is_standby() || grant.capacity_bytes() > held.capacity_bytes()) return check_admission(bid, grant, priority);
+  if (grant.iops() <= held.iops() && grant.p99_us() >= held.p99_us()) return Rejection::kNone;
+  // A server that has lent capacity can still sell IOPS.
+  proto::Bid without_capacity = bid;
+  without_capacity.clear_granted_bytes();
+  grant.clear_capacity_bytes();
+  return check_admission(without_capacity, grant, priority);
+}
+
 Status make_corruption_error(const std::string& key) {
   return absl::DataLossError(fmt::format("malformed ledger record: key={}", key));
 }
@@ -166,6 +179,12 @@ void Ledger::request_eviction(GrantId grant_id, proto::GrantPriority priority, b
   if (hooks_.on_eviction_request) hooks_.on_eviction_request(replacement);
 }
 
+void Ledger::request_reclaim(const proto::ReclaimRequest& request) {
+  FEDPOOL_COVER("market.reclaim_request");
+  repair_pending_until_ = scheduler_.get_time() + kRepairPendingTime;
+  if (hooks_.on_reclaim_request) hooks_.on_reclaim_request(request);
+}
+
 std::vector<proto::Grant> Ledger::list_movable_grants() const {
   std::vector<proto::Grant> movable_grants;
   for (const auto& [grant_id, grant] : grants_) {
@@ -186,7 +205,7 @@ proto::Bid Ledger::get_bid() const {
   const shaper::DeviceHealth health = shaper_.get_device_health();
   bid.set_is_closed(is_draining_ || health.is_stalled);
   bid.set_is_slow(health.is_slow);
-  if (hooks_.count_backfill_bytes) bid.set_backfill_bytes(hooks_.count_backfill_bytes());
+  if (hooks_.complete_bid) hooks_.complete_bid(bid);
   bid.set_is_repair_pending(scheduler_.get_time() < repair_pending_until_);
   return bid;
 }
@@ -222,10 +241,8 @@ Rejection Ledger::try_admit(proto::Bid& bid, const proto::Grant& grant, proto::G
   const auto entry = grants_.find(GrantId{grant.grant_id()});
   const proto::Grant* held = entry == grants_.end() ? nullptr : &entry->second;
   if (held != nullptr) remove_grant(bid, *held);
-  const bool needs_more = held == nullptr || (!grant.is_standby() &&
-                                              (held->is_standby() || grant.capacity_bytes() > held->capacity_bytes() ||
-                                               grant.iops() > held->iops() || grant.p99_us() < held->p99_us()));
-  const Rejection rejection = needs_more ? check_admission(bid, grant, priority) : Rejection::kNone;
+  const Rejection rejection =
+      held == nullptr ? check_admission(bid, grant, priority) : check_resize(bid, *held, grant, priority);
   if (rejection == Rejection::kNone || FEDPOOL_PLANTED_BUG("market.award_skips_admission")) {
     add_grant(bid, grant);
     return Rejection::kNone;

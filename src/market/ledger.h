@@ -33,7 +33,9 @@ struct LedgerHooks {
   std::function<void()> on_change;
   // A repair needs the resources of the grant: ask its manager for a move with Purpose::kEviction.
   std::function<void(const proto::Grant&)> on_eviction_request;
-  std::function<uint64_t()> count_backfill_bytes;  // See proto::Bid.
+  std::function<void(const proto::ReclaimRequest&)> on_reclaim_request;
+  // Sets backfill_bytes, provisional and shiftable_iops.
+  std::function<void(proto::Bid&)> complete_bid;
   // Sets the fields that follow from the config of the grant's shard. Returns false if the grant cannot move now.
   std::function<bool(proto::MovableGrant&)> describe_grant;
 };
@@ -64,6 +66,8 @@ class Ledger {
   Task<Status> set_draining(bool is_draining);
   void request_eviction(GrantId grant_id, proto::GrantPriority priority = proto::GRANT_PRIORITY_REPAIR,
                         bool may_borrow_capacity = false);
+  // Like an eviction for a repair, it closes the ledger to growth for a few seconds.
+  void request_reclaim(const proto::ReclaimRequest& request);
 
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   // The durable grants.

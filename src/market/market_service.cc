@@ -44,6 +44,11 @@ std::vector<rpc::Registration> serve_market(rpc::Endpoint& endpoint, Random& ran
           ledger.request_eviction(GrantId{grant_id}, request.priority(), request.may_borrow_capacity());
         co_return proto::EvictionRequest::Response();
       }));
+  registrations.push_back(endpoint.serve<proto::ReclaimRequest>(
+      [&](proto::ReclaimRequest request) -> Task<Result<proto::ReclaimRequest::Response>> {
+        ledger.request_reclaim(request);
+        co_return proto::ReclaimRequest::Response();
+      }));
   return registrations;
 }
 

@@ -1,15 +1,14 @@
 #include "market/planner.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
 #include <map>
 
-#include "base/quantity.h"
 #include "base/test_hooks.h"
 #include "market/bid.h"
 #include "market/eviction_search.h"
+#include "market/reclaim_plan.h"
+#include "market/shortfall.h"
 
 namespace fedpool::market {
 namespace {
@@ -23,9 +22,13 @@ constexpr double kAllReplicasSlowPrice = 10;
 // left costs extra.
 constexpr double kContentionPrice = 3;
 // A repair ends when the destination with the most data to copy has finished.
-constexpr double kBackfillPrice = 30;
-// Replaces it in a large fleet, which has enough free servers to choose mainly by the time of the copy.
-constexpr double kCopyTimePrice = 150;
+constexpr double kCopyTimePrice = 30;
+// A large fleet has enough free servers to choose mainly by the time of the copy.
+constexpr double kLargeFleetCopyTimePrice = 150;
+// An evicted grant must not take the room that another eviction has made.
+constexpr double kPendingRepairPrice = 5;
+// The rack of a failed server may be failing, and shards with a copy in every rack need what it has left.
+constexpr double kSuspectedRackPrice = 1;
 // If two servers share most of their shards, one is the only repair source when the other fails. This is the
 // price with two copies; more copies have more sources.
 constexpr double kSharedPeerPrice = 0.6;
@@ -42,6 +45,8 @@ constexpr double kMinRebalanceUtilization = 0.6;
 // Gives evictions time to finish before a repair accepts fewer IOPS.
 constexpr uint32_t kMaxMissesWithEvictions = 20;
 constexpr uint32_t kMaxMissesWithoutEvictions = 7;
+// Reclaiming moves no data, so evictions wait for this many attempts.
+constexpr uint32_t kMaxMissesWithReclaims = 4;
 constexpr size_t kRankedBidCount = 3;
 // Pools that are created together see the same bids, and would all buy the same cheap resource of a small server.
 constexpr double kStaleBidTolerance = 0.03;
@@ -96,6 +101,7 @@ class Planner {
                           .offered_utilization = get_utilization(bid)});
       // A move between slow servers would be repeated forever.
       if (bid.is_slow() && request.purpose != Purpose::kRepair) bidders_.back().bid.set_is_closed(true);
+      reclaims_.add_bidder(bid);
       sellable_iops += bid.sellable_iops();
       sellable_bytes += static_cast<double>(bid.sellable_bytes());
     }
@@ -114,11 +120,8 @@ class Planner {
       while (missing_count > 0 && (place_replica() || handle_shortage(missing_count))) --missing_count;
       if (missing_count == 0) place_standbys();
     }
-    if (short_replica_count_ > 0) {
-      plan_.placement.shortfall =
-          fmt::format("{} replicas ({} and {:.0f} IOPS in all) do not fit: {}", short_replica_count_,
-                      format_size(short_bytes_), std::ceil(short_iops_), shortage_cause_);
-    }
+    plan_.placement.shortfall = shortfall_.format_message();
+    plan_.placement.reclaims = reclaims_.list_reclaims();
     add_evictions();
     if (request_.purpose == Purpose::kGrowth && request_.miss_count < kMaxStaleBidCount) limit_utilization();
     return std::move(plan_);
@@ -148,6 +151,8 @@ class Planner {
     const double claimed = get_utilization(bidder.bid, shard_->grant) - bidder.offered_utilization;
     bidder.price += kContentionPrice * claimed / std::max(claimed + 1e-9, 1 - bidder.offered_utilization);
     bidder.price += get_backfill_price(bidder);
+    if (request_.purpose == Purpose::kEviction && bidder.bid.is_repair_pending()) bidder.price += kPendingRepairPrice;
+    if (request_.suspected_racks.contains(bidder.bid.server().rack())) bidder.price += kSuspectedRackPrice;
   }
 
   [[nodiscard]] double get_new_rack_price() const {
@@ -155,13 +160,10 @@ class Planner {
   }
 
   [[nodiscard]] double get_backfill_price(const Bidder& bidder) const {
-    if (!request_.is_large_fleet) {
-      return kBackfillPrice * static_cast<double>(bidder.planned_bytes) /
-             static_cast<double>(bidder.bid.sellable_bytes());
-    }
     const double byte_count = static_cast<double>(bidder.bid.backfill_bytes()) +
-                              static_cast<double>(bidder.planned_bytes + shard_->grant.capacity_bytes());
-    return kCopyTimePrice * bidder.slowness * byte_count / mean_sellable_bytes_;
+                              static_cast<double>(bidder.planned_bytes + get_backfill_bytes(shard_->grant));
+    return (request_.is_large_fleet ? kLargeFleetCopyTimePrice : kCopyTimePrice) * bidder.slowness * byte_count /
+           mean_sellable_bytes_;
   }
 
   // Returns the price of the time that the bidder and the shard's winners would need as sources of a later repair.
@@ -218,7 +220,7 @@ class Planner {
 
   void assign_grant(Bidder& bidder, proto::Grant grant) {
     grant.set_grant_id(to_number(random_.draw_id<GrantId>()));
-    if (!grant.is_standby()) bidder.planned_bytes += grant.capacity_bytes();
+    if (!grant.is_standby()) bidder.planned_bytes += get_backfill_bytes(grant);
     add_grant(bidder.bid, grant);
     update_price(bidder);
     bidder.is_member = bidder.rack->has_member = true;
@@ -254,10 +256,15 @@ class Planner {
     return would_all_be_slow ? kAllReplicasSlowPrice : 0;
   }
 
+  Bidder* find_bidder(const proto::ServerRef& server) {
+    const auto bidder = std::ranges::find(bidders_, server.server_id(),
+                                          [](const Bidder& other) { return other.bid.server().server_id(); });
+    return bidder == bidders_.end() ? nullptr : &*bidder;
+  }
+
   bool resize_replica(const Assignment& replica) {
-    const auto holder = std::ranges::find(bidders_, replica.server.server_id(),
-                                          [](const Bidder& bidder) { return bidder.bid.server().server_id(); });
-    if (holder == bidders_.end() || holder->bid.granted_bytes() < replica.grant.capacity_bytes()) return false;
+    Bidder* holder = find_bidder(replica.server);
+    if (holder == nullptr || holder->bid.granted_bytes() < replica.grant.capacity_bytes()) return false;
     remove_grant(holder->bid, replica.grant);
     const bool has_room =
         check_admission(holder->bid, shard_->grant, get_priority(request_.purpose)) == Rejection::kNone;
@@ -294,14 +301,45 @@ class Planner {
   // Records that `missing_count` replicas of the shard do not fit. Returns whether one was assigned with fewer IOPS.
   bool handle_shortage(size_t missing_count) {
     if (request_.purpose == Purpose::kRebalance) return false;
-    if (shortage_cause_.empty()) shortage_cause_ = describe_shortage(missing_count);
-    const bool is_assigned = request_.purpose == Purpose::kRepair && should_reduce_iops() && place_reduced_replica();
-    if (!is_assigned) short_shards_.push_back(shard_);
-    const size_t short_count = is_assigned ? 1 : missing_count;
-    short_replica_count_ += short_count;
-    short_bytes_ += short_count * shard_->grant.capacity_bytes();
-    short_iops_ += static_cast<double>(short_count) * shard_->grant.iops();
+    if (!shortfall_.has_cause()) record_shortage_cause(missing_count);
+    Bidder* reclaimer = plan_reclaim();
+    const bool expects_room = reclaimer != nullptr && request_.miss_count < kMaxMissesWithReclaims;
+    bool is_assigned = false;
+    if (request_.purpose == Purpose::kRepair && reclaimer != nullptr && reclaimer->rejection == Rejection::kIops) {
+      reclaims_.subtract_assigned(reclaimer->bid, assign_reduced_replica(*reclaimer));
+      is_assigned = true;
+    } else if (request_.purpose == Purpose::kRepair && should_reduce_iops()) {
+      is_assigned = place_reduced_replica();
+    }
+    if (!is_assigned && !expects_room) short_shards_.push_back(shard_);
+    shortfall_.add_replicas(shard_->grant, is_assigned ? 1 : missing_count);
     return is_assigned;
+  }
+
+  // Returns the bidder that will free the resources for one replica without moving data, or nullptr.
+  Bidder* plan_reclaim() {
+    if (request_.purpose != Purpose::kRepair && request_.purpose != Purpose::kDrain) return nullptr;
+    proto::Grant required = shard_->grant;
+    Bidder* reclaimer = shard_->undersized_replica ? find_bidder(shard_->undersized_replica->server) : nullptr;
+    if (reclaimer != nullptr) {
+      const proto::Grant& held = shard_->undersized_replica->grant;
+      required.set_capacity_bytes(required.capacity_bytes() -
+                                  std::min(required.capacity_bytes(), held.capacity_bytes()));
+      required.set_iops(required.iops() - held.iops());
+    }
+    const auto can_reclaim = [&](const Bidder& bidder) {
+      return (bidder.rejection == Rejection::kIops || bidder.rejection == Rejection::kCapacity) &&
+             may_hold_replica(bidder) && reclaims_.can_reclaim(bidder.bid, required);
+    };
+    if (reclaimer == nullptr || !can_reclaim(*reclaimer)) {
+      required = shard_->grant;
+      reclaimer = find_cheapest([&](const Bidder& bidder) -> double {
+        return can_reclaim(bidder) ? compute_price(bidder.bid, required, iops_per_byte_) + get_backfill_price(bidder)
+                                   : INFINITY;
+      });
+    }
+    if (reclaimer != nullptr) reclaims_.add_reclaim(reclaimer->bid, required);
+    return reclaimer;
   }
 
   [[nodiscard]] bool should_reduce_iops() const {
@@ -313,16 +351,20 @@ class Planner {
   }
 
   bool place_reduced_replica() {
-    proto::Grant grant = shard_->grant;
     Bidder* winner = find_cheapest([&](const Bidder& bidder) -> double {
       return bidder.rejection == Rejection::kIops && may_hold_replica(bidder) ? -get_repair_iops(bidder.bid) : INFINITY;
     });
-    if (winner == nullptr) return false;
+    if (winner != nullptr) assign_reduced_replica(*winner);
+    return winner != nullptr;
+  }
+
+  proto::Grant assign_reduced_replica(Bidder& bidder) {
     FEDPOOL_COVER("market.reduced_iops");
-    grant.set_iops(get_repair_iops(winner->bid));
+    proto::Grant grant = shard_->grant;
+    grant.set_iops(get_repair_iops(bidder.bid));
     grant.set_write_iops(std::min(grant.write_iops(), grant.iops()));
-    assign_grant(*winner, std::move(grant));
-    return true;
+    assign_grant(bidder, grant);
+    return grant;
   }
 
   void limit_utilization() {
@@ -383,26 +425,13 @@ class Planner {
     return winner != nullptr;
   }
 
-  [[nodiscard]] std::string describe_shortage(size_t missing_count) const {
+  void record_shortage_cause(size_t missing_count) {
     std::map<Rejection, size_t> server_counts;
     for (const Bidder& bidder : bidders_) {
       if (may_hold_replica(bidder)) ++server_counts[bidder.rejection];
     }
-    if (server_counts.empty()) {
-      return fmt::format(
-          "{0} copies need {0} racks, but only {1} have a reachable server; add servers in another rack or lower "
-          "--copies",
-          replicas_.size() + missing_count, replicas_.size());
-    }
-    std::vector<std::string> causes;
-    std::string remedy = "add servers";
-    for (const auto& [rejection, count] : server_counts) {
-      causes.push_back(fmt::format("{} {} {}", count, count == 1 ? "is" : "are", describe_rejection(rejection)));
-      if (rejection == Rejection::kCapacity) remedy += " or lower --capacity";
-      if (rejection == Rejection::kIops) remedy += " or lower --iops";
-      if (rejection == Rejection::kLatency) remedy += " or raise --p99";
-    }
-    return fmt::format("of the servers asked in permitted racks, {}; {}", fmt::join(causes, " and "), remedy);
+    if (server_counts.empty()) return shortfall_.set_rack_shortage(replicas_.size() + missing_count, replicas_.size());
+    shortfall_.set_rejections(server_counts);
   }
 
   const PlacementRequest& request_;
@@ -420,10 +449,8 @@ class Planner {
   std::vector<Bidder*> winners_;            // The assigned ones.
 
   std::vector<const ShardDemand*> short_shards_;
-  size_t short_replica_count_ = 0;
-  uint64_t short_bytes_ = 0;
-  double short_iops_ = 0;
-  std::string shortage_cause_;
+  Shortfall shortfall_;
+  ReclaimPlan reclaims_;
 };
 
 }  // namespace

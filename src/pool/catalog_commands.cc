@@ -48,8 +48,7 @@ size_t count_planned_shards(const proto::ShardPlan& plan) {
 std::vector<uint64_t> get_free_bytes(const ReplicatedState& state) {
   std::vector<uint64_t> free_bytes;
   for (const proto::ShardRecord& shard : state.get_shards()) {
-    const uint64_t usable_bytes =
-        std::min(get_held_amounts(shard).capacity_bytes, state.get_plan().capacity_bytes(shard.shard_index()));
+    const uint64_t usable_bytes = std::min(get_held_bytes(shard), state.get_plan().capacity_bytes(shard.shard_index()));
     free_bytes.push_back(usable_bytes - std::min(usable_bytes, state.get_allocated_bytes()[shard.shard_index()]));
   }
   return free_bytes;
@@ -121,7 +120,9 @@ Result<proto::PoolCommand> make_target_command(const ReplicatedState& state, con
                           fmt::format("the target is {}, {} IOPS, p99 {}, {} copies, {}% writes",
                                       format_size(target.capacity_bytes()), format_count(target.iops()),
                                       format_duration(target.p99_us() * 1us), target.copies(), target.write_percent()));
-  *command.mutable_header()->mutable_target() = target;
+  proto::PoolHeader& header = *command.mutable_header();
+  if (!header.has_previous_target()) *header.mutable_previous_target() = header.target();
+  *header.mutable_target() = target;
   *command.mutable_plan() =
       plan_shards(target.capacity_bytes(), ideal_shard_count, get_min_shard_bytes(state, state.get_allocated_bytes()));
   return command;

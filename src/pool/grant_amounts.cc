@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "market/read_shares.h"
+
 namespace fedpool::pool {
 
 GrantAmounts get_amounts(const proto::Grant& grant) {
@@ -15,6 +17,11 @@ proto::Grant replace_amounts(proto::Grant grant, const GrantAmounts& amounts) {
   grant.set_p99_us(amounts.p99_us);
   grant.clear_max_utilization();
   return grant;
+}
+
+GrantAmounts add_read_shares(GrantAmounts amounts, int32_t share_count) {
+  amounts.iops += share_count * market::get_read_share_iops(amounts.iops, amounts.write_iops);
+  return amounts;
 }
 
 GrantAmounts get_lower_amounts(const GrantAmounts& left, const GrantAmounts& right) {

@@ -18,6 +18,9 @@ struct GrantAmounts {
 GrantAmounts get_amounts(const proto::Grant& grant);
 proto::Grant replace_amounts(proto::Grant grant, const GrantAmounts& amounts);
 
+// Returns the amounts of a replica with `share_count` (see proto::Grant), from those of one with 0.
+GrantAmounts add_read_shares(GrantAmounts amounts, int32_t share_count);
+
 GrantAmounts get_lower_amounts(const GrantAmounts& left, const GrantAmounts& right);
 GrantAmounts get_higher_amounts(const GrantAmounts& left, const GrantAmounts& right);
 bool covers_amounts(const GrantAmounts& held, const GrantAmounts& required);

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "base/test_hooks.h"
 #include "pool/shard_rules.h"
 
@@ -14,9 +16,8 @@ bool is_release_finished(const Observations& observations, const proto::GrantRec
 }
 
 bool is_award_due(const Observations& observations, const proto::GrantRecord& record) {
-  const auto& rejections = observations.get_member(record).rejections;
-  const auto rejection = rejections.find(get_grant_id(record));
-  return rejection == rejections.end() || observations.now >= rejection->second.retry_time;
+  const Backoff* rejection = observations.find_rejection(record);
+  return rejection == nullptr || observations.now >= rejection->retry_time;
 }
 
 LedgerSteps& get_ledger_steps(ShardEditor& editor, const proto::GrantRecord& record) {
@@ -36,10 +37,25 @@ AmountGoals get_amount_goals(const ShardEditor& editor) {
   const double fraction = plan.traffic_fractions(index);
   const double requested_fraction =
       index < plan.requested_fractions_size() ? std::max(fraction, plan.requested_fractions(index)) : fraction;
-  // Until the new shards of a grown pool are placed, the others carry their traffic.
-  const double carried_fraction = fraction / std::max(fraction, 1 - editor.get_context().unplaced_traffic_fraction);
+  const double carried_fraction = editor.get_context().get_carried_fraction(index);
   return {get_amounts(state.make_grant(index, fraction)), get_amounts(state.make_grant(index, requested_fraction)),
           get_amounts(state.make_grant(index, std::max(requested_fraction, carried_fraction)))};
+}
+
+// Applies the replica's shares of the reads, and its server's request for the provisional amounts.
+AmountGoals adjust_goals(const ShardEditor& editor, const proto::GrantRecord& record, AmountGoals goals) {
+  if (record.grant().is_standby()) return goals;
+  const Observations& observations = editor.get_observations();
+  if (observations.now < observations.get_member(record).reclaim_end_time) {
+    goals.limit = editor.get_context().get_guaranteed_amounts(editor.get_index());
+    goals.requested = goals.required = get_lower_amounts(goals.required, goals.limit);
+  }
+  const int32_t share_count = record.grant().read_share_count();
+  const proto::GrantRecord* receiver = find_read_share_receiver(editor);
+  const int32_t next_count =
+      share_count + (receiver != nullptr && get_grant_id(*receiver) == get_grant_id(record) ? 1 : 0);
+  return {add_read_shares(goals.required, share_count), add_read_shares(goals.requested, next_count),
+          add_read_shares(goals.limit, next_count)};
 }
 
 // Shrinks first, because a ledger rejects a resize as a whole if one dimension does not fit.
@@ -49,7 +65,7 @@ void resize_grant(ShardEditor& editor, const proto::GrantRecord& record, const G
   if (retained != held) {
     get_ledger_steps(editor, record).repair_awards.push_back(replace_amounts(record.grant(), retained));
   } else if (!covers_amounts(held, goals.requested) && is_award_due(editor.get_observations(), record)) {
-    const GrantAmounts repair_amounts = editor.get_repair_amounts(record);
+    const GrantAmounts repair_amounts = editor.get_own_repair_amounts(record);
     const bool is_for_repair = !covers_amounts(held, repair_amounts);
     const GrantAmounts& growth_amounts = covers_amounts(held, goals.required) ? goals.requested : goals.required;
     const GrantAmounts raised = get_higher_amounts(held, is_for_repair ? repair_amounts : growth_amounts);
@@ -113,7 +129,33 @@ void update_ledgers(ShardEditor& editor) {
     } else if (report == nullptr) {
       award_missing_grant(editor, record);
     } else if (record.state() == proto::GrantRecord::ACTIVE) {
-      resize_grant(editor, record, get_amounts(report->grant()), goals);
+      resize_grant(editor, record, get_amounts(report->grant()), adjust_goals(editor, record, goals));
+    }
+  }
+}
+
+void settle_target(PoolContext& context) {
+  const ReplicatedState& state = context.state;
+  if (!state.get_header().has_previous_target()) return;
+  const bool is_met = std::ranges::all_of(state.get_shards(), [&](const proto::ShardRecord& shard) {
+    const GrantAmounts required = get_amounts(state.make_required_grant(shard.shard_index()));
+    return required.capacity_bytes == 0 || holds_amounts(shard, required);
+  });
+  // A command with shards may lower their amounts.
+  if (is_met && context.steps.command.shards().empty()) {
+    (*context.steps.command.mutable_header() = state.get_header()).clear_previous_target();
+    return;
+  }
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (!shard.has_config()) continue;
+    const GrantAmounts guaranteed = context.get_guaranteed_amounts(shard.shard_index());
+    for (const proto::GrantRecord* replica : list_final_replicas(shard)) {
+      const GrantAmounts held = get_amounts(replica->grant());
+      const GrantAmounts retained =
+          get_lower_amounts(held, add_read_shares(guaranteed, replica->grant().read_share_count()));
+      proto::Resources& sum = context.steps.provisional[get_server_id(replica->server())];
+      sum.set_capacity_bytes(sum.capacity_bytes() + held.capacity_bytes - retained.capacity_bytes);
+      sum.set_iops(sum.iops() + held.iops - retained.iops);
     }
   }
 }

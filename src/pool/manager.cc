@@ -120,10 +120,11 @@ Task<> Manager::run_reconciler() {
       co_await sleep_for(runtime, kCommitRetryDelay);
       continue;
     }
+    const TimePoint grace_end_time = steps.grace_end_time;
     start_steps(std::move(steps), reconfigured_shards);
     update_preferred_voters();
     if (context_.change_count == seen_change_count) {
-      const TimePoint check_time = get_next_check_time();
+      const TimePoint check_time = std::min(get_next_check_time(), std::max(context_.get_time(), grace_end_time));
       co_await context_.changed.wait_until(check_time);
       record_stall(context_.get_time() - check_time);
     }
@@ -147,7 +148,9 @@ void Manager::refresh_observations() {
   observations.is_large_fleet = context_.server.membership.is_large_fleet();
   observations.is_fleet_starting = context_.server.is_fleet_starting();
   std::erase_if(observations.move_requests, [&](const auto& entry) { return now > entry.second.expiry_time; });
-  std::erase_if(observations.blocking_grants, [&](const auto& entry) { return now > entry.second; });
+  for (auto* expiry_times : {&observations.blocking_grants, &observations.read_shift_requests}) {
+    std::erase_if(*expiry_times, [&](const auto& entry) { return now > entry.second; });
+  }
   for (const proto::ShardRecord& shard : context_.state.get_shards()) {
     ShardProgress& progress = observations.shards[shard.shard_index()];
     if (is_moving(shard)) {
@@ -189,6 +192,7 @@ void Manager::start_steps(Steps steps, const std::vector<uint32_t>& reconfigured
   }
   auctions_.start_auctions(std::move(steps.demands));
   for (const auto& [server_id, member] : observations.members) {
+    sessions_.at(server_id).set_provisional(steps.provisional[server_id]);
     sessions_.at(server_id).set_blocked_reason(
         member.is_draining ? find_evacuation_obstacle(context_.state, observations, member.peer.server) : "");
   }

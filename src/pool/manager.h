@@ -34,6 +34,7 @@ class Manager {
   ResponseTask<proto::IssueCredentialRequest> handle_request(proto::IssueCredentialRequest request);
   ResponseTask<proto::ReportMemberRequest> handle_request(proto::ReportMemberRequest request);
   ResponseTask<proto::MoveGrantRequest> handle_request(proto::MoveGrantRequest request);
+  ResponseTask<proto::ReduceGrantsRequest> handle_request(proto::ReduceGrantsRequest request);
   // For the requests that make_command() translates.
   template <typename Request>
   ResponseTask<Request> handle_request(Request request) {

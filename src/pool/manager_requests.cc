@@ -17,7 +17,7 @@ constexpr Duration kMoveRequestLifetime = 3s;
 Task<> Manager::wait_for_capacity() {
   const TimePoint deadline = context_.get_time() + kCapacityTimeout;
   const auto lacks_capacity = [&](const proto::ShardRecord& shard) {
-    return get_held_amounts(shard).capacity_bytes < context_.state.get_plan().capacity_bytes(shard.shard_index());
+    return get_held_bytes(shard) < context_.state.get_plan().capacity_bytes(shard.shard_index());
   };
   while (std::ranges::any_of(context_.state.get_shards(), lacks_capacity) && context_.get_time() < deadline) {
     co_await context_.changed.wait_until(deadline);
@@ -123,6 +123,20 @@ ResponseTask<proto::MoveGrantRequest> Manager::handle_request(proto::MoveGrantRe
   context_.observations.move_requests[GrantId{request.grant_id()}] = std::move(move);
   context_.notify_change();
   co_return proto::MoveGrantRequest::Response();
+}
+
+ResponseTask<proto::ReduceGrantsRequest> Manager::handle_request(proto::ReduceGrantsRequest request) {
+  Observations& observations = context_.observations;
+  const auto entry = observations.members.find(ServerId{request.server_id()});
+  if (entry == observations.members.end()) co_return proto::ReduceGrantsRequest::Response();
+  MemberView& member = entry->second;
+  const TimePoint expiry_time = context_.get_time() + kMoveRequestLifetime;
+  if (request.should_return_provisional()) member.reclaim_end_time = expiry_time;
+  for (const uint64_t grant_id : request.shifted_grant_ids()) {
+    if (member.grants.contains(GrantId{grant_id})) observations.read_shift_requests[GrantId{grant_id}] = expiry_time;
+  }
+  context_.notify_change();
+  co_return proto::ReduceGrantsRequest::Response();
 }
 
 }  // namespace fedpool::pool

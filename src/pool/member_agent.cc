@@ -4,7 +4,16 @@
 
 #include <algorithm>
 
+#include "market/read_shares.h"
+
 namespace fedpool::pool {
+namespace {
+
+double get_shiftable_iops(const proto::Grant& grant) {
+  return grant.read_share_count() < 0 ? 0 : market::get_read_share_iops(grant.iops(), grant.write_iops());
+}
+
+}  // namespace
 
 MemberAgent::MemberAgent(const ServerContext& server, market::Ledger& ledger, replication::ReplicaHost& replica_host,
                          const shaper::Shaper& shaper, store::MetadataStore& metadata)
@@ -29,7 +38,8 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
     request.set_may_borrow_capacity(grant.may_borrow_capacity());
     request_move(grant, std::move(request));
   };
-  hooks.count_backfill_bytes = [this] { return count_backfill_bytes(); };
+  hooks.on_reclaim_request = [this](const proto::ReclaimRequest& request) { reclaim_resources(request); };
+  hooks.complete_bid = [this](proto::Bid& bid) { complete_bid(bid); };
   hooks.describe_grant = [this](proto::MovableGrant& listing) { return describe_grant(listing); };
   hooks.on_change = [this, handle_ledger_change = std::move(handle_ledger_change)] {
     prune_timer_.post();  // The release may run in a task of the membership that it ends.
@@ -121,14 +131,47 @@ void MemberAgent::prune_pools() {
   }
 }
 
-uint64_t MemberAgent::count_backfill_bytes() const {
-  uint64_t byte_count = 0;
+void MemberAgent::complete_bid(proto::Bid& bid) const {
+  uint64_t backfill_bytes = 0;
+  double shiftable_iops = 0;
   for (const auto& [grant_id, grant] : context_.ledger.get_grants()) {
     const auto status = grant.is_standby() ? std::nullopt : context_.replica_host.get_status(grant_id);
-    if (status && !status->is_current)
-      byte_count += grant.capacity_bytes() - std::min(grant.capacity_bytes(), status->used_bytes);
+    if (!status) continue;
+    if (status->is_current) {
+      shiftable_iops += get_shiftable_iops(grant);
+    } else {
+      const uint64_t total_bytes = market::get_backfill_bytes(grant);
+      backfill_bytes += total_bytes - std::min(total_bytes, status->used_bytes);
+    }
   }
-  return byte_count;
+  bid.set_backfill_bytes(backfill_bytes);
+  bid.set_shiftable_iops(shiftable_iops);
+  proto::Resources& provisional = *bid.mutable_provisional() = {};
+  for (const auto& [pool_id, pool] : pools_) {
+    provisional.set_capacity_bytes(provisional.capacity_bytes() + pool.get_provisional().capacity_bytes());
+    provisional.set_iops(provisional.iops() + pool.get_provisional().iops());
+  }
+}
+
+// The choice is random because only a manager can find out whether another replica has IOPS to spare.
+void MemberAgent::reclaim_resources(const proto::ReclaimRequest& reclaim) {
+  std::map<PoolId, proto::ReduceGrantsRequest> requests;
+  std::vector<proto::Grant> grants = context_.ledger.list_movable_grants();
+  std::ranges::shuffle(grants, context_.server.runtime.get_random());
+  double shifted_iops = 0;
+  for (const proto::Grant& grant : grants) {
+    if (shifted_iops >= reclaim.shifted_iops() || get_shiftable_iops(grant) <= 0) continue;
+    shifted_iops += get_shiftable_iops(grant);
+    requests[PoolId{grant.pool_id()}].add_shifted_grant_ids(grant.grant_id());
+  }
+  for (const auto& [pool_id, pool] : pools_) {
+    const bool has_provisional = pool.get_provisional().capacity_bytes() > 0 || pool.get_provisional().iops() > 0;
+    if (reclaim.should_reclaim_provisional() && has_provisional) requests[pool_id].set_should_return_provisional(true);
+  }
+  for (auto& [pool_id, request] : requests) {
+    request.set_server_id(context_.server.get_local_server().server_id());
+    pools_.at(pool_id).notify_manager(std::move(request));
+  }
 }
 
 void MemberAgent::schedule_reports() {
@@ -137,7 +180,7 @@ void MemberAgent::schedule_reports() {
 
 void MemberAgent::request_move(const proto::Grant& grant, proto::MoveGrantRequest request) {
   request.set_grant_id(grant.grant_id());
-  pools_.at(PoolId{grant.pool_id()}).request_move(std::move(request));
+  pools_.at(PoolId{grant.pool_id()}).notify_manager(std::move(request));
 }
 
 Status MemberAgent::check_server_id(uint64_t server_id) const {

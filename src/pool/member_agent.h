@@ -36,7 +36,8 @@ class MemberAgent {
   Task<> release_grant(proto::Grant grant);
   bool describe_grant(proto::MovableGrant& listing) const;
   void prune_pools();
-  [[nodiscard]] uint64_t count_backfill_bytes() const;
+  void complete_bid(proto::Bid& bid) const;
+  void reclaim_resources(const proto::ReclaimRequest& reclaim);
   void schedule_reports();
   void request_move(const proto::Grant& grant, proto::MoveGrantRequest request);
   [[nodiscard]] Status check_server_id(uint64_t server_id) const;

@@ -64,6 +64,13 @@ void MemberSession::set_blocked_reason(std::string reason) {
   request_report();
 }
 
+void MemberSession::set_provisional(const proto::Resources& provisional) {
+  if (provisional.capacity_bytes() == provisional_.capacity_bytes() && provisional.iops() == provisional_.iops())
+    return;
+  provisional_ = provisional;
+  request_report();
+}
+
 void MemberSession::start_ledger_steps(LedgerSteps steps) {
   view_.is_busy = true;
   is_abandoned_ |= steps.is_abandoned;
@@ -147,6 +154,7 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   request.set_server_id(view_.peer.server.server_id());
   request.set_manager_address(context_.server.get_local_server().address());
   request.set_blocked_reason(blocked_reason_);
+  *request.mutable_provisional() = provisional_;
   request.set_is_abandoned(is_abandoned_);
   // A server without grants stores nothing of the pool.
   if (!view_.has_report || view_.grants.empty()) return request;

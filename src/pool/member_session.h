@@ -21,6 +21,7 @@ class MemberSession {
   void notify_change() { has_work_.notify_all(); }
   void request_report();
   void set_blocked_reason(std::string reason);
+  void set_provisional(const proto::Resources& provisional);
   // The steps must follow from the present state, and the member must not be busy.
   void start_ledger_steps(LedgerSteps steps);
   // Ignores a report that is outdated, or from another incarnation than the monitored one.
@@ -55,6 +56,7 @@ class MemberSession {
   bool is_report_due_ = true;
   bool is_abandoned_ = false;
   std::string blocked_reason_;
+  proto::Resources provisional_;
   std::optional<LedgerSteps> ledger_steps_;
   proto::ManagerStamp ledger_stamp_;
   Condition has_work_;

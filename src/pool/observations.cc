@@ -31,6 +31,12 @@ const proto::GrantReport* Observations::find_report(const proto::ServerRef& serv
   return member.is_reachable() && entry != member.grants.end() ? &entry->second : nullptr;
 }
 
+const Backoff* Observations::find_rejection(const proto::GrantRecord& record) const {
+  const auto& rejections = get_member(record).rejections;
+  const auto entry = rejections.find(get_grant_id(record));
+  return entry == rejections.end() ? nullptr : &entry->second;
+}
+
 size_t Observations::count_usable(const RecordList& records) const {
   return std::ranges::count_if(records, [&](const proto::GrantRecord* record) { return is_usable(*record); });
 }
@@ -63,7 +69,7 @@ replication::MemberSet Observations::select_current(const replication::ShardQuor
 }
 
 Duration compute_grace_period(uint64_t stored_bytes, uint32_t outage_count) {
-  const double size_factor = 1 + std::sqrt(static_cast<double>(stored_bytes) / kGiB);
+  const double size_factor = std::sqrt(1 + static_cast<double>(stored_bytes) / kGiB);
   const Duration period = from_seconds(to_seconds(kMinGracePeriod) * size_factor);
   return std::min(kMaxGracePeriod, outage_count > 0 ? kOutageGraceFactor * period : period);
 }

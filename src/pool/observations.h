@@ -36,6 +36,7 @@ struct MemberView {
   // Awards or releases are in progress, so `grants` may not show their effect yet.
   bool is_busy = false;
   std::map<GrantId, Backoff> rejections;
+  TimePoint reclaim_end_time = TimePoint::min();  // Until then, a repair needs the provisional amounts.
   // When the server last became responsive again, and how many recent silences were long enough to start moves.
   TimePoint return_time = TimePoint::min();
   uint32_t outage_count = 0;
@@ -79,6 +80,8 @@ struct Observations {
   std::map<ServerId, MemberView> members;
   std::vector<ShardProgress> shards;
   std::map<GrantId, MoveRequest> move_requests;
+  // Until when a member's request counts that the replica should give a share of its reads to another.
+  std::map<GrantId, TimePoint> read_shift_requests;
   // Until when a gateway's report counts that the grant blocks a write quorum.
   std::map<GrantId, TimePoint> blocking_grants;
 
@@ -90,6 +93,8 @@ struct Observations {
   [[nodiscard]] const proto::GrantReport* find_report(const proto::GrantRecord& record) const {
     return find_report(record.server(), get_grant_id(record));
   }
+  // Returns nullptr unless the ledger has rejected the grant's last award.
+  [[nodiscard]] const Backoff* find_rejection(const proto::GrantRecord& record) const;
   [[nodiscard]] bool is_usable(const proto::GrantRecord& record) const { return find_report(record) != nullptr; }
   [[nodiscard]] size_t count_usable(const RecordList& records) const;
   [[nodiscard]] bool are_usable(const RecordList& records) const { return count_usable(records) == records.size(); }

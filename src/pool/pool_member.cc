@@ -74,6 +74,7 @@ bool PoolMember::prune_grants() {
 void PoolMember::apply_update(proto::UpdateMemberRequest update) {
   if (std::exchange(manager_address_, update.manager_address()) != manager_address_) report_scheduled_.notify_all();
   blocked_reason_ = update.blocked_reason();
+  provisional_ = update.provisional();
   proto::LayoutPart& changes = *update.mutable_changes();
   const bool has_base = update.base_catalog_revision() == 0 || update.base_catalog_revision() == catalog_revision_;
   if (changes.catalog().revision() > catalog_revision_ && has_base) {
@@ -113,14 +114,6 @@ proto::MemberReport PoolMember::make_report() const {
 
 void PoolMember::schedule_report() {
   if (!std::exchange(is_report_due_, true)) report_scheduled_.notify_all();
-}
-
-void PoolMember::request_move(proto::MoveGrantRequest request) {
-  if (manager_address_.empty()) return;
-  request.set_pool_id(to_number(pool_id_));
-  tasks_.spawn([this, request = std::move(request)]() -> Task<> {
-    (co_await context_.server.endpoint.call(manager_address_, request, kReportHedging.timeout)).IgnoreError();
-  });
 }
 
 proto::DrainingPool PoolMember::get_drain_status() const {

@@ -45,12 +45,24 @@ class PoolMember {
   void schedule_report();
   // Whether the manager has answered a report with is_stopping.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
-  void request_move(proto::MoveGrantRequest request);
+  // Sends `request` once, if the manager is known, and ignores the outcome.
+  template <typename Request>
+  void notify_manager(Request request) {
+    if (manager_address_.empty()) return;
+    request.set_pool_id(to_number(pool_id_));
+    tasks_.spawn([this, request = std::move(request)]() -> Task<> {
+      (co_await context_.server.endpoint.call(manager_address_, request, kNotificationTimeout)).IgnoreError();
+    });
+  }
 
+  // See proto::UpdateMemberRequest.
+  [[nodiscard]] const proto::Resources& get_provisional() const { return provisional_; }
   [[nodiscard]] const std::string& get_pool_name() const { return pool_name_; }
   [[nodiscard]] proto::DrainingPool get_drain_status() const;
 
  private:
+  static constexpr Duration kNotificationTimeout = 3s;
+
   void apply_catalog(const proto::PoolLayout& catalog);
   Task<> run_reports();
   Task<Status> send_report(std::vector<Address> addresses);
@@ -64,6 +76,7 @@ class PoolMember {
   uint64_t catalog_revision_ = 0;
   Address manager_address_;  // Empty if unknown.
   std::string blocked_reason_;
+  proto::Resources provisional_;
   bool is_report_due_ = false;
   bool has_announced_stop_ = false;
   Condition report_scheduled_;

@@ -44,7 +44,7 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
                          proto::GetPoolStatusRequest, proto::ListPoolEventsRequest, proto::CreateVolumeRequest,
                          proto::ResizeVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
                          proto::RevokeCredentialRequest, proto::GetPoolLayoutRequest, proto::ReportTrafficRequest,
-                         proto::ReportMemberRequest, proto::MoveGrantRequest>(
+                         proto::ReportMemberRequest, proto::MoveGrantRequest, proto::ReduceGrantsRequest>(
           server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
 }
 

@@ -103,7 +103,7 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
 void inspect_grants(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations,
                     Problems& problems) {
   const GrantAmounts required = get_amounts(state.make_required_grant(shard.shard_index()));
-  if (required.capacity_bytes == 0 || covers_amounts(get_held_amounts(shard), required)) return;
+  if (required.capacity_bytes == 0 || holds_amounts(shard, required)) return;
   (shard.has_config() ? problems.undersized : problems.unplaced).add_shard(shard, observations);
 }
 

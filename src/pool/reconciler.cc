@@ -18,11 +18,20 @@ constexpr int kMinVoluntaryMoveLimit = 16;
 constexpr int kShardsPerVoluntaryMove = 8;
 // After a power loss of the whole cluster, the servers do not all start at once.
 constexpr Duration kStartupGracePeriod = 20s;
+// Servers of one rack that fall silent within this time have failed together. A new manager notices some of them late.
+constexpr Duration kRackFailureWindow = 3s;
 
 std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, const Observations& observations) {
   std::map<ServerId, uint64_t> stored_bytes;
+  std::map<std::string_view, Duration> rack_silences;
+  const auto get_silence = [&](const MemberView& member) {
+    return observations.now - member.peer.silent_since - member.unobserved_time;
+  };
   for (const auto& [server_id, member] : observations.members) {
-    if (member.is_silent()) stored_bytes[server_id] = 0;
+    if (!member.is_silent()) continue;
+    stored_bytes[server_id] = 0;
+    Duration& rack_silence = rack_silences[member.peer.server.rack()];
+    rack_silence = std::max(rack_silence, get_silence(member));
   }
   if (stored_bytes.empty()) return {};
   for (const proto::ShardRecord& shard : state.get_shards()) {
@@ -34,10 +43,12 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
   std::map<ServerId, Silence> silences;
   for (const auto& [server_id, bytes] : stored_bytes) {
     const MemberView& member = observations.members.at(server_id);
-    silences[server_id] = {.duration = observations.now - member.peer.silent_since - member.unobserved_time,
-                           .grace_period = compute_grace_period(bytes, member.outage_count),
-                           .may_be_starting = observations.is_fleet_starting ||
-                                              (member.peer.incarnation == Incarnation{} &&
+    const Duration rack_silence = rack_silences.at(member.peer.server.rack());
+    silences[server_id] = {
+        .duration = rack_silence < get_silence(member) + kRackFailureWindow ? rack_silence : get_silence(member),
+        .grace_period = compute_grace_period(bytes, member.outage_count),
+        .may_be_starting =
+            observations.is_fleet_starting || (member.peer.incarnation == Incarnation{} &&
                                                observations.now < observations.restart_time + kStartupGracePeriod)};
   }
   return silences;
@@ -45,8 +56,14 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
 
 PoolContext make_context(const ReplicatedState& state, const Observations& observations) {
   PoolContext context{state, observations, find_silent_servers(state, observations)};
+  for (const auto& [server_id, silence] : context.silent_servers) {
+    if (silence.duration >= silence.grace_period) continue;
+    context.steps.grace_end_time =
+        std::min(context.steps.grace_end_time, observations.now + silence.grace_period - silence.duration);
+  }
   context.voluntary_move_budget = std::max(kMinVoluntaryMoveLimit, state.get_shards().size() / kShardsPerVoluntaryMove);
   for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (shard.has_config()) context.placed_bytes += state.get_plan().capacity_bytes(shard.shard_index());
     if (!shard.has_config()) {
       context.unplaced_traffic_fraction += state.get_plan().traffic_fractions(shard.shard_index());
     } else if ((is_moving(shard) && !is_repair(shard.move_cause())) || !list_replica_intents(shard).empty() ||
@@ -54,6 +71,7 @@ PoolContext make_context(const ReplicatedState& state, const Observations& obser
       --context.voluntary_move_budget;
     }
   }
+  context.placed_bytes = std::min(context.placed_bytes, state.get_target().capacity_bytes());
   return context;
 }
 
@@ -76,6 +94,7 @@ void reconcile_shard(ShardEditor& editor) {
     finish_move(editor);
     update_replicas(editor);
     update_standbys(editor);
+    update_read_shares(editor);
   } else {
     place_shard(editor);
   }
@@ -93,6 +112,7 @@ Steps reconcile_pool(const ReplicatedState& state, const Observations& observati
     reconcile_shard(editor);
     std::move(editor).add_to_command();
   }
+  settle_target(context);
   std::ranges::sort(context.steps.demands, {}, [](const Demand& demand) { return demand.shard.replicas.size(); });
   return std::move(context.steps);
 }

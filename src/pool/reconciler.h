@@ -41,9 +41,11 @@ struct LedgerSteps {
 struct Steps {
   // Must be committed before the other steps start. May be empty.
   proto::PoolCommand command;
-  std::map<ServerId, LedgerSteps> ledger_steps;  // Only for servers that are reachable and not busy.
-  std::vector<Demand> demands;                   // Shards with the fewest remaining replicas first.
-  std::vector<uint32_t> satisfied_shards;        // No longer need a new replica, so their backoff ends.
+  std::map<ServerId, LedgerSteps> ledger_steps;      // Only for servers that are reachable and not busy.
+  std::vector<Demand> demands;                       // Shards with the fewest remaining replicas first.
+  std::vector<uint32_t> satisfied_shards;            // No longer need a new replica, so their backoff ends.
+  TimePoint grace_end_time = TimePoint::max();       // The next end of a replica's grace period.
+  std::map<ServerId, proto::Resources> provisional;  // See proto::UpdateMemberRequest.
 };
 
 Steps reconcile_pool(const ReplicatedState& state, const Observations& observations);

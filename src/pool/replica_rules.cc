@@ -36,8 +36,7 @@ void drop_surplus_replicas(const ShardEditor& editor, RecordList& replicas) {
 }
 
 bool meets_target(const ShardEditor& editor, const proto::GrantRecord& replica) {
-  return covers_amounts(get_amounts(replica.grant()),
-                        get_amounts(editor.get_state().make_required_grant(editor.get_index())));
+  return holds_amounts(replica, editor.get_required_amounts());
 }
 
 // The state may have changed since the auction that chose the intent.
@@ -161,13 +160,11 @@ std::vector<Vacancy> find_repair_vacancies(const ShardEditor& editor, const Reco
 proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::GrantRecord& replica) {
   if (editor.is_evacuating(replica)) return editor.find_evacuation(replica);
   const Observations& observations = editor.get_observations();
-  const auto& rejections = observations.get_member(replica).rejections;
-  if (const auto rejection = rejections.find(get_grant_id(replica)); rejection != rejections.end()) {
-    if (!meets_target(editor, replica) && rejection->second.failure_count >= kRejectionsUntilMove) {
-      return covers_amounts(get_amounts(replica.grant()), editor.get_repair_amounts(replica))
-                 ? proto::MOVE_CAUSE_RESIZE
-                 : proto::MOVE_CAUSE_REDUCED_REPAIR;
-    }
+  const Backoff* rejection = observations.find_rejection(replica);
+  if (rejection != nullptr && rejection->failure_count >= kRejectionsUntilMove && !meets_target(editor, replica)) {
+    return covers_amounts(get_amounts(replica.grant()), editor.get_own_repair_amounts(replica))
+               ? proto::MOVE_CAUSE_RESIZE
+               : proto::MOVE_CAUSE_REDUCED_REPAIR;
   }
   const auto request = observations.move_requests.find(get_grant_id(replica));
   if (request == observations.move_requests.end()) return proto::MOVE_CAUSE_NONE;
@@ -201,6 +198,7 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   const RecordList standbys =
       filter_records(list_standbys(shard), [&](const auto& standby) { return observations.is_usable(standby); });
   Demand& demand = editor.add_demand(vacancies, retained, standbys);
+  demand.shard.grant.set_backfill_bytes(observations.estimate_used_bytes(shard));
 
   const Vacancy& first = vacancies.front();
   if (first.replaced_grant_id == GrantId{}) return;

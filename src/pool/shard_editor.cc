@@ -31,15 +31,35 @@ void set_state(proto::GrantRecord& record, proto::GrantRecord::State state) {
 
 }  // namespace
 
+GrantAmounts PoolContext::get_guaranteed_amounts(uint32_t shard_index) const {
+  GrantAmounts amounts = get_amounts(state.make_required_grant(shard_index));
+  if (!state.get_header().has_previous_target()) return amounts;
+  const proto::PoolTarget& target = state.get_header().previous_target();
+  const double capacity_bytes = static_cast<double>(amounts.capacity_bytes) *
+                                std::min(1.0, static_cast<double>(target.capacity_bytes()) /
+                                                  static_cast<double>(std::max(kBlockBytes, placed_bytes)));
+  const GrantAmounts previous = get_amounts(market::make_replica_grant(
+      state.get_pool_id(), shard_index, target, round_up(static_cast<uint64_t>(capacity_bytes), kBlockBytes),
+      get_carried_fraction(shard_index)));
+  amounts = get_lower_amounts(get_amounts(state.make_grant(shard_index, get_carried_fraction(shard_index))), previous);
+  amounts.capacity_bytes = std::max({amounts.capacity_bytes, kBlockBytes, state.get_allocated_bytes()[shard_index]});
+  return amounts;
+}
+
+double PoolContext::get_carried_fraction(uint32_t shard_index) const {
+  const double fraction = state.get_plan().traffic_fractions(static_cast<int>(shard_index));
+  return fraction / std::max(fraction, 1 - unplaced_traffic_fraction);
+}
+
 proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) const {
   const Observations& observations = context_.observations;
   const MemberView& member = observations.get_member(record);
   const GrantId grant_id = get_grant_id(record);
   if (member.is_gone()) return proto::MOVE_CAUSE_LOST;
   if (!member.is_silent()) {
-    const auto rejection = member.rejections.find(grant_id);
-    const bool is_lost = rejection != member.rejections.end() && !member.grants.contains(grant_id) &&
-                         rejection->second.failure_count >= kRejectionsUntilLost;
+    const Backoff* rejection = observations.find_rejection(record);
+    const bool is_lost =
+        rejection != nullptr && !member.grants.contains(grant_id) && rejection->failure_count >= kRejectionsUntilLost;
     return is_lost ? proto::MOVE_CAUSE_LOST : proto::MOVE_CAUSE_NONE;
   }
   const Silence& silence = context_.silent_servers.at(get_server_id(record.server()));
@@ -48,9 +68,12 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
       silence.duration < (is_reported || !has_write_quorum() ? kBlockingRestartGracePeriod : kRestartGracePeriod)) {
     return proto::MOVE_CAUSE_NONE;
   }
-  if (is_reported) return proto::MOVE_CAUSE_SILENT;
+  // A report that was queued during a stall of this process is outdated.
+  if (is_reported && member.unobserved_time == 0s) return proto::MOVE_CAUSE_SILENT;
   if (silence.may_be_starting) return proto::MOVE_CAUSE_NONE;
-  const Duration grace_period = std::max(record.grant().is_standby() ? kStandbyGracePeriod : silence.grace_period,
+  // The standby of two replicas is their third voter.
+  const Duration standby_grace_period = get_config().replicas_size() == 2 ? 0s : kStandbyGracePeriod;
+  const Duration grace_period = std::max(record.grant().is_standby() ? standby_grace_period : silence.grace_period,
                                          observations.is_large_fleet ? kMinLargeFleetGracePeriod : 0s);
   return silence.duration >= grace_period || !has_write_quorum() ? proto::MOVE_CAUSE_SILENT : proto::MOVE_CAUSE_NONE;
 }
@@ -70,9 +93,14 @@ proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) 
 GrantAmounts ShardEditor::get_repair_amounts(const proto::GrantRecord& record) const {
   GrantAmounts amounts = get_amounts(record.grant());
   if (record.has_unreduced_grant()) amounts = get_higher_amounts(amounts, get_amounts(record.unreduced_grant()));
-  amounts = get_lower_amounts(amounts, get_amounts(context_.state.make_required_grant(get_index())));
+  amounts = get_lower_amounts(get_lower_amounts(amounts, get_required_amounts()),
+                              context_.get_guaranteed_amounts(get_index()));
   amounts.capacity_bytes = std::max(amounts.capacity_bytes, context_.state.get_allocated_bytes()[get_index()]);
   return amounts;
+}
+
+GrantAmounts ShardEditor::get_own_repair_amounts(const proto::GrantRecord& record) const {
+  return pool::add_read_shares(get_repair_amounts(record), std::min(0, record.grant().read_share_count()));
 }
 
 replication::MemberList ShardEditor::make_members(const RecordList& records) const {
@@ -106,6 +134,12 @@ void ShardEditor::set_config(proto::ShardConfig config) {
 void ShardEditor::set_amounts(GrantId grant_id, const GrantAmounts& amounts) {
   proto::Grant& grant = *edit_record(grant_id).mutable_grant();
   grant = replace_amounts(grant, amounts);
+}
+
+void ShardEditor::add_read_shares(GrantId grant_id, int32_t share_count) {
+  proto::GrantRecord& record = edit_record(grant_id);
+  if (share_count < 0) *record.mutable_unreduced_grant() = replace_amounts({}, get_repair_amounts(record));
+  record.mutable_grant()->set_read_share_count(record.grant().read_share_count() + share_count);
 }
 
 void ShardEditor::release_intent(GrantId grant_id) {

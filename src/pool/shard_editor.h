@@ -21,7 +21,14 @@ struct PoolContext {
   std::map<ServerId, Silence> silent_servers;
   int voluntary_move_budget = 0;  // How many more moves other than repairs may start.
   double unplaced_traffic_fraction = 0;
+  uint64_t placed_bytes = 0;  // The planned capacity of the shards that have a config, at most the target's.
   Steps steps;
+
+  // Returns the shard's fraction of the traffic. Until the new shards of a grown pool are placed, the others carry
+  // theirs.
+  [[nodiscard]] double get_carried_fraction(uint32_t shard_index) const;
+  // Returns the part of a replica's required amounts that is not provisional (see proto::PoolHeader).
+  [[nodiscard]] GrantAmounts get_guaranteed_amounts(uint32_t shard_index) const;
 };
 
 // Accumulates the changes that the rules make to one shard, and keeps its grant records consistent with its config.
@@ -50,8 +57,14 @@ class ShardEditor {
   [[nodiscard]] bool is_evacuating(const proto::GrantRecord& record) const {
     return find_evacuation(record) != proto::MOVE_CAUSE_NONE;
   }
-  // Returns the amounts that the replica may acquire with the priority of a repair: what it had, within the target.
+  [[nodiscard]] GrantAmounts get_required_amounts() const {
+    return get_amounts(get_state().make_required_grant(get_index()));
+  }
+  // Returns the amounts that a replacement may acquire with the priority of a repair: what the replica had, within the
+  // guaranteed amounts.
   [[nodiscard]] GrantAmounts get_repair_amounts(const proto::GrantRecord& record) const;
+  // Returns the same for the replica itself, which may have given reads away.
+  [[nodiscard]] GrantAmounts get_own_repair_amounts(const proto::GrantRecord& record) const;
   // Returns the members, with their present addresses and incarnations.
   [[nodiscard]] replication::MemberList make_members(const RecordList& records) const;
 
@@ -59,6 +72,7 @@ class ShardEditor {
   void set_config(proto::ShardConfig config);
   void set_move_cause(proto::MoveCause cause) { edit_shard().set_move_cause(cause); }
   void set_amounts(GrantId grant_id, const GrantAmounts& amounts);
+  void add_read_shares(GrantId grant_id, int32_t share_count);
   void release_intent(GrantId grant_id);
   void erase_record(GrantId grant_id);
   proto::PoolEvent& record_event(std::string kind, std::string_view message);

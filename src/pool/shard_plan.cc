@@ -104,7 +104,7 @@ proto::ShardPlan complete_traffic_shift(const ReplicatedState& state) {
     const GrantAmounts requested = get_amounts(state.make_grant(index, plan.requested_fractions(index)));
     if (surplus > 0) {
       surplus_fraction += surplus;
-    } else if (covers_amounts(get_held_amounts(state.get_shards()[index]), requested)) {
+    } else if (holds_amounts(state.get_shards()[index], requested)) {
       gained_fraction -= surplus;
       plan.set_traffic_fractions(index, plan.requested_fractions(index));
     }

@@ -76,12 +76,21 @@ RecordList list_standbys(const proto::ShardRecord& shard) { return list_records(
 RecordList list_replica_intents(const proto::ShardRecord& shard) { return list_intents(shard, false); }
 RecordList list_standby_intents(const proto::ShardRecord& shard) { return list_intents(shard, true); }
 
-GrantAmounts get_held_amounts(const proto::ShardRecord& shard) {
-  const RecordList replicas = list_final_replicas(shard);
-  if (replicas.empty()) return {};
-  GrantAmounts amounts = get_amounts(replicas.front()->grant());
-  for (const auto* replica : replicas) amounts = get_lower_amounts(amounts, get_amounts(replica->grant()));
-  return amounts;
+uint64_t get_held_bytes(const proto::ShardRecord& shard) {
+  uint64_t held_bytes = shard.has_config() ? UINT64_MAX : 0;
+  for (const auto* replica : list_final_replicas(shard))
+    held_bytes = std::min(held_bytes, replica->grant().capacity_bytes());
+  return held_bytes;
+}
+
+bool holds_amounts(const proto::GrantRecord& replica, const GrantAmounts& amounts) {
+  return covers_amounts(get_amounts(replica.grant()), add_read_shares(amounts, replica.grant().read_share_count()));
+}
+
+bool holds_amounts(const proto::ShardRecord& shard, const GrantAmounts& amounts) {
+  return shard.has_config() && std::ranges::all_of(list_final_replicas(shard), [&](const auto* replica) {
+           return holds_amounts(*replica, amounts);
+         });
 }
 
 std::string_view describe_cause(proto::MoveCause cause) {

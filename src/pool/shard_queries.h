@@ -51,8 +51,12 @@ RecordList list_standbys(const proto::ShardRecord& shard);
 RecordList list_replica_intents(const proto::ShardRecord& shard);
 RecordList list_standby_intents(const proto::ShardRecord& shard);
 
-// Returns the amounts that every final replica holds; no capacity if the shard has no config.
-GrantAmounts get_held_amounts(const proto::ShardRecord& shard);
+// Returns the capacity that every final replica holds; 0 if the shard has no config.
+uint64_t get_held_bytes(const proto::ShardRecord& shard);
+// Whether the replica holds `amounts`, adjusted by its shares of the reads.
+bool holds_amounts(const proto::GrantRecord& replica, const GrantAmounts& amounts);
+// Whether the shard has a config, and every final replica does.
+bool holds_amounts(const proto::ShardRecord& shard, const GrantAmounts& amounts);
 
 // Returns a clause such as "the server is draining".
 std::string_view describe_cause(proto::MoveCause cause);

@@ -18,7 +18,15 @@ void finish_move(ShardEditor& editor);
 void update_replicas(ShardEditor& editor);
 // Keeps one standby in a further rack or, without such a rack, one beside each replica.
 void update_standbys(ShardEditor& editor);
+// Gives a share of the reads to the replica that has acquired its IOPS, and keeps the sum of the shares at 0.
+void update_read_shares(ShardEditor& editor);
 // Awards, resizes and releases grants until each ledger agrees with the shard's records and the plan.
 void update_ledgers(ShardEditor& editor);
+
+// Returns the replica that should acquire the IOPS for a further share of the reads, or nullptr.
+const proto::GrantRecord* find_read_share_receiver(const ShardEditor& editor);
+
+// After all shards: drops the previous target once the present one is met, and until then sums the provisional amounts.
+void settle_target(PoolContext& context);
 
 }  // namespace fedpool::pool

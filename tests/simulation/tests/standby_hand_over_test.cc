@@ -34,6 +34,25 @@ TEST_P(TwoCopyDrain, EveryConfigSurvivesTheFailureOfAnyRack) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+TEST(LostStandby, IsReplacedAsSoonAsItsSilenceIsDetected) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
+  const PoolId pool_id =
+      cluster.create_loaded_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 1s, .copy_count = 2}, kMiB);
+  const auto get_config = [&] { return cluster.get_pool_layout(pool_id).shards(0); };
+  SimulatedServer& standby = cluster.get_server(get_config().standbys(0).server().name());
+  while (cluster.find_manager(pool_id) == &standby) {
+    restart_server(standby);
+    ASSERT_OK(cluster.wait_until_settled());
+  }
+  standby.pause();
+  const auto has_new_voter = [&] {
+    const proto::ShardConfig config = get_config();
+    return config.standbys(0).server().name() != standby.get_name() && survives_any_rack_failure(config);
+  };
+  EXPECT_TRUE(cluster.wait_until(has_new_voter, 2s));
+  EXPECT_OK(cluster.verify_final_state());
+}
+
 TEST(LostStandby, IsNamedIfARestartedReplicaCannotCatchUpWithoutIt) {
   LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .copy_count = 2});

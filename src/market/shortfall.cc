@@ -1,0 +1,42 @@
+#include "market/shortfall.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <vector>
+
+#include "base/quantity.h"
+
+namespace fedpool::market {
+
+void Shortfall::add_replicas(const proto::Grant& grant, size_t replica_count) {
+  replica_count_ += replica_count;
+  capacity_bytes_ += replica_count * grant.capacity_bytes();
+  iops_ += static_cast<double>(replica_count) * grant.iops();
+}
+
+void Shortfall::set_rack_shortage(size_t copy_count, size_t rack_count) {
+  cause_ = fmt::format(
+      "{0} copies need {0} racks, but only {1} have a reachable server; add servers in another rack or lower --copies",
+      copy_count, rack_count);
+}
+
+void Shortfall::set_rejections(const std::map<Rejection, size_t>& server_counts) {
+  std::vector<std::string> causes;
+  std::string remedy = "add servers";
+  for (const auto& [rejection, count] : server_counts) {
+    causes.push_back(fmt::format("{} {} {}", count, count == 1 ? "is" : "are", describe_rejection(rejection)));
+    if (rejection == Rejection::kCapacity) remedy += " or lower --capacity";
+    if (rejection == Rejection::kIops) remedy += " or lower --iops";
+    if (rejection == Rejection::kLatency) remedy += " or raise --p99";
+  }
+  cause_ = fmt::format("of the servers asked in permitted racks, {}; {}", fmt::join(causes, " and "), remedy);
+}
+
+std::string Shortfall::format_message() const {
+  if (replica_count_ == 0) return "";
+  return fmt::format("{} replicas ({} and {:.0f} IOPS in all) do not fit: {}", replica_count_,
+                     format_size(capacity_bytes_), std::ceil(iops_), cause_);
+}
+
+}  // namespace fedpool::market

@@ -123,6 +123,7 @@ void update_ledgers(ShardEditor& editor) {
     if (!member.is_reachable() || member.is_busy) continue;
     const proto::GrantReport* report = observations.find_report(record);
     if (record.state() == proto::GrantRecord::RELEASING) {
+      if (shard.config().converged_number() < record.required_converged_number()) continue;
       LedgerSteps& steps = get_ledger_steps(editor, record);
       steps.releases.push_back(record.grant());
       steps.is_abandoned |= record.is_abandoned();

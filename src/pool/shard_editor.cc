@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+
 namespace fedpool::pool {
 namespace {
 
@@ -127,6 +129,10 @@ void ShardEditor::set_config(proto::ShardConfig config) {
     } else if (record.state() == proto::GrantRecord::ACTIVE) {
       set_state(record, proto::GrantRecord::RELEASING);
       record.set_is_abandoned(!record.grant().is_standby() && context_.observations.get_member(record).is_silent());
+      // A repair may need the capacity of an abandoned replica before the shard can converge.
+      if (shard.config().has_dropped_member() && !record.is_abandoned() && !FEDPOOL_PLANTED_BUG("pool.release_early")) {
+        record.set_required_converged_number(shard.config().number());
+      }
     }
   }
 }

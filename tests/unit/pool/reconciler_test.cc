@@ -158,6 +158,11 @@ TEST_F(Reconciler, DrainingStandbyStaysUntilTheReplicasHaveItsWrites) {
   EXPECT_THAT(get_config().standbys(), SizeIs(2));
   report_sync({1, 2, 3});
   run_until_stable();
+  EXPECT_THAT(get_config().standbys(), SizeIs(1));
+  // A write under the last config that named the standby may count on it.
+  EXPECT_THAT(get_member(4).grants, SizeIs(1));
+  report_sync({1, 2, 3});
+  run_until_stable();
   EXPECT_THAT(get_member(4).grants, IsEmpty());
 }
 

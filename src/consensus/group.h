@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,7 +31,7 @@ class StateMachine {
   virtual void stop_leading() = 0;
   // The set of voters or one of their addresses has changed.
   virtual void handle_voter_change() {}
-  // Returns the voters according to a source outside the group. They are asked before the group is rebuilt.
+  // Returns the voters according to a source outside the group. See RaftNode::needs_search.
   virtual Task<std::vector<proto::ServerRef>> find_published_voters() { co_return std::vector<proto::ServerRef>(); }
 };
 
@@ -39,7 +40,7 @@ class StateMachine {
 //
 // The leader keeps five responsive voters, in distinct racks as far as racks allow. A voter is replaced when it drains,
 // is removed, or has been silent for about four seconds. If removed servers leave the voters without a majority, the
-// others rebuild the group as soon as all of them are reachable.
+// others rebuild the group as soon as all of them are reachable, and search_replicas() finds no newer log.
 class Group {
  public:
   virtual ~Group() = default;
@@ -65,6 +66,8 @@ class Group {
   // How often the group was rebuilt from a minority. Each rebuild may have lost the latest committed commands, and
   // raises the term by at least 2^20.
   [[nodiscard]] virtual uint64_t get_rebuild_count() const = 0;
+  // The names of the servers that must answer, or be removed, before this replica may lead.
+  [[nodiscard]] virtual const std::set<std::string>& get_awaited_servers() const = 0;
   // On the leader: the least free metadata space among the responsive voters, as last reported.
   [[nodiscard]] virtual uint64_t get_free_bytes() const = 0;
   // On the leader: the largest command that the free metadata space of a majority allows.

@@ -61,6 +61,8 @@ class Host final : public GroupHost, private ReplicaOwner {
     return std::ranges::count_if(replicas_, [](const auto& entry) { return entry.second->has_state_machine(); });
   }
 
+  void set_commit_observer(CommitObserver observer) override { commit_observer_ = std::move(observer); }
+
   Task<> transfer_leaderships() override {
     const TimePoint deadline = context_.runtime.get_time() + kTransferTimeout;
     for (bool is_done = false; !is_done && context_.runtime.get_time() < deadline;) {
@@ -96,6 +98,10 @@ class Host final : public GroupHost, private ReplicaOwner {
                                              get_tombstone(group_id).dismissal_position());
     replica->apply_committed_entries();
     return *replica;
+  }
+
+  void report_commit(const GroupReplica& replica, const proto::RaftEntry& entry) override {
+    if (commit_observer_) commit_observer_(replica, entry);
   }
 
   void stop_replica(GroupReplica& replica, StopReason reason) override {
@@ -214,6 +220,7 @@ class Host final : public GroupHost, private ReplicaOwner {
   // No replica of these groups may start, because their stored state is about to be deleted or loaded.
   std::set<GroupId> stopping_groups_;
   proto::GroupTombstones tombstones_;
+  CommitObserver commit_observer_;
   rpc::Registration deliver_method_;
   rpc::Registration find_leader_method_;
   TaskScope tasks_;

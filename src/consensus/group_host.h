@@ -5,11 +5,13 @@
 
 #include "consensus/group.h"
 #include "consensus/peer_monitor.h"
+#include "consensus/raft.pb.h"
 #include "store/metadata_store.h"
 
 namespace fedpool::consensus {
 
 using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(Group&)>;
+using CommitObserver = std::function<void(const Group&, const proto::RaftEntry&)>;
 
 // Runs the replicas of all groups on one server. A replica appears when a leader chooses this server as a voter, and is
 // deleted when it no longer is one. Destruction destroys the state machines and keeps their durable state.
@@ -31,6 +33,8 @@ class GroupHost {
   // nullptr if this server has no replica. Valid until the caller's next suspension point.
   [[nodiscard]] virtual Group* find_group(GroupId group_id) = 0;
   [[nodiscard]] virtual size_t get_group_count() const = 0;
+  // Calls `observer` before a replica applies a committed entry, whose index is Group::get_applied_index().
+  virtual void set_commit_observer(CommitObserver observer) = 0;
 
   // For a clean shutdown: hands every leadership to another voter. Returns within a second.
   virtual Task<> transfer_leaderships() = 0;

@@ -1,8 +1,11 @@
 #include "consensus/group_replica.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 
 #include "base/log.h"
+#include "base/test_hooks.h"
+#include "consensus/replica_search.h"
 
 namespace fedpool::consensus {
 namespace {
@@ -11,8 +14,8 @@ using StopReason = ReplicaOwner::StopReason;
 
 // The log is compacted when it exceeds both this and a fraction of the snapshot.
 constexpr uint64_t kMinCompactionBytes = 4 * kKiB;
-constexpr int kSearchProbeCount = 4;
-constexpr Duration kSearchProbeInterval = 500ms;
+constexpr int kSearchRoundCount = 2;
+constexpr Duration kSearchRoundInterval = 1s;
 constexpr uint64_t kEntryOverheadBytes = 64;
 // A command up to this size may use the last of the metadata space, because it may be the one that frees space.
 constexpr uint64_t kMaxSmallCommandBytes = 8 * kKiB;
@@ -56,6 +59,7 @@ void GroupReplica::handle_message(const proto::RaftMessage& message) {
   const PeerState* state = peers_.find_state(get_server_id(sender));
   // The sender is a clone, or the monitor has yet to confirm its new address.
   if (state != nullptr && state->server.address() != sender.address()) return;
+  std::erase_if(unanswered_holders_, [&](const auto& holder) { return holder.server_id() == sender.server_id(); });
   node_.handle_message(message, context_.runtime.get_time());
   iteration_timer_.post();
 }
@@ -199,7 +203,10 @@ void GroupReplica::run_iteration() {
   if (!leadership_ && node_.is_leader()) begin_leadership();
   if (!stop_reason_ && state_machine_) notify_state_machine();
   update_watches();
-  if (state_machine_ && !node_.get_leader() && search_scope_.is_empty() && node_.has_lost_majority()) {
+  if (!node_.needs_search()) {
+    search_scope_.cancel_all();
+    awaited_servers_.clear();
+  } else if (state_machine_ && search_scope_.is_empty()) {
     search_scope_.spawn(search_moved_group());
   }
   if (leadership_) {
@@ -292,6 +299,7 @@ void GroupReplica::maybe_compact_log() {
 
 void GroupReplica::apply_entry(const proto::RaftEntry& entry) {
   applied_bytes_ += entry.ByteSizeLong() + kEntryOverheadBytes;
+  owner_.report_commit(*this, entry);
   if (entry.destroys_group()) stop_reason_ = StopReason::kDestroyed;
   // A proposal from inside apply_command() invalidates `entry`.
   const std::string command = entry.command();  // NOLINT(performance-unnecessary-copy-initialization)
@@ -301,19 +309,28 @@ void GroupReplica::apply_entry(const proto::RaftEntry& entry) {
   if (slot != leadership_->results_by_index.end()) slot->second = std::move(result);
 }
 
-// This replica may be old, and its fellow voters replaced before they were removed. A rebuild would then fork the
-// group.
+// The pause between two rounds lets gossip name the servers that an old disk does not know.
 Task<> GroupReplica::search_moved_group() {
-  while (node_.has_lost_majority()) {
-    const std::vector<proto::ServerRef> servers = co_await state_machine_->find_published_voters();
-    for (int round = 0; round < kSearchProbeCount && !node_.get_leader(); ++round) {
-      probe_servers(servers);
-      co_await sleep_for(context_.runtime, kSearchProbeInterval);
+  for (int complete_round_count = 0;;) {
+    ReplicaQuery query{.group_id = group_id_, .ignored_servers = list_voters(node_.get_log().get_config())};
+    query.ignored_servers.push_back(context_.monitor.get_local_state().server);
+    query.published_voters = co_await state_machine_->find_published_voters();
+    ReplicaSearchResult result =
+        co_await search_replicas(context_.runtime, context_.endpoint, context_.membership, std::move(query));
+    unanswered_holders_ = std::move(result.holders);
+    probe_servers(unanswered_holders_);
+    const TimePoint probe_time = context_.runtime.get_time();
+    co_await sleep_for(context_.runtime, kSearchRoundInterval);
+    for (const proto::ServerRef& holder : unanswered_holders_) result.silent_servers.insert(holder.name());
+    if (!result.silent_servers.empty() && result.silent_servers != awaited_servers_) {
+      FEDPOOL_COVER("consensus.search_incomplete");
+      log_warning("group {:016x}: an election could fork the group; restart or remove {}", to_number(group_id_),
+                  fmt::join(result.silent_servers, ", "));
     }
-    if (node_.get_leader()) break;
-    node_.set_rebuild_permitted(true);
+    awaited_servers_ = std::move(result.silent_servers);
+    complete_round_count = awaited_servers_.empty() ? complete_round_count + 1 : 0;
+    if (complete_round_count >= kSearchRoundCount) node_.record_complete_search(probe_time);
   }
-  node_.set_rebuild_permitted(false);
 }
 
 Task<> GroupReplica::flush_output(RaftOutput output) {

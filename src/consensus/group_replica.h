@@ -29,6 +29,7 @@ class ReplicaOwner {
 
   // The delivery outlives the replica.
   virtual void send_message(const GroupReplica& replica, OutgoingMessage message) = 0;
+  virtual void report_commit(const GroupReplica& replica, const proto::RaftEntry& entry) = 0;
   // Destroys `replica`, which has no write in progress.
   virtual void stop_replica(GroupReplica& replica, StopReason reason) = 0;
 };
@@ -67,6 +68,7 @@ class GroupReplica final : public Group {
   [[nodiscard]] std::optional<proto::ServerRef> get_leader() const override { return node_.get_leader(); }
   [[nodiscard]] std::vector<proto::ServerRef> get_voters() const override;
   [[nodiscard]] uint64_t get_rebuild_count() const override { return node_.get_log().get_config().rebuild_count(); }
+  [[nodiscard]] const std::set<std::string>& get_awaited_servers() const override { return awaited_servers_; }
 
   [[nodiscard]] uint64_t get_free_bytes() const override;
   [[nodiscard]] uint64_t get_max_command_bytes() const override;
@@ -123,6 +125,8 @@ class GroupReplica final : public Group {
   bool has_caught_up_ = false;
   std::string notified_config_;
   std::map<ServerId, uint64_t> free_bytes_by_voter_;
+  std::vector<proto::ServerRef> unanswered_holders_;
+  std::set<std::string> awaited_servers_;
   std::optional<ReplicaOwner::StopReason> stop_reason_;
   LeadershipPtr leadership_;
   std::optional<VoterMaintainer> maintainer_;  // Present together with leadership_.

@@ -18,6 +18,8 @@ constexpr uint32_t kMaxElectionBackoff = 8;
 constexpr Duration kMinContactTimeout = 1s;
 // Covers a replica that has stopped on a responsive server.
 constexpr Duration kMaxContactTimeout = 12s;
+// Shorter than kMaxContactTimeout, so that a search ends before the newer log that it found is disregarded.
+constexpr Duration kSearchLifetime = 5s;
 // Lifts a rebuilt group above the terms that its lost majority may have reached.
 constexpr uint64_t kRebuildTermIncrement = uint64_t{1} << 20;
 // Reached only while the disk is stalled. The oldest message is then dropped.
@@ -58,7 +60,7 @@ void RaftNode::handle_message(const Message& message, TimePoint now) {
   now_ = now;
   const ServerId sender_id = get_server_id(message.sender());
   if (sender_id == local_id_ || is_dismissed_) return;
-  if (!message.is_log_empty() && to_position(message.position()) > log_.get_last_position() &&
+  if (!message.is_log_empty() && !message.is_learner() && to_position(message.position()) > log_.get_last_position() &&
       !is_voter(log_.get_config(), sender_id)) {
     newer_log_time_ = now;
   }
@@ -147,7 +149,7 @@ bool RaftNode::merge_sessions(const Message& message) {
 
 // Discards what the previous session of `server_id` has promised.
 void RaftNode::forget_session(ServerId server_id) {
-  std::erase(granted_votes_, server_id);
+  granted_votes_.erase(server_id);
   if (const auto follower = followers_.find(server_id); follower != followers_.end()) {
     reset_follower(follower->second.server);
   }
@@ -160,9 +162,16 @@ void RaftNode::forget_session(ServerId server_id) {
   }
 }
 
+bool RaftNode::is_log_complete() const {
+  return !recovery_ || (log_.get_last_position() >= get_reported_position() &&
+                        recovery_->is_log_complete(log_.get_last_position(), log_.get_config(), now_));
+}
+
+// An inconclusive recovery ends with an election.
 void RaftNode::maybe_finish_recovery() {
-  if (!recovery_ || log_.get_last_position() < get_reported_position()) return;
-  if (!recovery_->is_log_complete(log_.get_last_position(), log_.get_config(), now_)) return;
+  if (!recovery_ || !is_log_complete()) return;
+  const bool has_leader_log = leader_ && log_.get_last_position() >= leader_position_;
+  if (!has_leader_log && !recovery_->is_conclusive(log_.get_last_position(), log_.get_config())) return;
   recovery_.reset();
   if (leader_) send_message(*leader_);
 }
@@ -187,7 +196,9 @@ void RaftNode::dispatch_message(const Message& message) {
       handle_vote(message);
       break;
     case Message::kVoteGrant:
-      if (role_ == (message.vote_grant().is_pre_vote() ? Role::kPreCandidate : Role::kCandidate)) count_vote(sender_id);
+      if (role_ == (message.vote_grant().is_pre_vote() ? Role::kPreCandidate : Role::kCandidate)) {
+        count_vote(sender_id, !message.vote_grant().is_inconclusive());
+      }
       break;
     case Message::kAppend:
       handle_append(message);
@@ -249,6 +260,13 @@ void RaftNode::set_term(uint64_t term) {
   is_hard_state_changed_ = true;
 }
 
+void RaftNode::set_leader(const proto::ServerRef& leader) {
+  leader_ = leader;
+  election_attempt_count_ = 0;
+  has_inconclusive_majority_ = false;
+  search_time_ = TimePoint::min();
+}
+
 void RaftNode::become_follower() {
   role_ = Role::kFollower;
   leader_.reset();
@@ -271,7 +289,8 @@ void RaftNode::handle_election_timeout() {
   maybe_dismiss_orphan();
   if (is_dismissed_) return;
   ++election_attempt_count_;
-  if (may_campaign() && !recovery_ && detector_.is_responsive(local_id_)) {
+  if (may_campaign() && is_log_complete() && detector_.is_responsive(local_id_)) {
+    if (recovery_) probe_voters(log_.get_config());
     start_campaign(Role::kPreCandidate);
     return;
   }
@@ -297,7 +316,7 @@ void RaftNode::start_campaign(Role role) {
       for (proto::ServerRef& server : *servers) detector_.update_address(server);
     }
   }
-  count_vote(local_id_);
+  count_vote(local_id_, !recovery_);
 }
 
 void RaftNode::handle_vote(const Message& message) {
@@ -318,19 +337,31 @@ void RaftNode::handle_vote(const Message& message) {
     is_hard_state_changed_ = true;
     become_follower();
   }
-  send_message(message.sender()).mutable_vote_grant()->set_is_pre_vote(vote.is_pre_vote());
+  Message::VoteGrant& grant = *send_message(message.sender()).mutable_vote_grant();
+  grant.set_is_pre_vote(vote.is_pre_vote());
+  grant.set_is_inconclusive(recovery_ && !recovery_->is_conclusive(position, vote.config()));
 }
 
-void RaftNode::count_vote(ServerId voter_id) {
-  const auto has_voted = [&](ServerId server_id) {
-    return std::find(granted_votes_.begin(), granted_votes_.end(), server_id) != granted_votes_.end();
-  };
-  if (!has_voted(voter_id)) granted_votes_.push_back(voter_id);
-  const auto is_settled = [&](ServerId server_id) { return has_voted(server_id) || detector_.is_removed(server_id); };
+bool RaftNode::check_election_won() {
   const proto::RaftConfig& config = log_.get_config();
-  const bool may_rebuild =
-      is_rebuild_permitted_ && now_ >= newer_log_time_ + kMaxContactTimeout && includes_all_voters(config, is_settled);
-  if (has_lost_majority() ? !may_rebuild : !includes_majority(config, has_voted)) return;
+  const auto has_voted = [&](ServerId server_id) { return granted_votes_.contains(server_id); };
+  if (has_lost_majority()) {
+    const auto is_settled = [&](ServerId server_id) { return has_voted(server_id) || detector_.is_removed(server_id); };
+    if (!includes_all_voters(config, is_settled)) return false;
+  } else {
+    const auto is_conclusive = [&](ServerId server_id) { return has_voted(server_id) && granted_votes_.at(server_id); };
+    if (includes_majority(config, is_conclusive)) return true;
+    if (!includes_majority(config, has_voted)) return false;
+    FEDPOOL_COVER("consensus.inconclusive_majority");
+    has_inconclusive_majority_ = true;
+  }
+  return FEDPOOL_PLANTED_BUG("consensus.skip_search") ||
+         (now_ < search_time_ + kSearchLifetime && now_ >= newer_log_time_ + kMaxContactTimeout);
+}
+
+void RaftNode::count_vote(ServerId voter_id, bool is_conclusive) {
+  granted_votes_[voter_id] = is_conclusive;
+  if (!check_election_won()) return;
   if (role_ == Role::kPreCandidate) {
     start_campaign(Role::kCandidate);
   } else {
@@ -341,11 +372,11 @@ void RaftNode::count_vote(ServerId voter_id) {
 void RaftNode::handle_append(const Message& message) {
   const Message::Append& append = message.append();
   if (role_ != Role::kFollower) become_follower();
-  leader_ = message.sender();
+  set_leader(message.sender());
   leader_message_time_ = now_;
+  leader_position_ = to_position(message.position());
   leader_commit_index_ = append.commit_index();
   peer_dismissal_positions_.clear();
-  election_attempt_count_ = 0;
 
   const uint64_t previous_index = append.previous_index();
   bool is_accepted = previous_index <= get_commit_index() || (previous_index <= log_.get_last_index() &&
@@ -398,6 +429,7 @@ Message& RaftNode::send_message(const proto::ServerRef& recipient) {
   *message.mutable_position() = to_message(get_reported_position());
   message.set_is_log_empty(log_.get_last_index() == 0);
   message.set_is_recovering(is_recovering());
+  message.set_is_learner(!may_campaign());
   *message.mutable_sessions() = hard_state_.sessions();
   return message;
 }

@@ -51,10 +51,11 @@ class RaftNode {
   // Makes a follower check that its leader still has the replica that it was elected with.
   void probe_leader();
   void probe_servers(const std::vector<proto::ServerRef>& servers);
-  // Whether removed servers leave the config without a majority. The config may be outdated, so the caller probes the
-  // servers to which the group may have moved before it permits a rebuild.
-  [[nodiscard]] bool has_lost_majority() const;
-  void set_rebuild_permitted(bool is_permitted) { is_rebuild_permitted_ = is_permitted; }
+  // Whether the voters cannot prove that their config is the latest, so that an election could fork the group. The
+  // caller must then probe every other replica of the group, and call record_complete_search() once all have answered.
+  [[nodiscard]] bool needs_search() const { return !leader_ && (has_inconclusive_majority_ || has_lost_majority()); }
+  // Permits such an election for a few seconds, unless a replica has reported a newer log.
+  void record_complete_search(TimePoint probe_time) { search_time_ = probe_time; }
   // Call it after any other mutator, when the failure detector changes, and at the time that it returned.
   TimePoint advance_time(TimePoint now);
   RaftOutput take_output();
@@ -119,19 +120,23 @@ class RaftNode {
   void dismiss_replica(LogPosition committed_position);
   void maybe_dismiss_orphan();
   void set_term(uint64_t term);
+  void set_leader(const proto::ServerRef& leader);
   void become_follower();
   void schedule_election(Duration min_delay);
   void handle_election_timeout();
   void start_campaign(Role role);
   void handle_vote(const proto::RaftMessage& message);
-  void count_vote(ServerId voter_id);
+  void count_vote(ServerId voter_id, bool is_conclusive);
+  bool check_election_won();
   void handle_append(const proto::RaftMessage& message);
   void accept_entries(const proto::RaftMessage::Append& append);
   void probe_voters(const proto::RaftConfig& config);
   proto::RaftMessage& send_message(const proto::ServerRef& recipient);
   [[nodiscard]] LogPosition get_reported_position() const;
   [[nodiscard]] LogPosition get_commit_position() const;
+  [[nodiscard]] bool is_log_complete() const;
   [[nodiscard]] bool may_campaign() const;
+  [[nodiscard]] bool has_lost_majority() const;
   [[nodiscard]] TimePoint get_contact_deadline(ServerId server_id, TimePoint message_time) const;
 
   // raft_node_leader.cc: replication and voter changes.
@@ -162,17 +167,19 @@ class RaftNode {
   std::optional<RaftRecovery> recovery_;
   uint64_t abstention_term_ = 0;  // An earlier session may have voted in the terms up to this one.
   bool is_dismissed_ = false;
-  bool is_rebuild_permitted_ = false;
-  TimePoint newer_log_time_ = TimePoint::min();  // When a server outside the config last reported a newer log.
+  bool has_inconclusive_majority_ = false;
+  TimePoint search_time_ = TimePoint::min();
+  TimePoint newer_log_time_ = TimePoint::min();  // When a voter of another config last reported a newer log.
   std::map<ServerId, LogPosition> peer_dismissal_positions_;
 
   Role role_ = Role::kFollower;
   std::optional<proto::ServerRef> leader_;
   TimePoint leader_message_time_;
+  LogPosition leader_position_;
   uint64_t leader_commit_index_ = 0;
   TimePoint election_time_;
   uint32_t election_attempt_count_ = 0;
-  std::vector<ServerId> granted_votes_;
+  std::map<ServerId, bool> granted_votes_;  // Whether each is conclusive.
 
   std::map<ServerId, Follower> followers_;
   std::vector<proto::ServerRef> requested_voters_;

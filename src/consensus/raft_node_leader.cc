@@ -67,8 +67,8 @@ bool RaftNode::transfer_leadership() {
 
 void RaftNode::become_leader() {
   role_ = Role::kLeader;
-  leader_ = local_server_;
-  election_attempt_count_ = 0;
+  set_leader(local_server_);
+  recovery_.reset();
   if (has_lost_majority()) {
     FEDPOOL_COVER("consensus.group_rebuilt");
     proto::RaftConfig config;

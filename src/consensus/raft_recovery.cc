@@ -17,6 +17,7 @@ void RaftRecovery::add_report(const proto::RaftMessage& message) {
   // Every report is a valid bound. Keeping the lowest lets recovery finish while the log grows, and after the sender
   // has lost an uncommitted entry with an old disk.
   report.position = std::min(report.position, position);
+  report.is_log_empty |= message.is_log_empty();
   if (!message.is_recovering()) report.recovered_position = std::min(report.recovered_position, position);
 }
 
@@ -42,6 +43,13 @@ bool RaftRecovery::is_log_complete(LogPosition position, const proto::RaftConfig
   return intersects_every_majority(config, local_id_, is_covered) && covers_all_except([&](ServerId server_id) {
            return !detector_.is_responsive(server_id) ||
                   (!has_report(server_id) && now >= start_time_ + kReportTimeout);
+         });
+}
+
+bool RaftRecovery::is_conclusive(LogPosition position, const proto::RaftConfig& config) const {
+  return list_voters(config).size() > 1 && intersects_every_majority(config, local_id_, [&](ServerId server_id) {
+           const auto report = reports_.find(server_id);
+           return report != reports_.end() && !report->second.is_log_empty && report->second.position <= position;
          });
 }
 

@@ -35,11 +35,15 @@ class RaftRecovery {
   // Whether a log that ends at `position`, with `config` in force, has every entry that was committed with the help of
   // an earlier session.
   [[nodiscard]] bool is_log_complete(LogPosition position, const proto::RaftConfig& config, TimePoint now) const;
+  // Whether other voters' logs prove is_log_complete(). A removed voter, or one without a log, may have been the only
+  // other one that knew of a later config, and the only voter of a group has nobody to ask.
+  [[nodiscard]] bool is_conclusive(LogPosition position, const proto::RaftConfig& config) const;
 
  private:
   struct Report {
     LogPosition position;
     LogPosition recovered_position{UINT64_MAX, UINT64_MAX};  // Of the messages that were sent after a recovery.
+    bool is_log_empty = false;
   };
 
   ServerId local_id_;

@@ -4,8 +4,10 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "base/task_scope.h"
 #include "directory/cluster_record.h"
 #include "directory/directory_state.h"
+#include "runtime/condition.h"
 
 namespace fedpool::directory {
 namespace {
@@ -13,15 +15,17 @@ namespace {
 constexpr Duration kReservationDuration = 6s;
 // Much shorter, so that the directory exists before the reservations of the other servers end.
 constexpr Duration kMaxCreationDelay = 2s;
+constexpr Duration kOrphanCheckInterval = 20s;
 constexpr size_t kReservedPeerCount = 8;
 // Leaves room for deletions and for the voters' other metadata.
 constexpr uint64_t kReservedMetadataBytes = 64 * kKiB;
 
 class DirectoryReplica final : public consensus::StateMachine {
  public:
-  DirectoryReplica(consensus::Group& group, membership::Membership& membership)
+  DirectoryReplica(Runtime& runtime, consensus::Group& group, membership::Membership& membership)
       : group_(group), membership_(membership) {
     publish_voters();
+    tasks_.spawn(discard_if_orphaned(runtime));
   }
 
   Result<std::string> apply_command(std::string_view bytes) override {
@@ -57,6 +61,19 @@ class DirectoryReplica final : public consensus::StateMachine {
     return message;
   }
 
+  // Former voters that all missed their dismissal may know only each other, or belong to a replaced generation.
+  Task<> discard_if_orphaned(Runtime& runtime) {
+    while (true) {
+      co_await sleep_for(runtime, kOrphanCheckInterval);
+      const proto::ClusterRecord& record = membership_.get_cluster_record();
+      if (record.cluster_id() <= to_number(group_.get_id()) && group_.get_id() < get_directory_group_id(record)) {
+        group_.discard_replica(true);
+      } else if (!group_.get_leader()) {
+        group_.probe_servers(co_await find_published_voters());
+      }
+    }
+  }
+
   void publish_voters() {
     proto::ClusterRecord record =
         make_cluster_record(group_.get_id(), group_.is_leader() ? group_.get_term() : 0, ++change_count_);
@@ -70,6 +87,7 @@ class DirectoryReplica final : public consensus::StateMachine {
   membership::Membership& membership_;
   DirectoryState state_;
   uint16_t change_count_ = 0;
+  TaskScope tasks_;
 };
 
 class Service final : public DirectoryService {
@@ -78,7 +96,7 @@ class Service final : public DirectoryService {
           std::vector<Address> join_addresses)
       : runtime_(runtime), membership_(membership), host_(host), join_addresses_(std::move(join_addresses)) {
     registrations_.push_back(host.register_kind(consensus::GroupKind::kDirectory, [this](consensus::Group& group) {
-      return std::make_unique<DirectoryReplica>(group, membership_);
+      return std::make_unique<DirectoryReplica>(runtime_, group, membership_);
     }));
     serve_method(endpoint, &Service::register_pool);
     serve_method(endpoint, &Service::unregister_pool);
@@ -188,6 +206,8 @@ class Service final : public DirectoryService {
 
   Reply<proto::CreateDirectoryRequest> create_directory(proto::CreateDirectoryRequest request) {
     proto::CreateDirectoryRequest::Response response;
+    // With any image of its disk, the founder must know whom to ask whether the directory has further voters.
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_.save_known_servers());
     response.set_is_new(needs_directory());
     if (response.is_new()) {
       if (is_creating_ || request.attempt_id() == 0 || reserved_attempt_id_ != request.attempt_id() ||

@@ -1,5 +1,7 @@
 #include "pool/pool_voter.h"
 
+#include <fmt/format.h>
+
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "pool/pool_status.h"
@@ -16,7 +18,7 @@ constexpr double kFleetOrphanChecksPerSecond = 20;
 PoolVoter::PoolVoter(const ServerContext& server, consensus::Group& group, Index& index)
     : server_(server), group_(group), index_(index), pool_id_{to_number(group.get_id())} {
   index_[pool_id_] = this;
-  tasks_.spawn(discard_if_orphaned());
+  tasks_.spawn(check_leaderless_group());
 }
 
 PoolVoter::~PoolVoter() {
@@ -50,13 +52,13 @@ Task<std::vector<proto::ServerRef>> PoolVoter::find_published_voters() {
   while (true) {
     const Result<proto::PoolRef> pool = co_await server_.directory.find_pool_by_id(pool_id_);
     if (pool.ok()) co_return std::vector(pool->voters().begin(), pool->voters().end());
+    discard_if_orphaned(pool.status());
     if (!absl::IsUnavailable(pool.status())) co_return std::vector<proto::ServerRef>();
     co_await sleep_for(server_.runtime, kDirectoryRetryDelay);
   }
 }
 
-// A group that the directory does not list may lack a quorum for good, and `server remove` cannot find its voters.
-Task<> PoolVoter::discard_if_orphaned() {
+Task<> PoolVoter::check_leaderless_group() {
   while (true) {
     co_await sleep_for(server_.runtime,
                        kOrphanCheckInterval + server_.get_directory_call_interval(kFleetOrphanChecksPerSecond));
@@ -64,13 +66,19 @@ Task<> PoolVoter::discard_if_orphaned() {
     const Result<proto::PoolRef> pool = co_await server_.directory.find_pool_by_id(pool_id_);
     // Former voters that all missed their dismissal may know only each other.
     if (pool.ok()) group_.probe_servers({pool->voters().begin(), pool->voters().end()});
-    const Status& status = pool.status();
-    // A rebuilt directory may have lost the entry of an active pool.
-    const bool is_abandoned = absl::IsFailedPrecondition(status) && state_.get_phase() != proto::PoolHeader::ACTIVE;
-    if (group_.get_leader() || (!is_abandoned && !absl::IsNotFound(status))) continue;
-    FEDPOOL_COVER("pool.orphaned_voter_discarded");
-    group_.discard_replica(absl::IsNotFound(status));
+    discard_if_orphaned(pool.status());
   }
+}
+
+// A group that the directory does not list may lack a quorum for good, and `server remove` cannot find its voters. An
+// old disk of its founder must not revive it.
+void PoolVoter::discard_if_orphaned(const Status& lookup_status) {
+  // A rebuilt directory may have lost the entry of an active pool.
+  const bool is_abandoned =
+      absl::IsFailedPrecondition(lookup_status) && state_.get_phase() != proto::PoolHeader::ACTIVE;
+  if (group_.get_leader() || (!is_abandoned && !absl::IsNotFound(lookup_status))) return;
+  FEDPOOL_COVER("pool.orphaned_voter_discarded");
+  group_.discard_replica(absl::IsNotFound(lookup_status));
 }
 
 proto::PoolLayout PoolVoter::make_layout() const {
@@ -89,6 +97,11 @@ proto::PoolStatus PoolVoter::make_status() const {
     add_reason(status, proto::POOL_STATE_DEGRADED,
                "no manager answers, so I/O continues without repairs; if this lasts, restart a majority of the voters "
                "or declare the lost ones permanently gone with `fedpool server remove`");
+    if (const std::set<std::string>& names = group_.get_awaited_servers(); !names.empty()) {
+      add_reason(
+          status, proto::POOL_STATE_DEGRADED,
+          fmt::format("a silent server may hold the pool's group: restart or remove {}", fmt::join(names, ", ")));
+    }
   }
   return status;
 }

@@ -33,7 +33,8 @@ class PoolVoter final : public consensus::StateMachine {
   [[nodiscard]] proto::PoolStatus make_status() const;
 
  private:
-  Task<> discard_if_orphaned();
+  Task<> check_leaderless_group();
+  void discard_if_orphaned(const Status& lookup_status);
 
   const ServerContext& server_;
   consensus::Group& group_;

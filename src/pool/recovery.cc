@@ -1,9 +1,12 @@
 #include "pool/recovery.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "consensus/replica_search.h"
 #include "pool/layout_collection.h"
 #include "pool/shard_plan.h"
 #include "pool/shard_queries.h"
@@ -110,6 +113,15 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part)
       collected.members.empty() || *collected.members.begin() != get_server_id(server.get_local_server())) {
     co_return;
   }
+  // The members and the directory may all have missed a move of the group.
+  const consensus::ReplicaSearchResult replicas = co_await consensus::search_replicas(
+      server.runtime, server.endpoint, server.membership, {.group_id = get_group_id(pool_id)});
+  if (!replicas.silent_servers.empty()) {
+    log_warning("pool {}: a silent server may hold its group; restart or remove {}", collected.layout.name(),
+                fmt::join(replicas.silent_servers, ", "));
+    co_return;
+  }
+  if (!replicas.holders.empty()) co_return;
   FEDPOOL_COVER("pool.recreate_group");
   ReplicatedState state;
   Status status = state.apply_command(make_recovery_command(state, collected.layout));

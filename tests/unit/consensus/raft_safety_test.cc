@@ -180,6 +180,7 @@ class RandomizedGroup final : private FailureDetector {
 
   void flush_output(Process& process) {
     RaftNode& node = *process.node;
+    if (node.needs_search() && is_search_complete(process)) node.record_complete_search(now_);
     node.advance_time(now_);
     RaftOutput output = node.take_output();
     store_output(output, process.disk);
@@ -194,6 +195,18 @@ class RandomizedGroup final : private FailureDetector {
     }
   }
 
+  // Models search_replicas() and the probes that follow it.
+  [[nodiscard]] bool is_search_complete(const Process& process) const {
+    const RaftLog& log = process.node->get_log();
+    return std::ranges::all_of(processes_, [&](const Process& other) {
+      const RaftLog& other_log = other.node->get_log();
+      return is_voter(log.get_config(), ServerId{other.number}) ||
+             ((other.network_mask & process.network_mask) != 0 &&
+              (other_log.get_last_position() <= log.get_last_position() ||
+               !is_voter(other_log.get_config(), ServerId{other.number})));
+    });
+  }
+
   void check_safety(Process& process) {
     const RaftNode& node = *process.node;
     const RaftLog& log = node.get_log();
@@ -204,8 +217,6 @@ class RandomizedGroup final : private FailureDetector {
       }
       is_replicated_ |= log.get_entry(index).config().voters_size() > 1;
     }
-    // The only voter of a new group cannot detect that its disk is old.
-    if (process.old_disk.snapshot.config().voters_size() == 1) process.old_disk = {};
     if (!node.is_leader()) return;
     if (leaders_by_term_.try_emplace(node.get_term(), process.number).first->second != process.number) {
       violation_ = fmt::format("term={} has two leaders", node.get_term());
@@ -279,18 +290,26 @@ bool is_planted_bug_detected(const std::string& name) {
   return false;
 }
 
-TEST(RaftSafety, HoldsUnderRandomFaults) {
+void expect_no_violation() {
   for (uint64_t seed = get_first_seed(); seed < get_first_seed() + 500; ++seed) {
     ASSERT_EQ(RandomizedGroup(seed).run_steps(), "") << "seed=" << seed;
   }
 }
 
+TEST(RaftSafety, HoldsUnderRandomFaults) { expect_no_violation(); }
+
 TEST(RaftSafety, FailsIfRestartedVoterTrustsItsDisk) {
   EXPECT_TRUE(is_planted_bug_detected("consensus.skip_recovery"));
 }
 
-TEST(RaftSafety, FailsIfDeletedReplicaLeavesNoTombstone) {
-  EXPECT_TRUE(is_planted_bug_detected("consensus.forget_dismissal"));
+TEST(RaftSafety, FailsIfInconclusiveMajorityElectsWithoutASearch) {
+  EXPECT_TRUE(is_planted_bug_detected("consensus.skip_search"));
+}
+
+// A server loses a tombstone with an old disk, or after it has left many further groups.
+TEST(RaftSafety, HoldsWithoutTombstones) {
+  const auto planted_bug = enable_planted_bug("consensus.forget_dismissal");
+  expect_no_violation();
 }
 
 TEST(RaftSafety, CloneAndOriginalCannotFormTwoMajorities) {

@@ -89,6 +89,7 @@ SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
   if (options_.configure_server) options_.configure_server(server_index, options, hardware);
   SimulatedServer& server = servers_.emplace_back(simulation_, std::move(options), hardware);
   server_by_name_[server.get_name()] = &server;
+  log_monitor_.attach_server(server);
   server.start();
   return server;
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "admin/admin_client.h"
+#include "simulation/cluster/log_monitor.h"
 #include "simulation/cluster/simulated_gateway.h"
 #include "simulation/cluster/simulated_server.h"
 
@@ -76,6 +77,7 @@ class SimulatedCluster {
   // Creates a pool and its volume, and waits until it is healthy. Aborts on failure.
   PoolId create_pool(const PoolOptions& options = {});
   [[nodiscard]] consensus::GroupId get_directory_group_id() const { return directory_group_id_; }
+  [[nodiscard]] const LogMonitor& get_log_monitor() const { return log_monitor_; }
   // Both return the serving server that leads in the highest term, or nullptr.
   SimulatedServer* find_leader(consensus::GroupId group_id);
   SimulatedServer* find_manager(PoolId pool_id) { return find_leader(consensus::GroupId{to_number(pool_id)}); }
@@ -98,6 +100,7 @@ class SimulatedCluster {
   Simulation simulation_;
   rpc::ClusterSecret secret_;
   std::vector<Address> join_addresses_;
+  LogMonitor log_monitor_;
   std::deque<SimulatedServer> servers_;
   absl::flat_hash_map<std::string, SimulatedServer*> server_by_name_;
   std::deque<SimulatedGateway> gateways_;

@@ -35,6 +35,7 @@ Task<> SimulatedServer::run_startup() {
   Result<std::unique_ptr<server::Server>> instance = co_await server::start_server(process_, device, options_);
   if (instance.ok()) {
     instance_ = *std::move(instance);
+    instance_->get_group_host().set_commit_observer(commit_observer_);
   } else {
     exit_with_error(instance.status());
   }

@@ -24,6 +24,9 @@ class SimulatedServer {
   void pause() { process_.pause(); }
   void resume() { process_.resume(); }
 
+  // Applies to each later start.
+  void set_commit_observer(consensus::CommitObserver observer) { commit_observer_ = std::move(observer); }
+
   // nullptr while the server is stopped or opening its store.
   [[nodiscard]] server::Server* get_instance() const { return instance_.get(); }
   // nullptr unless the server has started and has a replica of the group.
@@ -53,6 +56,7 @@ class SimulatedServer {
   SimulatedProcess& process_;
   SimulatedDevice device_;
   std::optional<EmulatedDevice> emulated_device_;
+  consensus::CommitObserver commit_observer_;
   Status exit_status_;
   Timer exit_timer_;
   std::unique_ptr<server::Server> instance_;

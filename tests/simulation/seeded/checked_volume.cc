@@ -112,7 +112,6 @@ Task<Status> CheckedVolume::run_allocation_query(client::Volume& volume, History
 
 Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation operation) {
   operation.kind = Kind::kIndeterminateWrite;
-  const size_t write_index = started_writes_.size();
   started_writes_.push_back(operation);
   const absl::Cleanup record_on_exit = [&] { record_operation(std::move(operation)); };
   const uint64_t offset = context_.codec.get_offset(operation.first_sector);
@@ -124,21 +123,30 @@ Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation o
   FEDPOOL_COVER("workload.acknowledged_write");
   operation.kind = Kind::kWrite;
   for (const uint64_t sector : list_first_sectors(operation)) {
-    FEDPOOL_CHECK(has_write_quorum(write_index, sector),
-                  "under-replicated write: {} acknowledged value={} of sector={}", operation.client,
-                  operation.values.front(), sector);
+    const Version version = find_quorum_version(operation, sector);
+    FEDPOOL_CHECK(version != Version(), "under-replicated write: {} acknowledged value={} of sector={}",
+                  operation.client, operation.values.front(), sector);
+    const auto [shard_index, blocks] = map_block(sector / kSectorsPerBlock);
+    context_.copy_counts.record_acknowledgment({pool_id_, shard_index, VolumeId{layout_.volume_id()}, blocks.begin},
+                                               version);
   }
   co_return absl::OkStatus();
 }
 
-// A gateway does not send a write whose bytes a later write of the same gateway replaces.
-bool CheckedVolume::has_write_quorum(size_t write_index, uint64_t sector) const {
-  const std::span writes = std::span(started_writes_).subspan(write_index);
-  return std::ranges::any_of(writes, [&](const HistoryOperation& write) {
-    return write.client == writes.front().client && sector >= write.first_sector &&
-           sector < write.first_sector + write.values.size() &&
-           find_holders(write, sector, TimePoint::max()).quorum_version != Version();
-  });
+// A gateway does not send a write whose bytes a concurrent write of the same gateway replaces.
+Version CheckedVolume::find_quorum_version(const HistoryOperation& write, uint64_t sector) const {
+  Version version = find_holders(write, sector, TimePoint::max()).quorum_version;
+  const uint64_t end = std::min(write.first_sector + write.values.size(), round_up(sector + 1, kSectorsPerBlock));
+  for (auto other = started_writes_.rbegin(); version == Version() && other != started_writes_.rend(); ++other) {
+    if (other->client != write.client || other->first_sector > sector ||
+        other->first_sector + other->values.size() < end) {
+      continue;
+    }
+    HistoryOperation replacement = *other;
+    replacement.start_time = std::max(replacement.start_time, write.start_time);
+    version = find_holders(replacement, sector, TimePoint::max()).quorum_version;
+  }
+  return version;
 }
 
 void CheckedVolume::record_operation(HistoryOperation operation) {
@@ -215,8 +223,7 @@ CheckedVolume::Holders CheckedVolume::find_holders(const HistoryOperation& write
       if (!(quorum->get_next_replicas() | quorum->get_standbys())[*index]) continue;
       std::set<std::string_view>& racks = racks_by_version[stored->version];
       racks.insert(server.get_rack());
-      const proto::ShardConfig& config = quorum->get_config();
-      const size_t copy_count = config.next_replicas().empty() ? config.copies() : config.next_replicas_size();
+      const size_t copy_count = get_copy_count(quorum->get_config());
       if (racks.size() >= copy_count) holders.quorum_version = std::max(holders.quorum_version, stored->version);
     }
   }

@@ -47,7 +47,8 @@ class CheckedVolume {
   Task<Status> run_read(client::Volume& volume, HistoryOperation operation);
   Task<Status> run_allocation_query(client::Volume& volume, HistoryOperation operation);
   Task<Status> run_write(client::Volume& volume, HistoryOperation operation);
-  [[nodiscard]] bool has_write_quorum(size_t write_index, uint64_t sector) const;
+  // Returns the version that holds `write` from `sector` to the end of its block, or zero without a quorum.
+  [[nodiscard]] Version find_quorum_version(const HistoryOperation& write, uint64_t sector) const;
   void record_operation(HistoryOperation operation);
   [[nodiscard]] uint64_t get_length(const HistoryOperation& operation) const;
   void split_history_by_block();

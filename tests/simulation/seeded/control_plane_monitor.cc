@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "pool/pool_voter.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -47,6 +48,10 @@ std::string describe_members(const MemberField& members) {
 
 }  // namespace
 
+size_t get_copy_count(const proto::ShardConfig& config) {
+  return config.next_replicas().empty() ? config.copies() : config.next_replicas_size();
+}
+
 std::string describe_config(const proto::ShardConfig& config) {
   return fmt::format("pool_id={:016x} shard_index={} number={} converged_number={} replicas={} next={} standbys={}",
                      config.pool_id(), config.shard_index(), config.number(), config.converged_number(),
@@ -76,6 +81,22 @@ const replication::ShardQuorum& ControlPlaneMonitor::get_latest_config(PoolId po
   return std::prev(configs_.upper_bound({pool_id, shard_index, UINT64_MAX}))->second;
 }
 
+size_t ControlPlaneMonitor::get_min_copy_count(PoolId pool_id, uint32_t shard_index, uint64_t first_number) const {
+  size_t copy_count = replication::kMaxCopies;
+  const auto end = configs_.upper_bound({pool_id, shard_index, UINT64_MAX});
+  for (auto entry = configs_.lower_bound({pool_id, shard_index, first_number}); entry != end; ++entry) {
+    const proto::ShardConfig& config = entry->second.get_config();
+    copy_count = std::min(copy_count, get_copy_count(config));
+    if (config.has_lost_majority()) copy_count = std::min<size_t>(copy_count, config.replicas_size());
+  }
+  return copy_count;
+}
+
+std::optional<std::pair<PoolId, uint32_t>> ControlPlaneMonitor::find_shard(GrantId grant_id) const {
+  const auto position = shard_by_grant_.find(grant_id);
+  return position == shard_by_grant_.end() ? std::nullopt : std::optional(position->second);
+}
+
 void ControlPlaneMonitor::check_server(SimulatedServer& server) {
   server::Server& instance = *server.get_instance();
   ServerView& view = view_by_process_[server.get_process().get_index()];
@@ -85,11 +106,12 @@ void ControlPlaneMonitor::check_server(SimulatedServer& server) {
   check_ledger(server, view.first_bid);
   if (const auto* group = server.find_group(cluster_.get_directory_group_id())) check_leadership(*group, server);
   for (const auto& [pool_id, newest_layout] : layouts_) {
-    const consensus::Group* group = server.find_group(consensus::GroupId{to_number(pool_id)});
+    consensus::Group* group = server.find_group(consensus::GroupId{to_number(pool_id)});
     if (group == nullptr) continue;
     check_leadership(*group, server);
     const uint64_t applied_index = group->get_applied_index();
     if (std::exchange(view.applied_indices[pool_id], applied_index) == applied_index) continue;
+    record_failed_destinations(*group);
     if (std::optional<proto::PoolLayout> layout = instance.get_pool_layout(pool_id)) record_layout(*std::move(layout));
   }
 }
@@ -99,6 +121,16 @@ void ControlPlaneMonitor::check_leadership(const consensus::Group& group, const 
   const auto* leader = leader_by_term_.try_emplace({group.get_id(), group.get_term()}, &server).first->second;
   FEDPOOL_CHECK(leader == &server, "two leaders: {} and {} in term={}", leader->get_name(), server.get_name(),
                 group.get_term());
+}
+
+void ControlPlaneMonitor::record_failed_destinations(consensus::Group& group) {
+  const pool::ReplicatedState& state = static_cast<pool::PoolVoter&>(group.get_state_machine()).get_state();
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    for (const proto::GrantRecord& record : shard.grants()) {
+      const GrantId grant_id{record.grant().grant_id()};
+      if (record.is_abandoned() && !complete_replicas_.contains(grant_id)) failed_destinations_.insert(grant_id);
+    }
+  }
 }
 
 void ControlPlaneMonitor::record_layout(proto::PoolLayout layout) {
@@ -114,6 +146,10 @@ void ControlPlaneMonitor::record_config(const proto::ShardConfig& config) {
     log_info("committed {}", describe_config(config));
     FEDPOOL_CHECK(has_distinct_racks(config.replicas()) && has_distinct_racks(config.next_replicas()),
                   "replicas share a rack: {}", describe_config(config));
+    for (const proto::ShardMember* member : position->second.get_members()) {
+      shard_by_grant_[GrantId{member->grant_id()}] = {PoolId{config.pool_id()}, config.shard_index()};
+    }
+    for (const proto::ShardMember& replica : config.replicas()) complete_replicas_.insert(GrantId{replica.grant_id()});
     config_committed_.notify_all();
   } else {
     const proto::ShardConfig& known = position->second.get_config();

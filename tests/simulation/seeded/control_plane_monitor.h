@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "replication/quorum.h"
 #include "simulation/cluster/simulated_cluster.h"
@@ -24,6 +25,13 @@ class ControlPlaneMonitor {
   [[nodiscard]] const replication::ShardQuorum* find_config(PoolId pool_id, uint32_t shard_index,
                                                             uint64_t number) const;
   [[nodiscard]] const replication::ShardQuorum& get_latest_config(PoolId pool_id, uint32_t shard_index) const;
+  // Returns the lowest copy count among the configs from `first_number` on. After the loss of a majority, that is the
+  // number of surviving replicas.
+  [[nodiscard]] size_t get_min_copy_count(PoolId pool_id, uint32_t shard_index, uint64_t first_number) const;
+  // Returns the pool and the shard index of a grant that has been in a config.
+  [[nodiscard]] std::optional<std::pair<PoolId, uint32_t>> find_shard(GrantId grant_id) const;
+  // Whether the grant was the destination of a move that was cancelled while its server was silent.
+  [[nodiscard]] bool is_failed_destination(GrantId grant_id) const { return failed_destinations_.contains(grant_id); }
   // Notified when a new config is committed.
   Condition& get_config_condition() { return config_committed_; }
 
@@ -36,6 +44,7 @@ class ControlPlaneMonitor {
 
   void check_server(SimulatedServer& server);
   void check_leadership(const consensus::Group& group, const SimulatedServer& server);
+  void record_failed_destinations(consensus::Group& group);
   void record_layout(proto::PoolLayout layout);
   void record_config(const proto::ShardConfig& config);
 
@@ -44,9 +53,14 @@ class ControlPlaneMonitor {
   std::map<PoolId, proto::PoolLayout> layouts_;
   std::map<std::tuple<PoolId, uint32_t, uint64_t>, replication::ShardQuorum> configs_;
   std::map<std::pair<consensus::GroupId, uint64_t>, const SimulatedServer*> leader_by_term_;
+  std::map<GrantId, std::pair<PoolId, uint32_t>> shard_by_grant_;
+  std::set<GrantId> complete_replicas_;
+  std::set<GrantId> failed_destinations_;
   Condition config_committed_;
 };
 
+// During a move, the count that applies after it.
+size_t get_copy_count(const proto::ShardConfig& config);
 std::string describe_config(const proto::ShardConfig& config);
 
 }  // namespace fedpool::simulation

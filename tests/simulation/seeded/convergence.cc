@@ -23,6 +23,16 @@ std::vector<GroupId> list_groups(const RunContext& context) {
   return group_ids;
 }
 
+// Returns the other groups that still have a replica.
+std::vector<GroupId> list_scratch_groups(RunContext& context) {
+  std::vector<GroupId> group_ids = context.cluster.get_log_monitor().list_groups();
+  for (const GroupId group_id : list_groups(context)) std::erase(group_ids, group_id);
+  std::erase_if(group_ids, [&](GroupId group_id) {
+    return std::ranges::none_of(context.list_servers(), [&](auto* server) { return server->find_group(group_id); });
+  });
+  return group_ids;
+}
+
 Status check_group(RunContext& context, GroupId group_id) {
   const SimulatedServer* leader = context.cluster.find_leader(group_id);
   if (leader == nullptr) return make_error("no leader: group_id={:x}", to_number(group_id));
@@ -193,11 +203,7 @@ Status check_recovery(RunContext& context) {
     }
   }
   for (const GroupId group_id : list_groups(context)) FEDPOOL_RETURN_IF_ERROR(check_group(context, group_id));
-  for (const SimulatedServer* server : context.list_servers()) {
-    for (const PoolId pool_id : server->get_instance()->list_managed_pools()) {
-      if (!context.pools.contains(pool_id)) FEDPOOL_RETURN_IF_ERROR(check_group(context, GroupId{to_number(pool_id)}));
-    }
-  }
+  for (const GroupId group_id : list_scratch_groups(context)) FEDPOOL_RETURN_IF_ERROR(check_group(context, group_id));
   for (const auto& [pool_id, pool] : context.pools) {
     for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
       FEDPOOL_RETURN_IF_ERROR(check_shard(context, config));

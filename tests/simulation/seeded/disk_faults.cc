@@ -48,10 +48,25 @@ Task<> install_old_disk(Fault fault) {
   restart_server(fault.server);
 }
 
+// The founder of a group, most often of the latest, returns as its only voter and may at first reach no other server.
+Task<> install_sole_voter_disk(Fault fault) {
+  RunContext& context = fault.context;
+  const auto& images = context.cluster.get_log_monitor().get_sole_voter_images();
+  const auto [server, group_id, image] =
+      context.random.draw_bool(0.3) ? images.back() : draw_element(context.random, images);
+  if (!DiskSnapshot(context, *server, image).try_restore()) co_return;
+  restart_server(*server);
+  if (context.random.draw_bool(0.3)) co_return;
+  const PartitionId partition_id = context.cluster.get_network().isolate({&server->get_process()});
+  co_await fault.wait_for_end();
+  context.cluster.get_network().heal(partition_id);
+}
+
 Task<> corrupt_disk(Fault fault) {
   if (!try_damage_disk(fault.context, fault.server)) co_return;
   FEDPOOL_COVER("disk.corrupted");
   fault.context.has_latent_corruption = true;
+  fault.context.corrupted_server_names.insert(fault.server.get_name());
   Random& random = fault.context.random;
   SimulatedDevice& device = fault.server.get_device();
   const uint64_t first_block =
@@ -128,6 +143,13 @@ DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server)
       is_corrupt_(context.has_latent_corruption && context.damaged_server == &server),
       may_be_unformatted_(server.get_instance() == nullptr) {}
 
+DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server, DiskImage image)
+    : context_(context),
+      server_(server),
+      image_(std::move(image)),
+      is_corrupt_(context.corrupted_server_names.contains(server.get_name())),
+      may_be_unformatted_(false) {}
+
 bool DiskSnapshot::try_restore() {
   if (!try_damage_disk(context_, server_)) return false;
   FEDPOOL_COVER("disk.rolled_back");
@@ -162,6 +184,7 @@ std::vector<FaultKind> list_disk_faults() {
   return {
       {"empty_disk", kOneServer, install_empty_disk},
       {"old_disk", kOneServer, install_old_disk},
+      {"sole_voter_disk", kOneServer, install_sole_voter_disk},
       {"corruption", kOneServer, corrupt_disk},
       {"failed_reads", kOneServer, fail_reads},
       {"failed_writes", kOneServer, fail_operations<&DeviceOptions::fails_writes>},

@@ -11,8 +11,12 @@ using store::ObjectId;
 
 class DurabilityMonitor::RecordingStore final : public store::BlockStore {
  public:
-  RecordingStore(const Simulation& simulation, const SectorCodec& codec, Disk& disk, store::BlockStore& store)
-      : simulation_(simulation), codec_(codec), disk_(disk), store_(store) {}
+  RecordingStore(const Simulation& simulation, const DurabilityMonitor& monitor, Disk& disk, store::BlockStore& store)
+      : simulation_(simulation),
+        codec_(monitor.codec_),
+        discard_observer_(monitor.discard_observer_),
+        disk_(disk),
+        store_(store) {}
 
   Task<Status> write_blocks(store::BlockWrite write) override {
     StoredWrite record{write.object_id, write.blocks, write.version};
@@ -24,6 +28,7 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
               record.blocks.begin, record.blocks.end, record.version.epoch, record.version.sequence,
               fmt::join(record.sector_values, " "));
     record.completion_time = simulation_.get_time();
+    disk_.copies[record.object_id].push_back({record.blocks, record.version});
     disk_.writes.push_back(std::move(record));
     co_return absl::OkStatus();
   }
@@ -38,7 +43,13 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   Task<Status> discard_blocks(ObjectId object_id, Version through) override {
     Version& discarded_version = disk_.discarded_versions[object_id];
     discarded_version = std::max(discarded_version, through);
-    return store_.discard_blocks(object_id, through);
+    record_discard(object_id, through);
+    const Status status = co_await store_.discard_blocks(object_id, through);
+    // The discard also covers the writes that were in progress.
+    if (status.ok() && store_.list_extents(object_id, kAllBlocks, {.through = through}, 1).empty()) {
+      record_discard(object_id, through);
+    }
+    co_return status;
   }
 
   ExtentList list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
@@ -56,8 +67,17 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   uint64_t get_used_bytes(GrantId grant_id) const override { return store_.get_used_bytes(grant_id); }
 
  private:
+  void record_discard(ObjectId object_id, Version through) {
+    std::vector<StoredCopy>& copies = disk_.copies[object_id];
+    const auto tail = std::ranges::partition(copies, [&](const StoredCopy& copy) { return copy.version > through; });
+    const std::vector<StoredCopy> discarded_copies(tail.begin(), tail.end());
+    copies.erase(tail.begin(), tail.end());
+    if (discard_observer_) discard_observer_(disk_.server_name, object_id, discarded_copies);
+  }
+
   const Simulation& simulation_;
   const SectorCodec& codec_;
+  const DiscardObserver& discard_observer_;
   Disk& disk_;
   store::BlockStore& store_;
 };
@@ -68,13 +88,25 @@ void DurabilityMonitor::attach_server(server::ServerOptions& options) {
   options.factories.make_replica_host = [this, &disk](Runtime& runtime, rpc::Endpoint& endpoint,
                                                       store::BlockStore& store, auto&&... arguments) {
     if (!disk.is_damaged) check_recovered_store(disk, store);
+    record_recovered_copies(disk, store);
     const Simulation& simulation = static_cast<SimulatedProcess&>(runtime).get_simulation();
-    disk.recording_store = std::make_unique<RecordingStore>(simulation, codec_, disk, store);
+    disk.recording_store = std::make_unique<RecordingStore>(simulation, *this, disk, store);
     return replication::make_replica_host(runtime, endpoint, *disk.recording_store, arguments...);
   };
 }
 
 void DurabilityMonitor::record_disk_damage(const std::string& server_name) { disks_.at(server_name).is_damaged = true; }
+
+// A write that a crash interrupted may be durable all the same.
+void DurabilityMonitor::record_recovered_copies(Disk& disk, const store::BlockStore& store) {
+  for (const GrantId grant_id : store.list_grants()) {
+    for (const VolumeId volume_id : store.list_volumes(grant_id)) {
+      for (const Extent& extent : store.list_extents({grant_id, volume_id}, kAllBlocks, {}, SIZE_MAX)) {
+        disk.copies[{grant_id, volume_id}].push_back({extent.blocks, extent.version});
+      }
+    }
+  }
+}
 
 void DurabilityMonitor::check_recovered_store(Disk& disk, const store::BlockStore& store) {
   for (const StoredWrite& write : disk.writes) {

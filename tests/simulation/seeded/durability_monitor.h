@@ -17,20 +17,37 @@ struct StoredWrite {
   TimePoint completion_time;            // On the clock of the Simulation.
 };
 
+// Blocks that a store has reported as durable, or had when it was opened.
+struct StoredCopy {
+  BlockRange blocks;
+  Version version;
+};
+using StoredCopies = std::map<store::ObjectId, std::vector<StoredCopy>>;
+
 // Records what the replication layer of each server stores. Unless the server's disk was damaged, it checks that each
 // reopened store still has all of that, and that no read finds a corrupt block.
 class DurabilityMonitor {
  public:
+  // Receives the copies that a server has just discarded.
+  using DiscardObserver =
+      std::function<void(const std::string& server_name, store::ObjectId, const std::vector<StoredCopy>&)>;
+
   explicit DurabilityMonitor(const SectorCodec& codec) : codec_(codec) {}
 
   // The monitor must outlive the server.
   void attach_server(server::ServerOptions& options);
+  void set_discard_observer(DiscardObserver observer) { discard_observer_ = std::move(observer); }
   // Call before the contents of the disk are replaced or corrupted.
   void record_disk_damage(const std::string& server_name);
 
   // In the order of completion.
   [[nodiscard]] const std::vector<StoredWrite>& get_writes(const std::string& server_name) const {
     return disks_.at(server_name).writes;
+  }
+
+  // Includes the copies that a fault has destroyed.
+  [[nodiscard]] const StoredCopies& get_undiscarded_copies(const std::string& server_name) const {
+    return disks_.at(server_name).copies;
   }
 
  private:
@@ -40,14 +57,17 @@ class DurabilityMonitor {
     std::string server_name;
     std::vector<StoredWrite> writes;
     std::map<store::ObjectId, Version> discarded_versions;
+    StoredCopies copies;
     bool is_damaged = false;
     std::unique_ptr<store::BlockStore> recording_store;
   };
 
+  static void record_recovered_copies(Disk& disk, const store::BlockStore& store);
   static void check_recovered_store(Disk& disk, const store::BlockStore& store);
 
   const SectorCodec& codec_;
   std::map<std::string, Disk> disks_;
+  DiscardObserver discard_observer_;
 };
 
 }  // namespace fedpool::simulation

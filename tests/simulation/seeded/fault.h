@@ -34,6 +34,8 @@ struct FaultKind {
 class DiskSnapshot {
  public:
   DiskSnapshot(RunContext& context, SimulatedServer& server);
+  // `image` is from a time when `server` was serving.
+  DiskSnapshot(RunContext& context, SimulatedServer& server, DiskImage image);
 
   // Stops the server and rolls its disk back, unless the fault model forbids it. Call it once.
   bool try_restore();

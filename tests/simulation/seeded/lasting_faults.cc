@@ -36,6 +36,12 @@ std::vector<SimulatedServer*> choose_pool_voters(RunContext& context) {
   return servers;
 }
 
+size_t get_tolerated_loss_count(const RunContext& context) {
+  size_t min_copy_count = replication::kMaxCopies;
+  for (const auto& [pool_id, pool] : context.pools) min_copy_count = std::min<size_t>(min_copy_count, pool.copy_count);
+  return context.has_latent_corruption ? 0 : min_copy_count - 1;
+}
+
 void silence_server(RunContext& context, SimulatedServer& server) {
   log_info("silencing {}", server.get_name());
   if (context.random.draw_bool(0.5)) {
@@ -67,13 +73,21 @@ bool has_majority(RunContext& context, const SimulatedGateway& gateway, const pr
   return next_voters.empty() || 2 * count_members(next_voters, false) > next_voters.size();
 }
 
-// A config that was committed just before the silence may have reached no member that the gateway can reach. Without a
-// manager, the gateway then needs a majority under the newest config of those members.
+// A config that was committed just before the silence may have reached no server that the gateway can reach. These
+// servers cannot tell it from any other successor of their config, such as the cancellation of a move, so a read needs
+// a majority under the newest config that one of them has.
 proto::ShardConfig get_delivered_config(RunContext& context, const SimulatedGateway& gateway,
                                         const proto::ShardConfig& config) {
   const PoolId pool_id{config.pool_id()};
   if (context.cluster.find_manager(pool_id) != nullptr) return config;
   uint64_t number = 0;
+  for (const SimulatedServer* server : context.list_servers()) {
+    if (!context.is_reachable(gateway, *server)) continue;
+    const proto::PoolLayout layout = server->get_instance()->get_pool_layout(pool_id).value_or(proto::PoolLayout());
+    for (const proto::ShardConfig& applied : layout.shards()) {
+      if (applied.shard_index() == config.shard_index()) number = std::max(number, applied.number());
+    }
+  }
   const replication::ShardQuorum quorum(config);
   for (const proto::ShardMember* member : quorum.get_members()) {
     const auto status = find_member_status(context, *member);
@@ -128,13 +142,54 @@ void check_majority_reads(RunContext& context, std::list<Workload>& workloads) {
   }
 }
 
-void replace_lost_servers(RunContext& context) {
+std::vector<SimulatedServer*> choose_lost_servers(RunContext& context) {
+  const size_t max_count = get_tolerated_loss_count(context);
+  if (max_count == 0) return {};
+  return context.scenario.removes_all_voters ? choose_pool_voters(context) : draw_servers(context, max_count);
+}
+
+void restore_former_voter(RunContext& context, absl::FunctionRef<void()> wait_for_recovery) {
+  if (get_tolerated_loss_count(context) == 0 || context.scenario.allows_single_copy) return;
+  SimulatedCluster& cluster = context.cluster;
+  const consensus::GroupId group_id =
+      draw_value(context.random, {cluster.get_directory_group_id(),
+                                  consensus::GroupId{to_number(draw_element(context.random, context.pools).first)}});
+  const auto list_voters = [&] { return cluster.find_leader(group_id)->find_group(group_id)->get_voters(); };
+  std::vector<proto::ServerRef> lost_voters = list_voters();
+  std::ranges::shuffle(lost_voters, context.random);
+  SimulatedServer& server = cluster.get_server(lost_voters.back().name());
+  // The fault model requires that an old disk knows one server that is not removed.
+  if (!cluster.run_task(server.get_instance()->get_membership().save_known_servers()).ok()) return;
+  const size_t known_count = server.get_instance()->get_membership().list_known_servers().size();
+  DiskSnapshot snapshot(context, server);
+  lost_voters.resize(draw_between(context.random, (lost_voters.size() + 1) / 2, lost_voters.size() - 1));
+  if (known_count < lost_voters.size() + 2) lost_voters.pop_back();
+  for (const proto::ServerRef& voter : lost_voters) {
+    cluster.refresh_join_addresses();
+    replace_servers(context, {&cluster.get_server(voter.name())});
+    wait_for_recovery();
+  }
+  cluster.refresh_join_addresses();
+  ProcessList present_voters;
+  for (const proto::ServerRef& voter : list_voters()) {
+    if (voter.name() != server.get_name()) present_voters.push_back(&cluster.get_server(voter.name()).get_process());
+  }
+  if (!snapshot.try_restore()) return;
+  FEDPOOL_COVER("lasting.former_voter_restored");
+  const PartitionId partition_id = cluster.get_network().partition({&server.get_process()}, present_voters);
+  server.get_options().join_addresses.push_back(cluster.get_servers().back().get_options().listen_address);
+  restart_server(server);
+  if (cluster.wait_until([&] { return server.is_serving(); }, 10s)) {
+    // As if the operator had repeated the removals through this server.
+    for (const auto& voter : lost_voters) server.get_instance()->get_membership().forget_server(get_server_id(voter));
+  }
+  cluster.advance_time(draw_log_uniform(context.random, 1s, 30s));
+  cluster.get_network().heal(partition_id);
+  wait_for_recovery();
+}
+
+void replace_servers(RunContext& context, const std::vector<SimulatedServer*>& servers) {
   constexpr Duration kRemovalTimeout = 120s;
-  size_t min_copy_count = replication::kMaxCopies;
-  for (const auto& [pool_id, pool] : context.pools) min_copy_count = std::min<size_t>(min_copy_count, pool.copy_count);
-  if (min_copy_count == 1 || context.has_latent_corruption) return;
-  const std::vector<SimulatedServer*> servers =
-      context.scenario.removes_all_voters ? choose_pool_voters(context) : draw_servers(context, min_copy_count - 1);
   for (SimulatedServer* server : servers) {
     log_info("destroying {}", server->get_name());
     server->crash(CrashKind::kPowerLoss);

@@ -10,8 +10,14 @@ namespace fedpool::simulation {
 // reachable replicas that have caught up.
 void check_majority_reads(RunContext& context, std::list<Workload>& workloads);
 
-// Destroys fewer servers than any pool has copies, which may be most of a shard or of a group. Then removes them as an
-// operator does, and adds replacements. Requires a recovered cluster.
-void replace_lost_servers(RunContext& context);
+// Returns fewer servers than any pool has copies, which may be most of a shard or of a group.
+std::vector<SimulatedServer*> choose_lost_servers(RunContext& context);
+
+// Destroys `servers`, removes them as an operator does, and adds replacements. Requires a recovered cluster.
+void replace_servers(RunContext& context, const std::vector<SimulatedServer*>& servers);
+
+// Replaces a majority of a group's voters one by one. Another voter then returns with a disk from before that, and at
+// first reaches no present voter. Requires a recovered cluster.
+void restore_former_voter(RunContext& context, absl::FunctionRef<void()> wait_for_recovery);
 
 }  // namespace fedpool::simulation

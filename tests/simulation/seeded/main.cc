@@ -88,6 +88,8 @@ int main(int argument_count, char** arguments) {
                                                                {"contention", kContention},
                                                                {"identities", kIdentities},
                                                                {"lost_voters", kLostVoters},
+                                                               {"former_voters", kFormerVoters},
+                                                               {"large_fleet", kLargeFleet},
                                                                {"skew", kSkew}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));

@@ -87,7 +87,7 @@ Task<> create_and_delete_pool(Fault fault) {
                          .capacity_bytes = draw_value(random, {1, 4, 16}) * kMiB,
                          .iops = draw_value<uint64_t>(random, {100, 3000, 10'000}),
                          .p99 = 100ms,
-                         .copy_count = static_cast<uint32_t>(draw_between(random, 2, 4))};
+                         .copy_count = static_cast<uint32_t>(draw_between(random, 1, 4))};
   if (log_result("create " + pool.name, (co_await admin.create_pool(pool.name, pool.to_target())).status())) {
     co_await use_scratch_volume(fault, pool.name);
   }

@@ -1,12 +1,15 @@
 #include "simulation/seeded/run_context.h"
 
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "simulation/seeded/random_choices.h"
 
 namespace fedpool::simulation {
 namespace {
 
-ClusterOptions attach_monitor(ClusterOptions options, DurabilityMonitor& monitor) {
+ClusterOptions prepare_cluster(const Scenario& scenario, DurabilityMonitor& monitor) {
+  test_hooks::get_switches().at("large_fleet") = scenario.is_large_fleet;
+  ClusterOptions options = scenario.cluster;
   options.configure_server = [&monitor, configure = options.configure_server](
                                  size_t index, server::ServerOptions& server_options, ServerHardware& hardware) {
     configure(index, server_options, hardware);
@@ -20,7 +23,7 @@ ClusterOptions attach_monitor(ClusterOptions options, DurabilityMonitor& monitor
 RunContext::RunContext(uint64_t seed, Focus focus)
     : scenario(draw_scenario(seed, focus)),
       random(std::rotl(seed, 32)),
-      cluster(attach_monitor(scenario.cluster, durability)) {
+      cluster(prepare_cluster(scenario, durability)) {
   log_info("scenario: {}", describe_scenario(scenario));
   for (const PoolOptions& pool : scenario.pools) {
     const PoolId pool_id = cluster.create_pool(pool);

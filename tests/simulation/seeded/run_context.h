@@ -3,6 +3,7 @@
 #include <set>
 
 #include "simulation/seeded/control_plane_monitor.h"
+#include "simulation/seeded/copy_count_monitor.h"
 #include "simulation/seeded/durability_monitor.h"
 #include "simulation/seeded/scenario.h"
 
@@ -26,6 +27,7 @@ struct RunContext {
   SimulatedCluster cluster;
   Simulation& simulation = cluster.get_simulation();
   ControlPlaneMonitor control_plane{cluster};
+  CopyCountMonitor copy_counts{cluster, control_plane, durability};
 
   // The tested pools, each with the feasible target that it must reach in the end.
   std::map<PoolId, PoolOptions> pools;
@@ -33,6 +35,7 @@ struct RunContext {
   SimulatedServer* damaged_server = nullptr;
   // Corruption stays undetected for an unknown time, so damaged_server recovers from it only with a new disk.
   bool has_latent_corruption = false;
+  std::set<std::string> corrupted_server_names;
   std::vector<std::pair<TimePoint, const SimulatedServer*>> rollbacks;
   // The servers that have had an empty disk installed, and so have former identities.
   std::set<std::string> erased_server_names;

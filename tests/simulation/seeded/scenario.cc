@@ -71,6 +71,15 @@ void apply_focus(Scenario& scenario, Focus focus) {
       scenario.removal_probability = 1;
       scenario.removes_all_voters = true;
       break;
+    case Focus::kFormerVoters:
+      limit_copy_counts(scenario, 2, 5);
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.former_voter_probability = 1;
+      scenario.focused_faults = {"sole_voter_disk", "old_disk", "partition", "drain", "scratch_pools"};
+      break;
+    case Focus::kLargeFleet:
+      scenario.is_large_fleet = true;
+      break;
     case Focus::kSkew:
       cluster.gateway_count = 1;
       scenario.pools.resize(1);
@@ -108,6 +117,7 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
     scenario.cluster.rack_count = std::max(scenario.cluster.rack_count, pool.copy_count + random.draw_below(2));
   }
   scenario.cluster.concurrent_init_count = draw_value(random, {1, 1, 1, 3});
+  scenario.is_large_fleet = random.draw_bool(0.0);
   apply_focus(scenario, focus);
   scenario.cluster.configure_server = [random](size_t, server::ServerOptions&, ServerHardware& hardware) mutable {
     hardware = draw_hardware(random);
@@ -121,7 +131,7 @@ std::string describe_scenario(const Scenario& scenario) {
                                  scenario.cluster.rack_count, scenario.cluster.servers_per_rack,
                                  scenario.cluster.gateway_count, kOverlapNames.at(to_number(scenario.overlap)));
   for (const PoolOptions& pool : scenario.pools) text += fmt::format(" {}.copy_count={}", pool.name, pool.copy_count);
-  return text;
+  return scenario.is_large_fleet ? text + " large_fleet" : text;
 }
 
 }  // namespace fedpool::simulation

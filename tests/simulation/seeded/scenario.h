@@ -21,6 +21,8 @@ enum class Focus {
   kContention,     // Three gateways on one volume, with a stalled or slow disk.
   kIdentities,     // New addresses, empty disks and changes of the copy count.
   kLostVoters,     // Every voter of a pool is destroyed and removed.
+  kFormerVoters,   // Old disks of founders, and of voters whose fellow voters have been replaced.
+  kLargeFleet,     // Every process behaves as in a large fleet.
   kSkew,           // Lasting traffic to few shards, which shifts grants.
 };
 
@@ -39,6 +41,10 @@ struct Scenario {
   // Of servers being destroyed and removed after overlapping faults.
   double removal_probability = 0.2;
   bool removes_all_voters = false;
+  // Of a voter returning with an old disk after its fellow voters have been replaced.
+  double former_voter_probability = 0.02;
+  // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
+  bool is_large_fleet = false;
   // Between two requests of a tenant, outside bursts.
   Duration max_idle_interval = 10s;
   // If it names fault kinds of a scope, the run draws only these.

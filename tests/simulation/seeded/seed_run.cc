@@ -41,8 +41,12 @@ class SeedRun {
     wait_for_final_state();
     if (!context_.scenario.is_single_failure() && context_.random.draw_bool(context_.scenario.removal_probability)) {
       if (context_.scenario.removes_all_voters) synchronize_replicas();
-      replace_lost_servers(context_);
+      replace_servers(context_, choose_lost_servers(context_));
       wait_for_final_state();
+    }
+    if (!context_.scenario.is_single_failure() &&
+        context_.random.draw_bool(context_.scenario.former_voter_probability)) {
+      restore_former_voter(context_, [this] { wait_for_final_state(); });
     }
     for (Workload& workload : workloads_) check_final_contents(workload);
     if (context_.random.draw_bool(0.2)) delete_pools();
@@ -129,6 +133,7 @@ class SeedRun {
   }
 
   void delete_pools() {
+    context_.copy_counts.clear_acknowledgments();
     for (const auto& [pool_id, pool] : std::exchange(context_.pools, {})) {
       const Status status = cluster_.run_task(cluster_.get_admin().delete_pool(pool.name));
       FEDPOOL_CHECK(status.ok(), "liveness: failed deletion of a healthy pool: {}", status.ToString());

@@ -48,6 +48,11 @@ Workload::Workload(RunContext& context, PoolId pool_id)
         kAlignmentBlocks * draw_between(random_, 1, volume_.get_block_count() / kAlignmentBlocks - 1);
     hot_ranges_.push_back({center - random_.draw_below(4), center + draw_value(random_, {1, 2, 4, 12})});
   }
+  // Many writes then wait for one block.
+  if (random_.draw_bool(0.1)) {
+    hot_ranges_ = {{hot_ranges_.front().begin, hot_ranges_.front().begin + 1}};
+    tenants_per_gateway_ *= 2;
+  }
   tasks_.spawn(start_bursts(context.fault_changed, 0.8));
   tasks_.spawn(start_bursts(context.control_plane.get_config_condition(), 0.3));
 }

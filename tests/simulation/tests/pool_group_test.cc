@@ -5,19 +5,6 @@
 namespace fedpool::simulation {
 namespace {
 
-std::vector<SimulatedServer*> list_voters(LoadedCluster& cluster, consensus::GroupId group_id) {
-  std::vector<SimulatedServer*> servers;
-  for (const proto::ServerRef& voter : cluster.find_leader(group_id)->find_group(group_id)->get_voters()) {
-    servers.push_back(&cluster.get_server(voter.name()));
-  }
-  return servers;
-}
-
-// The manager is first.
-std::vector<SimulatedServer*> list_voters(LoadedCluster& cluster, PoolId pool_id) {
-  return list_voters(cluster, consensus::GroupId{to_number(pool_id)});
-}
-
 void limit_free_metadata(LoadedCluster& cluster, const SimulatedServer& server, uint64_t free_bytes) {
   store::Store& store = server.get_instance()->get_store();
   while (store.get_metadata_used_bytes() + free_bytes < store.get_metadata_capacity_bytes()) {
@@ -76,27 +63,6 @@ TEST(LaggingVoter, ServesNoLayoutThatLacksACommittedVolume) {
       cluster.run_task(cluster.get_admin_endpoint().call(lagging.get_options().listen_address, request, 2s));
   ASSERT_OK(response);
   EXPECT_EQ(response->layout().volumes_size(), 2);
-}
-
-TEST(FormerVoter, DoesNotRebuildAGroupThatHasMovedAwayFromItsRemovedVoters) {
-  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
-  const PoolId pool_id = cluster.create_pool();
-  SimulatedServer& former_voter = cluster.get_servers().front();
-  former_voter.crash();
-  for (int index = 0; index < 5; ++index) cluster.add_server(fmt::format("new-rack-{}", index));
-  cluster.refresh_join_addresses();
-  cluster.advance_time(30s);
-  for (const char* name : {"server-1", "server-2"}) ASSERT_OK(set_drain(cluster, cluster.get_server(name)));
-  cluster.advance_time(30s);
-  for (const char* name : {"server-1", "server-2"}) cluster.get_server(name).crash();
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({"server-1", "server-2"})));
-  former_voter.get_options().join_addresses = {cluster.get_servers().back().get_options().listen_address};
-  former_voter.start();
-  cluster.advance_time(1min);
-  for (const consensus::GroupId group_id : {cluster.get_directory_group_id(), consensus::GroupId{to_number(pool_id)}}) {
-    ASSERT_NE(cluster.find_leader(group_id), nullptr);
-    EXPECT_EQ(cluster.find_leader(group_id)->find_group(group_id)->get_rebuild_count(), 0);
-  }
 }
 
 TEST(StaleDirectoryEntry, ChangeReachesTheManager) {

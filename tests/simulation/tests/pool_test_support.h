@@ -25,6 +25,19 @@ inline testing::AssertionResult wait_for_state(LoadedCluster& cluster, PoolId po
   return testing::AssertionFailure() << "reasons: " << reasons;
 }
 
+inline std::vector<SimulatedServer*> list_voters(LoadedCluster& cluster, consensus::GroupId group_id) {
+  std::vector<SimulatedServer*> servers;
+  for (const proto::ServerRef& voter : cluster.find_leader(group_id)->find_group(group_id)->get_voters()) {
+    servers.push_back(&cluster.get_server(voter.name()));
+  }
+  return servers;
+}
+
+// The manager is first.
+inline std::vector<SimulatedServer*> list_voters(LoadedCluster& cluster, PoolId pool_id) {
+  return list_voters(cluster, consensus::GroupId{to_number(pool_id)});
+}
+
 inline void restart_server(SimulatedServer& server) {
   server.crash();
   server.start();

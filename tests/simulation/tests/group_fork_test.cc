@@ -1,0 +1,165 @@
+// Replicas whose config is outdated. LogMonitor aborts each of these tests if a group forks.
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using consensus::GroupId;
+
+GroupId get_group_id(PoolId pool_id) { return GroupId{to_number(pool_id)}; }
+
+void restore_disk(SimulatedServer& server, const DiskImage& image) {
+  server.crash(CrashKind::kPowerLoss);
+  server.get_device().restore_image(image);
+  server.start();
+}
+
+SimulatedServer& restore_founder(LoadedCluster& cluster, GroupId group_id) {
+  const auto& images = cluster.get_log_monitor().get_sole_voter_images();
+  const auto first = std::ranges::find(images, group_id, &LogMonitor::SoleVoterImage::group_id);
+  restore_disk(*first->server, first->image);
+  return *first->server;
+}
+
+void add_servers(LoadedCluster& cluster, int server_count) {
+  for (int index = 0; index < server_count; ++index) cluster.add_server(fmt::format("new-rack-{}", index));
+  cluster.refresh_join_addresses();
+  cluster.advance_time(30s);
+}
+
+// Expects that only the five voters come to store the group, and that each follows its leader.
+void expect_one_group(LoadedCluster& cluster, GroupId group_id, uint64_t rebuild_count = 0) {
+  const auto has_converged = [&] {
+    size_t replica_count = 0;
+    for (const SimulatedServer& server : cluster.get_servers()) {
+      const consensus::Group* group = server.find_group(group_id);
+      if (group == nullptr) continue;
+      if (!group->is_current() || group->get_rebuild_count() != rebuild_count) return false;
+      ++replica_count;
+    }
+    return replica_count == 5;
+  };
+  EXPECT_TRUE(cluster.wait_until(has_converged, 3min, 1s));
+}
+
+TEST(Founder, OfTheDirectoryDoesNotLeadAloneWithItsFirstDiskImage) {
+  LoadedCluster cluster;
+  cluster.create_pool();
+  const SimulatedServer& founder = restore_founder(cluster, cluster.get_directory_group_id());
+  cluster.get_network().isolate({&founder.get_process()});
+  cluster.advance_time(1min);
+  EXPECT_FALSE(founder.find_group(cluster.get_directory_group_id())->is_leader());
+  cluster.get_network().heal_all();
+  expect_one_group(cluster, cluster.get_directory_group_id());
+}
+
+TEST(Founder, OfAPoolWithOneCopyDoesNotLeadAloneWithItsFirstDiskImage) {
+  LoadedCluster cluster;
+  const GroupId group_id = get_group_id(cluster.create_pool({.copy_count = 1}));
+  const SimulatedServer& founder = restore_founder(cluster, group_id);
+  cluster.get_network().isolate({&founder.get_process()});
+  cluster.advance_time(1min);
+  EXPECT_FALSE(founder.find_group(group_id)->is_leader());
+  cluster.get_network().heal_all();
+  expect_one_group(cluster, group_id);
+}
+
+TEST(Founder, DoesNotReviveADeletedPool) {
+  LoadedCluster cluster;
+  const GroupId group_id = get_group_id(cluster.create_pool({.copy_count = 1}));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
+  cluster.advance_time(5s);
+  const SimulatedServer& founder = restore_founder(cluster, group_id);
+  cluster.advance_time(30s);
+  EXPECT_EQ(founder.find_group(group_id), nullptr);
+}
+
+TEST(Founder, OfAClusterWithOneServerLeadsAfterARestart) {
+  LoadedCluster cluster({.rack_count = 1, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.copy_count = 1});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  restart_server(cluster.get_servers().front());
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
+}
+
+TEST(FormerVoter, DoesNotRebuildAGroupWhosePresentVotersAreUnreachable) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const std::array group_ids{cluster.get_directory_group_id(), get_group_id(cluster.create_pool())};
+  SimulatedServer& former_voter = cluster.get_servers().front();
+  former_voter.crash();
+  add_servers(cluster, 11);
+  for (const char* name : {"server-1", "server-2"}) ASSERT_OK(set_drain(cluster, cluster.get_server(name)));
+  cluster.advance_time(30s);
+  for (const char* name : {"server-1", "server-2"}) cluster.get_server(name).crash();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({"server-1", "server-2"})));
+  for (SimulatedServer& server : cluster.get_servers()) {
+    former_voter.get_options().join_addresses.push_back(server.get_options().listen_address);
+  }
+  const DiskImage image = former_voter.get_device().get_image();
+  for (const GroupId group_id : group_ids) {
+    for (const SimulatedServer* voter : list_voters(cluster, group_id)) {
+      cluster.get_network().partition({&former_voter.get_process()}, {&voter->get_process()});
+    }
+    restore_disk(former_voter, image);
+    cluster.advance_time(1min);
+    cluster.get_network().heal_all();
+    expect_one_group(cluster, group_id);
+  }
+}
+
+TEST(FormerVoters, ThatKnowOnlyEachOtherDeleteTheirReplicas) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool();
+  std::deque<SimulatedServer>& servers = cluster.get_servers();
+  const std::array images{servers[0].get_device().get_image(), servers[1].get_device().get_image()};
+  add_servers(cluster, 5);
+  for (const size_t index : {0, 1, 2}) ASSERT_OK(set_drain(cluster, servers[index]));
+  cluster.advance_time(30s);
+  servers[2].crash();
+  for (const size_t index : {0, 1}) restore_disk(servers[index], images.at(index));
+  cluster.advance_time(1s);
+  expect_one_group(cluster, cluster.get_directory_group_id());
+  expect_one_group(cluster, get_group_id(pool_id));
+}
+
+TEST(FormerVoters, ThatHaveLostTheirTombstonesDoNotElectAnOldDisk) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  std::deque<SimulatedServer>& servers = cluster.get_servers();
+  std::vector images{servers[0].get_device().get_image(), servers[1].get_device().get_image()};
+  const PoolId pool_id = cluster.create_pool();
+  images.push_back(servers[2].get_device().get_image());
+  add_servers(cluster, 5);
+  for (const size_t index : {0, 1, 2}) ASSERT_OK(set_drain(cluster, servers[index]));
+  for (const size_t index : {0, 1, 2}) {
+    cluster.advance_time(1min);
+    restore_disk(servers[index], images[index]);
+  }
+  cluster.advance_time(1s);
+  expect_one_group(cluster, get_group_id(pool_id));
+}
+
+TEST(Rebuild, WaitsForASilentServerAndNamesIt) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 5});
+  std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  const std::vector<SimulatedServer*> directory_voters = list_voters(cluster, cluster.get_directory_group_id());
+  std::ranges::sort(voters, {}, [&](SimulatedServer* voter) { return std::ranges::count(directory_voters, voter); });
+  add_servers(cluster, 1);
+  cluster.get_server("server-32").crash();
+  std::vector<std::string> lost_names;
+  for (SimulatedServer* server : std::span(voters).first(3)) {
+    server->crash();
+    lost_names.push_back(server->get_name());
+  }
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
+  cluster.advance_time(20s);
+  const Result<proto::PoolStatus> status = cluster.run_task(cluster.get_admin().get_pool("db"));
+  ASSERT_OK(status);
+  EXPECT_THAT(status->reasons(), testing::Contains(testing::EndsWith("restart or remove server-32")));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_server("server-32")));
+  expect_one_group(cluster, get_group_id(pool_id), 1);
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

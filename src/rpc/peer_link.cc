@@ -34,12 +34,14 @@ void PeerLink::start(Duration delay, Task<Result<AuthenticatedStream>> connectio
 
 Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> connection) {
   if (delay > Duration::zero()) co_await sleep_for(scheduler_, delay);
+  const TimePoint start_time = scheduler_.get_time();
   Result<AuthenticatedStream> result = co_await connection;
   if (!result.ok()) co_return close(result.status().code(), get_message(result.status()));
+  owner_.record_response_time(scheduler_.get_time() - start_time);
   stream_ = std::move(result->stream);
   stream_->set_handler(*this);
   while (!queued_output_.empty()) stream_->write(queued_output_.take_buffer());
-  if (role_ == HandshakeRole::kClient) liveness_timer_.start_after(kPingInterval);
+  if (role_ == HandshakeRole::kClient) schedule_liveness_check();
   input_.push(std::move(result->early_input));
   if (!input_.empty()) early_input_timer_.post();
 }
@@ -69,7 +71,7 @@ void PeerLink::write_frame(FrameType type, ByteSpan header, Buffer payload) {
     queued_output_.push(std::move(payload));
   }
   is_answer_expected_ = true;
-  if (std::exchange(is_idle_, false)) liveness_timer_.start_after(kPingInterval);
+  if (std::exchange(is_idle_, false)) schedule_liveness_check();
 }
 
 Task<Result<Buffer>> PeerLink::call(uint32_t method_id, std::string body, Duration timeout) {
@@ -104,7 +106,7 @@ void PeerLink::handle_data(Buffer data) {
   const LinkPtr self = shared_from_this();
   last_input_time_ = scheduler_.get_time();
   is_answer_expected_ = false;
-  unanswered_ping_count_ = 0;
+  if (std::exchange(silent_check_count_, 0) > 0) owner_.record_response_time(last_input_time_ - ping_time_);
   input_.push(std::move(data));
   while (!is_closed() && !input_.empty()) {
     Result<std::optional<Frame>> frame = take_frame(input_);
@@ -153,7 +155,9 @@ void PeerLink::report_progress() {
   write_frame(FrameType::kPong, {}, {});
 }
 
-// Counts pings instead of elapsed time, so that a pause of this process does not close the link.
+void PeerLink::schedule_liveness_check() { liveness_timer_.start_after(owner_.get_timeout_factor() * kPingInterval); }
+
+// Counts checks instead of elapsed time, so that a pause of this process does not close the link.
 void PeerLink::check_liveness() {
   const Duration silence = has_received_input() ? scheduler_.get_time() - last_input_time_ : Duration::max();
   if (!is_answer_expected_ && pending_calls_.empty()) {
@@ -164,13 +168,17 @@ void PeerLink::check_liveness() {
     return liveness_timer_.start_after(kIdleTimeout);
   }
   if (silence >= kPingInterval) {
-    if (++unanswered_ping_count_ >= kSilenceTimeout / kPingInterval) {
+    if (++silent_check_count_ >= kSilenceTimeout / kPingInterval) {
       FEDPOOL_COVER("rpc.silent_link_closed");
       return close(absl::StatusCode::kUnavailable, "the peer does not respond");
     }
-    write_frame(FrameType::kPing, {}, {});
+    // A further ping cannot be answered sooner than the first.
+    if (silent_check_count_ == 1) {
+      ping_time_ = scheduler_.get_time();
+      write_frame(FrameType::kPing, {}, {});
+    }
   }
-  liveness_timer_.start_after(kPingInterval);
+  schedule_liveness_check();
 }
 
 void PeerLink::close(absl::StatusCode code, std::string_view reason) {

@@ -30,6 +30,10 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
     virtual void handle_data_frame(const LinkPtr& link, Frame frame) = 0;
     virtual void handle_request(PeerLinkPtr link, Frame frame) = 0;
     virtual void handle_link_close(const PeerLinkPtr& link) = 0;
+    // The duration of a successful handshake or ping.
+    virtual void record_response_time(Duration duration) = 0;
+    // Multiplies kPingInterval and kSilenceTimeout.
+    [[nodiscard]] virtual int get_timeout_factor() const = 0;
   };
 
   PeerLink(Scheduler& scheduler, Owner& owner, HandshakeRole role, Address peer_address, uint64_t link_id);
@@ -65,6 +69,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   void dispatch_frame(const LinkPtr& self, Frame frame);
   void complete_call(Frame frame);
   void report_progress();
+  void schedule_liveness_check();
   void check_liveness();
   void close(absl::StatusCode code, std::string_view reason);
   void release_resources();
@@ -87,7 +92,8 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   TimePoint next_progress_report_time_ = TimePoint::min();
   bool is_answer_expected_ = false;  // A frame was sent after the last input.
   bool is_idle_ = false;             // liveness_timer_ measures kIdleTimeout.
-  int unanswered_ping_count_ = 0;
+  int silent_check_count_ = 0;
+  TimePoint ping_time_;
 
   Timer early_input_timer_;
   Timer liveness_timer_;

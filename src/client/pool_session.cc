@@ -12,6 +12,10 @@ constexpr Duration kReportInterval = 1s;
 constexpr Duration kMinReportInterval = 100ms;
 constexpr Duration kReportTimeout = 250ms;
 constexpr int kReportAttemptCount = 3;
+// After this many consecutive calls without a timely response, the hosts are probably overloaded. Only one report is
+// then in progress at a time, with a longer timeout.
+constexpr uint64_t kMaxLateReportCount = 6;
+constexpr Duration kOverloadReportTimeout = 2s;
 constexpr Duration kErrorLogInterval = 5s;
 
 }  // namespace
@@ -89,7 +93,11 @@ Task<> PoolSession::report_traffic() {
     for (const GrantId grant_id : std::exchange(blocking_grant_ids_, {})) {
       report.add_blocking_grant_ids(to_number(grant_id));
     }
-    tasks_.spawn(send_report(std::move(report)));
+    if (late_report_count_ < kMaxLateReportCount) {
+      tasks_.spawn(send_report(std::move(report)));
+    } else {
+      co_await send_report(std::move(report));
+    }
   }
 }
 
@@ -100,7 +108,10 @@ Task<> PoolSession::send_report(proto::ReportTrafficRequest report) {
         !manager_address_.empty()
             ? manager_address_
             : layout_.voters(get_runtime().get_random().draw_below(layout_.voters_size())).address();
-    const auto response = co_await context_.gateway.endpoint.call(address, report, kReportTimeout);
+    const TimePoint due_time = get_runtime().get_time() + kReportTimeout;
+    const auto response = co_await context_.gateway.endpoint.call(
+        address, report, late_report_count_ < kMaxLateReportCount ? kReportTimeout : kOverloadReportTimeout);
+    late_report_count_ = get_runtime().get_time() < due_time ? 0 : late_report_count_ + 1;
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
     if (manager_address_ == address) break;

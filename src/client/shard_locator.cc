@@ -41,7 +41,9 @@ Task<> ShardLocator::exchange_configs(RoutePtr route) {
   proto::ExchangeConfigRequest request;
   *request.mutable_config() = route->get_config();
   request.set_wait_ms(kSearchTime.count());
-  replication::MemberCalls calls(runtime, route->get_all(), [&](size_t index) -> Task<> {
+  // In an overload, calls to the members that have stopped answering would only lengthen their queues.
+  const MemberSet members = route->get_all() & ~route->find_unresponsive(2 * kSearchTime);
+  replication::MemberCalls calls(runtime, members, [&](size_t index) -> Task<> {
     const auto response = co_await route->call_member(pool_.gateway.endpoint, index, request, 2 * kSearchTime);
     if (response.ok()) apply_config(response->newer_config());
   });

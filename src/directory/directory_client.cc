@@ -26,6 +26,7 @@ constexpr Duration kAttemptTimeout = 3s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kMovedPoolSearchInterval = 10s;
 constexpr Duration kLayoutRetryDelay = 1s;
+constexpr Duration kLargeFleetMemberQueryDelay = 8s;
 constexpr Duration kLargeFleetSearchDelay = 30s;
 // How long the news of an initialization may take to reach a server.
 constexpr Duration kGossipTimeout = 2s;
@@ -65,10 +66,9 @@ class DirectoryClient::Implementation {
   // Voters that are only overloaded look like lost ones. If all gateways then searched a large fleet, their connections
   // would keep it overloaded.
   Task<LayoutResult> find_layout(std::string pool_name, Confirmation confirmation) {
-    const TimePoint search_time = runtime_.get_time() + kLargeFleetSearchDelay;
+    const TimePoint start_time = runtime_.get_time();
     while (true) {
-      const bool may_search_large_fleet = runtime_.get_time() >= search_time;
-      auto layout = co_await try_find_layout(pool_name, confirmation, may_search_large_fleet);
+      auto layout = co_await try_find_layout(pool_name, confirmation, runtime_.get_time() - start_time);
       if (layout) co_return *std::move(layout);
       co_await sleep_for(runtime_, runtime_.get_random().add_jitter(kLayoutRetryDelay));
     }
@@ -76,8 +76,10 @@ class DirectoryClient::Implementation {
 
   // Returns nullopt if only a search that is not permitted could find the pool.
   Task<std::optional<LayoutResult>> try_find_layout(std::string pool_name, Confirmation confirmation,
-                                                    bool may_search_large_fleet) {
-    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, confirmation);
+                                                    Duration elapsed_time) {
+    const bool may_ask_members = !is_large_fleet_ || elapsed_time >= kLargeFleetMemberQueryDelay;
+    const bool may_search_large_fleet = elapsed_time >= kLargeFleetSearchDelay;
+    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, confirmation, may_ask_members);
     if (answer && answer->is_from_manager()) co_return *std::move(answer);
 
     // Only a pool that nothing else finds is worth waiting for an election of the directory.
@@ -95,6 +97,7 @@ class DirectoryClient::Implementation {
       proto::PoolRef name_only;
       name_only.set_name(pool_name);
       if (!answer) {
+        if (is_large_fleet_ && !may_search_large_fleet) co_return std::nullopt;
         const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
         if (membership::is_large_fleet_size(server_count.value_or(0)) && !may_search_large_fleet)
           co_return std::nullopt;
@@ -191,6 +194,7 @@ class DirectoryClient::Implementation {
       }
       leader_client_->add_voters({voters.begin(), voters.end()});
       is_location_stale_ = false;
+      is_large_fleet_ = response->is_large_fleet();
     }
     if (leader_client_) co_return absl::OkStatus();
     if (absl::IsDeadlineExceeded(response.status())) co_return absl::UnavailableError(response.status().message());
@@ -215,6 +219,7 @@ class DirectoryClient::Implementation {
   consensus::GroupId group_id_{};
   std::shared_ptr<consensus::LeaderClient> leader_client_;
   bool is_location_stale_ = true;
+  bool is_large_fleet_ = false;  // When the directory was last located.
   LayoutFinder finder_;
   std::map<std::string, Throttle> search_throttles_;  // By pool name.
 };

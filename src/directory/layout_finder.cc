@@ -24,11 +24,13 @@ proto::GetPoolLayoutRequest make_request(uint64_t pool_id, Confirmation confirma
 
 }  // namespace
 
-Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name, Confirmation confirmation) {
+Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name, Confirmation confirmation,
+                                                     bool may_ask_members) {
   const auto entry = locations_by_name_.find(pool_name);
   if (entry == locations_by_name_.end()) co_return std::nullopt;
   Location location = entry->second;
   if (LayoutAnswer answer = co_await query_servers(pool_name, location, confirmation)) co_return answer;
+  if (!may_ask_members) co_return std::nullopt;
   location.addresses = std::move(location.member_addresses);
   co_return co_await query_servers(pool_name, std::move(location), confirmation);
 }
@@ -60,7 +62,7 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
     auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions);
     if (!response.ok() || !response->has_layout()) continue;
     cache_location(pool.name(), response->layout(), {});
-    LayoutAnswer answer = co_await query_known_servers(pool.name(), confirmation);
+    LayoutAnswer answer = co_await query_known_servers(pool.name(), confirmation, true);
     if (answer && answer->layout().revision() >= response->layout().revision()) co_return answer;
     co_return *std::move(response);
   }

@@ -23,7 +23,7 @@ class LayoutFinder {
   LayoutFinder(Runtime& runtime, rpc::Endpoint& endpoint) : runtime_(runtime), endpoint_(endpoint) {}
 
   // Asks the voters of the last layout found under this name, and some members if no voter answers.
-  Task<LayoutAnswer> query_known_servers(std::string pool_name, Confirmation confirmation);
+  Task<LayoutAnswer> query_known_servers(std::string pool_name, Confirmation confirmation, bool may_ask_members);
   Task<LayoutAnswer> query_voters(proto::PoolRef pool, Confirmation confirmation);
   // Asks every server until one knows the pool. pool.pool_id() may be 0.
   Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool, Confirmation confirmation,

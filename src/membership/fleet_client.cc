@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/names.h"
+#include "membership/membership.h"
 #include "membership/rack_mirror.h"
 #include "membership/server_record.h"
 #include "rpc/call_errors.h"
@@ -23,6 +24,8 @@ constexpr rpc::HedgeOptions kInitializedJoinOptions = {.delay = 25ms, .timeout =
 constexpr Duration kContactHedgeDelay = 100ms;
 constexpr Duration kContactTimeout = 1200ms;
 constexpr Duration kSummaryContactTimeout = 800ms;
+// The listing of a large silent rack takes a further call, to a mirror.
+constexpr Duration kLargeFleetSummaryContactTimeout = 600ms;
 // For a rack that gossip already knows to be silent.
 constexpr Duration kSilentSummaryContactTimeout = 550ms;
 // The callee may take 600 ms to probe its rack.
@@ -36,6 +39,12 @@ Task<Result<typename Request::Response>> call_join_address(Runtime& runtime, rpc
   auto response = co_await rpc::call_any(runtime, endpoint, addresses, std::move(request), options);
   if (response.ok()) co_return response;
   co_return rpc::make_no_answer_error(addresses, response.status());
+}
+
+uint64_t count_fleet_servers(const GetRacksRequest::Response& fleet) {
+  uint64_t count = 0;
+  for (const GetRacksRequest::Rack& rack : fleet.racks()) count += count_servers(rack.summary());
+  return count;
 }
 
 // Collects one listing per rack: from the rack itself or, if it is silent, the last known one.
@@ -78,6 +87,8 @@ class RackCollector {
     Duration timeout = kContactTimeout;
     if (omits_records_)
       timeout = count_live_servers(rack.summary()) == 0 ? kSilentSummaryContactTimeout : kSummaryContactTimeout;
+    if (omits_records_ && is_large_fleet_size(count_fleet_servers(fleet_)))
+      timeout = std::min(timeout, kLargeFleetSummaryContactTimeout);
     const auto contact = co_await rpc::call_any(runtime_, endpoint_, addresses, GetClusterRecordRequest(),
                                                 {.delay = kContactHedgeDelay, .timeout = timeout});
     if (!contact.ok()) co_return std::vector<Address>();
@@ -186,9 +197,7 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::s
 Task<Result<uint64_t>> FleetClient::estimate_server_count() {
   const auto fleet = co_await call_join_address(runtime_, endpoint_, join_addresses_, GetRacksRequest());
   FEDPOOL_CO_RETURN_IF_ERROR(fleet.status());
-  uint64_t count = 0;
-  for (const GetRacksRequest::Rack& rack : fleet->racks()) count += count_servers(rack.summary());
-  co_return count;
+  co_return count_fleet_servers(*fleet);
 }
 
 Task<Status> FleetClient::forget_servers(std::vector<ServerId> server_ids) {

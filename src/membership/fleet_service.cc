@@ -29,6 +29,7 @@ auto FleetService::handle_request(GetClusterRecordRequest request) -> rpc::Respo
   GetClusterRecordRequest::Response response;
   *response.mutable_cluster() = view_.get_cluster().get_record();
   *response.mutable_server() = view_.get_own_record().server();
+  response.set_is_large_fleet(view_.is_large_fleet());
   co_return response;
 }
 
@@ -60,6 +61,10 @@ auto FleetService::handle_request(ListRackRequest request) -> rpc::ResponseTask<
   if (records.empty() && rack != nullptr) records = list_records(*rack);
   if (request.server_id() != 0) {
     std::erase_if(records, [&](const auto* record) { return record->server().server_id() != request.server_id(); });
+  }
+  if (request.sample_size() != 0 && request.sample_size() < records.size()) {
+    std::ranges::shuffle(records, runtime_.get_random());
+    records.resize(request.sample_size());
   }
   ListRackRequest::Response response;
   *response.mutable_summary() = summarize_rack(request.rack(), records);

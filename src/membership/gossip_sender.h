@@ -48,7 +48,7 @@ class GossipSender {
   UpdateQueue fleet_updates_;  // For other racks.
   int rack_burst_round_count_ = 0;
   int fleet_burst_round_count_ = 0;
-  // On overloaded hosts, bursts cause false suspicions and those cause more bursts. One token is one round.
+  // On overloaded hosts, bursts cause false suspicions and those cause more bursts. A round costs a token or more.
   TokenBucket burst_budget_{1, 100};
   Timer burst_timer_;
 };

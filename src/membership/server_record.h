@@ -14,6 +14,9 @@ using RecordPointers = std::vector<const proto::ServerRecord*>;
 
 inline ServerId get_server_id(const proto::ServerRecord& record) { return ServerId{record.server().server_id()}; }
 inline bool is_alive(const proto::ServerRecord& record) { return record.liveness() == proto::ServerRecord::ALIVE; }
+inline bool is_up(const proto::ServerRecord& record) {
+  return is_alive(record) && record.offer().state() == proto::ServerOffer::UP;
+}
 inline bool is_down(const proto::ServerRecord& record) { return record.liveness() == proto::ServerRecord::DOWN; }
 
 bool is_valid_server(const proto::ServerRef& server);

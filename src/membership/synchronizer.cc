@@ -9,6 +9,7 @@ namespace {
 using proto::SyncMembershipRequest;
 
 constexpr Duration kCallTimeout = 1s;
+constexpr Duration kLargeFleetCallTimeout = 5s;  // A retry goes to another server, and so takes a new connection.
 // A shorter mismatch is usually an update that is still spreading.
 constexpr Duration kMinMismatchDuration = 400ms;
 constexpr Duration kMinSyncInterval = 200ms;
@@ -86,7 +87,7 @@ Task<> Synchronizer::exchange_state(Address address, Scope scope) {
   *request.mutable_state() =
       make_state(scope == SyncMembershipRequest::SAMPLES ? SyncMembershipRequest::CLUSTER : scope);
   request.set_scope(scope);
-  auto pending_call = endpoint_.call(address, request, kCallTimeout);
+  auto pending_call = endpoint_.call(address, request, view_.is_large_fleet() ? kLargeFleetCallTimeout : kCallTimeout);
   request.clear_state();  // Frees the copy of the view before the response arrives.
   const auto response = co_await pending_call;
   const Status status =

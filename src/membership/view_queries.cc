@@ -18,8 +18,7 @@ double get_spare_weight(const proto::ServerOffer& offer) {
 }
 
 bool is_candidate(const ServerRecord& record, const CandidateQuery& query) {
-  return is_alive(record) && record.offer().state() == proto::ServerOffer::UP &&
-         (!query.is_server_permitted || query.is_server_permitted(record));
+  return is_up(record) && (!query.is_server_permitted || query.is_server_permitted(record));
 }
 
 ServerRecord apply_rack_liveness(const FleetView& view, ServerRecord record) {

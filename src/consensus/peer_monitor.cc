@@ -1,6 +1,7 @@
 #include "consensus/peer_monitor.h"
 
 #include <bit>
+#include <cmath>
 #include <map>
 #include <utility>
 
@@ -17,7 +18,7 @@ namespace {
 constexpr Duration kTickInterval = 400ms;
 constexpr uint32_t kMaxMissedTickCount = 3;
 // When hosts or the network are overloaded, false alarms add to the load. So the timeout grows by this multiple of the
-// mean round trip to all peers.
+// mean round trip to all peers; in a large fleet, of the recent peak, because an overload starts within a second.
 constexpr int kRoundTripFactor = 16;
 constexpr int kRoundTripSampleCount = 32;
 constexpr Duration kMaxRoundTripSample = 500ms;  // In a small fleet, where one slow peer weighs much.
@@ -27,14 +28,18 @@ constexpr uint32_t kLongSilenceTickCount = 25;
 constexpr uint32_t kSlowHeartbeatTickCount = 8;
 constexpr size_t kRoutineHeartbeatsPerTick = 8;
 constexpr uint64_t kMaxRoutineTickCount = 4;
-constexpr Duration kLargeFleetRoutineInterval = 20 * kTickInterval;
+constexpr uint64_t kLargeFleetRoutineTickCount = 20;
+// A burst of heartbeats delays block I/O, so more peers than this are divided into groups that get theirs in turn.
+constexpr size_t kMaxRoutineGroupSize = 16;
 // Added to the timeout of all but leaders in a large fleet: a member that returns makes all its shards synchronize.
 constexpr uint32_t kRelaxedTickCount = 9;
 // In the cold start of a large fleet, connections are slow before any round trip has shown it.
 constexpr Duration kLargeFleetInitialRoundTrip = 250ms;
-constexpr Duration kInitialRoundTripLifetime = 30s;
+constexpr Duration kMaxPeakRoundTrip = 1s;
+constexpr Duration kPeakRoundTripHalfLife = 15s;
 constexpr Duration kHeartbeatTimeout = 2s;
 constexpr Duration kMaxLocateInterval = 8s;
+constexpr Duration kMaxLargeFleetLocateInterval = 32s;
 
 class Watch final : public PeerWatch, public ListHook {
  public:
@@ -155,22 +160,41 @@ class HeartbeatMonitor final : public PeerMonitor {
     if (!membership_.is_large_fleet() || std::ranges::any_of(peers_, needs_every_tick)) resume_ticks();
   }
 
-  // Returns whether the peers that are not urgent get a heartbeat in this tick.
+  // Returns whether some peers that are not urgent get a heartbeat in this tick: those of is_in_routine_group().
   bool try_start_routine_tick() {
     if (!membership_.is_large_fleet()) {
       const uint64_t tick_count = std::bit_ceil(divide_rounding_up(peers_.size(), kRoutineHeartbeatsPerTick));
       return tick_count_ % std::min(tick_count, kMaxRoutineTickCount) == 0;
     }
     if (runtime_.get_time() < routine_time_) return false;
-    routine_time_ = runtime_.get_next_tick(kLargeFleetRoutineInterval);
+    if (++routine_group_index_ >= routine_group_count_) {
+      routine_group_index_ = 0;
+      routine_group_count_ = std::min<uint64_t>(1 + peers_.size() / kMaxRoutineGroupSize, kLargeFleetRoutineTickCount);
+      while (kLargeFleetRoutineTickCount % routine_group_count_ != 0) --routine_group_count_;
+    }
+    routine_time_ = runtime_.get_next_tick(kTickInterval * (kLargeFleetRoutineTickCount / routine_group_count_));
     return true;
   }
 
+  [[nodiscard]] bool is_in_routine_group(ServerId server_id) const {
+    return to_number(server_id) % routine_group_count_ == routine_group_index_ || !membership_.is_large_fleet();
+  }
+
+  [[nodiscard]] Duration estimate_round_trip() const {
+    if (!membership_.is_large_fleet()) return mean_round_trip_;
+    const double half_life_count = to_seconds(runtime_.get_time() - peak_time_) / to_seconds(kPeakRoundTripHalfLife);
+    return from_seconds(to_seconds(peak_round_trip_) * std::exp2(-half_life_count));
+  }
+
+  void record_round_trip(Duration round_trip) {
+    mean_round_trip_ += (std::min(round_trip, kMaxRoundTripSample) - mean_round_trip_) / kRoundTripSampleCount;
+    if (!membership_.is_large_fleet() || round_trip < estimate_round_trip()) return;
+    peak_round_trip_ = std::min(round_trip, kMaxPeakRoundTrip);
+    peak_time_ = runtime_.get_time();
+  }
+
   [[nodiscard]] uint32_t get_missed_tick_limit() const {
-    const bool is_starting =
-        membership_.is_large_fleet() && runtime_.get_time() < start_time_ + kInitialRoundTripLifetime;
-    const Duration round_trip = std::max(mean_round_trip_, is_starting ? kLargeFleetInitialRoundTrip : 0s);
-    return kMaxMissedTickCount + kRoundTripFactor * round_trip / kTickInterval;
+    return kMaxMissedTickCount + kRoundTripFactor * estimate_round_trip() / kTickInterval;
   }
 
   void handle_tick() {
@@ -179,7 +203,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     const bool is_routine_tick = try_start_routine_tick();
     for (auto& [server_id, peer] : peers_) {
       if (!peer.needs_every_tick()) {
-        if (!is_routine_tick) continue;
+        if (!is_routine_tick || !is_in_routine_group(server_id)) continue;
         if (membership_.is_large_fleet() && std::exchange(peer.has_recent_request, false) &&
             ++peer.skipped_heartbeat_count % kSlowHeartbeatTickCount != 0) {
           continue;
@@ -250,7 +274,8 @@ class HeartbeatMonitor final : public PeerMonitor {
     request.set_sender_address(local_.state.server.address());
     peer.is_call_pending |= address == peer.state.server.address();
     const TimePoint start_time = runtime_.get_time();
-    const auto response = co_await endpoint_.call(address, request, kHeartbeatTimeout);
+    const Duration timeout = kHeartbeatTimeout + (membership_.is_large_fleet() ? 4 * estimate_round_trip() : 0s);
+    const auto response = co_await endpoint_.call(address, request, timeout);
     const bool is_answered = response.ok() && response->state().server_id() == request.recipient_id();
     const bool is_successor = response.ok() && !is_answered && response->name() == peer.state.server.name();
     if (address != peer.state.server.address()) {
@@ -262,9 +287,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.is_call_pending = false;
     peer.is_reachable = is_answered;
     if (!response.ok()) co_return;
-    const Duration max_sample = membership_.is_large_fleet() ? kHeartbeatTimeout : kMaxRoundTripSample;
-    mean_round_trip_ +=
-        (std::min(runtime_.get_time() - start_time, max_sample) - mean_round_trip_) / kRoundTripSampleCount;
+    record_round_trip(runtime_.get_time() - start_time);
     if (is_answered || is_successor) update_field(peer, peer.state.is_replaced, is_successor);
     if (is_answered) accept_heartbeat(peer, response->state());
   }
@@ -280,11 +303,12 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   Task<> locate_peer(Peer& peer) {
-    // It then takes a new connection, and most silences are short.
-    if (membership_.is_large_fleet())
-      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(kMaxLocateInterval));
-    for (Duration interval = 1s; peer.is_silent && !peer.state.is_removed;
-         interval = std::min(2 * interval, kMaxLocateInterval)) {
+    // In a large fleet each attempt takes a new connection, and most silences are short.
+    const bool is_large_fleet = membership_.is_large_fleet();
+    const Duration max_interval = is_large_fleet ? kMaxLargeFleetLocateInterval : kMaxLocateInterval;
+    Duration interval = is_large_fleet ? kMaxLocateInterval : 1s;
+    if (is_large_fleet) co_await sleep_for(runtime_, runtime_.get_random().add_jitter(interval));
+    for (; peer.is_silent && !peer.state.is_removed; interval = std::min(2 * interval, max_interval)) {
       const auto record = co_await membership_.locate_server(peer.state.server);
       if (record.ok() && record->server().address() != peer.state.server.address()) {
         start_heartbeat(peer, record->server().address());
@@ -329,7 +353,10 @@ class HeartbeatMonitor final : public PeerMonitor {
   std::map<ServerId, Peer> peers_;
   uint64_t tick_count_ = 1;
   Duration mean_round_trip_{};
-  TimePoint start_time_ = runtime_.get_time();
+  Duration peak_round_trip_ = kLargeFleetInitialRoundTrip;
+  TimePoint peak_time_ = runtime_.get_time();
+  uint64_t routine_group_count_ = 1;
+  uint64_t routine_group_index_ = 0;
   TimePoint routine_time_;  // In a large fleet, of the next heartbeats to the peers that are not urgent.
   bool are_ticks_skipped_ = true;
   Timer tick_timer_;

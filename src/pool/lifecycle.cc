@@ -158,8 +158,16 @@ proto::PoolRef Lifecycle::make_pool_ref() const {
   return pool;
 }
 
+Lifecycle::Registration Lifecycle::make_registration() const {
+  return {make_pool_ref().SerializeAsString(), context_.server.membership.get_cluster_record().version()};
+}
+
 Task<Status> Lifecycle::register_pool() {
-  return context_.server.directory.register_pool(make_pool_ref(), context_.log.get_stamp().term());
+  Registration registration = make_registration();
+  const Status status =
+      co_await context_.server.directory.register_pool(make_pool_ref(), context_.log.get_stamp().term());
+  registered_ = status.ok() ? std::move(registration) : Registration();
+  co_return status;
 }
 
 // A paused server may start a creation after a retry has succeeded elsewhere and that pool has been deleted again.
@@ -184,23 +192,19 @@ Task<Status> Lifecycle::free_name() {
 // Registers again after a change of the directory's voters too, because a rebuilt directory may have lost the entry.
 Task<> Lifecycle::maintain_registration() {
   Runtime& runtime = context_.server.runtime;
-  std::pair<std::string, uint64_t> registered;
+
   while (!is_in_phase(PoolHeader::DELETING)) {
-    const std::pair present(make_pool_ref().SerializeAsString(),
-                            context_.server.membership.get_cluster_record().version());
-    if (present == registered) {
+    if (make_registration() == registered_) {
       co_await context_.changed.wait_for(runtime.get_random().add_jitter(kRegistrationCheckInterval));
       continue;
     }
     // Spreads the calls of the managers that a failure or a cold start affects together.
     co_await sleep_for(runtime, context_.server.get_directory_call_interval(kMaxFleetRegistrationsPerSecond));
     registration_status_ = co_await register_pool();
-    if (registration_status_.ok()) {
-      registered = present;
-    } else if (absl::IsNotFound(registration_status_)) {
+    if (absl::IsNotFound(registration_status_)) {
       // The deletion was among the commits that a rebuilt group has lost.
       co_await commit_until_applied([&] { return make_deletion_command(context_.state, absl::OkStatus()); });
-    } else {
+    } else if (!registration_status_.ok()) {
       co_await sleep_for(runtime, runtime.get_random().add_jitter(kRetryDelay));
     }
   }

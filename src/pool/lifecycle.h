@@ -27,6 +27,9 @@ class Lifecycle {
   void add_health(proto::PoolStatus& status) const;
 
  private:
+  // A serialized PoolRef, and the version of the cluster record.
+  using Registration = std::pair<std::string, uint64_t>;
+
   Task<> recover_state();
   Task<> delay_recovery(std::string obstacle);
   Task<> run_phases();
@@ -36,6 +39,7 @@ class Lifecycle {
   Task<Status> register_pool();
   Task<Status> claim_name();
   Task<Status> free_name();
+  [[nodiscard]] Registration make_registration() const;
   Task<> maintain_registration();
   Task<> finish_deletion();
   [[nodiscard]] bool is_in_phase(proto::PoolHeader::Phase phase) const { return context_.state.get_phase() == phase; }
@@ -43,6 +47,7 @@ class Lifecycle {
   ManagerContext& context_;
   std::string recovery_obstacle_;
   Status registration_status_;
+  Registration registered_;
   bool is_deleted_ = false;
   TaskScope tasks_;
 };

@@ -16,6 +16,7 @@ constexpr Duration kIdleCheckInterval = 5s;
 constexpr Duration kLargeFleetIdleCheckInterval = 30s;
 // Lets the reports of several members share one pass and one log entry.
 constexpr Duration kBatchDelay = 2ms;
+constexpr Duration kLargeFleetBatchDelay = 100ms;
 // A pass takes about 10 us per shard, during which the server does no I/O. This limits passes to a tenth of its time.
 constexpr Duration kBatchDelayPerShard = 100us;
 constexpr Duration kCommitRetryDelay = 1s;
@@ -128,7 +129,8 @@ Task<> Manager::run_reconciler() {
       co_await context_.changed.wait_until(check_time);
       record_stall(context_.get_time() - check_time);
     }
-    co_await sleep_for(runtime, std::max(kBatchDelay, kBatchDelayPerShard * context_.state.get_shards().size()));
+    const Duration min_delay = context_.observations.is_large_fleet ? kLargeFleetBatchDelay : kBatchDelay;
+    co_await sleep_for(runtime, std::max(min_delay, kBatchDelayPerShard * context_.state.get_shards().size()));
   }
 }
 
@@ -225,7 +227,9 @@ TimePoint Manager::get_next_check_time() const {
 Task<> Manager::poll_members() {
   for (uint64_t poll_count = 1;; ++poll_count) {
     co_await sleep_until(context_.server.runtime, context_.server.runtime.get_next_tick(kMovePollInterval));
-    if (poll_count % kMovePollsPerUsagePoll == 0 && std::exchange(has_unpolled_writes_, false)) {
+    // In a large fleet these polls would be most of the control traffic, so the periodic reports must suffice.
+    if (!context_.observations.is_large_fleet && poll_count % kMovePollsPerUsagePoll == 0 &&
+        std::exchange(has_unpolled_writes_, false)) {
       for (auto& [server_id, session] : sessions_) session.request_report();
     }
     if (poll_count % kMovePollsPerUsagePoll != 0 && context_.observations.is_large_fleet) continue;

@@ -174,12 +174,15 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
     }
     delivery.catalog_revision = catalog.revision();
   }
-  const bool may_send_roster = delivery.roster_version == 0 || context_.roster.members_size() <= kMaxPromptRosterSize ||
-                               context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
+  const bool is_prompt =
+      context_.roster.members_size() <= kMaxPromptRosterSize && !context_.observations.is_large_fleet;
+  const bool may_send_roster =
+      delivery.roster_version == 0 || is_prompt || context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
   if (may_send_roster && std::exchange(delivery.roster_version, context_.roster_version) != context_.roster_version) {
     delivery.roster_time = context_.get_time();
     *request.mutable_changes()->mutable_roster() = context_.roster;
   }
+  if (delivery.config_revision == state.get_snapshot().revision()) return request;
   for (const proto::ShardRecord& shard : state.get_shards()) {
     if (shard.config_revision() > delivery.config_revision && has_active_grant(shard, view_.peer.server)) {
       *request.mutable_changes()->add_configs() = shard.config();

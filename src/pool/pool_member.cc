@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/test_hooks.h"
 #include "pool/recovery.h"
 #include "rpc/hedged_call.h"
@@ -12,7 +13,11 @@ namespace {
 constexpr Duration kReportInterval = 30s;
 // A grant without a config may come from a late award that the manager has since given up.
 constexpr Duration kDoubtedGrantReportInterval = 3s;
+// In a large fleet, a member without a manager waits this long for its call. A search costs a connection to every
+// voter.
 constexpr Duration kManagerCallTimeout = 30s;
+constexpr Duration kLargeFleetReportTimeout = 15s;
+constexpr uint32_t kLargeFleetReportAttemptCount = 3;
 constexpr Duration kBatchDelay = 2ms;
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 4s;
@@ -31,6 +36,8 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
   report.set_synced_number(status.synced_number);
   report.set_is_current(status.is_current);
   report.set_needs_sync(status.needs_sync);
+  report.set_block_digest(status.block_digest);
+  report.set_seal_digest(status.seal_digest);
   report.set_used_bytes(status.used_bytes);
   report.set_copied_bytes(status.copied_bytes);
   report.set_corrupt_block_count(status.corrupt_block_count);
@@ -72,7 +79,10 @@ bool PoolMember::prune_grants() {
 }
 
 void PoolMember::apply_update(proto::UpdateMemberRequest update) {
-  if (std::exchange(manager_address_, update.manager_address()) != manager_address_) report_scheduled_.notify_all();
+  const bool has_new_manager = std::exchange(manager_address_, update.manager_address()) != manager_address_;
+  if (has_new_manager && !context_.server.membership.is_large_fleet()) report_scheduled_.notify_all();
+  manager_called_.notify_all();
+  is_applying_update_ = true;
   blocked_reason_ = update.blocked_reason();
   provisional_ = update.provisional();
   proto::LayoutPart& changes = *update.mutable_changes();
@@ -86,6 +96,7 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
     context_.layout_store.save_config(config);
     context_.replica_host.apply_config(config);
   }
+  is_applying_update_ = false;
 }
 
 void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
@@ -113,6 +124,7 @@ proto::MemberReport PoolMember::make_report() const {
 }
 
 void PoolMember::schedule_report() {
+  if (is_applying_update_) return;  // The response to the update has a report.
   if (!std::exchange(is_report_due_, true)) report_scheduled_.notify_all();
 }
 
@@ -134,17 +146,15 @@ Task<> PoolMember::run_reports() {
   const auto is_doubted = [&](GrantId grant_id) {
     return context_.replica_host.get_status(grant_id).value_or(replication::ReplicaStatus()).config_number == 0;
   };
-  Duration interval = kDoubtedGrantReportInterval;
+  // In a cold start, the managers' calls fetch the first reports without further connections.
+  Duration interval = context_.server.is_fleet_starting() ? kColdStartDuration : kDoubtedGrantReportInterval;
   for (uint32_t failure_count = 0;;) {
     if (failure_count > 0 || !is_report_due_) {
       co_await report_scheduled_.wait_for(runtime.get_random().add_jitter(interval));
     }
     co_await sleep_for(runtime, kBatchDelay);
-    // The manager calls its members. Searching for it would cost a connection to every voter.
-    if (manager_address_.empty() && context_.server.is_fleet_starting()) {
-      const TimePoint deadline = runtime.get_time() + runtime.get_random().add_jitter(kManagerCallTimeout);
-      while (manager_address_.empty() && runtime.get_time() < deadline) co_await report_scheduled_.wait_until(deadline);
-    }
+    const bool is_large_fleet = context_.server.membership.is_large_fleet();
+    if (is_large_fleet && failure_count <= kLargeFleetReportAttemptCount) co_await wait_for_manager_call();
     is_report_due_ = false;
     std::vector<Address> addresses;
     if (manager_address_.empty()) {
@@ -152,7 +162,8 @@ Task<> PoolMember::run_reports() {
     } else {
       addresses.push_back(manager_address_);
     }
-    Status status = co_await send_report(std::move(addresses));
+    const bool retains_manager = is_large_fleet && failure_count + 1 < kLargeFleetReportAttemptCount;
+    Status status = co_await send_report(std::move(addresses), retains_manager);
     if (!status.ok() && failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0 &&
         context_.try_acquire_directory_call()) {
       status = co_await report_through_directory();
@@ -162,22 +173,31 @@ Task<> PoolMember::run_reports() {
       interval = std::ranges::any_of(grant_ids_, is_doubted) ? kDoubtedGrantReportInterval : kReportInterval;
     } else {
       is_report_due_ = true;
-      interval = failure_count++ == 0 ? kFirstRetryDelay : std::min(kMaxRetryDelay, 2 * interval);
+      interval =
+          compute_backoff(is_large_fleet ? kMaxRetryDelay / 2 : kFirstRetryDelay, kMaxRetryDelay, failure_count++);
     }
   }
 }
 
-Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
+Task<> PoolMember::wait_for_manager_call() {
+  Runtime& runtime = context_.server.runtime;
+  if (!manager_address_.empty()) co_return;
+  co_await manager_called_.wait_for(runtime.get_random().add_jitter(kManagerCallTimeout));
+}
+
+Task<Status> PoolMember::send_report(std::vector<Address> addresses, bool retains_manager) {
   proto::ReportMemberRequest request;
   request.set_pool_id(to_number(pool_id_));
   *request.mutable_report() = make_report();
   const bool is_stopping = context_.is_stopping;
   const Address previous_address = manager_address_;
+  rpc::HedgeOptions hedging = kReportHedging;
+  if (retains_manager) hedging.timeout = kLargeFleetReportTimeout;
   const auto response = co_await rpc::call_any(context_.server.runtime, context_.server.endpoint, std::move(addresses),
-                                               std::move(request), kReportHedging);
+                                               std::move(request), hedging);
   // If a new manager has called meanwhile, the report may have gone to its deposed predecessor.
   if (manager_address_ == previous_address) {
-    manager_address_ = response.ok() ? response->manager_address() : "";
+    if (response.ok() || !retains_manager) manager_address_ = response.ok() ? response->manager_address() : "";
     has_announced_stop_ |= is_stopping && response.ok();
   } else {
     is_report_due_ = true;

@@ -65,7 +65,9 @@ class PoolMember {
 
   void apply_catalog(const proto::PoolLayout& catalog);
   Task<> run_reports();
-  Task<Status> send_report(std::vector<Address> addresses);
+  Task<> wait_for_manager_call();
+  // Unless `retains_manager` is set, a failure clears manager_address_.
+  Task<Status> send_report(std::vector<Address> addresses, bool retains_manager = false);
   Task<Status> report_through_directory();
   Task<Status> release_grants(proto::ReleaseRequest request);
 
@@ -78,8 +80,10 @@ class PoolMember {
   std::string blocked_reason_;
   proto::Resources provisional_;
   bool is_report_due_ = false;
+  bool is_applying_update_ = false;
   bool has_announced_stop_ = false;
   Condition report_scheduled_;
+  Condition manager_called_{context_.server.runtime};
   TaskScope tasks_;
 };
 

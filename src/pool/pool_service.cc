@@ -113,7 +113,7 @@ PoolId PoolService::find_pool_id(const proto::GetPoolLayoutRequest& request) con
   return agent_.find_pool_id(request.name()).value_or(PoolId{});
 }
 
-ResponseTask<proto::GetPoolLayoutRequest> PoolService::find_layout(PoolId pool_id) {
+ResponseTask<proto::GetPoolLayoutRequest> PoolService::find_layout(PoolId pool_id, bool needs_all_volumes) {
   const Status not_found = absl::NotFoundError("this server does not know the pool");
   proto::GetPoolLayoutRequest::Response response;
   response.set_is_from_manager(find_manager(pool_id) != nullptr);
@@ -123,6 +123,8 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::find_layout(PoolId pool_i
     layout = voter->make_layout();
     // A voter that has restarted or was cut off may lack a volume.
     if (voter->get_group().is_current()) co_return response;
+    // An attached gateway needs only newer configs. In an overload, all gateways ask for those at once.
+    if (server_.membership.is_large_fleet() && !needs_all_volumes) co_return response;
   }
   // Restarted members serve nothing before a manager has admitted them, so the layout can wait for it too.
   if (server_.is_fleet_starting()) co_return make_no_manager_error();
@@ -142,7 +144,7 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::find_layout(PoolId pool_i
 ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::GetPoolLayoutRequest request) {
   const PoolId pool_id = find_pool_id(request);
   const bool may_answer_as_manager = !request.requires_confirmation() || co_await confirm_manager(pool_id);
-  auto response = co_await find_layout(pool_id);
+  auto response = co_await find_layout(pool_id, request.requires_confirmation());
   FEDPOOL_CO_RETURN_IF_ERROR(response.status());
   if (request.requires_majority() && response->lacks_majority()) {
     co_return absl::UnavailableError("no majority confirms this server's layout of the pool");

@@ -23,7 +23,7 @@ class PoolService {
   // Returns whether a majority of the voters confirms promptly that this server is the manager.
   Task<bool> confirm_manager(PoolId pool_id);
   [[nodiscard]] PoolId find_pool_id(const proto::GetPoolLayoutRequest& request) const;
-  ResponseTask<proto::GetPoolLayoutRequest> find_layout(PoolId pool_id);
+  ResponseTask<proto::GetPoolLayoutRequest> find_layout(PoolId pool_id, bool needs_all_volumes);
 
   // For the methods that only the manager serves.
   template <typename Request>

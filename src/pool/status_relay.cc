@@ -15,7 +15,7 @@ using Statuses = std::vector<proto::PoolStatus>;
 
 constexpr size_t kBatchSize = 32;
 // Small on a server, whose event loop also serves block I/O.
-constexpr size_t kRelayWindowSize = 4;
+constexpr size_t kRelayWindowSize = 8;
 constexpr size_t kClientWindowSize = 64;
 constexpr rpc::HedgeOptions kRelayOptions = {.delay = 300ms, .timeout = 3s};
 

@@ -110,6 +110,41 @@ void complete_sync(ShardEditor& editor) {
   editor.set_config(replication::complete_sync(editor.get_config()));
 }
 
+// Whether all replicas have rejoined since `committed_number`, and every member can report its digests.
+bool should_compare_members(const ShardEditor& editor, uint64_t committed_number) {
+  const proto::ShardConfig& config = editor.get_config();
+  const auto has_rejoined = [&](const auto& replica) { return replica.joined_number() > committed_number; };
+  if (!std::ranges::all_of(config.replicas(), has_rejoined)) return false;
+  if (config.replicas_size() == 1 || is_moving(editor.get_shard()) || config.has_lost_majority()) return false;
+  const replication::ShardQuorum quorum(config);
+  return editor.get_observations().select_usable(quorum) == quorum.get_all();
+}
+
+// If the replicas are equal and the standbys are empty, a synchronization with all members would change nothing.
+void finish_comparison(ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const replication::ShardQuorum quorum(editor.get_config());
+  const proto::GrantReport* first_report = nullptr;  // Of a replica, because those come first.
+  bool are_equal = true;
+  for (size_t index = 0; index < quorum.get_members().size() && are_equal; ++index) {
+    const proto::GrantRecord& record = get_record(editor.get_shard(), GrantId{quorum.get_members()[index]->grant_id()});
+    if (observations.get_member(record).is_silent())
+      return editor.set_config(replication::renew_config(editor.get_config()));
+    const proto::GrantReport* report = observations.find_report(record);
+    if (report == nullptr || report->config_number() != quorum.get_config().number()) return;
+    if (first_report == nullptr) first_report = report;
+    are_equal = report->seal_digest() != 0 && report->seal_digest() == first_report->seal_digest() &&
+                report->block_digest() == (quorum.get_replicas()[index] ? first_report->block_digest() : 0);
+  }
+  if (are_equal || FEDPOOL_PLANTED_BUG("pool.ignore_digests")) {
+    FEDPOOL_COVER("pool.digests_equal");
+    complete_sync(editor);
+  } else {
+    FEDPOOL_COVER("pool.digests_differ");
+    editor.set_config(replication::renew_config(editor.get_config()));
+  }
+}
+
 // A returned replica and its replacement synchronize at the same time. The first to finish had less to copy, and stays.
 bool has_leaving_replica_caught_up(const ShardEditor& editor) {
   const proto::ShardConfig& config = editor.get_config();
@@ -157,7 +192,9 @@ void admit_members(ShardEditor& editor) {
     const consensus::PeerState& peer = editor.get_observations().members.at(get_server_id(member->server())).peer;
     editor.set_config(replication::rejoin_server(editor.get_config(), peer.server, peer.incarnation));
   }
-  if (editor.get_config().number() == committed_number && is_renewal_due(editor)) {
+  if (should_compare_members(editor, committed_number)) {
+    editor.set_config(replication::request_comparison(editor.get_config()));
+  } else if (editor.get_config().number() == committed_number && is_renewal_due(editor)) {
     editor.set_config(replication::renew_config(editor.get_config()));
   }
 }
@@ -168,6 +205,7 @@ void finish_move(ShardEditor& editor) {
                                                             : get_synced_number(editor, grant_id);
   };
   if (replication::can_complete_sync(editor.get_config(), lookup)) return complete_sync(editor);
+  if (replication::is_comparing(editor.get_config())) return finish_comparison(editor);
   if (!is_moving(editor.get_shard())) return;
   const std::string_view reason = find_cancel_reason(editor);
   if (reason.empty()) return;

@@ -67,6 +67,13 @@ proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerR
   return config;
 }
 
+proto::ShardConfig request_comparison(proto::ShardConfig config) {
+  config.set_comparison_number(config.number());
+  return config;
+}
+
+bool is_comparing(const proto::ShardConfig& config) { return config.comparison_number() == config.number(); }
+
 proto::ShardConfig set_standbys(proto::ShardConfig config, const MemberList& standbys) {
   config = renew_config(std::move(config));
   for (const proto::ShardMember& standby : config.standbys()) {

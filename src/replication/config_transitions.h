@@ -31,6 +31,12 @@ proto::ShardConfig renew_config(proto::ShardConfig config, uint64_t increment = 
 // Admits a restarted server, possibly at a new address. It answers nothing for the shard until it has this config.
 proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerRef& server, Incarnation incarnation);
 
+// Lets the manager compare the digests of the members, so that equal replicas need no connections to each other. Does
+// not change the number, so `config` must not be committed yet. If the digests differ, renew_config() ends the
+// comparison.
+proto::ShardConfig request_comparison(proto::ShardConfig config);
+bool is_comparing(const proto::ShardConfig& config);
+
 // Replaces the standbys. A dropped standby's writes have one copy less until the shard converges, and the first standby
 // of an even replica set is a voter. So drop a responsive or voting standby only while all replicas are responsive.
 // With two replicas, one copy less is a single copy: call hand_over_vote() or, if there is no successor,
@@ -58,7 +64,8 @@ bool is_sync_pending(const proto::ShardConfig& config);
 // Whether a sync is pending and every replica (during a move, every next replica) has synchronized under `config`.
 bool can_complete_sync(const proto::ShardConfig& config, const SyncedNumberLookup& get_synced_number);
 // Records convergence, which lets standbys free their data, and finishes the move in progress. Requires
-// can_complete_sync(). Once this is committed, release the grants that are no longer in the config.
+// can_complete_sync(), or a comparison that found nothing to merge. Once this is committed, release the grants that are
+// no longer in the config.
 proto::ShardConfig complete_sync(proto::ShardConfig config);
 
 // Drops servers that the operator has declared permanently gone, when the remaining members cannot synchronize without

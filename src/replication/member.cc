@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
@@ -16,6 +17,24 @@ namespace {
 
 // Further corrupt blocks are recorded when a later read or scrub finds them again.
 constexpr size_t kMaxSuspectBlocks = 65536;
+
+// Covers all that a synchronization would take from the member, except the watermarks, which may always lag.
+void compute_digests(Member& member, ReplicaStatus& status) {
+  status.seal_digest = 1;
+  for (const VolumeId volume_id : member.list_stored_volumes()) {
+    if (member.is_deleted(volume_id)) continue;
+    if (!member.list_extents(volume_id, kAllBlocks).empty()) {
+      const uint64_t digest = member.get_context().store.get_digest(member.get_object_id(volume_id), kAllBlocks);
+      status.block_digest += XXH3_64bits_withSeed(&digest, sizeof(digest), to_number(volume_id));
+    }
+    const CommitState& commit_state = member.get_volume_state(volume_id).commit_state;
+    if (commit_state.get_seals().empty() && commit_state.get_incomplete_through() == Version{}) continue;
+    proto::CommitState message = commit_state.to_message();
+    message.clear_watermark();
+    const std::string bytes = message.SerializeAsString();
+    status.seal_digest += XXH3_64bits_withSeed(bytes.data(), bytes.size(), to_number(volume_id));
+  }
+}
 
 }  // namespace
 
@@ -45,6 +64,8 @@ void Member::apply_config(const proto::ShardConfig& config) {
                                   (quorum_->get_replicas() & quorum_->get_next_replicas()).count() <= 1);
   status_.needs_sync = config.converged_number() < required_converged_number_;
   if (is_active() && !is_standby() && !is_sync_pending(config)) status_.synced_number = config.number();
+  status_.block_digest = status_.seal_digest = 0;
+  if (is_active() && is_comparing(config) && running_writes_.empty()) compute_digests(*this, status_);
   released_.notify_all();
   notify_change();
 }

@@ -19,6 +19,9 @@ struct ReplicaStatus {
   uint64_t copied_bytes = 0;         // Fetched from peers since the process started.
   uint64_t remaining_bytes = 0;      // Estimate for the synchronization in progress.
   uint64_t corrupt_block_count = 0;  // Detected and not yet repaired.
+  // Both are 0 unless is_comparing() holds for the config, and describe the member when it received that config.
+  uint64_t block_digest = 0;  // Of the versions in all volumes; 0 if there are none.
+  uint64_t seal_digest = 0;   // Of their commit states without the watermarks; 0 if the member cannot be compared.
 
   bool operator==(const ReplicaStatus&) const = default;
 };

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kExtraSourceTimeout = 50ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
+// A manager that has not ended its comparison by then may have lost its quorum.
+constexpr Duration kComparisonTimeout = 15s;
 
 // One attempt to merge the reachable members.
 class SyncPass {
@@ -95,6 +97,7 @@ class SyncPass {
 
 Task<> sync_under_config(Member& member, uint64_t config_number) {
   Runtime& runtime = member.get_context().runtime;
+  if (is_comparing(member.get_config())) co_await sleep_for(runtime, kComparisonTimeout);
   for (Duration delay = kMinRetryDelay; member.has_config(config_number); delay = std::min(2 * delay, kMaxRetryDelay)) {
     const Status status = co_await SyncPass(member).run_pass();
     log_debug("sync of shard_index={} grant_id={:016x} under config_number={}: {}", member.get_config().shard_index(),

@@ -9,6 +9,7 @@
 #include "market/bid.h"
 #include "market/eviction_search.h"
 #include "market/planner.h"
+#include "membership/rack_sampling.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::market {
@@ -236,8 +237,9 @@ Request make_request(const proto::ManagerStamp& stamp, const Assignment& assignm
   return request;
 }
 
-void add_first_candidates(BidCollector& collector, membership::Membership& membership, PlacementRequest& request,
-                          size_t sample_size, Random& random) {
+Task<> add_first_candidates(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership,
+                            BidCollector& collector, PlacementRequest& request, size_t sample_size) {
+  Random& random = runtime.get_random();
   const std::set<std::string> preferred_racks =
       choose_preferred_racks(request, membership.get_rack_summaries(), random);
   if (request.destination) {
@@ -245,12 +247,20 @@ void add_first_candidates(BidCollector& collector, membership::Membership& membe
   } else if (request.purpose == Purpose::kRebalance) {
     collector.add_sample(membership, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
   } else {
-    // A standby reserves nothing, so the members, to which connections exist, can take it.
-    const bool asks_only_members = request.is_large_fleet && request.miss_count == 0 && count_replicas(request) == 0;
-    collector.add_sample(membership,
-                         {.count = asks_only_members ? 0 : sample_size,
-                          .is_rack_permitted = [&](const std::string& rack) { return preferred_racks.contains(rack); }},
-                         is_first_repair(request) ? &request.shards.front().grant : nullptr);
+    if (request.is_large_fleet && request.purpose == Purpose::kGrowth) {
+      // The few servers that gossip knows of each rack would get many replicas each, and be slow sources of a repair.
+      for (const auto& record :
+           co_await membership::fetch_candidates(runtime, endpoint, membership, preferred_racks, sample_size))
+        collector.add_candidate(record.server());
+    } else {
+      // A standby reserves nothing, so the members, to which connections exist, can take it.
+      const bool asks_only_members = request.is_large_fleet && request.miss_count == 0 && count_replicas(request) == 0;
+      collector.add_sample(
+          membership,
+          {.count = asks_only_members ? 0 : sample_size,
+           .is_rack_permitted = [&](const std::string& rack) { return preferred_racks.contains(rack); }},
+          is_first_repair(request) ? &request.shards.front().grant : nullptr);
+    }
     std::shuffle(request.members.begin(), request.members.end(), random);
     for (size_t index = 0; index < std::min(request.members.size(), sample_size / 2); ++index)
       collector.add_candidate(request.members[index]);
@@ -314,7 +324,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
 
   size_t sample_size = std::min(get_max_first_sample_size(request), (kCandidatesPerGrant * grant_count)
                                                                         << std::min(request.miss_count, 2U));
-  add_first_candidates(collector, membership_, request, sample_size, random);
+  co_await add_first_candidates(runtime_, endpoint_, membership_, collector, request, sample_size);
 
   Plan plan;
   for (uint32_t round = 0; round == 0 || collector.has_candidates(); ++round) {

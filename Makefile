@@ -61,7 +61,8 @@ bench: build
 
 bench-scale: build
 	cmake --build build/release --target scale_benchmark
-	GLIBC_TUNABLES=glibc.malloc.hugetlb=1 build/release/scale_benchmark $(SCALE_FLAGS)
+	@scripts/install_packages.sh bench-scale
+	LD_PRELOAD=libmimalloc.so.2 MIMALLOC_LARGE_OS_PAGES=1 build/release/scale_benchmark $(SCALE_FLAGS)
 
 package: build
 	@scripts/install_packages.sh package

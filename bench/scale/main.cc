@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
@@ -49,6 +51,9 @@ int main(int argc, char** argv) {
   if (restarts_fleet) scale::run_cold_start(fleet, report);
   report.add_figure("simulated_s", fedpool::to_seconds(fleet.get_simulation().get_time().time_since_epoch()));
   report.add_figure("wall_s", fedpool::to_seconds(std::chrono::steady_clock::now() - start_time));
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  report.add_figure("peak_memory_gib", static_cast<double>(usage.ru_maxrss) / fedpool::kMiB);
   const bool has_passed = report.print_summary(ignores_targets);
   std::fflush(stdout);
   std::_Exit(has_passed ? 0 : 1);  // Destroying a large fleet would take a minute.

@@ -1,3 +1,5 @@
+#include <absl/container/node_hash_map.h>
+
 #include "model_server.h"
 #include "replication/config_transitions.h"
 #include "runtime/condition.h"
@@ -64,13 +66,16 @@ class ModelReplicaHost final : public replication::ReplicaHost {
     replica.sync.cancel_all();
     replica.status.config_number = config.number();
     replica.status.is_current |= joined_number <= config.converged_number();
+    const bool is_comparing = replication::is_comparing(config);
+    replica.status.seal_digest = is_comparing ? 1 : 0;
     if (!is_standby) {
       uint64_t& stored_bytes = server_.disk.replica_bytes[grant_id];
       if (joined_number == 1) stored_bytes = replica.capacity_bytes;
       replica.status.used_bytes = stored_bytes;
+      replica.status.block_digest = is_comparing ? stored_bytes : 0;
       replica.unrequested_bytes = replica.capacity_bytes - stored_bytes;
       for (const proto::ShardMember& source : config.replicas()) {
-        if (replication::is_sync_pending(config) && GrantId{source.grant_id()} != grant_id) {
+        if (replication::is_sync_pending(config) && !is_comparing && GrantId{source.grant_id()} != grant_id) {
           replica.sync.spawn(sync_from_source(grant_id, replica, source));
         }
       }
@@ -143,7 +148,7 @@ class ModelReplicaHost final : public replication::ReplicaHost {
   ModelServer& server_;
   TimePoint device_idle_time_;
   std::function<void(PoolId, GrantId)> listener_;
-  std::map<GrantId, Replica> replicas_;
+  absl::node_hash_map<GrantId, Replica> replicas_;
 };
 
 std::unique_ptr<replication::ReplicaHost> make_model_replica_host(ModelServer& server) {

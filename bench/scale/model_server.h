@@ -22,7 +22,7 @@ struct Generation {
 // What survives a loss of power.
 struct ModelDisk {
   ServerId server_id{};  // Zero until the disk is formatted.
-  std::map<std::string, std::string, std::less<>> metadata;
+  std::map<std::string, std::shared_ptr<const std::string>, std::less<>> metadata;
   uint64_t metadata_bytes = 0;
   std::map<GrantId, uint64_t> replica_bytes;
 };

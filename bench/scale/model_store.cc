@@ -1,4 +1,9 @@
+#include <xxhash.h>
+
+#include <mutex>
+
 #include "base/check.h"
+#include "base/shared_registry.h"
 #include "model_server.h"
 #include "runtime/condition.h"
 #include "store/geometry.h"
@@ -7,6 +12,22 @@ namespace fedpool::scale {
 namespace {
 
 using namespace store;
+
+constexpr size_t kMinSharedValueBytes = 512;
+
+// The servers of a pool store the same rosters, volumes and snapshots. One copy serves them all.
+std::shared_ptr<const std::string> share_value(std::string value) {
+  struct SharedValue {
+    std::once_flag is_set;
+    std::string value;
+  };
+  static const SharedRegistry<std::pair<uint64_t, uint64_t>, SharedValue> registry;
+  if (value.size() < kMinSharedValueBytes) return std::make_shared<const std::string>(std::move(value));
+  const XXH128_hash_t hash = XXH3_128bits(value.data(), value.size());
+  const std::shared_ptr<SharedValue> shared = registry.acquire_value({hash.low64, hash.high64});
+  std::call_once(shared->is_set, [&] { shared->value = std::move(value); });
+  return {shared, &shared->value};
+}
 
 // Has the metadata map of a store. A commit is durable at once, and returns after one device write.
 class ModelStore final : public Store {
@@ -20,11 +41,11 @@ class ModelStore final : public Store {
     uint64_t written_bytes = 0;
     for (MetadataChange& change : changes) {
       if (const auto entry = disk_.metadata.extract(change.key)) {
-        disk_.metadata_bytes -= entry.key().size() + entry.mapped().size();
+        disk_.metadata_bytes -= entry.key().size() + entry.mapped()->size();
       }
       if (!change.value) continue;
       written_bytes += change.key.size() + change.value->size();
-      disk_.metadata.emplace(std::move(change.key), *std::move(change.value));
+      disk_.metadata.emplace(std::move(change.key), share_value(*std::move(change.value)));
     }
     disk_.metadata_bytes += written_bytes;
     FEDPOOL_CHECK(disk_.metadata_bytes <= get_metadata_capacity_bytes(), "the metadata of {} is full",
@@ -37,13 +58,16 @@ class ModelStore final : public Store {
 
   [[nodiscard]] std::optional<std::string> get_metadata(std::string_view key) const override {
     const auto entry = disk_.metadata.find(key);
-    return entry == disk_.metadata.end() ? std::nullopt : std::optional(entry->second);
+    return entry == disk_.metadata.end() ? std::nullopt : std::optional(*entry->second);
   }
 
   [[nodiscard]] std::vector<std::pair<std::string, std::string>> list_metadata(std::string_view prefix) const override {
-    const auto first = disk_.metadata.lower_bound(prefix);
-    return {first,
-            std::find_if(first, disk_.metadata.end(), [&](auto& entry) { return !entry.first.starts_with(prefix); })};
+    std::vector<std::pair<std::string, std::string>> entries;
+    for (auto entry = disk_.metadata.lower_bound(prefix);
+         entry != disk_.metadata.end() && entry->first.starts_with(prefix); ++entry) {
+      entries.emplace_back(entry->first, *entry->second);
+    }
+    return entries;
   }
 
   [[nodiscard]] uint64_t get_metadata_capacity_bytes() const override {

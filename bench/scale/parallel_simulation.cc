@@ -13,6 +13,13 @@ constexpr Duration kHandshakeCpuTime = 3ms;
 constexpr Duration kMaxDatagramQueueTime = 1s;
 constexpr int kSequenceBits = 40;
 
+// A window takes less time than the wake-up of a sleeping thread, so this polls first.
+void wait_for_change(const std::atomic<int>& counter, int old_value) {
+  constexpr int kPollCount = 2000;
+  for (int index = 0; index < kPollCount && counter == old_value; ++index) std::this_thread::yield();
+  counter.wait(old_value);
+}
+
 }  // namespace
 
 class Node::Socket final : public DatagramSocket {
@@ -145,7 +152,7 @@ void ParallelSimulation::run_on_threads(size_t count, absl::FunctionRef<void(siz
   ++round_;
   round_.notify_all();
   run_jobs();
-  while (const int remaining_count = unfinished_count_) unfinished_count_.wait(remaining_count);
+  while (const int remaining_count = unfinished_count_) wait_for_change(unfinished_count_, remaining_count);
 }
 
 void ParallelSimulation::run_partition(Partition& partition) const {
@@ -190,7 +197,7 @@ void ParallelSimulation::queue_for_cpu(Partition& partition, Event event) const 
 void ParallelSimulation::run_worker() {
   for (int round = 0; !is_stopping_; round = round_) {
     run_jobs();
-    round_.wait(round);
+    wait_for_change(round_, round);
   }
 }
 

@@ -9,13 +9,15 @@ namespace fedpool::scale {
 namespace {
 
 constexpr Duration kSettleTimeout = 48h;
-constexpr uint32_t kCopySpeedup = 50;
+constexpr uint32_t kCopySpeedup = 25;
 // The bound has no grace period, and lets every server supply any shard.
 constexpr double kMaxRepairTimePerBound = 3;
 constexpr Duration kProgressInterval = 30min;
 // Covers the longest period of any routine message.
 constexpr Duration kIdleDuration = 30s;
 constexpr Duration kDetectionDuration = 10s;
+// Managers spread their updates of the directory over a time that grows with the fleet.
+constexpr Duration kRegistrationDelayPerServer = 1500us;
 constexpr Duration kEventInterval = 2min;
 constexpr Duration kStartupSpread = 3s;
 constexpr Duration kColdStartTimeout = 1min;
@@ -151,7 +153,8 @@ void run_setup(Fleet& fleet, Report& report) {
   for (const std::string& error : errors) fmt::print(stderr, "refused {}\n", error);
 
   report_placement(fleet, wait_until_settled(fleet, report), report);
-  fleet.get_simulation().advance_time(kDetectionDuration);
+  fleet.get_simulation().advance_time(kDetectionDuration +
+                                      kRegistrationDelayPerServer * std::ssize(fleet.get_servers()));
   const CostMeter meter(fleet);
   fleet.get_simulation().advance_time(kIdleDuration);
   meter.report_costs("idle", report);
@@ -176,7 +179,8 @@ void run_rack_failure(Fleet& fleet, Report& report) {
     return subtract_counters(fleet.inspect_pools(), before).started_move_count() >= lost.replica_count;
   };
   if (!fleet.wait_until(is_granted, 15min, 5s)) report.add_violation("some lost replicas have no replacement");
-  report.add_figure("rack_fault_to_last_grant_s", get_seconds_since(fleet, start_time));
+  const double last_grant_seconds = get_seconds_since(fleet, start_time);
+  report.add_figure("rack_fault_to_last_grant_s", last_grant_seconds);
   repair_meter.report_costs("rack_repair", report);
   std::optional<double> median_seconds;
   std::optional<double> p99_seconds;
@@ -203,6 +207,8 @@ void run_rack_failure(Fleet& fleet, Report& report) {
   report_copy_times(fleet, report);
   const double bound_seconds = compute_repair_bound_seconds(fleet, lost.byte_count);
   report.add_figure("rack_fleet_bound_s", bound_seconds);
+  report.add_figure("rack_copy_time_per_bound",
+                    (get_seconds_since(fleet, start_time) - last_grant_seconds) / bound_seconds);
   report.add_target("rack_fault_to_redundancy_s", get_seconds_since(fleet, start_time),
                     kMaxRepairTimePerBound * bound_seconds);
 }

@@ -116,15 +116,8 @@ class ScenarioRun:
 
     def _create_pool(self, name: str) -> None:
         pool = self._scenario.pools[name]
-        for command in (
-            ("pool", "create", name, *format_target(dataclasses.asdict(pool))),
-            ("volume", "create", f"{name}/disk", f"--size={pool.capacity_mib}MiB"),
-        ):
-            run_command = functools.partial(self._cli.run, *command)
-            if len(self._hosts.addresses) == 1:
-                run_command()
-            else:  # Among hundreds of hosts, one timeout should not end the run.
-                wait_until(run_command, " ".join(command[:3]))
+        self._fleet.run_command("pool", "create", name, *format_target(dataclasses.asdict(pool)))
+        self._fleet.run_command("volume", "create", f"{name}/disk", f"--size={pool.capacity_mib}MiB")
 
     def _are_pools_healthy(self) -> bool:
         return {name for name, pool in self._cli.list_pools().items() if pool["state"] == "healthy"} == set(

@@ -96,7 +96,7 @@ def measure_job(system: System, job: Job, duration_s: int) -> Sample:
 
     # Some engines print messages before the report.
     report = json.loads(output[output.index("{") :])["jobs"][0]
-    directions = [report[name] for name in ("read", "write") if report[name]["total_ios"]]
+    directions = [report[name] for name in ("read", "write", "trim") if report[name]["total_ios"]]
     request_count = sum(direction["total_ios"] for direction in directions)
     total_latency_ns = sum(direction["lat_ns"]["mean"] * direction["total_ios"] for direction in directions)
     return Sample(

@@ -6,11 +6,17 @@ namespace fedpool::nbd {
 namespace {
 
 constexpr size_t kMaxExtentCount = 16384;
+// Zeroing has no payload, but keeps the state of a write for each shard that it covers.
+constexpr uint64_t kZeroingBytesPerMiB = 4 * kKiB;
+constexpr uint64_t kMaxZeroingBytes = 512 * kKiB;
 
 }  // namespace
 
 uint64_t get_buffer_bytes(const Request& request) {
   if (request.command == kCommandRead || request.command == kCommandWrite) return request.length;
+  if (request.command == kCommandTrim || request.command == kCommandWriteZeroes) {
+    return std::min(request.length / kMiB * kZeroingBytesPerMiB, kMaxZeroingBytes);
+  }
   return request.command == kCommandBlockStatus ? kMaxExtentCount * sizeof(ExtentDescriptor) : 0;
 }
 
@@ -61,6 +67,13 @@ Task<bool> CommandExecutor::execute_request(const Request& request, Buffer paylo
     status = data.status();
   } else if (request.command == kCommandWrite) {
     status = co_await volume.write(request.offset, std::move(payload), origin_);
+  } else if (request.command == kCommandBlockStatus && (request.flags & kFlagOneExtent) != 0) {
+    const auto extent = co_await first_extent_finder_.find_first_extent(request.offset, request.length);
+    if (extent.ok()) {
+      send_extents(request, {&*extent, 1});
+      co_return true;
+    }
+    status = extent.status();
   } else if (request.command == kCommandBlockStatus) {
     const auto extents = co_await volume.get_allocation(request.offset, request.length);
     if (extents.ok()) {
@@ -104,7 +117,7 @@ void CommandExecutor::send_data(const Request& request, client::BufferList data)
 }
 
 void CommandExecutor::send_extents(const Request& request, std::span<const client::AllocationExtent> extents) {
-  extents = extents.first(std::min(extents.size(), (request.flags & kFlagOneExtent) != 0 ? 1 : kMaxExtentCount));
+  extents = extents.first(std::min(extents.size(), kMaxExtentCount));
   send_chunk_header(request, kChunkBlockStatus, sizeof(Big32) + extents.size() * sizeof(ExtentDescriptor));
   channel_.write_value(Big32(kAllocationContextId));
   for (const client::AllocationExtent& extent : extents) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/throttle.h"
+#include "nbd/first_extent_finder.h"
 #include "nbd/negotiation.h"
 
 namespace fedpool::nbd {
@@ -28,10 +29,11 @@ class CommandExecutor {
   Channel& channel_;
   Attachment attachment_;
   const client::RequestOrigin& origin_;
+  FirstExtentFinder first_extent_finder_{*attachment_.volume};
   Throttle failure_log_{10s};
 };
 
-// Returns an upper bound of the memory that the payload or the reply of a valid request occupies.
+// Returns an upper bound of the memory that the payload, state or reply of a valid request occupies.
 uint64_t get_buffer_bytes(const Request& request);
 
 }  // namespace fedpool::nbd

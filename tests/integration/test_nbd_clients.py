@@ -62,6 +62,17 @@ def test_qemu_img_converts_and_compares(uri: str, sparse_image: Path) -> None:
     assert "identical" in run_client("qemu-img", "compare", "-f", "raw", "-F", "raw", sparse_image, uri)
 
 
+def test_qemu_img_exports_a_fragmented_volume(uri: str, tmp_path: Path) -> None:
+    expected = bytearray(VOLUME_BYTES)
+    with connect_libnbd(uri) as handle:
+        for offset in (*range(0, 4 * MIB, 20480), *range(8 * MIB, VOLUME_BYTES, 2 * MIB)):
+            expected[offset] = 1
+            handle.pwrite(b"\1", offset)
+    run_client("qemu-img", "convert", "-f", "raw", "-O", "raw", uri, tmp_path / "copy.raw")
+    assert (tmp_path / "copy.raw").read_bytes() == expected
+    assert len(json.loads(run_client("qemu-img", "map", "--output=json", "-f", "raw", uri))) == 2 * (1 + 28)
+
+
 def test_qemu_io_zeroes_and_discards(uri: str) -> None:
     commands = ["write -f -P 5 0 4M", "write -z -u -n 512 1M", "discard 2M 1M", "flush"]
     checks = ["read -P 5 0 512", "read -P 0 512 1M", f"read -P 5 {MIB + 512} 512", "read -P 0 2M 1M", "read -P 5 3M 1M"]

@@ -25,6 +25,7 @@ class RangeLock : public ListHook {
   RangeLock& operator=(const RangeLock&) = delete;
   ~RangeLock();
 
+  [[nodiscard]] BlockRange get_blocks() const { return blocks_; }
   [[nodiscard]] bool is_granted() const { return state_ == State::kQueued && predecessor_count_ == 0; }
   // Whether a later write that replaces all bytes of this one is durable, which completes this one too.
   [[nodiscard]] bool is_overwritten() const { return state_ == State::kOverwritten; }

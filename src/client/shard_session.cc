@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "client/quorum_write.h"
+#include "client/unwritten_probe.h"
 #include "replication/epoch.h"
 #include "replication/shaped_store.h"
 
@@ -90,6 +91,14 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (status.ok()) lock.mark_durable();
     if (!absl::IsCancelled(status)) co_return status;
   }
+}
+
+Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions options) {
+  const auto is_overlapping = [&](const RangeLock& lock) { return lock.get_blocks().overlaps(blocks); };
+  if (!is_write_quorum_reachable() || std::ranges::any_of(write_locks_, is_overlapping)) co_return false;
+  const Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
+  if (!admission.ok()) co_return admission.status();
+  co_return co_await probe_unwritten_blocks(*admission->ownership, blocks, options);
 }
 
 Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, const ShardWrite& write,

@@ -23,6 +23,8 @@ class ShardSession {
 
   Task<Result<BlockContents>> read_blocks(BlockRange blocks, QuorumRead::Mode mode, RequestOptions options);
   Task<Status> write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
+  // If true, `blocks` had never been written at an instant during the call. False may also mean that this is unknown.
+  Task<Result<bool>> is_unwritten(BlockRange blocks, RequestOptions options);
 
  private:
   // Both fail with kCancelled if the epoch ends.

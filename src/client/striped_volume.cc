@@ -11,8 +11,6 @@ namespace fedpool::client {
 namespace {
 
 constexpr size_t kMaxConcurrentPieces = 64;
-// Probes that start together share one system call per server.
-constexpr size_t kMaxConcurrentProbes = 512;
 constexpr uint64_t kMaxAllocationStripes = 65536;
 
 BlockRange get_covering_blocks(uint64_t offset, uint64_t length) {
@@ -110,15 +108,30 @@ Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t l
 
 Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOrigin& origin) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, data.size()));
-  co_return co_await run_pieces(offset, data.size(), true, [&](const Piece& piece, RequestOptions options) {
+  if (const BlockRange blocks = get_covering_blocks(offset, data.size());
+      unwritten_shard_finder_.overlaps_pending_request(blocks)) {
+    co_await unwritten_shard_finder_.wait_for_pending_requests(blocks);
+  }
+  co_return co_await write_pieces(offset, data, origin);
+}
+
+Task<Status> StripedVolume::write_pieces(uint64_t offset, const Buffer& data, const RequestOrigin& origin) {
+  return run_pieces(offset, data.size(), true, [&](const Piece& piece, RequestOptions options) {
     return write_shard(piece.target.shard_index,
                        {piece.target.blocks, data.get_slice(piece.request_offset, piece.length), piece.first_byte},
                        options, origin);
   });
 }
 
+Task<Result<bool>> StripedVolume::is_unwritten(ShardRange range, TimePoint deadline) {
+  // Members answer from memory, so the budget is not charged.
+  return call_session(range.shard_index, deadline,
+                      [=](ShardSession& session) { return session.is_unwritten(range.blocks, {deadline}); });
+}
+
 Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
+  const auto unwritten_shards = co_await unwritten_shard_finder_.find_shards(get_covering_blocks(offset, length));
   const uint64_t end = offset + length;
   const uint64_t head_end = std::min(end, round_up(offset, kBlockBytes));
   const uint64_t tail_begin = std::max(head_end, end - end % kBlockBytes);
@@ -127,13 +140,18 @@ Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const
     const uint64_t part_offset = boundaries[index];
     const uint64_t part_length = boundaries[index + 1] - part_offset;
     if (part_length == 0) co_return absl::OkStatus();
-    if (part_length < kBlockBytes) co_return co_await write(part_offset, Buffer::allocate_zeroed(part_length), origin);
-    co_return co_await write_zero_blocks(get_covering_blocks(part_offset, part_length), origin);
+    std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(part_offset, part_length));
+    std::erase_if(ranges, [&](const ShardRange& range) {
+      return std::ranges::binary_search(unwritten_shards, range.shard_index);
+    });
+    if (ranges.empty()) co_return absl::OkStatus();
+    if (part_length < kBlockBytes)
+      co_return co_await write_pieces(part_offset, Buffer::allocate_zeroed(part_length), origin);
+    co_return co_await write_zero_blocks(std::move(ranges), origin);
   });
 }
 
-Task<Status> StripedVolume::write_zero_blocks(BlockRange blocks, const RequestOrigin& origin) {
-  const std::vector<ShardRange> ranges = map_.map_range(blocks);
+Task<Status> StripedVolume::write_zero_blocks(std::vector<ShardRange> ranges, const RequestOrigin& origin) {
   co_return co_await run_requests(
       ranges.size(), true, [](size_t) { return 1.0; },
       [&](size_t index, RequestOptions options) {

@@ -5,6 +5,7 @@
 
 #include "client/pool_session.h"
 #include "client/shard_session.h"
+#include "client/unwritten_shard_finder.h"
 #include "client/volume.h"
 #include "client/volume_map.h"
 
@@ -45,7 +46,10 @@ class StripedVolume final : public Volume {
   Task<Status> run_requests(size_t count, bool is_write, UnitFunction get_units, Operation operation);
   [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
   Task<Result<BlockContents>> read_shard(ShardRange range, QuorumRead::Mode mode, RequestOptions options);
-  Task<Status> write_zero_blocks(BlockRange blocks, const RequestOrigin& origin);
+  Task<Result<bool>> is_unwritten(ShardRange range, TimePoint deadline);
+  // `data` must outlive the task.
+  Task<Status> write_pieces(uint64_t offset, const Buffer& data, const RequestOrigin& origin);
+  Task<Status> write_zero_blocks(std::vector<ShardRange> ranges, const RequestOrigin& origin);
   Task<Status> write_shard(uint32_t shard_index, ShardWrite write, RequestOptions options, const RequestOrigin& origin);
   // Both return `operation(session)` for the session of the shard.
   template <typename Operation>
@@ -60,6 +64,8 @@ class StripedVolume final : public Volume {
   VolumeMap map_;
   Duration request_timeout_;
   std::map<uint32_t, ShardSession> sessions_;
+  UnwrittenShardFinder unwritten_shard_finder_{pool_->get_runtime(), map_,
+                                               std::bind_front(&StripedVolume::is_unwritten, this)};
 };
 
 }  // namespace fedpool::client

@@ -124,6 +124,7 @@ Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation o
   operation.kind = Kind::kWrite;
   for (const uint64_t sector : list_first_sectors(operation)) {
     const Version version = find_quorum_version(operation, sector);
+    if (version == Version() && is_zeroing_of_empty_block(operation, sector)) continue;
     FEDPOOL_CHECK(version != Version(), "under-replicated write: {} acknowledged value={} of sector={}",
                   operation.client, operation.values.front(), sector);
     const auto [shard_index, blocks] = map_block(sector / kSectorsPerBlock);
@@ -147,6 +148,17 @@ Version CheckedVolume::find_quorum_version(const HistoryOperation& write, uint64
     version = find_holders(replacement, sector, TimePoint::max()).quorum_version;
   }
   return version;
+}
+
+// A gateway stores no tombstone for a block that no member has, so none is required until the block had acknowledged
+// data.
+bool CheckedVolume::is_zeroing_of_empty_block(const HistoryOperation& write, uint64_t sector) const {
+  const uint64_t first_sector = sector - sector % kSectorsPerBlock;
+  return write.values.front() == 0 && std::ranges::none_of(history_, [&](const HistoryOperation& other) {
+           return other.kind == Kind::kWrite && other.values.front() != 0 && other.end_time <= write.start_time &&
+                  other.first_sector < first_sector + kSectorsPerBlock &&
+                  first_sector < other.first_sector + other.values.size();
+         });
 }
 
 void CheckedVolume::record_operation(HistoryOperation operation) {

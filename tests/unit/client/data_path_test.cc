@@ -52,6 +52,60 @@ TEST_F(DataPath, AllocationDistinguishesDataFromZeros) {
                                              FieldsAre(kVolumeBytes - 68 * kBlockBytes, true)));
 }
 
+TEST_F(DataPath, ZeroingOfUnwrittenBlocksStoresNothing) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(simulation.run_task(gateway.volume.write_zeroes(512, kVolumeBytes - 1024, gateway)));
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  simulation.advance_time(5s);
+  servers[0].device.get_counters() = {};
+  ASSERT_OK(simulation.run_task(gateway.volume.write_zeroes(kBlockBytes + 512, 2 * kMiB, gateway)));
+  EXPECT_EQ(servers[0].device.get_counters().write_count, 0);
+  ASSERT_OK(simulation.run_task(gateway.volume.write_zeroes(0, 2 * kMiB, gateway)));
+  EXPECT_EQ(read_block(gateway, 0), 0);
+}
+
+TEST_F(DataPath, ConcurrentZeroingsClearExactlyTheirBlocks) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  for (const uint64_t block : {300, 700, 1900}) ASSERT_OK(write_blocks(gateway, block, 1));
+  simulation.run_task(run_in_parallel(gateway.context.runtime, 7, 7, [&](size_t index) -> Task<> {
+    EXPECT_OK(co_await gateway.volume.write_zeroes(index * kMiB, kMiB, gateway));
+  }));
+  EXPECT_EQ(read_block(gateway, 300), 0);
+  EXPECT_EQ(read_block(gateway, 700), 0);
+  EXPECT_EQ(read_block(gateway, 1900), 1);
+}
+
+TEST_F(DataPath, WriteDoesNotOvertakeAZeroing) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1, 2));
+  const std::vector<uint8_t> data(2 * kBlockBytes, 2);
+  simulation.run_task(run_in_parallel(gateway.context.runtime, 2, 2, [&](size_t index) -> Task<> {
+    EXPECT_OK(co_await (index == 0 ? gateway.volume.write_zeroes(512, kMiB, gateway)
+                                   : gateway.volume.write(0, Buffer::copy_from(data), gateway)));
+  }));
+  EXPECT_EQ(read_block(gateway, 0), 2);
+  EXPECT_EQ(read_block(gateway, 1), 2);
+}
+
+TEST_F(DataPath, ZeroingOverwritesAFailedWriteOnAnUnreachableMember) {
+  create_shard(3, 1);
+  Gateway& first = add_gateway();
+  ASSERT_EQ(read_block(first, 0), 0);
+  cut_links(first, {1, 2, 3});
+  ASSERT_FALSE(write_blocks(first, 0, 1).ok());
+  Gateway& second = add_gateway();
+  const simulation::PartitionId partition = cut_links(second, {0});
+  ASSERT_EQ(read_block(second, 1), 0);
+  servers[1].device.get_counters() = {};
+  ASSERT_OK(simulation.run_task(second.volume.write_zeroes(0, 2 * kMiB, second)));
+  EXPECT_GT(servers[1].device.get_counters().write_count, 0);
+  simulation.get_network().heal(partition);
+  EXPECT_EQ(read_block(add_gateway(), 0), 0);
+}
+
 TEST_F(DataPath, OverwrittenWritesAreNotSentAndTheLastWriteWins) {
   constexpr size_t kWriteCount = 1000;
   create_shard(3, 1);

@@ -92,7 +92,8 @@ struct PlacementRequest {
 };
 
 struct Placement {
-  // Each grant has a new grant_id, and the shard_index of its demand. Partial if there is a shortfall.
+  // Each grant has a new grant_id, and the shard_index of its demand, by which they are sorted. Partial if there is a
+  // shortfall.
   std::vector<Assignment> assignments;
   // Empty if every replica is assigned in full. Otherwise names what is short and what would cure it.
   std::string shortfall;

@@ -122,6 +122,9 @@ class EvictionSearch {
  private:
   [[nodiscard]] bool is_evictable(const proto::MovableGrant& listing) const {
     if (!validate_grant(listing.grant()).ok()) return false;
+    // A growing pool that displaced its own replicas would only exchange them, and forever.
+    if (request_.purpose == Purpose::kResize && listing.grant().pool_id() == request_.shards.front().grant.pool_id())
+      return false;
     const auto earlier = earlier_states_.find(listing.grant().grant_id());
     // Another manager may be waiting for the resources of a leaving grant.
     if (earlier == earlier_states_.end()) return !listing.is_leaving();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <map>
 
 #include "base/test_hooks.h"
@@ -113,13 +114,16 @@ class Planner {
   }
 
   Plan plan_shards() && {
-    for (const ShardDemand& shard : request_.shards) {
-      begin_shard(shard);
-      if (shard.undersized_replica && resize_replica(*shard.undersized_replica)) continue;
-      size_t missing_count = shard.replica_count;
-      while (missing_count > 0 && (place_replica() || handle_shortage(missing_count))) --missing_count;
-      if (missing_count == 0) place_standbys();
+    std::deque<ShardPlan> shards;
+    for (const ShardDemand& shard : request_.shards) shards.push_back({&shard});
+    // The cheapest servers fill up first. With one replica per pass they serve all shards, and no shard has only the
+    // slow ones. A large fleet has prices for that.
+    for (; !shards.empty(); shards.pop_front()) {
+      if (!continue_shard(shards.front())) shards.push_back(std::move(shards.front()));
     }
+    std::ranges::sort(plan_.placement.assignments, {}, [](const Assignment& entry) {
+      return std::pair(entry.grant.shard_index(), entry.grant.is_standby());
+    });
     plan_.placement.shortfall = shortfall_.format_message();
     plan_.placement.reclaims = reclaims_.list_reclaims();
     add_evictions();
@@ -128,6 +132,27 @@ class Planner {
   }
 
  private:
+  struct ShardPlan {
+    const ShardDemand* demand = nullptr;
+    std::vector<Bidder*> winners;
+  };
+
+  // Returns whether the shard needs no further pass.
+  bool continue_shard(ShardPlan& shard) {
+    begin_shard(*shard.demand);
+    for (Bidder* winner : shard.winners) add_winner(*winner);
+    if (shard_->undersized_replica && resize_replica(*shard_->undersized_replica)) return true;
+    while (winners_.size() < shard_->replica_count) {
+      if (winners_.size() > shard.winners.size() && !request_.is_large_fleet) {
+        shard.winners = winners_;
+        return false;
+      }
+      if (!place_replica() && !handle_shortage(shard_->replica_count - winners_.size())) return true;
+    }
+    place_standbys();
+    return true;
+  }
+
   void begin_shard(const ShardDemand& shard) {
     const bool are_prices_current =
         shard_ != nullptr && shard_->replica_count > 0 && has_equal_amounts(shard_->grant, shard.grant);
@@ -206,16 +231,22 @@ class Planner {
     return ranking_.empty() ? nullptr : ranking_.front().second;
   }
 
-  void record_peers(Bidder& bidder) {
+  void add_winner(Bidder& bidder) {
+    bidder.rack->has_replica = true;
+    replicas_.push_back(bidder.bid.server());
+    winners_.push_back(&bidder);
     for (Bidder* peer : bidder.peers) {
       ++peer->shared_peer_count;
       peer->rack->exposure += bidder.slowness;
     }
+  }
+
+  void record_peers(Bidder& bidder) {
     for (Bidder* winner : winners_) {
+      if (winner == &bidder) continue;
       winner->peers.push_back(&bidder);
       bidder.peers.push_back(winner);
     }
-    winners_.push_back(&bidder);
   }
 
   void assign_grant(Bidder& bidder, proto::Grant grant) {
@@ -227,8 +258,7 @@ class Planner {
     if (grant.is_standby()) {
       bidder.rack->has_standby = true;
     } else {
-      bidder.rack->has_replica = true;
-      replicas_.push_back(bidder.bid.server());
+      add_winner(bidder);
       record_peers(bidder);
       plan_.max_utilization = std::max(plan_.max_utilization, get_utilization(bidder.bid));
     }

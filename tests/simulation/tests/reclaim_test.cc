@@ -38,5 +38,32 @@ TEST_P(UnmetTarget, GivesWayToTheRepairOfAnotherPoolAndIsMetWhenServersArrive) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+// Half of the servers have spare capacity but few IOPS, and the others the reverse.
+TEST(ReadShares, LetARepairUseCapacityWhoseServerHasSoldItsIops) {
+  LoadedCluster cluster({.rack_count = 8,
+                         .servers_per_rack = 1,
+                         .configure_server = [](size_t index, server::ServerOptions&, ServerHardware& hardware) {
+                           hardware.device_bytes = (index < 4 ? 512 : 128) * kMiB;
+                           hardware.profile.iops = index < 4 ? 1000 : 10'000;
+                         }});
+  const PoolId pool_id =
+      cluster.create_loaded_pool({.capacity_bytes = 280 * kMiB, .iops = 5600, .p99 = 1s, .write_percent = 20});
+  const proto::PoolStatus initial = cluster.get_pool_status(pool_id);
+  SimulatedServer& failed = cluster.get_servers().back();
+  const size_t lost_count = failed.get_instance()->get_ledger().list_movable_grants().size();
+  failed.crash();
+  ASSERT_OK(cluster.wait_until_settled(30s));
+  cluster.advance_time(10s);
+  EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), lost_count);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).granted_iops(), initial.granted_iops());
+
+  // The replicas that have taken over reads leave.
+  for (const char* rack : {"rack-8", "rack-9"}) cluster.add_server(rack);
+  ASSERT_OK(set_drain(cluster, cluster.get_server("server-6")));
+  ASSERT_OK(cluster.verify_final_state());
+  cluster.advance_time(1min);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).granted_iops(), initial.granted_iops());
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

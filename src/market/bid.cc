@@ -247,6 +247,15 @@ bool has_little_slack(const proto::Bid& bid, const proto::Grant& grant) {
          static_cast<double>(grant.p99_us());
 }
 
+double get_imbalance_change(const proto::Bid& bid, const proto::Grant& replica) {
+  const double capacity_step =
+      static_cast<double>(replica.capacity_bytes()) / static_cast<double>(bid.sellable_bytes());
+  const double iops_step = replica.iops() / bid.sellable_iops();
+  const double difference = get_capacity_utilization(bid, replica) - get_iops_utilization(bid, replica);
+  return (std::abs(difference) - std::abs(difference - capacity_step + iops_step)) /
+         std::max(1e-12, capacity_step + iops_step);
+}
+
 double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
   return std::max(get_capacity_utilization(bid, replica), get_iops_utilization(bid, replica));
 }

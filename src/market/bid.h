@@ -42,6 +42,9 @@ bool has_little_slack(const proto::Bid& bid, const proto::Grant& grant);
 // Returns the higher of the granted fractions of the sellable capacity and IOPS, including `replica`.
 double get_utilization(const proto::Bid& bid, const proto::Grant& replica = proto::Grant::default_instance());
 
+// Returns how `replica` changes the difference between the server's two utilizations, per unit of its size: -1 to 1.
+double get_imbalance_change(const proto::Bid& bid, const proto::Grant& replica);
+
 // Returns the marginal cost of admitting `grant`, per unit of its size; comparable among the bids for one grant.
 // `iops_per_byte` is the ratio in which the fleet has the two resources.
 double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte);

@@ -89,6 +89,8 @@ struct PlacementRequest {
   size_t rack_limit = kRacksPerPool;
   // A small fleet spreads every pool over most servers anyway. In a large one, prices must do it.
   bool is_large_fleet = false;
+  // For growth in a fleet that is nearly sold out: packing matters more than an even load.
+  bool should_pack_tightly = false;
 };
 
 struct Placement {

@@ -17,6 +17,8 @@ namespace {
 // Surcharges that bound a pool's copysets and the number of pools that a rack failure touches.
 constexpr double kNewServerPrice = 0.02;
 constexpr double kNewRackPrice = 0.1;
+// The smooth stranding price of a bid fades as a server nears balance, which strands the last few percent.
+constexpr double kImbalancePrice = 1.5;
 // Reads need one fast replica.
 constexpr double kAllReplicasSlowPrice = 10;
 // Repairs come in storms, in which many managers see the same bids. So claiming a large part of what a server has
@@ -172,6 +174,7 @@ class Planner {
     bidder.rejection = check_admission(bidder.bid, shard_->grant, get_priority(request_.purpose));
     if (bidder.rejection != Rejection::kNone) return;
     bidder.price = compute_price(bidder.bid, shard_->grant, iops_per_byte_);
+    if (request_.should_pack_tightly) bidder.price += kImbalancePrice * get_imbalance_change(bidder.bid, shard_->grant);
     if (get_priority(request_.purpose) == proto::GRANT_PRIORITY_GROWTH) return;
     const double claimed = get_utilization(bidder.bid, shard_->grant) - bidder.offered_utilization;
     bidder.price += kContentionPrice * claimed / std::max(claimed + 1e-9, 1 - bidder.offered_utilization);

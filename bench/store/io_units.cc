@@ -15,11 +15,6 @@ constexpr uint64_t kBackfillBlocks = 4;
 constexpr uint64_t kScanBlocks = 16;
 constexpr PoolId kPoolId{1};
 
-double get_percentile_ms(std::vector<Duration>& samples, size_t percent) {
-  std::ranges::sort(samples);
-  return samples.empty() ? 0 : to_seconds(samples[samples.size() * percent / 100]) * 1e3;
-}
-
 class IoUnitsBenchmark {
  public:
   explicit IoUnitsBenchmark(const IoUnitsOptions& options)

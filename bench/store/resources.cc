@@ -33,22 +33,25 @@ struct ThroughputJob {
 
 constexpr uint64_t kThroughputBlocks = kGiB / kBlockBytes;
 constexpr std::array<ThroughputJob, 5> kThroughputJobs{
-    {{256, 16, 4096, true}, {256, 16, 4096, false}, {1, 1, 3000, true}, {1, 64, 50000, true}, {1, 64, 50000, false}}};
+    {{256, 16, 4096, true}, {256, 16, 4096, false}, {1, 1, 10000, true}, {1, 64, 50000, true}, {1, 64, 50000, false}}};
 
 // Large requests are sequential, and small ones random.
 template <typename Function>
 void run_throughput_jobs(LinuxRuntime& runtime, std::string_view target, Function run_request) {
   for (const ThroughputJob& job : kThroughputJobs) {
+    std::vector<Duration> latencies;
     const double seconds = measure_seconds([&] {
-      runtime.run(run_in_parallel(runtime, job.request_count, job.queue_depth, [&](size_t index) {
+      runtime.run(run_in_parallel(runtime, job.request_count, job.queue_depth, [&](size_t index) -> Task<> {
         const uint64_t begin = job.block_count > 1 ? index * job.block_count % kThroughputBlocks
                                                    : runtime.get_random().draw_below(kThroughputBlocks);
-        return run_request({begin, begin + job.block_count}, job.is_write);
+        const auto start_time = std::chrono::steady_clock::now();
+        co_await run_request({begin, begin + job.block_count}, job.is_write);
+        latencies.push_back(std::chrono::steady_clock::now() - start_time);
       }));
     });
-    fmt::print("target={} operation={} size_kib={} queue_depth={} requests_per_s={:.0f}\n", target,
+    fmt::print("target={} operation={} size_kib={} queue_depth={} requests_per_s={:.0f} p99_ms={:.3f}\n", target,
                job.is_write ? "write" : "read", to_byte_count(job.block_count) / kKiB, job.queue_depth,
-               job.request_count / seconds);
+               job.request_count / seconds, get_percentile_ms(latencies, 99));
   }
 }
 
@@ -93,6 +96,14 @@ void measure_resources(uint64_t data_gib, const std::string& restart_path) {
   run_writes("fill", order.size(), 32);
   run_writes("overwrite", order.size() / 2, 32);
   run_writes("overwrite", order.size() / 10, 1);
+
+  const size_t read_count = order.size() / 10;
+  const double read_seconds = measure_seconds([&] {
+    simulation.run_task(run_in_parallel(process, read_count, 1, [&](size_t index) -> Task<> {
+      check_status((co_await store->read_blocks(kBenchmarkObject, {order[index], order[index] + 1})).status());
+    }));
+  });
+  fmt::print("us_per_read={:.2f}\n", read_seconds * 1e6 / read_count);
 
   const size_t heap_bytes = get_heap_bytes();
   store.reset();

@@ -14,6 +14,11 @@ inline constexpr ObjectId kBenchmarkObject{GrantId{0x1234'5678'9abc'def0}, Volum
 
 inline void check_status(const Status& status) { FEDPOOL_CHECK(status.ok(), "{}", status.ToString()); }
 
+inline double get_percentile_ms(std::vector<Duration>& samples, size_t percent) {
+  std::ranges::sort(samples);
+  return samples.empty() ? 0 : to_seconds(samples[samples.size() * percent / 100]) * 1e3;
+}
+
 // Returns the incompressible block of WriteFactory.
 inline ByteSpan get_random_block() {
   static const auto block = [] {

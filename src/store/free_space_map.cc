@@ -1,6 +1,7 @@
 #include "store/free_space_map.h"
 
 #include <bit>
+#include <numeric>
 
 #include "base/check.h"
 
@@ -9,7 +10,41 @@ namespace {
 
 int count_runs(uint64_t word) { return std::popcount(word & ~(word << 1)); }
 
+// Returns `words` as one number, shifted toward bit 0.
+template <size_t kWordCount>
+std::array<uint64_t, kWordCount> shift_right(const std::array<uint64_t, kWordCount>& words, size_t bit_count) {
+  std::array<uint64_t, kWordCount> result{};
+  for (size_t index = 0, source = bit_count / 64; source < kWordCount; ++index, ++source) {
+    result[index] = words[source] >> bit_count % 64;
+    if (source + 1 < kWordCount && bit_count % 64 != 0) result[index] |= words[source + 1] << (64 - bit_count % 64);
+  }
+  return result;
+}
+
 }  // namespace
+
+// Takes one step per class instead of one per run.
+uint32_t FreeSpaceMap::Group::compute_class_mask() const {
+  const uint32_t block_count = std::transform_reduce(free_bits.begin(), free_bits.end(), 0, std::plus(),
+                                                     [](uint64_t word) { return std::popcount(word); });
+  uint32_t mask = block_count > 0 && block_count <= kMaxDenseFreeBlocks ? 1U << kDenseClass : 0;
+  // The offsets at which kClassLengths[class_index] free blocks start.
+  auto starts = free_bits;
+  for (size_t class_index = 0; class_index + 1 < kClassLengths.size(); ++class_index) {
+    const auto shifted = shift_right(starts, kClassLengths[class_index + 1] - kClassLengths[class_index]);
+    uint64_t ended_runs = 0;
+    uint64_t longer_runs = 0;
+    for (size_t index = 0; index < starts.size(); ++index) {
+      const uint64_t follows_free_block = free_bits[index] << 1 | (index > 0 ? free_bits[index - 1] >> 63 : 0);
+      ended_runs |= starts[index] & ~shifted[index] & ~follows_free_block;
+      starts[index] &= shifted[index];
+      longer_runs |= starts[index];
+    }
+    if (ended_runs != 0) mask |= 1U << class_index;
+    if (longer_runs == 0) return mask;
+  }
+  return mask | 1U << (kClassLengths.size() - 1);
+}
 
 uint32_t FreeSpaceMap::Group::find_next_bit(uint32_t offset, bool is_free) const {
   for (; offset < kGroupBlocks; offset += 64 - offset % 64) {
@@ -132,14 +167,7 @@ void FreeSpaceMap::mark_free(BlockRun run) {
 void FreeSpaceMap::classify_dirty_groups() {
   for (const uint32_t group_index : dirty_groups_) {
     Group& group = groups_[group_index];
-    uint32_t class_mask = 0;
-    uint32_t block_count = 0;
-    for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
-      class_mask |= 1U << get_class(run.block_count);
-      block_count += run.block_count;
-    }
-    if (block_count > 0 && block_count <= kMaxDenseFreeBlocks) class_mask |= 1U << kDenseClass;
-    if (is_withheld(group_index)) class_mask = 0;
+    const uint32_t class_mask = is_withheld(group_index) ? 0 : group.compute_class_mask();
     for (uint32_t changes = class_mask ^ group.class_mask; changes != 0; changes &= changes - 1) {
       const int class_index = std::countr_zero(changes);
       if ((class_mask >> class_index & 1) != 0) {

@@ -66,6 +66,7 @@ class FreeSpaceMap {
     // Returns the first maximal free run at or after `offset`, in offsets within the group; empty if there is none.
     [[nodiscard]] BlockRun find_next_run(uint32_t offset) const;
     [[nodiscard]] uint32_t find_next_bit(uint32_t offset, bool is_free) const;
+    [[nodiscard]] uint32_t compute_class_mask() const;
   };
 
   struct Counts {

@@ -56,6 +56,7 @@ BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> write
     ages_.emplace(geometry_.data.get_end());
   }
 
+  index_.prefetch_extents(writes);
   AgeList previous_ages;
   uint32_t hot_block_count = 0;
   for (WriteRecord* write : writes) {

@@ -113,6 +113,16 @@ bool BlockIndex::load_extents(const ExtentsRecord& record) {
   return true;
 }
 
+void BlockIndex::prefetch_extents(std::span<const WriteRecord* const> records) const {
+  if (records.size() < 2) return;
+  absl::InlinedVector<const ExtentLeaf*, kMaxTransferBlocks> leaves;
+  for (const WriteRecord* record : records) {
+    leaves.push_back(&get_object(record->object_id).extents.get_leaf(record->blocks.begin));
+    leaves.back()->prefetch_header();
+  }
+  for (size_t index = 0; index < records.size(); ++index) leaves[index]->prefetch_entry(records[index]->blocks.begin);
+}
+
 uint64_t BlockIndex::count_new_blocks(const WriteRecord& record) const {
   uint64_t block_count = record.blocks.size();
   get_object(record.object_id).extents.visit_extents(record.blocks, Version{}, [&](const StoredExtent& present) {

@@ -38,6 +38,8 @@ class BlockIndex {
     return (*checksum_pages_[address / kChecksumsPerPage])[address % kChecksumsPerPage];
   }
 
+  // Loads the extents that `records` replace into the CPU cache, with overlapping cache misses.
+  void prefetch_extents(std::span<const WriteRecord* const> records) const;
   // Returns by how much a write with data would increase get_data_block_count().
   [[nodiscard]] uint64_t count_new_blocks(const WriteRecord& record) const;
   [[nodiscard]] uint64_t get_data_block_count() const { return data_block_count_; }

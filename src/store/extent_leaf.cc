@@ -52,9 +52,17 @@ void ExtentLeaf::update_bounds() {
   last_begin_ = entries_.back().begin;
 }
 
+size_t ExtentLeaf::estimate_entry(uint64_t block_index) const {
+  if (block_index < first_begin_ || block_index > last_begin_) return size();
+  return (block_index - first_begin_) * size() / (uint64_t{last_begin_} - first_begin_ + 1);
+}
+
+void ExtentLeaf::prefetch_entry(uint64_t block_index) const {
+  __builtin_prefetch(entries_.data() + estimate_entry(block_index));
+}
+
 std::optional<size_t> ExtentLeaf::interpolate_entry(uint64_t block_index) const {
-  if (empty() || block_index < first_begin_ || block_index > last_begin_) return std::nullopt;
-  size_t index = (block_index - first_begin_) * size() / (uint64_t{last_begin_} - first_begin_ + 1);
+  size_t index = estimate_entry(block_index);
   for (size_t step = 0; step < kMaxInterpolationSteps && index < size(); ++step) {
     if (entries_[index].get_end() <= block_index) {
       ++index;

@@ -45,6 +45,12 @@ class ExtentLeaf {
   // Returns false if `visitor` did.
   bool visit_extents(BlockRange blocks, Version after, ExtentVisitor visitor) const;
   [[nodiscard]] uint64_t get_digest(BlockRange blocks) const;
+  // Both start loads into the CPU cache. The second needs what the first loads.
+  void prefetch_header() const {
+    __builtin_prefetch(&entries_);
+    __builtin_prefetch(&version_bound_.sequence);
+  }
+  void prefetch_entry(uint64_t block_index) const;
 
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] bool empty() const { return entries_.empty(); }
@@ -69,6 +75,8 @@ class ExtentLeaf {
   Entry pack_extent(const StoredExtent& extent);
   // Returns the index of the first entry that ends after `block_index`.
   [[nodiscard]] size_t find_entry(uint64_t block_index) const;
+  // Returns size() if `block_index` is outside the bounds.
+  [[nodiscard]] size_t estimate_entry(uint64_t block_index) const;
   // As find_entry(), if the result is near the interpolated index.
   [[nodiscard]] std::optional<size_t> interpolate_entry(uint64_t block_index) const;
   void update_bounds();

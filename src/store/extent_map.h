@@ -25,6 +25,8 @@ class ExtentMap {
   void visit_extents(BlockRange blocks, Version after, ExtentVisitor visitor) const;
   // See BlockStore::get_digest.
   [[nodiscard]] uint64_t get_digest(BlockRange blocks) const;
+  // The result is valid until the map changes.
+  [[nodiscard]] const ExtentLeaf& get_leaf(uint64_t block_index) const { return *find_leaf(block_index)->second; }
 
   struct Prefix {
     uint64_t end = 0;

@@ -13,8 +13,14 @@ namespace fedpool::store {
 namespace {
 
 constexpr uint64_t kReadAheadPages = 256;
+constexpr size_t kTypicalPageRecords = 100;
 // Keeps positions far from overflow.
 constexpr uint64_t kMaxPageNumber = uint64_t{1} << 50;
+
+struct PositionedRecord {
+  std::optional<JournalRecord> record;  // nullopt if it is malformed.
+  uint64_t end_position;
+};
 
 class JournalReplay {
  public:
@@ -106,14 +112,29 @@ class JournalReplay {
     return is_intact ? *page->payload : Buffer();
   }
 
+  // Decodes the complete records, up to a malformed one, and prefetches their extents.
+  std::vector<PositionedRecord> take_records(uint64_t stream_end_position) {
+    std::vector<PositionedRecord> records;
+    records.reserve(kTypicalPageRecords);
+    while (const std::optional<ByteSpan> bytes = splitter_.take_record()) {
+      records.emplace_back(decode_journal_record(*bytes, geometry_.data),
+                           stream_end_position - splitter_.get_buffered_bytes());
+      if (!records.back().record) break;
+    }
+    absl::InlinedVector<const WriteRecord*, kTypicalPageRecords> writes;
+    for (const auto& [record, end_position] : records) {
+      if (const auto* write = record ? std::get_if<WriteRecord>(&*record) : nullptr) writes.push_back(write);
+    }
+    state_.index.prefetch_extents(writes);
+    return records;
+  }
+
   // Applies the records that end in this page.
   Task<Status> apply_records(uint64_t page_number, const Buffer& payload) {
-    while (const std::optional<ByteSpan> bytes = splitter_.take_record()) {
-      std::optional<JournalRecord> record = decode_journal_record(*bytes, geometry_.data);
+    for (auto& [record, end_position] : take_records(page_number * kPagePayloadBytes + payload.size())) {
       if (!record) {
         co_return absl::DataLossError(fmt::format("the journal record at position={} is corrupt", applied_position_));
       }
-      const uint64_t end_position = page_number * kPagePayloadBytes + payload.size() - splitter_.get_buffered_bytes();
       const auto* write = std::get_if<WriteRecord>(&*record);
       if (write != nullptr && end_position > durable_position_ && !FEDPOOL_PLANTED_BUG("store.accept_torn_data")) {
         FEDPOOL_CO_RETURN_IF_ERROR(co_await detect_torn_data(*write));

@@ -101,9 +101,12 @@ void BlockIndex::apply_discard(const DiscardRecord& record, std::vector<BlockRun
 bool BlockIndex::load_extents(const ExtentsRecord& record) {
   Object& object = get_or_create_object(record.object_id);
   object.watermark = std::max(object.watermark, record.watermark);
-  const uint32_t* checksums = record.checksums.data();
   for (const StoredExtent& extent : record.extents) {
     if (!object.extents.append_extent(extent)) return false;
+    prefetch_checksum(extent.address);
+  }
+  const uint32_t* checksums = record.checksums.data();
+  for (const StoredExtent& extent : record.extents) {
     const BlockRun run = extent.get_run();
     set_checksums(run, checksums);
     checksums += run.block_count;

@@ -37,6 +37,11 @@ class BlockIndex {
   [[nodiscard]] uint32_t get_checksum(BlockAddress address) const {
     return (*checksum_pages_[address / kChecksumsPerPage])[address % kChecksumsPerPage];
   }
+  void prefetch_checksum(BlockAddress address) const {
+    const size_t page_index = address / kChecksumsPerPage;
+    if (page_index >= checksum_pages_.size() || !checksum_pages_[page_index]) return;
+    __builtin_prefetch(&(*checksum_pages_[page_index])[address % kChecksumsPerPage]);
+  }
 
   // Loads the extents that `records` replace into the CPU cache, with overlapping cache misses.
   void prefetch_extents(std::span<const WriteRecord* const> records) const;

@@ -47,7 +47,7 @@ struct ReadPlan {
   }
 };
 
-// Fills in the extents and the checksums of `result`, and its data if any block is cached.
+// Fills in the extents of `result`, and the data and the checksums of the blocks that need no device read.
 ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectId object_id, BlockRange blocks,
                    BlockData& result) {
   std::bitset<kMaxTransferBlocks> is_cached;
@@ -61,21 +61,27 @@ ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectI
     if (extent.has_data()) result.checksums.resize(blocks.size(), get_zero_block_checksum());
     uint32_t block = extent.blocks.begin - blocks.begin;
     for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address, ++block) {
-      result.checksums[block] = index.get_checksum(address);
-      if (!is_cached[block]) plan.add_block(block, address);
+      if (is_cached[block]) {
+        result.checksums[block] = index.get_checksum(address);
+      } else {
+        index.prefetch_checksum(address);
+        plan.add_block(block, address);
+      }
     }
     return append_extent(extent, SIZE_MAX, result.extents);
   });
   return plan;
 }
 
-// Unpacks the blocks in `result`, and returns the index of the first one with a wrong checksum.
-std::optional<uint32_t> verify_blocks(const ReadPlan& plan, BlockData& result) {
+// Sets the checksums of the planned blocks in `result`, unpacks them, and returns the index of the first corrupt one.
+std::optional<uint32_t> verify_blocks(const BlockIndex& index, const ReadPlan& plan, BlockData& result) {
   for (size_t run_index = 0; run_index < plan.runs.size(); ++run_index) {
-    const uint32_t first_block = plan.first_blocks[run_index];
-    for (uint32_t index = first_block; index < first_block + plan.runs[run_index].block_count; ++index) {
-      const std::span block(result.data.data() + to_byte_count(index), kBlockBytes);
-      if (!verify_and_unpack_block(block, result.checksums[index])) return index;
+    const BlockRun run = plan.runs[run_index];
+    uint32_t block = plan.first_blocks[run_index];
+    for (uint64_t address = run.address; address < run.get_end(); ++address, ++block) {
+      result.checksums[block] = index.get_checksum(address);
+      const std::span bytes(result.data.data() + to_byte_count(block), kBlockBytes);
+      if (!verify_and_unpack_block(bytes, result.checksums[block])) return block;
     }
   }
   return std::nullopt;
@@ -110,7 +116,7 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
       std::ranges::copy((*contents)[index], result.data.data() + to_byte_count(plan.first_blocks[index]));
     }
   }
-  if (const std::optional<uint32_t> index = verify_blocks(plan, result)) {
+  if (const std::optional<uint32_t> index = verify_blocks(index_, plan, result)) {
     FEDPOOL_COVER("store.corrupt_block_read");
     co_return absl::DataLossError(fmt::format("checksum mismatch in grant_id={:016x} volume_id={} block_index={}",
                                               to_number(object_id.grant_id), to_number(object_id.volume_id),

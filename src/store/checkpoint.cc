@@ -87,18 +87,20 @@ void CheckpointEncoder::encode_next_extents() {
   const BlockRange remainder{object_id == object_id_ ? next_block_index_ : 0, kAllBlocks.end};
 
   ExtentsRecord record{.object_id = object_id, .watermark = object->watermark};
+  record.extents.reserve(kExtentsRecordBytes / kEncodedExtentBytes + 1);
   std::vector<BlockAddress> addresses;
   const auto has_capacity = [&] {
     return record.extents.size() * kEncodedExtentBytes + addresses.size() * kEncodedChecksumBytes < kExtentsRecordBytes;
   };
   object->extents.visit_extents(remainder, Version{}, [&](const StoredExtent& extent) {
     record.extents.push_back(extent);
+    state_.index.prefetch_checksum(extent.address);
     for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address) {
       addresses.push_back(address);
     }
     return has_capacity();
   });
-  // In a loop of its own, so that the cache misses overlap.
+  // In a loop of its own, so that the prefetches have finished.
   record.checksums.resize(addresses.size());
   std::ranges::transform(addresses, record.checksums.begin(),
                          [&](BlockAddress address) { return state_.index.get_checksum(address); });

@@ -1,5 +1,7 @@
 #include "store/device_io.h"
 
+#include <bit>
+
 #include "runtime/parallel.h"
 
 namespace fedpool::store {
@@ -44,7 +46,8 @@ Buffer join_buffers(std::span<DeviceWrite> writes, size_t byte_count) {
   Buffer whole = writes[0].data;
   const auto try_append = [&](const DeviceWrite& write) { return whole.try_append(write.data); };
   if (is_aligned(whole) && std::ranges::all_of(writes.subspan(1), try_append)) return whole;
-  Buffer joined = Buffer::allocate(byte_count);
+  // Few distinct sizes keep the allocations within the memory cache.
+  Buffer joined = Buffer::allocate(std::bit_ceil(byte_count)).get_slice(0, byte_count);
   uint8_t* output = joined.data();
   for (const DeviceWrite& write : writes) output = std::copy(write.data.begin(), write.data.end(), output);
   return joined;

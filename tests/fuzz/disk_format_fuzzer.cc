@@ -3,6 +3,7 @@
 #include "simulation/runtime/device.h"
 #include "store/checkpoint.h"
 #include "store/journal_page.h"
+#include "store/packed_block.h"
 #include "store/store.h"
 
 // Patches a valid disk image, optionally repairs its checksums, and then opens and uses the store.
@@ -80,12 +81,27 @@ void repair_checksums(DiskImage& image, BlockAddress address) {
   }
 }
 
+// Writes a packed block with an intact header and an arbitrary fragment.
+void write_packed_block(FuzzedDataProvider& input, BlockAddress address, const PageHeader& tail, DiskImage& image) {
+  const std::vector<uint8_t> bytes = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange(0, 3900));
+  const uint64_t position = input.ConsumeBool() ? input.ConsumeIntegral<uint64_t>()
+                                                : tail.page_number * kPagePayloadBytes + tail.payload_bytes;
+  Buffer block = start_packed_block(Buffer::allocate_zeroed(kBlockBytes), bytes.size()).value();
+  finish_packed_block({tail.key, position, bytes}, block);
+  image.write_bytes(to_byte_count(address), block);
+}
+
 void run_input(FuzzedDataProvider input) {
   static const DiskImage valid_image = make_valid_image();
   static const std::vector<uint64_t> addresses = valid_image.list_nonzero_blocks();
   DiskImage image = valid_image;
+  const auto draw_address = [&] { return addresses[input.ConsumeIntegralInRange<size_t>(0, addresses.size() - 1)]; };
   for (int count = input.ConsumeIntegralInRange(1, 4); count > 0; --count) {
-    const BlockAddress address = addresses[input.ConsumeIntegralInRange<size_t>(0, addresses.size() - 1)];
+    const BlockAddress address = draw_address();
+    if (input.ConsumeIntegralInRange(0, 7) == 7) {
+      write_packed_block(input, address, read_object<PageHeader>(image, draw_address()), image);
+      continue;
+    }
     const auto offset = input.ConsumeIntegralInRange<size_t>(0, input.ConsumeBool() ? 127 : kBlockBytes - 16);
     image.write_bytes(to_byte_count(address) + offset,
                       input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange(1, 16)));

@@ -23,6 +23,9 @@ from harness.waiting import wait_until
 
 MIB = 1 << 20
 GIB = 1 << 30
+COMMAND_TIMEOUT_S = 20
+QEMU_CONVERT = ("qemu-img", "convert", "-f", "raw", "-O", "raw")
+QEMU_COMPARE = ("qemu-img", "compare", "-q", "-f", "raw", "-F", "raw")
 
 
 @contextmanager
@@ -30,6 +33,17 @@ def print_elapsed_time(description: str) -> Iterator[None]:
     start_time = time.monotonic()
     yield
     print(f"{description}: {(time.monotonic() - start_time) * 1000:,.0f} ms", flush=True)
+
+
+def print_command_time(description: str, *command: str) -> bool:
+    """Return whether the command has finished within COMMAND_TIMEOUT_S."""
+    try:
+        with print_elapsed_time(description):
+            subprocess.run(command, check=True, timeout=COMMAND_TIMEOUT_S)
+    except subprocess.TimeoutExpired:
+        print(f"{description}: over {COMMAND_TIMEOUT_S} s", flush=True)
+        return False
+    return True
 
 
 def print_job_result(description: str, system: fio.System, job: fio.Job) -> None:
@@ -64,14 +78,55 @@ def measure_large_volume(cluster: FedpoolCluster) -> None:
     assert client.pread(4096, 100 * GIB) == bytes(4096)
 
 
+def measure_sparse_import(cluster: FedpoolCluster) -> None:
+    uris = start_volumes(cluster, 2, 20 * 10**12 // MIB, "15TiB")
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as image:
+        image.truncate(256 * GIB)
+        print_command_time("qemu-img convert of a 256 GiB hole", *QEMU_CONVERT, "-n", image.name, uris[0])
+        print_command_time("nbdcopy of a 256 GiB hole", "nbdcopy", image.name, uris[1])
+
+
+def measure_fragmented_export(cluster: FedpoolCluster) -> None:
+    for uri, block_count in zip(start_volumes(cluster, 2, 2048), (1000, 40_000), strict=True):
+        fio.fill_volumes(cluster.describe_volumes([uri], f"rw=randwrite bs=4k size=2g io_size={4 * block_count}k"))
+        description = f"2 GiB with {block_count:,} scattered blocks"
+        with tempfile.NamedTemporaryFile(dir="/dev/shm") as image:
+            print_command_time(f"{description}, nbdcopy", "nbdcopy", uri, image.name)
+            with tempfile.NamedTemporaryFile(dir="/dev/shm") as copy:
+                if print_command_time(f"{description}, qemu-img convert", *QEMU_CONVERT, uri, copy.name):
+                    subprocess.check_call([*QEMU_COMPARE, image.name, copy.name])
+
+
 def measure_image_conversion(cluster: FedpoolCluster) -> None:
-    [uri] = start_volumes(cluster, 1, 2048)
+    uris = start_volumes(cluster, 2, 2048, "2560MiB", "zeroed")
     with tempfile.NamedTemporaryFile(dir="/dev/shm") as image:
         image.write(os.urandom(64 * MIB) * 16)
         image.truncate(2 * GIB)
-        with print_elapsed_time("qemu-img convert of 1 GiB of data and a 1 GiB hole"):
-            subprocess.check_call(["qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", image.name, uri])
-        subprocess.check_call(["qemu-img", "compare", "-q", "-f", "raw", "-F", "raw", image.name, uri])
+        for command, uri in zip(((*QEMU_CONVERT, "-n"), ("nbdcopy",)), uris, strict=True):
+            print_command_time(f"{command[0]}, import of 1 GiB of data and a 1 GiB hole", *command, image.name, uri)
+            subprocess.check_call([*QEMU_COMPARE, image.name, uri])
+        for command in (QEMU_CONVERT, ("nbdcopy",)):
+            with tempfile.NamedTemporaryFile(dir="/dev/shm") as copy:
+                print_command_time(f"{command[0]}, export of the same", *command, uris[0], copy.name)
+                subprocess.check_call([*QEMU_COMPARE, image.name, copy.name])
+
+
+def measure_single_volume(cluster: FedpoolCluster) -> None:
+    uris = start_volumes(cluster, 1, fio.VOLUME_MIB, "1GiB", "zeroed")
+    system = cluster.describe_volumes(uris)
+    fio.fill_volumes(system)
+    for job in (
+        fio.RANDOM_WRITE,
+        fio.Job("write-with-flushes", "rw=randwrite bs=4k fsync=8", 32),
+        fio.Job("log-append", "rw=write bs=4k fsync=1", 1),
+        fio.Job("block-append", "rw=write bs=4k", 32),
+        fio.Job("64k-write", "rw=randwrite bs=64k", 16),
+        fio.Job("64k-read", "rw=randread bs=64k", 16),
+        fio.Job("32m-write", "rw=write bs=32m", 2),
+        fio.Job("32m-read", "rw=read bs=32m", 2),
+    ):
+        print_job_result("1 volume", system, job)
+    print_job_result("1 volume, 4 connections", cluster.describe_volumes(4 * uris), fio.RANDOM_WRITE)
 
 
 def measure_partial_blocks(cluster: FedpoolCluster) -> None:
@@ -115,6 +170,9 @@ def measure_index_memory(cluster: FedpoolCluster) -> None:
 
 WORKLOADS = {
     "large-volume": (measure_large_volume, 12),
+    "sparse-import": (measure_sparse_import, 12),
+    "fragmented-export": (measure_fragmented_export, fio.SERVER_COUNT),
+    "single-volume": (measure_single_volume, fio.SERVER_COUNT),
     "image-conversion": (measure_image_conversion, fio.SERVER_COUNT),
     "partial-blocks": (measure_partial_blocks, fio.SERVER_COUNT),
     "many-volumes": (measure_many_volumes, fio.SERVER_COUNT),

@@ -82,6 +82,11 @@ class DirectoryClient::Implementation {
     LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, confirmation, may_ask_members);
     if (answer && answer->is_from_manager()) co_return *std::move(answer);
 
+    // In an overload, every gateway of a large fleet refreshes its layouts once a second and misses their managers.
+    if (is_large_fleet_ && confirmation == Confirmation::kOptional && !try_acquire_search(pool_name)) {
+      if (!answer) co_return std::nullopt;
+      co_return *std::move(answer);
+    }
     // Only a pool that nothing else finds is worth waiting for an election of the directory.
     Status error;
     for (const Duration timeout : {Duration(0), kLeaderTimeout}) {
@@ -169,11 +174,15 @@ class DirectoryClient::Implementation {
   }
 
  private:
+  bool try_acquire_search(const std::string& pool_name) {
+    return search_throttles_.try_emplace(pool_name, kMovedPoolSearchInterval)
+        .first->second.try_acquire(runtime_.get_time());
+  }
+
   // A server with an old disk may know only servers that have left the pool or are silent. In a large fleet, a search
   // after each loss of a majority would cost too much.
   Task<LayoutAnswer> search_moved_pool(const proto::PoolLayout& layout, Confirmation confirmation) {
-    Throttle& throttle = search_throttles_.try_emplace(layout.name(), kMovedPoolSearchInterval).first->second;
-    if (!throttle.try_acquire(runtime_.get_time())) co_return std::nullopt;
+    if (!try_acquire_search(layout.name())) co_return std::nullopt;
     const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
     if (!server_count.ok() || membership::is_large_fleet_size(*server_count)) co_return std::nullopt;
     proto::PoolRef pool;

@@ -28,6 +28,7 @@ constexpr Duration kVoterTimeout = 3s;
 constexpr int kMaxRegistrationAttemptCount = 3;
 constexpr double kMaxFleetRegistrationsPerSecond = 1000;
 constexpr Duration kRegistrationCheckInterval = 5s;
+constexpr Duration kLargeFleetRegistrationRetryDelay = 30s;  // A failed attempt polls every voter of the directory.
 constexpr Duration kPlacementTimeout = 20s;
 // Concurrent creations can make one auction miss, so a creation fails only after several.
 constexpr uint32_t kMaxCreationMissCount = 4;
@@ -205,7 +206,9 @@ Task<> Lifecycle::maintain_registration() {
       // The deletion was among the commits that a rebuilt group has lost.
       co_await commit_until_applied([&] { return make_deletion_command(context_.state, absl::OkStatus()); });
     } else if (!registration_status_.ok()) {
-      co_await sleep_for(runtime, runtime.get_random().add_jitter(kRetryDelay));
+      const Duration delay =
+          context_.server.membership.is_large_fleet() ? kLargeFleetRegistrationRetryDelay : kRetryDelay;
+      co_await sleep_for(runtime, runtime.get_random().add_jitter(delay));
     }
   }
 }

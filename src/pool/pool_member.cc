@@ -25,6 +25,7 @@ constexpr rpc::HedgeOptions kReportHedging{.delay = 300ms, .timeout = 3s};
 // The directory rarely knows more, and every member of every pool would call it during an overload.
 constexpr uint32_t kFailuresPerDirectoryLookup = 4;
 constexpr double kFleetDirectoryCallsPerSecond = 100;
+constexpr double kLargeFleetDirectoryCallsPerSecond = 15;  // Each takes new connections.
 
 void add_addresses(std::vector<Address>& addresses,
                    const google::protobuf::RepeatedPtrField<proto::ServerRef>& servers) {
@@ -58,10 +59,12 @@ proto::MemberReport MemberContext::make_empty_report() {
 
 bool MemberContext::try_acquire_directory_call() {
   const TimePoint now = server.runtime.get_time();
-  const Duration interval = server.get_directory_call_interval(kFleetDirectoryCallsPerSecond);
+  const Duration interval = server.get_directory_call_interval(
+      server.membership.is_large_fleet() ? kLargeFleetDirectoryCallsPerSecond : kFleetDirectoryCallsPerSecond);
   if (interval < kMaxRetryDelay) return true;
   // The first call after a quiet period waits too.
-  if (!directory_call_time || now > *directory_call_time + interval + 1min) directory_call_time = now + interval;
+  if (!directory_call_time || now > *directory_call_time + interval + 1min)
+    directory_call_time = now + from_seconds(to_seconds(interval) * server.runtime.get_random().draw_fraction());
   if (now < *directory_call_time) return false;
   directory_call_time = now + interval;
   return true;
@@ -82,7 +85,7 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
   const bool has_new_manager = std::exchange(manager_address_, update.manager_address()) != manager_address_;
   if (has_new_manager && !context_.server.membership.is_large_fleet()) report_scheduled_.notify_all();
   manager_called_.notify_all();
-  is_applying_update_ = true;
+  has_received_update_ = is_applying_update_ = true;
   blocked_reason_ = update.blocked_reason();
   provisional_ = update.provisional();
   proto::LayoutPart& changes = *update.mutable_changes();
@@ -154,7 +157,7 @@ Task<> PoolMember::run_reports() {
     }
     co_await sleep_for(runtime, kBatchDelay);
     const bool is_large_fleet = context_.server.membership.is_large_fleet();
-    if (is_large_fleet && failure_count <= kLargeFleetReportAttemptCount) co_await wait_for_manager_call();
+    if (is_large_fleet) co_await wait_for_manager_call();
     is_report_due_ = false;
     std::vector<Address> addresses;
     if (manager_address_.empty()) {
@@ -164,8 +167,9 @@ Task<> PoolMember::run_reports() {
     }
     const bool retains_manager = is_large_fleet && failure_count + 1 < kLargeFleetReportAttemptCount;
     Status status = co_await send_report(std::move(addresses), retains_manager);
-    if (!status.ok() && failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0 &&
-        context_.try_acquire_directory_call()) {
+    const bool is_lookup_due = is_large_fleet ? failure_count >= kLargeFleetReportAttemptCount
+                                              : failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0;
+    if (!status.ok() && is_lookup_due && context_.try_acquire_directory_call()) {
       status = co_await report_through_directory();
     }
     if (status.ok()) {

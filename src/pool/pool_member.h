@@ -45,6 +45,7 @@ class PoolMember {
   void schedule_report();
   // Whether the manager has answered a report with is_stopping.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
+  [[nodiscard]] bool has_received_update() const { return has_received_update_; }
   // Sends `request` once, if the manager is known, and ignores the outcome.
   template <typename Request>
   void notify_manager(Request request) {
@@ -81,6 +82,7 @@ class PoolMember {
   proto::Resources provisional_;
   bool is_report_due_ = false;
   bool is_applying_update_ = false;
+  bool has_received_update_ = false;
   bool has_announced_stop_ = false;
   Condition report_scheduled_;
   Condition manager_called_{context_.server.runtime};

@@ -12,6 +12,10 @@ namespace {
 
 constexpr Duration kMaxHoldTime = 5min;
 constexpr double kStandbyUsageThreshold = 0.25;
+// The last write to an idle shard stays above the watermark. So an attempt that leaves writes behind is repeated only
+// after a delay that doubles, or once the standby holds this much.
+constexpr uint64_t kMinPromptHandOffBytes = 128 * kKiB;
+constexpr Duration kMaxRetryDelay = 1min;
 
 bool has_volume_writes(const Member& member, VolumeId volume_id) {
   return member.has_stored_blocks(volume_id, {.after = member.get_handed_off_version()});
@@ -65,9 +69,16 @@ void StandbyHandOff::check_standby(Member& member) {
     holding_since_ = TimePoint::max();
   } else if (member.get_skipped_number() >= member.get_config().converged_number()) {
     member.request_sync();
-  } else if (task_.is_empty()) {
+  } else if (task_.is_empty() && is_attempt_due(member)) {
     task_.spawn(hand_off_writes(member));
   }
+}
+
+bool StandbyHandOff::is_attempt_due(const Member& member) const {
+  const MemberContext& context = member.get_context();
+  return context.runtime.get_time() >= retry_time_ ||
+         context.store.get_used_bytes(member.get_grant_id()) >= kMinPromptHandOffBytes ||
+         context.get_standby_usage(false) >= kStandbyUsageThreshold;
 }
 
 Task<> StandbyHandOff::hand_off_writes(Member& member) {
@@ -84,6 +95,7 @@ Task<> StandbyHandOff::hand_off_writes(Member& member) {
   if (member.get_quorum() != quorum) co_return;
   const TimePoint now = context.runtime.get_time();
   holding_since_ = has_writes(member) ? std::min(holding_since_, now) : TimePoint::max();
+  retry_time_ = now + std::min(now - std::min(holding_since_, now), kMaxRetryDelay);
   if (holding_since_ <= now - kMaxHoldTime ||
       (!is_replicated && context.get_standby_usage(false) >= kStandbyUsageThreshold)) {
     holding_since_ = TimePoint::max();

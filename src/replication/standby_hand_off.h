@@ -12,10 +12,12 @@ class StandbyHandOff {
   void check_standby(Member& member);
 
  private:
+  [[nodiscard]] bool is_attempt_due(const Member& member) const;
   Task<> hand_off_writes(Member& member);
 
   // Since when the standby has held writes that it could not discard.
   TimePoint holding_since_ = TimePoint::max();
+  TimePoint retry_time_ = TimePoint::min();
   TaskScope task_;
 };
 

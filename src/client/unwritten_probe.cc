@@ -21,6 +21,8 @@ Task<bool> probe_unwritten_blocks(Ownership& ownership, BlockRange blocks, Reque
   const ShardRoute& route = ownership.get_route();
   const MemberSet members = route.get_all();
   const HedgePolicy& policy = ownership.get_hedge_policy();
+  // A dropped member returns, with its failed writes, if the shard loses its majority before it converges.
+  if (route.get_config().has_dropped_member()) co_return false;
   if (!route.is_write_quorum(members) || policy.find_late_members(route, members, options).any()) co_return false;
   const TimePoint deadline = ownership.get_runtime().get_time() + policy.get_hedge_delay();
   Ownership::Wakeup wakeup(ownership);

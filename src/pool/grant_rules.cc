@@ -101,7 +101,7 @@ void settle_intents(ShardEditor& editor) {
     const MemberView& member = observations.get_member(record);
     const GrantId grant_id = get_grant_id(record);
     if (record.state() == proto::GrantRecord::RELEASING) {
-      if (is_release_finished(observations, record)) editor.erase_record(grant_id);
+      if (!editor.is_retained(record) && is_release_finished(observations, record)) editor.erase_record(grant_id);
     } else if (member.is_silent()) {
       FEDPOOL_COVER("pool.intent_on_silent_server");
       editor.release_intent(grant_id);
@@ -123,7 +123,7 @@ void update_ledgers(ShardEditor& editor) {
     if (!member.is_reachable() || member.is_busy) continue;
     const proto::GrantReport* report = observations.find_report(record);
     if (record.state() == proto::GrantRecord::RELEASING) {
-      if (shard.config().converged_number() < record.required_converged_number()) continue;
+      if (editor.is_retained(record)) continue;
       LedgerSteps& steps = get_ledger_steps(editor, record);
       steps.releases.push_back(record.grant());
       steps.is_abandoned |= record.is_abandoned();

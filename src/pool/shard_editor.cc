@@ -29,6 +29,7 @@ void set_state(proto::GrantRecord& record, proto::GrantRecord::State state) {
   record.clear_cause();
   record.clear_replaced_grant_id();
   record.clear_bids();
+  record.clear_required_converged_number();
 }
 
 }  // namespace
@@ -78,6 +79,11 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
   const Duration grace_period = std::max(record.grant().is_standby() ? standby_grace_period : silence.grace_period,
                                          observations.is_large_fleet ? kMinLargeFleetGracePeriod : 0s);
   return silence.duration >= grace_period || !has_write_quorum() ? proto::MOVE_CAUSE_SILENT : proto::MOVE_CAUSE_NONE;
+}
+
+bool ShardEditor::is_retained(const proto::GrantRecord& record) const {
+  return get_config().converged_number() < record.required_converged_number() &&
+         !context_.observations.get_member(record).is_gone();
 }
 
 bool ShardEditor::has_write_quorum() const {

@@ -54,6 +54,8 @@ class ShardEditor {
   }
   // Returns MOVE_CAUSE_DRAIN or MOVE_CAUSE_SLOW if the server asks to be emptied, otherwise MOVE_CAUSE_NONE.
   [[nodiscard]] proto::MoveCause find_evacuation(const proto::GrantRecord& record) const;
+  // Whether the grant has left the config, but an acknowledged write may still count on it.
+  [[nodiscard]] bool is_retained(const proto::GrantRecord& record) const;
   [[nodiscard]] bool is_evacuating(const proto::GrantRecord& record) const {
     return find_evacuation(record) != proto::MOVE_CAUSE_NONE;
   }

@@ -57,6 +57,21 @@ bool can_sync_without_removed(const Observations& observations, const replicatio
   return quorum.is_sync_quorum(current);
 }
 
+// A dropped member may have the only surviving copy of a write.
+void restore_dropped_members(ShardEditor& editor) {
+  const proto::ShardConfig& config = editor.get_config();
+  RecordList standbys = list_standbys(editor.get_shard());
+  for (const proto::GrantRecord& record : editor.get_shard().grants()) {
+    if (editor.is_retained(record) && editor.get_observations().is_usable(record) &&
+        config.replicas_size() + standbys.size() < replication::kMaxMembers) {
+      standbys.push_back(&record);
+    }
+  }
+  if (std::ssize(standbys) > config.standbys_size()) {
+    editor.set_config(replication::set_standbys(config, editor.make_members(standbys)));
+  }
+}
+
 void drop_removed_servers(ShardEditor& editor) {
   const Observations& observations = editor.get_observations();
   RecordList removed;
@@ -72,6 +87,7 @@ void drop_removed_servers(ShardEditor& editor) {
   FEDPOOL_COVER("pool.lost_majority");
   editor.record_event("servers_removed", fmt::format("continues without the removed {}", format_servers(removed)));
   editor.set_config(*std::move(config));
+  restore_dropped_members(editor);
 }
 
 bool is_renewal_due(const ShardEditor& editor) {

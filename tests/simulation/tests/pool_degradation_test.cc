@@ -251,6 +251,25 @@ TEST(LostMajority, ShardIsCopiedAtOnceAndServesAgainAfterServerRemove) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+TEST(LostMajority, DroppedStandbySuppliesTheLastCopyOfAWrite) {
+  LoadedCluster cluster({.rack_count = 9, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  const auto get_config = [&] { return cluster.get_pool_layout(pool_id).shards(0); };
+  const proto::ShardConfig config = get_config();
+  const auto get_server = [&](const proto::ShardMember& member) { return &cluster.get_server(member.server().name()); };
+  cluster.get_network().partition({&cluster.get_gateways().front().get_process()},
+                                  {&get_server(config.replicas(2))->get_process()});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  get_server(config.standbys(0))->pause();
+  ASSERT_TRUE(cluster.wait_until([&] { return get_config().has_dropped_member(); }, 30s, 0s));
+  for (const int index : {0, 1}) get_server(config.replicas(index))->crash();
+  get_server(config.standbys(0))->resume();
+  cluster.advance_time(10s);
+  remove_servers(cluster, {config.replicas(0).server().name(), config.replicas(1).server().name()});
+  cluster.add_gateway();
+  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(7));
+}
+
 TEST(LostMajority, LossOfEveryReplicaIsReportedAndThePoolCanBeDeleted) {
   LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 2});

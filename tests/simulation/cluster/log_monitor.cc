@@ -1,5 +1,6 @@
 #include "simulation/cluster/log_monitor.h"
 
+#include "base/test_hooks.h"
 #include "consensus/raft_config.h"
 
 namespace fedpool::simulation {
@@ -30,15 +31,20 @@ void LogMonitor::check_commit(SimulatedServer& server, const consensus::Group& g
     FEDPOOL_CHECK(is_met, "forked group: {} on {}: group_id={:016x} term={} index={}", violation, server.get_name(),
                   to_number(group.get_id()), group.get_term(), index);
   };
+  const size_t hash = std::hash<std::string>()(entry.SerializeAsString());
+  const Generation generation{index >> kRecreationIndexShift, group.get_rebuild_count()};
+  std::map<Generation, CommittedLog>& logs = logs_[group.get_id()];
+  CommittedLog& log = logs[generation];
+  if (const auto known = log.hash_by_index.find(index);
+      known != log.hash_by_index.end() && known->second != hash && consensus::list_voters(log.config).size() <= 1) {
+    FEDPOOL_COVER("disk.only_voter_rolled_back");
+    log.hash_by_index.erase(known, log.hash_by_index.end());
+  }
   if (const std::optional<proto::ServerRef> leader = group.get_leader(); leader && entry.term() == group.get_term()) {
     const ServerId leader_id = get_server_id(*leader);
     const ServerId known_id = leader_by_term_.try_emplace({group.get_id(), entry.term()}, leader_id).first->second;
     check_condition(known_id == leader_id, "second leader");
   }
-  const size_t hash = std::hash<std::string>()(entry.SerializeAsString());
-  const Generation generation{index >> kRecreationIndexShift, group.get_rebuild_count()};
-  std::map<Generation, CommittedLog>& logs = logs_[group.get_id()];
-  CommittedLog& log = logs[generation];
   const auto [position, is_new] = log.hash_by_index.try_emplace(index, hash);
   check_condition(position->second == hash, "different entry");
   if (!is_new) return;

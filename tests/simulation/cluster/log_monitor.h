@@ -7,7 +7,8 @@
 namespace fedpool::simulation {
 
 // Checks every Raft group for forks: each term has one leader, and all replicas apply the same entry at each index.
-// Only a group whose latest committed config has lost its majority to removed servers may discard commits.
+// A group may discard commits only if its latest committed config has a single voter, or has lost its majority to
+// removed servers.
 class LogMonitor {
  public:
   // A disk at a time when its server was the only voter of a group.

@@ -72,7 +72,8 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
     const auto tail = std::ranges::partition(copies, [&](const StoredCopy& copy) { return copy.version > through; });
     const std::vector<StoredCopy> discarded_copies(tail.begin(), tail.end());
     copies.erase(tail.begin(), tail.end());
-    if (discard_observer_) discard_observer_(disk_.server_name, object_id, discarded_copies);
+    if (discard_observer_ && !disk_.damaged_objects.contains(object_id))
+      discard_observer_(disk_.server_name, object_id, discarded_copies);
   }
 
   const Simulation& simulation_;
@@ -95,7 +96,11 @@ void DurabilityMonitor::attach_server(server::ServerOptions& options) {
   };
 }
 
-void DurabilityMonitor::record_disk_damage(const std::string& server_name) { disks_.at(server_name).is_damaged = true; }
+void DurabilityMonitor::record_disk_damage(const std::string& server_name) {
+  Disk& disk = disks_.at(server_name);
+  disk.is_damaged = true;
+  for (const auto& [object_id, copies] : disk.copies) disk.damaged_objects.insert(object_id);
+}
 
 // A write that a crash interrupted may be durable all the same.
 void DurabilityMonitor::record_recovered_copies(Disk& disk, const store::BlockStore& store) {

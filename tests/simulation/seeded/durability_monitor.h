@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "server/server.h"
 #include "simulation/runtime/simulation.h"
@@ -28,7 +29,7 @@ using StoredCopies = std::map<store::ObjectId, std::vector<StoredCopy>>;
 // reopened store still has all of that, and that no read finds a corrupt block.
 class DurabilityMonitor {
  public:
-  // Receives the copies that a server has just discarded.
+  // Receives the copies that a server has just discarded, unless a fault had already damaged their object.
   using DiscardObserver =
       std::function<void(const std::string& server_name, store::ObjectId, const std::vector<StoredCopy>&)>;
 
@@ -58,6 +59,7 @@ class DurabilityMonitor {
     std::vector<StoredWrite> writes;
     std::map<store::ObjectId, Version> discarded_versions;
     StoredCopies copies;
+    std::set<store::ObjectId> damaged_objects;
     bool is_damaged = false;
     std::unique_ptr<store::BlockStore> recording_store;
   };

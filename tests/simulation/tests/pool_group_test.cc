@@ -65,6 +65,32 @@ TEST(LaggingVoter, ServesNoLayoutThatLacksACommittedVolume) {
   EXPECT_EQ(response->layout().volumes_size(), 2);
 }
 
+TEST(LayoutSearch, AcceptsALayoutWhileOnlySomeShardsHaveAMajority) {
+  LoadedCluster cluster;
+  const PoolId pool_id = cluster.create_pool();
+  const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+  cluster.advance_time(2s);
+  const auto is_survivor = [&](const std::string& name) {
+    return std::ranges::any_of(layout.shards(0).replicas(),
+                               [&](const auto& member) { return member.server().name() == name; });
+  };
+  ASSERT_TRUE(std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& config) {
+    return std::ranges::count_if(config.replicas(),
+                                 [&](const auto& member) { return is_survivor(member.server().name()); }) < 2;
+  }));
+  for (SimulatedServer& server : cluster.get_servers()) {
+    server.crash();
+    if (is_survivor(server.get_name())) server.start();
+  }
+  cluster.advance_time(20s);
+  ASSERT_EQ(cluster.find_manager(pool_id), nullptr);
+  proto::GetPoolLayoutRequest request;
+  request.set_name("db");
+  request.set_requires_majority(true);
+  EXPECT_OK(cluster.run_task(
+      cluster.get_admin_endpoint().call(layout.shards(0).replicas(0).server().address(), request, 2s)));
+}
+
 TEST(StaleDirectoryEntry, ChangeReachesTheManager) {
   LoadedCluster cluster;
   cluster.create_pool({.volume_bytes = 0});

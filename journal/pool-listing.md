@@ -39,5 +39,19 @@ Considered and not built:
 ## Pools whose voters are all silent
 
 The first version looked for a member's copy of the layout for 300 ms. In the simulator it found none in eight of eight
-seeds, because the search first waits for the silent voters. The directory entry now carries the target. It does not
-carry the members, which would cost a directory write per move, so `members` is empty for such a pool.
+seeds, because the search first waits for the silent voters. The directory entry now carries the target and the member
+names. They cost a directory write per move, and an estimated 3 MB at 18,000 servers, so a fleet of over 720 servers
+registers them only for pools with up to 16 members. Every value that nobody could report is `null`; it used to be 0.
+
+## Listing all volumes
+
+`volume list` looked each pool up in the directory again and fetched its confirmed layout, 1 KiB per shard. It now asks
+for the statuses, through the relays, with a confirmation of the manager, and fetches a layout only where that is
+missing. Measured on 100 server processes on a loaded host, five alternating runs, median (range) in ms:
+
+| Pools | Layouts | Confirmed statuses | `pool list` |
+|---|---|---|---|
+| 100 | 43 (39-54) | 40 (39-46) | 41 (35-42) |
+| 1,000 | 321 (255-322) | 124 (99-131) | 71 (70-77) |
+
+The figure that prompted the change, 390 ms for 100 pools, came from running all processes on one core.

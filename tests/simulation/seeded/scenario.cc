@@ -117,7 +117,7 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
     scenario.cluster.rack_count = std::max(scenario.cluster.rack_count, pool.copy_count + random.draw_below(2));
   }
   scenario.cluster.concurrent_init_count = draw_value(random, {1, 1, 1, 3});
-  scenario.is_large_fleet = random.draw_bool(0.0);
+  scenario.is_large_fleet = random.draw_bool(0.15);
   apply_focus(scenario, focus);
   scenario.cluster.configure_server = [random](size_t, server::ServerOptions&, ServerHardware& hardware) mutable {
     hardware = draw_hardware(random);

@@ -50,3 +50,36 @@ counted in the monitor's own ticks, so a pause of the whole host causes no elect
 A group starts with one voter and grows, instead of being created on five servers. There is then no creation message
 that could arrive late and revive a deleted group. The pool's manager registers the name and frees it again, driven by
 its own log, so the directory needs no garbage collection.
+
+## Outdated configs
+
+Version 0.1.0 could fork a group in three known ways: a founder with its first disk image, and a former voter that
+rebuilt the group, either behind a partition or unaware of the move. Looking for their common cause found two more:
+
+- A voter with an old disk and a voter that had missed its dismissal formed a majority once the third was removed,
+  because recovery skipped removed voters.
+- Former voters lose their tombstones with old disks, one at a time and each within the fault model. They then report
+  empty logs and elect a third old disk.
+
+In each case no voter with a log vouches for the config. Such a vote is now marked inconclusive, and an election that
+needs one waits for a search.
+
+| Option | Result |
+|---|---|
+| Probe the published voters for 2 s (0.1.0) | Takes silence for absence. Without any search, 1 of the first 19 seeds forks (simulated). |
+| Delete a founder's first config on restart (0.1.0, for pools with several copies) | Destroys a cluster of one server, and misses the only survivor of a rebuild. Kept for those pools, because it needs no message. |
+| Register new voters in the directory before they vote | Not built. It is safe at any size, but no pool could replace a voter without the directory, and the directory has no such register. |
+| Tolerate one silent rack | Not built. A group can move into one rack during a partition. |
+| **Every known server answers or is removed** | No fork in the seeds of docs/testing.md. A rebuild now waits for unrelated silent servers, and a single server restarts 2 s later. |
+| The same above 720 servers | Rejected: some server is always down. The published voters and most of the sample must answer instead. |
+
+Mistakes on the way, all found by the randomized Raft test once it could roll a founder back:
+
+- A new voter's uncommitted entries counted as a newer log, and blocked the election for good (seed 156). Learners no
+  longer count.
+- An inconclusive voter first left recovery, and any append made it conclusive, even a rejected one. It then elected
+  itself, or voted for a shorter log. It now stays in recovery until it has a leader's whole log or wins. 0 of 60,000
+  seeds fail since.
+
+The search makes tombstones unnecessary for safety: the planted bug `consensus.forget_dismissal` is no longer caught in
+5,000 seeds, and a test now requires that. They still let a stale voter leave without a search.

@@ -125,6 +125,36 @@ other trusted a new leader's commit index. Run 7 showed both.
 All were reported by liveness checks. Bugs 24 and 37 break Raft's safety, but no check compares the logs of the directory
 or of short-lived pools.
 
+## Checks of logs and discards
+
+Review, not the simulator, had found that a discarded hedge left a write in two racks, and only liveness checks had seen
+bugs 24 and 37. Two checks close these gaps: one compares every committed Raft entry, and one counts the racks of each
+acknowledged write whenever a store discards it. [consensus.md](consensus.md#outdated-configs) has the forks.
+
+| | Found by | Cause | Fix |
+|---|---|---|---|
+| 38 | Discard check, 8 of 400 seeds | **An acknowledged write in too few racks.** The manager released a dropped standby, or the destination of a cancelled move, at once. A write under the last config could count on it. | The release waits for the next convergence. If the majority is lost before that, the member returns as a standby. |
+| 39 | Large-fleet mode, 5 of 3,000 seeds | For 90 s after any restart a server gave no layout without a manager, so reads failed despite a majority. | It refuses only until it has seen a manager. |
+
+For 38, synchronizing before the drop is not enough, because writes continue until the drop. Marking the standby as
+leaving would be, but 0.1.0 rejects that flag without a successor.
+
+Half of the discard check's first reports were its own mistake: a write that a crash interrupts can be durable without
+ever being reported, and a synchronization then rightly skips it. The log check had to allow one loss: the rollback of a
+group that really has one voter (3 of 177,200 seeds).
+
+A test switch forces the large-fleet mode on 3 to 12 servers, at no extra cost per seed. A real fleet of 721 servers per
+seed was not tried.
+
+Halving the cost of a seed failed. The profile is still flat, with no function above 6% (measured, on shared cores):
+
+| Build | CPU per seed |
+|---|---|
+| tcmalloc preloaded | 0.117 s instead of 0.129 s |
+| That, profile-guided optimization, ThinLTO and static protobuf | 0.129 s instead of 0.165 s, for two further builds of 3 minutes |
+
+Only the first is used, for the large runs.
+
 ## Directed tests
 
 Bugs 1 to 3, 16 to 19 and 23 to 37 have a directed test. Except for 16, 19, 28, 33 and 34, each was run with its fix

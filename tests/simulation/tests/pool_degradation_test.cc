@@ -270,6 +270,23 @@ TEST(LostMajority, DroppedStandbySuppliesTheLastCopyOfAWrite) {
   EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(7));
 }
 
+TEST(LostMajority, OldDiskAndStandbyDoNotAnswerForTwoReplicas) {
+  LoadedCluster cluster({.rack_count = 7, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 2});
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  SimulatedServer& silent = cluster.get_server(config.replicas(0).server().name());
+  SimulatedServer& restarted = cluster.get_server(config.replicas(1).server().name());
+  const DiskImage image = restarted.get_device().get_image();
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  silent.crash();
+  restarted.crash();
+  restarted.get_device().restore_image(image);
+  restarted.start();
+  EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());
+  silent.start();
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
+}
+
 TEST(LostMajority, LossOfEveryReplicaIsReportedAndThePoolCanBeDeleted) {
   LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 2});

@@ -1,5 +1,7 @@
 #include "consensus/voter_maintainer.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/test_hooks.h"
@@ -93,9 +95,11 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
   for (const proto::ServerRef& server : preferred_servers_) {
     if (is_eligible(server)) candidates.push_back(server);
   }
+  absl::flat_hash_set<ServerId> preferred_ids;
+  for (const proto::ServerRef& server : preferred_servers_) preferred_ids.insert(get_server_id(server));
   const auto get_rank = [&](const proto::ServerRef& server) {
     const ServerId server_id = get_server_id(server);
-    return std::tuple(contains_server(preferred_servers_, server_id), server_id == get_server_id(*node_.get_leader()),
+    return std::tuple(preferred_ids.contains(server_id), server_id == get_server_id(*node_.get_leader()),
                       is_voter(node_.get_log().get_config(), server_id),
                       contains_server(node_.get_requested_voters(), server_id), server.server_id() * tie_breaker_);
   };

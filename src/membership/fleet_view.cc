@@ -10,7 +10,7 @@ namespace {
 
 using proto::ServerRecord;
 
-constexpr size_t kMinSampleSize = 16;
+constexpr size_t kMinSampleSize = 8;
 constexpr size_t kTotalSampleSize = 720;
 // Each exchange replaces about half of a sample.
 constexpr int kResampleCount = 3;

@@ -56,6 +56,11 @@ void PeerDiscovery::resample_racks() {
 }
 
 void PeerDiscovery::ping_join_addresses() {
+  // In a cold start, all servers of a large fleet would flood the same few addresses. They try their known peers first.
+  if (view_.is_large_fleet() && join_interval_ < kMaxIsolatedJoinInterval) {
+    if (has_contact_) join_interval_ = kMaxIsolatedJoinInterval;
+    return join_timer_.start_after(draw_join_delay());
+  }
   const auto batch_end = join_addresses_.begin() + std::min<ptrdiff_t>(std::ssize(join_addresses_), kMaxFanOut);
   std::for_each(join_addresses_.begin(), batch_end, [&](const Address& address) {
     proto::ServerRef recipient;

@@ -125,15 +125,17 @@ void measure_throughput(const std::string& path) {
           .value();
   std::filesystem::remove(path);
 
-  const Buffer zeros = Buffer::allocate_zeroed(to_byte_count(kMaxTransferBlocks));
+  WriteFactory writes;
+  const Buffer data = Buffer::copy_from(writes.make_write({0, kMaxTransferBlocks}).data);
   run_throughput_jobs(*runtime, "device", [&](BlockRange blocks, bool is_write) -> Task<> {
-    if (is_write)
-      co_return check_status(co_await write_durably(*device, blocks.begin, slice_blocks(zeros, 0, blocks.size())));
-    check_status((co_await device->read(to_byte_count(blocks.begin), to_byte_count(blocks.size()))).status());
+    // The first half of the file must stay empty for the store.
+    const BlockRun run{static_cast<BlockAddress>(kThroughputBlocks + blocks.begin),
+                       static_cast<uint32_t>(blocks.size())};
+    if (!is_write) co_return check_status((co_await read_run(*device, run)).status());
+    check_status(co_await write_durably(*device, run.address, slice_blocks(data, 0, run.block_count)));
   });
 
   const std::unique_ptr<Store> store = runtime->run(open_store(*runtime, *device, {})).value();
-  WriteFactory writes;
   run_throughput_jobs(*runtime, "store", [&](BlockRange blocks, bool is_write) -> Task<> {
     if (is_write) co_return check_status(co_await store->write_blocks(writes.make_write(blocks)));
     check_status((co_await store->read_blocks(kBenchmarkObject, blocks)).status());

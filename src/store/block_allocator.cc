@@ -78,8 +78,8 @@ BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> write
   return tail_address;
 }
 
-void BlockAllocator::renew_tail_areas() {
-  if (options_.uses_inline_tails) tail_areas_.renew_areas();
+void BlockAllocator::renew_tail_areas(bool uses_longest_runs) {
+  if (options_.uses_inline_tails) tail_areas_.renew_areas(uses_longest_runs);
 }
 
 bool BlockAllocator::should_pack_block() const {

@@ -30,8 +30,8 @@ class BlockAllocator {
   [[nodiscard]] bool should_pack_block() const;
   // Exchanges the block at `address`, which allocate_commit() has just allocated, for one that recovery scans.
   bool try_move_to_tail_area(BlockAddress& address);
-  // The current commit must then write a tail slot with list_tail_areas().
-  void renew_tail_areas();
+  // See TailAreas::renew_areas. The current commit must then write a tail slot with list_tail_areas().
+  void renew_tail_areas(bool uses_longest_runs);
 
   void free_run(BlockRun run) { free_space_.mark_free(run); }
   void free_tail(BlockAddress tail_address) { tail_areas_.unpin_tail(tail_address); }

@@ -69,7 +69,7 @@ CommitLayout CommitEncoder::encode_commit(std::span<Change> changes, Options opt
   } else if (layout.inline_tail != kNoAddress) {
     layout.mark = journal_.commit_inline(layout.inline_tail, writes);
   } else {
-    if (!records.empty()) allocator_.renew_tail_areas();
+    if (!records.empty()) allocator_.renew_tail_areas(options.are_overwrites_temporary && !options.is_defragmenting);
     layout.mark = journal_.commit_to_slot(allocator_.list_tail_areas(), writes);
   }
   layout.needs_confirmation = packed || writes.size() > 1;

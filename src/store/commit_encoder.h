@@ -20,6 +20,7 @@ class CommitEncoder {
  public:
   struct Options {
     bool are_overwrites_temporary;  // See BlockAllocator::allocate_commit.
+    bool is_defragmenting;          // Leaves the longest free runs to the defragmenter.
     bool may_pack;
   };
 

@@ -209,6 +209,7 @@ void CommitPipeline::add_relocations(Commit& commit) {
 void CommitPipeline::write_commit(Commit& commit) {
   const CommitEncoder::Options options{
       .are_overwrites_temporary = get_cache().get_home_count() > 0,
+      .is_defragmenting = write_back_.is_defragmenting(),
       .may_pack = geometry_.has_packed_blocks && scheduler_.get_time() < confirmation_deadline_};
   add_relocations(commit);
   commit.layout = encoder_.encode_commit(commit.changes, options, writes_);

@@ -13,6 +13,7 @@ struct AreaClass {
   size_t area_count;
 };
 constexpr std::array<AreaClass, 4> kAreaClasses{{{17, 8}, {5, 16}, {3, 14}, {2, 20}}};
+constexpr size_t kMaxLongestAreas = 56;
 constexpr size_t kSingleBlockAreas = 24;
 constexpr uint32_t kSingleBlockRenewals = 16;
 // Bounds what recovery must scan. Holds three writes of 64 KiB.
@@ -132,16 +133,25 @@ void TailAreas::add_single_block_areas() {
   }
 }
 
-void TailAreas::renew_areas() {
+void TailAreas::add_longest_areas() {
+  // As many as the first class may announce.
+  int64_t missing_blocks = kAreaClasses[0].area_count * max_area_blocks_;
+  while (missing_blocks > 0 && areas_.size() < kMaxLongestAreas && free_space_.find_shortest_run(2)) {
+    missing_blocks -= std::min(add_area(free_space_.find_longest_run()).run.block_count, max_area_blocks_);
+  }
+}
+
+void TailAreas::renew_areas(bool uses_longest_runs) {
   if (single_block_renewal_count_ > 0) --single_block_renewal_count_;
   std::array<size_t, kAreaClasses.size()> counts{};
   release_areas([&](const Area& area) {
     if (area.is_separate) return !has_used_separate_areas_;
     if (area.is_for_packed_block) return single_block_renewal_count_ == 0;
     const size_t index = get_area_class(area.run);
-    return index == kAreaClasses.size() || ++counts[index] > kAreaClasses[index].area_count;
+    return uses_longest_runs || index == kAreaClasses.size() || ++counts[index] > kAreaClasses[index].area_count;
   });
-  for (size_t index = 0; index < kAreaClasses.size(); ++index) {
+  if (uses_longest_runs) add_longest_areas();
+  for (size_t index = 0; index < kAreaClasses.size() && !uses_longest_runs; ++index) {
     for (; counts[index] < kAreaClasses[index].area_count && areas_.size() < kMaxTailAreas; ++counts[index]) {
       const std::optional<BlockRun> run = free_space_.find_shortest_run(kAreaClasses[index].min_blocks);
       if (!run || get_area_class(*run) != index) break;

@@ -27,8 +27,9 @@ class TailAreas {
   // Returns the largest `block_count` for which allocate_run() succeeds, or 0.
   [[nodiscard]] uint32_t get_max_run_blocks() const;
 
-  // Replaces the exhausted areas. The current commit must then announce list_areas().
-  void renew_areas();
+  // Replaces the exhausted areas. The current commit must then announce list_areas(). `uses_longest_runs` keeps blocks
+  // of the same age together, so that temporary ones leave long free runs behind.
+  void renew_areas(bool uses_longest_runs);
   // Gives up areas until the free space map has `free_block_count` blocks, if possible.
   void shrink_areas(uint64_t free_block_count);
   [[nodiscard]] std::vector<BlockRun> list_areas() const;
@@ -49,6 +50,7 @@ class TailAreas {
   BlockRun take_prefix(Area& area, uint32_t max_blocks);
   Area& add_area(BlockRun free_run);
   void add_single_block_areas();
+  void add_longest_areas();
   template <typename Predicate>
   void release_areas(Predicate should_release);
 

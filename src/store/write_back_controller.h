@@ -32,6 +32,7 @@ class WriteBackController {
   [[nodiscard]] bool can_move_blocks() const;
   // Shrinks the cache, whose blocks divide the long free runs that defragmentation needs.
   void set_defragmenting(bool is_defragmenting) { is_defragmenting_ = is_defragmenting; }
+  [[nodiscard]] bool is_defragmenting() const { return is_defragmenting_; }
   // Whether write-back pays, provided that the free space is contiguous.
   [[nodiscard]] bool is_workload_suitable() const;
   // Estimates the share of the free blocks that would follow another free block if the cache were empty.

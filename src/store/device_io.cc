@@ -10,8 +10,6 @@ namespace {
 constexpr size_t kMaxConcurrentReads = 32;
 // A larger request is no faster, and its buffer would not stay in the CPU cache.
 constexpr size_t kMaxJoinedBytes = kMiB;
-// From this size, a request of its own takes less CPU time than a copy.
-constexpr size_t kMinZeroCopyBytes = 256 * kKiB;
 
 double count_run_units(BlockRun run) { return count_io_units(to_byte_count(run.block_count)); }
 
@@ -36,16 +34,10 @@ std::vector<BlockRun> plan_requests(std::span<const BlockRun> runs) {
   return requests;
 }
 
-bool is_aligned(const Buffer& data) { return reinterpret_cast<uintptr_t>(data.data()) % kBlockBytes == 0; }
-
-bool is_too_large_to_copy(const DeviceWrite& write) {
-  return write.data.size() >= kMinZeroCopyBytes && is_aligned(write.data);
-}
-
 Buffer join_buffers(std::span<DeviceWrite> writes, size_t byte_count) {
-  Buffer whole = writes[0].data;
-  const auto try_append = [&](const DeviceWrite& write) { return whole.try_append(write.data); };
-  if (is_aligned(whole) && std::ranges::all_of(writes.subspan(1), try_append)) return whole;
+  if (writes.size() == 1 && reinterpret_cast<uintptr_t>(writes[0].data.data()) % kBlockBytes == 0) {
+    return std::move(writes[0].data);
+  }
   // Few distinct sizes keep the allocations within the memory cache.
   Buffer joined = Buffer::allocate(std::bit_ceil(byte_count)).get_slice(0, byte_count);
   uint8_t* output = joined.data();
@@ -88,13 +80,9 @@ void coalesce_writes(std::vector<DeviceWrite>& writes) {
   for (size_t first = 0, last = 0; first < writes.size(); first = last) {
     const BlockAddress address = writes[first].address;
     size_t byte_count = 0;
-    for (; last < writes.size() && byte_count < kMaxJoinedBytes &&
+    for (; last < writes.size() && (last == first || byte_count + writes[last].data.size() <= kMaxJoinedBytes) &&
            writes[last].address == address + byte_count / kBlockBytes;
          ++last) {
-      if (last > first && writes[last - 1].data.end() != writes[last].data.begin() &&
-          (is_too_large_to_copy(writes[last - 1]) || is_too_large_to_copy(writes[last]))) {
-        break;
-      }
       byte_count += writes[last].data.size();
     }
     writes[output_count++] = {address, join_buffers(std::span(writes).subspan(first, last - first), byte_count)};

@@ -39,7 +39,7 @@ Task<Result<std::vector<Buffer>>> read_runs(Scheduler& scheduler, Device& device
 // Returns `copy_count` copies of `block`.
 Buffer repeat_block(const Buffer& block, uint32_t copy_count);
 
-// Joins the writes that are adjacent on the device, unless that copies a large aligned buffer, and aligns every buffer.
+// Joins the writes that are adjacent on the device, and aligns every buffer.
 void coalesce_writes(std::vector<DeviceWrite>& writes);
 
 }  // namespace fedpool::store

@@ -3,9 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "store/device_io.h"
 #include "store/store_state.h"
-#include "store/superblock.h"
 
 namespace fedpool::store {
 
@@ -43,10 +41,5 @@ uint64_t extend_checkpoint_checksum(uint64_t checksum, ByteSpan blocks);
 
 // Returns where the parity of a checkpoint's group with `group_index` is, unless the checkpoint extends that far.
 BlockRun get_parity_run(BlockRun region, uint32_t group_index);
-
-// Loads a checkpoint into the empty `state`, and returns the writes that repair its corrupt blocks. Only reads the
-// device. Fails with kDataLoss if the parity does not suffice.
-Task<Result<std::vector<DeviceWrite>>> load_checkpoint(Device& device, const Geometry& geometry,
-                                                       CheckpointLocation location, StoreState& state);
 
 }  // namespace fedpool::store

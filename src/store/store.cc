@@ -3,10 +3,8 @@
 #include <fmt/core.h>
 
 #include "store/block_reader.h"
-#include "store/checkpoint.h"
 #include "store/commit_pipeline.h"
-#include "store/journal_recovery.h"
-#include "store/recovery_device.h"
+#include "store/state_recovery.h"
 
 namespace fedpool::store {
 namespace {
@@ -133,39 +131,6 @@ class DeviceStore final : public Store {
   BlockReader reader_;
 };
 
-Status mark_used_blocks(const BlockIndex& index, FreeSpaceMap& free_space) {
-  Status status;
-  for (const auto& [object_id, object] : index.get_objects()) {
-    object->extents.visit_extents(kAllBlocks, Version{}, [&](const StoredExtent& extent) {
-      if (extent.has_data() && !free_space.mark_used(extent.get_run())) {
-        status = absl::DataLossError(
-            fmt::format("the block index is corrupt: the extent at block_address={} overlaps another", extent.address));
-      }
-      return status.ok();
-    });
-  }
-  return status;
-}
-
-// Loads the state, and closes the journal of the previous run. The caller must then write `superblock`.
-Task<Status> recover_state(Scheduler& scheduler, Device& device, Superblock& superblock, StoreState& state,
-                           FreeSpaceMap& free_space) {
-  // A killed process may have left writes in the device's volatile cache.
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await device.sync());
-  const Geometry geometry = compute_geometry(superblock.device_bytes, superblock.format_version);
-  Result<std::vector<DeviceWrite>> writes = co_await load_checkpoint(device, geometry, superblock.checkpoint, state);
-  FEDPOOL_CO_RETURN_IF_ERROR(writes.status());
-  const Result<JournalEnd> end = co_await replay_journal(scheduler, device, geometry, superblock, state);
-  FEDPOOL_CO_RETURN_IF_ERROR(end.status());
-  FEDPOOL_CO_RETURN_IF_ERROR(mark_used_blocks(state.index, free_space));
-  superblock.first_page_number = end->next_page_number;
-  std::ranges::copy(end->pages, std::back_inserter(*writes));
-  for (const DeviceWrite& write : *writes) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device, write.address, write.data));
-  }
-  co_return absl::OkStatus();
-}
-
 }  // namespace
 
 Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device, StoreOptions options) {
@@ -182,8 +147,7 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
   Superblock superblock{.device_bytes = device_bytes};
   if (existing->has_value()) {
     superblock = **existing;
-    RecoveryDevice recovery_device(device);
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await recover_state(runtime, recovery_device, superblock, state, free_space));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await recover_state(runtime, device, superblock, state, free_space));
   } else {
     superblock.server_id = runtime.get_random().draw_id<ServerId>();
   }

@@ -109,6 +109,20 @@ TEST_F(PackedStoreTest, PowerLossKeepsEveryAcknowledgedWrite) {
   }
 }
 
+TEST_F(PackedStoreTest, DamageAfterTheConfirmationDelayIsReportedAsCorruption) {
+  open_fragmented_store();
+  const ExtentList extents = list_extents();
+  simulation.advance_time(251ms);
+  for (const uint64_t address : device.get_image().list_nonzero_blocks()) {
+    if (address >= compute_geometry(kMinDeviceBytes).data.address) device.corrupt_bytes(to_byte_count(address), 100);
+  }
+  ASSERT_OK(restart());
+  EXPECT_EQ(list_extents(), extents);
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    ASSERT_THAT(read({index, index + 1}), simulation::has_error(absl::StatusCode::kDataLoss, "checksum mismatch"));
+  }
+}
+
 TEST_F(PackedStoreTest, ReturnsTenantDataThatLooksLikeAPackedBlockUnchanged) {
   ASSERT_OK(open());
   const Buffer data = make_packed_block(make_data(kObject, {0, 1}, versions[0]));

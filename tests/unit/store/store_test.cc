@@ -257,6 +257,20 @@ TEST(StoreTest, WriteBacksWaitForAPermitUntilTheCacheIsFull) {
   EXPECT_GT(count_requests(3000, {1, 3}), 5000);
 }
 
+TEST(StoreTest, OverlappingWritesShareOneWriteBack) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  ASSERT_OK(harness.fill_blocks(harness.store->get_capacity_bytes() / kBlockBytes * 85 / 100, {1, 1}));
+  constexpr uint64_t kPairCount = 100;
+  for (uint64_t begin = 0; begin < 8 * kPairCount; begin += 8) {
+    ASSERT_OK(harness.write(make_write({begin, begin + 3}, {1, 2})));
+    ASSERT_OK(harness.write(make_write({begin + 2, begin + 5}, {1, 3})));
+  }
+  harness.device.get_counters() = {};
+  harness.simulation.advance_time(5s);
+  EXPECT_NEAR(harness.device.get_counters().write_count, kPairCount, 15);
+}
+
 TEST(StoreTest, ConcurrentWritesShareOneRequest) {
   StoreHarness harness;
   ASSERT_OK(harness.open());

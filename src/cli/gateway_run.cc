@@ -3,6 +3,7 @@
 #include <list>
 
 #include "admin/http_api.h"
+#include "base/experiment.h"
 #include "base/log.h"
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
@@ -76,7 +77,7 @@ Task<Status> serve_transferred_connections(Session session, const PoolLimits& li
 
 size_t get_thread_count(const Arguments& arguments) {
   if (arguments.contains("--threads")) return arguments.get_number("--threads");
-  return std::clamp(std::thread::hardware_concurrency() / 4, 1U, 4U);
+  return EXPERIMENT("X_THREADS", 4);
 }
 
 Task<Status> serve_volumes(Session session) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/experiment.h"
 #include "base/test_hooks.h"
 #include "replication/shaped_store.h"
 
@@ -171,6 +172,7 @@ void QuorumRead::request_data(const HedgeTimer& timer, MemberSet late) {
     if (candidates.none() && (!required_.empty() || data_requests_.get_pending().none())) candidates = preferred;
     if (candidates.none() && !required_.empty()) candidates = unsent & ~reported_;
     if (candidates.none()) return;
+    if (EXPERIMENT("X_SHARE", 0) > 1 && (candidates & route_.find_sending()).any()) candidates &= route_.find_sending();
     data_requests_.send_request(
         HedgePolicy::choose_data_source(route_, candidates, ownership_.get_runtime().get_random()));
   }
@@ -179,7 +181,7 @@ void QuorumRead::request_data(const HedgeTimer& timer, MemberSet late) {
 void QuorumRead::request_versions(MemberSet late) {
   const MemberSet current = (ownership_.get_current_members() & ~reported_) | current_;
   const auto get_expected = [&] { return (reported_ | (get_pending() & ~late)) & ~excluded_; };
-  for (const MemberSet candidates : {current & ~late, ~late, late}) {
+  for (const MemberSet candidates : {EXPERIMENT("X_SHARE", 0) ? current & ~late & route_.get_replicas() & route_.find_sending() : MemberSet(), current & ~late, ~late, late}) {
     for (const size_t index : MemberIndices(candidates & probes_.get_unsent() & ~excluded_)) {
       if (!needs_all_versions_ && route_.is_read_quorum(get_expected(), current)) return;
       if (needs_all_versions_ ? !reported_[index] : !get_expected()[index]) probes_.send_request(index);

@@ -36,6 +36,12 @@ class ShardRoute : public replication::ShardQuorum {
     return members;
   }
 
+  [[nodiscard]] MemberSet find_sending() const {
+    MemberSet members;
+    for (size_t index = 0; index < channels_.size(); ++index) members[index] = channels_[index]->has_unsent_frames();
+    return members;
+  }
+
   // Addresses `request` to one member and sends it.
   template <typename Request>
   Task<Result<typename Request::Response>> call_member(rpc::Endpoint& endpoint, size_t index, Request request,

@@ -59,7 +59,8 @@ TimePoint EventLoop::wait_for_events() {
   const bool has_flushes = !device_flushes_.empty() || !network_flushes_.empty();
   TimePoint deadline = has_flushes ? now : std::max(now, get_next_deadline().value_or(now + 1h));
   if (deadline < now + kMinSleepTime) deadline = now;
-  if (deadline > now && polling_policy_.should_poll(now)) {
+  while (!expected_inputs.empty() && expected_inputs.front().deadline < now) expected_inputs.pop_front();
+  if (deadline > now && ((polling_policy_.should_poll(now) && !(EXPERIMENT("X_DEVICE", 0) && device_operation_count > 0)) || (!expected_inputs.empty() && polling_policy_.can_poll(now)))) {
     // The kernel often wakes the receiver of a message on the sender's CPU, expecting the sender to sleep.
     std::this_thread::yield();
     polling_policy_.record_yield(now, get_time());
@@ -85,6 +86,10 @@ void EventLoop::finish_iteration(TimePoint timer_cutoff) {
   run_timers_due_by(timer_cutoff);
   run_flushes(device_flushes_);
   run_timers_due_by(timer_cutoff);
+  if (EXPERIMENT("X_GLOBAL", 0) && !polling_policy_.is_enabled() && !network_flushes_.empty()) {
+    if (get_time() < last_flush_time + 1us * EXPERIMENT("X_GLOBAL", 0)) return;
+    last_flush_time = get_time();
+  }
   run_flushes(network_flushes_);
 }
 

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/experiment.h"
 #include "base/file_descriptor.h"
 #include "runtime/linux/polling_policy.h"
 #include "runtime/linux/receive_arena.h"
@@ -53,6 +54,10 @@ class BatchedFlush : public ListHook {
   std::function<void()> callback_;
 };
 
+struct ExpectedInput : ListHook {
+  TimePoint deadline;
+};
+
 // One iteration waits for input and handles it, runs timers, submits device operations, and sends.
 class EventLoop : public LinuxRuntime {
  public:
@@ -65,6 +70,10 @@ class EventLoop : public LinuxRuntime {
   Task<> wait_until_readable(int descriptor) final { return wait_until_ready(descriptor, EPOLLIN); }
   Task<> wait_until_ready(int descriptor, uint32_t events);
   ReceiveArena& get_receive_arena() { return receive_arena_; }
+  IntrusiveList<ExpectedInput> expected_inputs;
+  bool is_server() const { return polling_policy_.is_enabled(); }
+  size_t device_operation_count = 0;
+  TimePoint last_flush_time;
 
  private:
   friend class BatchedFlush;

@@ -132,7 +132,7 @@ class FileDevice final : public Device {
   void submit_to_ring() {
     while (!queue_.empty() && in_flight_count_ < kMaxOperationsInFlight && io_uring_sq_space_left(&ring_) > 0) {
       prepare_entry(*io_uring_get_sqe(&ring_), dequeue_operation());
-      ++in_flight_count_;
+      loop_.device_operation_count = ++in_flight_count_;
     }
     const int result = io_uring_submit(&ring_);
     FEDPOOL_CHECK(result >= 0 || result == -EINTR || result == -EAGAIN, "io_uring_submit: {}", std::strerror(-result));
@@ -154,7 +154,7 @@ class FileDevice final : public Device {
 
   void reap_completions() {
     for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(&ring_, &entry) == 0; io_uring_cqe_seen(&ring_, entry)) {
-      --in_flight_count_;
+      loop_.device_operation_count = --in_flight_count_;
       complete_operation({static_cast<Operation*>(io_uring_cqe_get_data(entry)), /*add_ref=*/false}, entry->res);
     }
     if (io_uring_sq_ready(&ring_) > 0 || (!queue_.empty() && in_flight_count_ < kMaxOperationsInFlight)) {

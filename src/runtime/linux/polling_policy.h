@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/experiment.h"
 #include "base/token_bucket.h"
 #include "base/units.h"
 
@@ -17,9 +18,13 @@ class PollingPolicy {
   // Call whenever the loop could sleep. The first call after record_input() starts a wait.
   bool should_poll(TimePoint now) {
     if (!wait_start_time_) wait_start_time_ = now;
-    return mean_wait_ < max_duration_ / 2 && now - *wait_start_time_ < max_duration_ &&
+    return mean_wait_ < 1us * EXPERIMENT("X_POLL", 150) && now - *wait_start_time_ < max_duration_ &&
            preemption_seconds_.get_balance(now) > 0;
   }
+
+  bool can_poll(TimePoint now) { return preemption_seconds_.get_balance(now) > 0; }
+
+  bool is_enabled() const { return max_duration_ > 0s; }
 
   void record_input(TimePoint now) {
     if (!wait_start_time_) return;

@@ -27,7 +27,7 @@ void configure_tcp_socket(int socket) {
 }  // namespace
 
 SocketStream::SocketStream(EventLoop& loop, FileDescriptor socket, const SocketAddress& peer_address)
-    : arena_(loop.get_receive_arena()),
+    : loop_(loop), arena_(loop.get_receive_arena()),
       socket_(std::move(socket)),
       peer_address_(peer_address),
       watch_(loop, socket_.get(), [this](uint32_t events) { handle_events(events); }),
@@ -93,6 +93,11 @@ void SocketStream::handle_events(uint32_t events) {
 }
 
 void SocketStream::receive_input() {
+  if (unanswered_since_) {
+    mean_response_time_ += (std::min<Duration>(loop_.get_time() - *unanswered_since_, 2ms) - mean_response_time_) / 32;
+    unanswered_since_.reset();
+    expected_input_.unlink();
+  }
   const std::span<uint8_t> space = arena_.reserve_space();
   const ssize_t byte_count = recv(socket_.get(), space.data(), space.size(), 0);
   if (byte_count > 0) return handler_->handle_data(arena_.commit_bytes(byte_count));
@@ -101,6 +106,17 @@ void SocketStream::receive_input() {
 }
 
 void SocketStream::send_output() {
+  const TimePoint now = loop_.get_time();
+  const long hold = loop_.is_server() ? EXPERIMENT("X_SHOLD", 0) : peer_address_.get_family() == AF_UNIX ? EXPERIMENT("X_NHOLD", 0) : EXPERIMENT("X_HOLD", 0);
+  if (!is_send_blocked_ && now < last_send_time_ + 1us * hold && output_.size() < 64 * kKiB) return flush_.schedule();
+  last_send_time_ = now;
+  if (!unanswered_since_ && !loop_.is_server()) {
+    unanswered_since_ = now;
+    if (mean_response_time_ < 1us * EXPERIMENT("X_REPLY", 0)) {
+      expected_input_.deadline = now + 2us * EXPERIMENT("X_REPLY", 0);
+      loop_.expected_inputs.push_back(expected_input_);
+    }
+  }
   is_send_blocked_ = false;
   while (!output_.empty() && !is_send_blocked_ && send_error_ == 0) {
     std::array<iovec, kMaxBuffersPerSend> vectors;

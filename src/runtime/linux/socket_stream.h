@@ -29,6 +29,11 @@ class SocketStream final : public Stream {
   void send_output();
   void report_close(int error_number);
 
+  EventLoop& loop_;
+  TimePoint last_send_time_;
+  std::optional<TimePoint> unanswered_since_;
+  Duration mean_response_time_ = 1ms;
+  ExpectedInput expected_input_;
   ReceiveArena& arena_;
   FileDescriptor socket_;
   SocketAddress peer_address_;

@@ -36,9 +36,11 @@ class ShardRoute : public replication::ShardQuorum {
     return members;
   }
 
-  [[nodiscard]] MemberSet find_sending() const {
-    MemberSet members;
-    for (size_t index = 0; index < channels_.size(); ++index) members[index] = channels_[index]->has_unsent_frames();
+  // Returns those of `members` to which a message is about to be sent, and whose expected latency is within the limit.
+  [[nodiscard]] MemberSet find_with_unsent_frames(MemberSet members, Duration max_latency = Duration::max()) const {
+    for (const size_t index : MemberIndices(members)) {
+      members[index] = channels_[index]->get_expected_latency() <= max_latency && channels_[index]->has_unsent_frames();
+    }
     return members;
   }
 

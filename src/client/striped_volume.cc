@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/byte_queue.h"
+#include "base/experiment.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::client {
@@ -26,8 +27,10 @@ void StripedVolume::grow_map(VolumeMap map) {
 template <typename Operation>
 auto StripedVolume::call_session(uint32_t shard_index, TimePoint deadline, Operation operation)
     -> std::invoke_result_t<Operation, ShardSession&> {
-  const auto session = sessions_.find(shard_index);
-  return session != sessions_.end() ? operation(session->second) : call_new_session(shard_index, deadline, operation);
+  if (!EXPERIMENT("X_FLAT", 1) && sessions_.contains(shard_index)) return operation(sessions_.find(shard_index)->second);
+  const auto session = sessions_by_shard_.find(shard_index);
+  if (session == sessions_by_shard_.end()) return call_new_session(shard_index, deadline, operation);
+  return operation(*session->second);
 }
 
 template <typename Operation>
@@ -35,7 +38,9 @@ auto StripedVolume::call_new_session(uint32_t shard_index, TimePoint deadline, O
     -> std::invoke_result_t<Operation, ShardSession&> {
   const Result<ShardLocator*> locator = co_await pool_->wait_for_locator(shard_index, deadline);
   if (!locator.ok()) co_return locator.status();
-  co_return co_await operation(sessions_.try_emplace(shard_index, **locator, volume_id_).first->second);
+  ShardSession& session = sessions_.try_emplace(shard_index, **locator, volume_id_).first->second;
+  sessions_by_shard_[shard_index] = &session;
+  co_return co_await operation(session);
 }
 
 Task<Result<BlockContents>> StripedVolume::read_shard(ShardRange range, QuorumRead::Mode mode, RequestOptions options) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <vector>
 
@@ -66,6 +68,8 @@ class StripedVolume final : public Volume {
   std::map<uint32_t, ShardSession> sessions_;
   UnwrittenShardFinder unwritten_shard_finder_{pool_->get_runtime(), map_,
                                                std::bind_front(&StripedVolume::is_unwritten, this)};
+  // An index of sessions_ with fewer cache misses per request. Never iterated, because its order differs between runs.
+  absl::flat_hash_map<uint32_t, ShardSession*> sessions_by_shard_;
 };
 
 }  // namespace fedpool::client

@@ -32,6 +32,9 @@ struct ServerOptions {
   SharedRegistry<std::string, PoolUsage> usage_by_pool;
   // How often the credential of a TLS connection is checked for revocation.
   Duration credential_check_interval = 2s;
+  // While a connection sends one request at a time, at intervals below half of this, the event loop polls for this long
+  // after each request instead of sleeping.
+  Duration serial_poll_duration{};
   // Optional. Returns how to reach the server that serves an export, or null for this server.
   RouteFunction route_export;
 };

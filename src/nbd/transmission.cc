@@ -1,5 +1,7 @@
 #include "nbd/transmission.h"
 
+#include "base/experiment.h"
+
 namespace fedpool::nbd {
 namespace {
 
@@ -154,6 +156,10 @@ Task<> Transmission::read_requests() {
 }
 
 Task<> Transmission::run_request(Request request, Buffer payload) {
+  const TimePoint now = scheduler_.get_time();
+  if (serial_detector_.record_request(now, request_count_ > 0) && EXPERIMENT("X_SERIAL", 1)) {
+    scheduler_.poll_until(now + options_.serial_poll_duration);
+  }
   ++request_count_;
   if (!co_await executor_.execute_request(request, std::move(payload))) set_state(State::kAborted);
   --request_count_;

@@ -2,6 +2,7 @@
 
 #include "base/task_scope.h"
 #include "nbd/command_executor.h"
+#include "nbd/serial_client_detector.h"
 #include "nbd/server.h"
 
 namespace fedpool::nbd {
@@ -50,6 +51,7 @@ class Transmission final : private client::RequestOrigin {
   TimePoint last_open_time_;  // When the peer was last seen not to have closed.
   Timer poll_timer_;
 
+  SerialClientDetector serial_detector_{options_.serial_poll_duration / 2};
   size_t request_count_ = 0;
   uint64_t request_bytes_ = 0;
   uint64_t charged_bytes_ = 0;  // This connection's part of pool_bytes_.

@@ -1,5 +1,8 @@
 #include "replication/replica_service.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include "base/experiment.h"
 #include "base/log.h"
 #include "replication/owner_requests.h"
 #include "replication/replica_sync.h"
@@ -49,6 +52,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     Entry& entry = entries_[grant_id];
     if (entry.member) return;
     entry.member = std::make_shared<Member>(context_, pool_id, grant_id);
+    members_by_grant_[grant_id] = entry.member;
     entry.tasks.spawn(run_replica_sync(*entry.member));
     entry.tasks.spawn(run_space_reclaim(*entry.member));
     entry.tasks.spawn(run_corruption_repair(*entry.member));
@@ -61,6 +65,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     MemberPtr member = find_member(grant_id);
     if (member) {
       member->deactivate();
+      members_by_grant_.erase(grant_id);
       entries_.erase(grant_id);
       std::vector<MemberPtr>& pool_members = pools_.at(member->get_pool_id()).members;
       std::erase(pool_members, member);
@@ -111,8 +116,9 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   };
 
   [[nodiscard]] MemberPtr find_member(GrantId grant_id) const {
-    const auto entry = entries_.find(grant_id);
-    return entry == entries_.end() ? nullptr : entry->second.member;
+    if (!EXPERIMENT("X_FLAT", 1)) { const auto entry = entries_.find(grant_id); return entry == entries_.end() ? nullptr : entry->second.member; }
+    const auto entry = members_by_grant_.find(grant_id);
+    return entry == members_by_grant_.end() ? nullptr : entry->second;
   }
 
   template <typename Request, typename Handler>
@@ -182,6 +188,8 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   uint64_t standby_capacity_bytes_ = UINT64_MAX;
   std::map<GrantId, Entry> entries_;
   std::map<PoolId, PoolEntry> pools_;
+  // An index of entries_ with fewer cache misses per frame. Never iterated, because its order differs between runs.
+  absl::flat_hash_map<GrantId, MemberPtr> members_by_grant_;
   std::vector<rpc::Registration> registrations_;
   TaskScope tasks_;
 };

@@ -44,6 +44,8 @@ class Scheduler {
   virtual ~Scheduler() = default;
 
   [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // Asks the event loop not to sleep before `deadline`, because input is imminent. Only a hint.
+  virtual void poll_until(TimePoint /*deadline*/) {}
 
  protected:
   // Runs posted and expired timers until none remains.

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/task_scope.h"
 #include "runtime/condition.h"
+#include "runtime/linux/background_sender.h"
 
 namespace fedpool {
 namespace {
@@ -34,6 +35,19 @@ void DescriptorWatch::set_events(uint32_t events) {
 BatchedFlush::BatchedFlush(EventLoop& loop, Phase phase, std::function<void()> callback)
     : queue_(phase == Phase::kDevice ? loop.device_flushes_ : loop.network_flushes_), callback_(std::move(callback)) {}
 
+EventLoop::EventLoop(FileDescriptor epoll, Duration busy_poll_duration)
+    : epoll_(std::move(epoll)), polling_policy_(busy_poll_duration) {}
+
+EventLoop::~EventLoop() {
+  background_sender_.reset();
+  release_memory_cache();
+}
+
+BackgroundSender* EventLoop::get_background_sender() {
+  if (!background_sender_) background_sender_ = BackgroundSender::create(*this);
+  return background_sender_->get();
+}
+
 void EventLoop::run(Task<> task) {
   TaskScope scope;
   scope.spawn(std::move(task));
@@ -59,8 +73,7 @@ TimePoint EventLoop::wait_for_events() {
   const bool has_flushes = !device_flushes_.empty() || !network_flushes_.empty();
   TimePoint deadline = has_flushes ? now : std::max(now, get_next_deadline().value_or(now + 1h));
   if (deadline < now + kMinSleepTime) deadline = now;
-  while (!expected_inputs.empty() && expected_inputs.front().deadline < now) expected_inputs.pop_front();
-  if (deadline > now && ((polling_policy_.should_poll(now) && !(EXPERIMENT("X_DEVICE", 0) && device_operation_count > 0)) || (!expected_inputs.empty() && polling_policy_.can_poll(now)))) {
+  if (deadline > now && polling_policy_.should_poll(now)) {
     // The kernel often wakes the receiver of a message on the sender's CPU, expecting the sender to sleep.
     std::this_thread::yield();
     polling_policy_.record_yield(now, get_time());
@@ -87,8 +100,8 @@ void EventLoop::finish_iteration(TimePoint timer_cutoff) {
   run_flushes(device_flushes_);
   run_timers_due_by(timer_cutoff);
   if (EXPERIMENT("X_GLOBAL", 0) && !polling_policy_.is_enabled() && !network_flushes_.empty()) {
-    if (get_time() < last_flush_time + 1us * EXPERIMENT("X_GLOBAL", 0)) return;
-    last_flush_time = get_time();
+    if (get_time() < last_flush_time_ + 1us * EXPERIMENT("X_GLOBAL", 0)) return;
+    last_flush_time_ = get_time();
   }
   run_flushes(network_flushes_);
 }

@@ -4,7 +4,6 @@
 
 #include <array>
 
-#include "base/experiment.h"
 #include "base/file_descriptor.h"
 #include "runtime/linux/polling_policy.h"
 #include "runtime/linux/receive_arena.h"
@@ -12,6 +11,7 @@
 
 namespace fedpool {
 
+class BackgroundSender;
 class EventLoop;
 
 // Calls `callback` with the ready epoll events while a descriptor, which must outlive the watch, is ready.
@@ -54,26 +54,21 @@ class BatchedFlush : public ListHook {
   std::function<void()> callback_;
 };
 
-struct ExpectedInput : ListHook {
-  TimePoint deadline;
-};
-
 // One iteration waits for input and handles it, runs timers, submits device operations, and sends.
 class EventLoop : public LinuxRuntime {
  public:
-  EventLoop(FileDescriptor epoll, Duration busy_poll_duration)
-      : epoll_(std::move(epoll)), polling_policy_(busy_poll_duration) {}
-  ~EventLoop() override { release_memory_cache(); }
+  EventLoop(FileDescriptor epoll, Duration busy_poll_duration);
+  ~EventLoop() override;
 
   [[nodiscard]] TimePoint get_time() const final { return std::chrono::steady_clock::now(); }
+  void poll_until(TimePoint deadline) final { polling_policy_.request_polling(deadline); }
   void run(Task<> task) final;
   Task<> wait_until_readable(int descriptor) final { return wait_until_ready(descriptor, EPOLLIN); }
   Task<> wait_until_ready(int descriptor, uint32_t events);
   ReceiveArena& get_receive_arena() { return receive_arena_; }
-  IntrusiveList<ExpectedInput> expected_inputs;
-  bool is_server() const { return polling_policy_.is_enabled(); }
-  size_t device_operation_count = 0;
-  TimePoint last_flush_time;
+  PollingPolicy& get_polling_policy() { return polling_policy_; }
+  // Returns null if the kernel does not permit io_uring.
+  BackgroundSender* get_background_sender();
 
  private:
   friend class BatchedFlush;
@@ -92,6 +87,8 @@ class EventLoop : public LinuxRuntime {
   IntrusiveList<BatchedFlush> device_flushes_;
   IntrusiveList<BatchedFlush> network_flushes_;
   ReceiveArena receive_arena_;
+  std::optional<std::unique_ptr<BackgroundSender>> background_sender_;  // Created on first use.
+  TimePoint last_flush_time_;  // X_
 };
 
 }  // namespace fedpool

@@ -15,6 +15,8 @@ namespace {
 
 constexpr unsigned kSubmissionQueueEntries = 64;
 constexpr unsigned kMaxOperationsInFlight = 256;
+// Per loop iteration, so that a task that reads in a loop does not block the others.
+constexpr size_t kMaxImmediateReadBytes = 256 * kKiB;
 
 enum class OperationType { kRead, kWrite, kSync };
 
@@ -57,6 +59,7 @@ class FileDevice final : public Device {
 
   Task<Result<Buffer>> read(uint64_t offset, size_t length) override {
     Buffer data = Buffer::allocate(length);
+    if (try_read_from_memory(offset, data)) co_return data;
     const OperationPtr operation = start_operation(OperationType::kRead, offset, data);
     co_await operation->completed.wait();
     if (!operation->status.ok()) co_return operation->status;
@@ -88,11 +91,26 @@ class FileDevice final : public Device {
     ring_watch_->set_events(EPOLLIN);
   }
 
-  OperationPtr start_operation(OperationType type, uint64_t offset, Buffer data) {
+  void check_range(uint64_t offset, const Buffer& data) const {
     FEDPOOL_CHECK((offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) % kBlockBytes == 0,
                   "unaligned device operation: offset={} length={}", offset, data.size());
     FEDPOOL_CHECK(offset <= file_.size_bytes && data.size() <= file_.size_bytes - offset,
                   "offset={} length={} device_bytes={}", offset, data.size(), file_.size_bytes);
+  }
+
+  // A request that completes without a suspension leaves its coroutine frames in the processor's cache for the next.
+  // A failure is left to the queued read, which reports it.
+  bool try_read_from_memory(uint64_t offset, Buffer& data) {
+    if (!EXPERIMENT("X_INLINE", 1)) return false;
+    if (!file_.is_in_memory || immediate_read_bytes_ + data.size() > kMaxImmediateReadBytes) return false;
+    check_range(offset, data);
+    immediate_read_bytes_ += data.size();
+    flush_.schedule();
+    return pread(file_.descriptor.get(), data.data(), data.size(), offset) == std::ssize(data);
+  }
+
+  OperationPtr start_operation(OperationType type, uint64_t offset, Buffer data) {
+    check_range(offset, data);
     OperationPtr operation = new Operation(loop_);
     operation->type = type;
     operation->offset = offset;
@@ -113,6 +131,7 @@ class FileDevice final : public Device {
   }
 
   void execute_blocking() {
+    immediate_read_bytes_ = 0;
     while (!queue_.empty()) {
       OperationPtr operation = dequeue_operation();
       const ssize_t result = make_system_call(*operation);
@@ -132,7 +151,7 @@ class FileDevice final : public Device {
   void submit_to_ring() {
     while (!queue_.empty() && in_flight_count_ < kMaxOperationsInFlight && io_uring_sq_space_left(&ring_) > 0) {
       prepare_entry(*io_uring_get_sqe(&ring_), dequeue_operation());
-      loop_.device_operation_count = ++in_flight_count_;
+      ++in_flight_count_;
     }
     const int result = io_uring_submit(&ring_);
     FEDPOOL_CHECK(result >= 0 || result == -EINTR || result == -EAGAIN, "io_uring_submit: {}", std::strerror(-result));
@@ -154,9 +173,10 @@ class FileDevice final : public Device {
 
   void reap_completions() {
     for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(&ring_, &entry) == 0; io_uring_cqe_seen(&ring_, entry)) {
-      loop_.device_operation_count = --in_flight_count_;
+      --in_flight_count_;
       complete_operation({static_cast<Operation*>(io_uring_cqe_get_data(entry)), /*add_ref=*/false}, entry->res);
     }
+    loop_.get_polling_policy().set_device_busy(in_flight_count_ > 0 && EXPERIMENT("X_DEVICE", 1));
     if (io_uring_sq_ready(&ring_) > 0 || (!queue_.empty() && in_flight_count_ < kMaxOperationsInFlight)) {
       flush_.schedule();
     }
@@ -182,6 +202,7 @@ class FileDevice final : public Device {
   DeviceFile file_;
   std::deque<OperationPtr> queue_;
   BatchedFlush flush_;
+  size_t immediate_read_bytes_ = 0;
   io_uring ring_{};
   unsigned in_flight_count_ = 0;
   std::optional<DescriptorWatch> ring_watch_;  // Set if ring_ is used.

@@ -9,8 +9,8 @@
 
 namespace fedpool {
 
-// Decides whether an event loop polls for input before it sleeps. It polls only while the mean wait is below half of
-// `max_duration`, so sparse traffic costs nothing, and only while no other thread competes for the CPU.
+// Decides whether an event loop polls for input before it sleeps. It polls on request, or while the mean wait is below
+// half of `max_duration`, so sparse traffic costs nothing. It never polls while another thread competes for the CPU.
 class PollingPolicy {
  public:
   explicit PollingPolicy(Duration max_duration) : max_duration_(max_duration) {}
@@ -18,13 +18,14 @@ class PollingPolicy {
   // Call whenever the loop could sleep. The first call after record_input() starts a wait.
   bool should_poll(TimePoint now) {
     if (!wait_start_time_) wait_start_time_ = now;
-    return mean_wait_ < 1us * EXPERIMENT("X_POLL", 150) && now - *wait_start_time_ < max_duration_ &&
-           preemption_seconds_.get_balance(now) > 0;
+    const bool is_dense = !is_device_busy_ && mean_wait_ < 1us * EXPERIMENT("X_POLL", 150) && now - *wait_start_time_ < max_duration_;
+    return (is_dense || now < requested_deadline_) && preemption_seconds_.get_balance(now) > 0;
   }
 
-  bool can_poll(TimePoint now) { return preemption_seconds_.get_balance(now) > 0; }
-
-  bool is_enabled() const { return max_duration_ > 0s; }
+  void request_polling(TimePoint deadline) { requested_deadline_ = deadline; }
+  // While a device has operations in flight, it sets the pace, and polling would only take CPU time.
+  void set_device_busy(bool is_busy) { is_device_busy_ = is_busy; }
+  bool is_enabled() const { return max_duration_ > 0s; }  // X_
 
   void record_input(TimePoint now) {
     if (!wait_start_time_) return;
@@ -48,6 +49,8 @@ class PollingPolicy {
   Duration max_duration_;
   Duration mean_wait_ = kMaxWaitFactor * max_duration_;
   std::optional<TimePoint> wait_start_time_;
+  TimePoint requested_deadline_ = TimePoint::min();
+  bool is_device_busy_ = false;
   TokenBucket preemption_seconds_{kMaxPreemptedFraction, to_seconds(10ms)};
 };
 

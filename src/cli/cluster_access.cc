@@ -22,7 +22,7 @@ Parameter make_busy_poll_parameter(std::string default_value) {
   return {
       .name = "--busy-poll",
       .type = ValueType::kDuration,
-      .help = "Under dense load, poll for this long before sleeping; 0 saves CPU time, 2ms gives the lowest latency",
+      .help = "Under dense load, poll for this long before sleeping; 0 saves CPU time, 5ms gives the lowest latency",
       .default_value = std::move(default_value),
       .allows_zero = true};
 }

@@ -3,7 +3,6 @@
 #include <list>
 
 #include "admin/http_api.h"
-#include "base/experiment.h"
 #include "base/log.h"
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
@@ -52,7 +51,9 @@ struct NbdService {
       : directory(session.runtime, session.endpoint, session.arguments.get_items("--join")),
         catalog(client::make_volume_catalog(session.runtime, session.endpoint, directory, limits.budgets)),
         server(nbd::create_server(session.runtime, *catalog,
-                                  {.usage_by_pool = limits.usage_by_pool, .serial_poll_duration = session.arguments.get_duration("--serial-poll"), .route_export = std::move(route_export)})) {}
+                                  {.usage_by_pool = limits.usage_by_pool,
+                                   .serial_poll_duration = session.arguments.get_duration("--serial-poll"),
+                                   .route_export = std::move(route_export)})) {}
 
   directory::DirectoryClient directory;
   std::unique_ptr<client::VolumeCatalog> catalog;
@@ -77,7 +78,6 @@ Task<Status> serve_transferred_connections(Session session, const PoolLimits& li
 
 size_t get_thread_count(const Arguments& arguments) {
   if (arguments.contains("--threads")) return arguments.get_number("--threads");
-  if (EXPERIMENT("X_THREADS", 0)) return EXPERIMENT("X_THREADS", 0);
   return std::clamp(std::thread::hardware_concurrency() / 4, 1U, 4U);
 }
 
@@ -147,12 +147,13 @@ Command make_gateway_run_command() {
                       .max_count = 256},
                      {.name = "--serial-poll",
                       .type = ValueType::kDuration,
-                      .help = "Poll for this long after each request of a client that sends one at a time, at intervals below half of this; 0 saves CPU time",
+                      .help = "Poll for this long after each request of a client that sends one at a time, at "
+                              "intervals below half of this; 0 saves CPU time",
                       .default_value = "1ms",
                       .allows_zero = true},
-                     // Polling saves two wake-ups per request for clients with concurrent requests too. It is off because it
-                     // takes a core per busy volume from the tenants' host; turn it on if that host has cores to spare
-                     // (journal/polling.md).
+                     // Polling saves two wake-ups per request for clients with concurrent requests too. It is off
+                     // because it takes a core per busy volume from the tenants' host; turn it on if that host has
+                     // cores to spare (journal/polling.md).
                      make_busy_poll_parameter("0")},
       .run = run_gateway};
 }

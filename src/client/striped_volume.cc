@@ -5,7 +5,6 @@
 #include <array>
 
 #include "base/byte_queue.h"
-#include "base/experiment.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::client {
@@ -27,7 +26,6 @@ void StripedVolume::grow_map(VolumeMap map) {
 template <typename Operation>
 auto StripedVolume::call_session(uint32_t shard_index, TimePoint deadline, Operation operation)
     -> std::invoke_result_t<Operation, ShardSession&> {
-  if (!EXPERIMENT("X_FLAT", 1) && sessions_.contains(shard_index)) return operation(sessions_.find(shard_index)->second);
   const auto session = sessions_by_shard_.find(shard_index);
   if (session == sessions_by_shard_.end()) return call_new_session(shard_index, deadline, operation);
   return operation(*session->second);

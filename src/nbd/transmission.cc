@@ -1,7 +1,5 @@
 #include "nbd/transmission.h"
 
-#include "base/experiment.h"
-
 namespace fedpool::nbd {
 namespace {
 
@@ -157,7 +155,7 @@ Task<> Transmission::read_requests() {
 
 Task<> Transmission::run_request(Request request, Buffer payload) {
   const TimePoint now = scheduler_.get_time();
-  if (serial_detector_.record_request(now, request_count_ > 0) && EXPERIMENT("X_SERIAL", 1)) {
+  if (serial_detector_.record_request(now, request_count_ > 0)) {
     scheduler_.poll_until(now + options_.serial_poll_duration);
   }
   ++request_count_;

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/experiment.h"
 #include "base/log.h"
 #include "replication/owner_requests.h"
 #include "replication/replica_sync.h"
@@ -116,7 +115,6 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   };
 
   [[nodiscard]] MemberPtr find_member(GrantId grant_id) const {
-    if (!EXPERIMENT("X_FLAT", 1)) { const auto entry = entries_.find(grant_id); return entry == entries_.end() ? nullptr : entry->second.member; }
     const auto entry = members_by_grant_.find(grant_id);
     return entry == members_by_grant_.end() ? nullptr : entry->second;
   }

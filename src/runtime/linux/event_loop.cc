@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "base/task_scope.h"
 #include "runtime/condition.h"
-#include "runtime/linux/background_sender.h"
 
 namespace fedpool {
 namespace {
@@ -34,19 +33,6 @@ void DescriptorWatch::set_events(uint32_t events) {
 
 BatchedFlush::BatchedFlush(EventLoop& loop, Phase phase, std::function<void()> callback)
     : queue_(phase == Phase::kDevice ? loop.device_flushes_ : loop.network_flushes_), callback_(std::move(callback)) {}
-
-EventLoop::EventLoop(FileDescriptor epoll, Duration busy_poll_duration)
-    : epoll_(std::move(epoll)), polling_policy_(busy_poll_duration) {}
-
-EventLoop::~EventLoop() {
-  background_sender_.reset();
-  release_memory_cache();
-}
-
-BackgroundSender* EventLoop::get_background_sender() {
-  if (!background_sender_) background_sender_ = BackgroundSender::create(*this);
-  return background_sender_->get();
-}
 
 void EventLoop::run(Task<> task) {
   TaskScope scope;
@@ -99,10 +85,6 @@ void EventLoop::finish_iteration(TimePoint timer_cutoff) {
   run_timers_due_by(timer_cutoff);
   run_flushes(device_flushes_);
   run_timers_due_by(timer_cutoff);
-  if (EXPERIMENT("X_GLOBAL", 0) && !polling_policy_.is_enabled() && !network_flushes_.empty()) {
-    if (get_time() < last_flush_time_ + 1us * EXPERIMENT("X_GLOBAL", 0)) return;
-    last_flush_time_ = get_time();
-  }
   run_flushes(network_flushes_);
 }
 

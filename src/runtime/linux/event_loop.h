@@ -11,7 +11,6 @@
 
 namespace fedpool {
 
-class BackgroundSender;
 class EventLoop;
 
 // Calls `callback` with the ready epoll events while a descriptor, which must outlive the watch, is ready.
@@ -57,8 +56,9 @@ class BatchedFlush : public ListHook {
 // One iteration waits for input and handles it, runs timers, submits device operations, and sends.
 class EventLoop : public LinuxRuntime {
  public:
-  EventLoop(FileDescriptor epoll, Duration busy_poll_duration);
-  ~EventLoop() override;
+  EventLoop(FileDescriptor epoll, Duration busy_poll_duration)
+      : epoll_(std::move(epoll)), polling_policy_(busy_poll_duration) {}
+  ~EventLoop() override { release_memory_cache(); }
 
   [[nodiscard]] TimePoint get_time() const final { return std::chrono::steady_clock::now(); }
   void poll_until(TimePoint deadline) final { polling_policy_.request_polling(deadline); }
@@ -67,8 +67,6 @@ class EventLoop : public LinuxRuntime {
   Task<> wait_until_ready(int descriptor, uint32_t events);
   ReceiveArena& get_receive_arena() { return receive_arena_; }
   PollingPolicy& get_polling_policy() { return polling_policy_; }
-  // Returns null if the kernel does not permit io_uring.
-  BackgroundSender* get_background_sender();
 
  private:
   friend class BatchedFlush;
@@ -87,8 +85,6 @@ class EventLoop : public LinuxRuntime {
   IntrusiveList<BatchedFlush> device_flushes_;
   IntrusiveList<BatchedFlush> network_flushes_;
   ReceiveArena receive_arena_;
-  std::optional<std::unique_ptr<BackgroundSender>> background_sender_;  // Created on first use.
-  TimePoint last_flush_time_;  // X_
 };
 
 }  // namespace fedpool

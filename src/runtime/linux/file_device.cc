@@ -101,7 +101,6 @@ class FileDevice final : public Device {
   // A request that completes without a suspension leaves its coroutine frames in the processor's cache for the next.
   // A failure is left to the queued read, which reports it.
   bool try_read_from_memory(uint64_t offset, Buffer& data) {
-    if (!EXPERIMENT("X_INLINE", 1)) return false;
     if (!file_.is_in_memory || immediate_read_bytes_ + data.size() > kMaxImmediateReadBytes) return false;
     check_range(offset, data);
     immediate_read_bytes_ += data.size();
@@ -176,7 +175,7 @@ class FileDevice final : public Device {
       --in_flight_count_;
       complete_operation({static_cast<Operation*>(io_uring_cqe_get_data(entry)), /*add_ref=*/false}, entry->res);
     }
-    loop_.get_polling_policy().set_device_busy(in_flight_count_ > 0 && EXPERIMENT("X_DEVICE", 1));
+    loop_.get_polling_policy().set_device_busy(in_flight_count_ > 0);
     if (io_uring_sq_ready(&ring_) > 0 || (!queue_.empty() && in_flight_count_ < kMaxOperationsInFlight)) {
       flush_.schedule();
     }

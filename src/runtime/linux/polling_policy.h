@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <optional>
 
-#include "base/experiment.h"
 #include "base/token_bucket.h"
 #include "base/units.h"
 
 namespace fedpool {
 
 // Decides whether an event loop polls for input before it sleeps. It polls on request, or while the mean wait is below
-// half of `max_duration`, so sparse traffic costs nothing. It never polls while another thread competes for the CPU.
+// a sixth of `max_duration`, so sparse traffic costs nothing. It never polls while another thread competes for the CPU.
 class PollingPolicy {
  public:
   explicit PollingPolicy(Duration max_duration) : max_duration_(max_duration) {}
@@ -18,14 +17,14 @@ class PollingPolicy {
   // Call whenever the loop could sleep. The first call after record_input() starts a wait.
   bool should_poll(TimePoint now) {
     if (!wait_start_time_) wait_start_time_ = now;
-    const bool is_dense = !is_device_busy_ && mean_wait_ < 1us * EXPERIMENT("X_POLL", 150) && now - *wait_start_time_ < max_duration_;
+    const bool is_dense =
+        !is_device_busy_ && mean_wait_ < max_duration_ / kMeanWaitDivisor && now - *wait_start_time_ < max_duration_;
     return (is_dense || now < requested_deadline_) && preemption_seconds_.get_balance(now) > 0;
   }
 
   void request_polling(TimePoint deadline) { requested_deadline_ = deadline; }
   // While a device has operations in flight, it sets the pace, and polling would only take CPU time.
   void set_device_busy(bool is_busy) { is_device_busy_ = is_busy; }
-  bool is_enabled() const { return max_duration_ > 0s; }  // X_
 
   void record_input(TimePoint now) {
     if (!wait_start_time_) return;
@@ -41,6 +40,7 @@ class PollingPolicy {
 
  private:
   static constexpr int kAveragedWaitCount = 64;
+  static constexpr int kMeanWaitDivisor = 6;
   static constexpr int kMaxWaitFactor = 8;
   static constexpr Duration kMinPreemptionTime = 500us;
   static constexpr Duration kMaxPreemptionTime = 20ms;

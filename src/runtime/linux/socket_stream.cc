@@ -13,8 +13,7 @@ namespace {
 constexpr int kUnixSendBufferBytes = 2 * kMiB;
 // Behind a peer that does not read, a smaller slice is copied, because it may keep a whole arena block alive.
 constexpr size_t kMinRetainedSliceBytes = 32 * kKiB;
-// From here on, a send takes longer than waking a worker thread and collecting its result.
-constexpr size_t kMinBackgroundSendBytes = 256 * kKiB;
+constexpr size_t kMaxBuffersPerSend = 512;
 
 void configure_tcp_socket(int socket) {
   set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -28,7 +27,7 @@ void configure_tcp_socket(int socket) {
 }  // namespace
 
 SocketStream::SocketStream(EventLoop& loop, FileDescriptor socket, const SocketAddress& peer_address)
-    : loop_(loop),
+    : arena_(loop.get_receive_arena()),
       socket_(std::move(socket)),
       peer_address_(peer_address),
       watch_(loop, socket_.get(), [this](uint32_t events) { handle_events(events); }),
@@ -38,13 +37,6 @@ SocketStream::SocketStream(EventLoop& loop, FileDescriptor socket, const SocketA
   } else {
     configure_tcp_socket(socket_.get());
   }
-}
-
-SocketStream::~SocketStream() {
-  if (background_send_ == nullptr) return;
-  background_send_->callback = nullptr;
-  background_send_->retained_socket = std::move(socket_);
-  background_send_->retained_output = std::make_unique<ByteQueue>(std::move(output_));
 }
 
 void SocketStream::set_handler(StreamHandler& handler) {
@@ -101,21 +93,29 @@ void SocketStream::handle_events(uint32_t events) {
 }
 
 void SocketStream::receive_input() {
-  ReceiveArena& arena = loop_.get_receive_arena();
-  const std::span<uint8_t> space = arena.reserve_space();
+  const std::span<uint8_t> space = arena_.reserve_space();
   const ssize_t byte_count = recv(socket_.get(), space.data(), space.size(), 0);
-  if (byte_count > 0) return handler_->handle_data(arena.commit_bytes(byte_count));
+  if (byte_count > 0) return handler_->handle_data(arena_.commit_bytes(byte_count));
   if (byte_count == 0) return report_close(send_error_);
   if (errno != EAGAIN) report_close(errno);
 }
 
 void SocketStream::send_output() {
-  if (background_send_ != nullptr) return;
   is_send_blocked_ = false;
-  while (!output_.empty() && !is_send_blocked_ && send_error_ == 0 && !try_start_background_send()) {
-    const OutputMessage message(output_);
-    const ssize_t byte_count = sendmsg(socket_.get(), &message.header, MSG_NOSIGNAL);
-    record_send_result(byte_count < 0 ? -errno : byte_count);
+  while (!output_.empty() && !is_send_blocked_ && send_error_ == 0) {
+    std::array<iovec, kMaxBuffersPerSend> vectors;
+    msghdr message{.msg_iov = vectors.data()};
+    for (const Buffer& buffer : output_.get_buffers()) {
+      vectors[message.msg_iovlen++] = {const_cast<uint8_t*>(buffer.data()), buffer.size()};
+      if (message.msg_iovlen == vectors.size()) break;
+    }
+    if (const ssize_t byte_count = sendmsg(socket_.get(), &message, MSG_NOSIGNAL); byte_count >= 0) {
+      output_.drop_bytes(byte_count);
+    } else if (errno == EAGAIN) {
+      is_send_blocked_ = true;
+    } else {
+      send_error_ = errno;
+    }
   }
   update_watch();
   if (send_error_ != 0) {
@@ -124,31 +124,6 @@ void SocketStream::send_output() {
     if (handler_ != nullptr && !is_reading_) report_close(send_error_);
   } else if (output_.empty() && handler_ != nullptr) {
     handler_->handle_drain();
-  }
-}
-
-bool SocketStream::try_start_background_send() {
-  if (output_.size() < EXPERIMENT("X_BG", kMinBackgroundSendBytes / kKiB) * kKiB || !may_send_in_background_) return false;
-  if (loop_.get_polling_policy().is_enabled() && EXPERIMENT("X_NOSRV", 0)) return false;
-  BackgroundSender* sender = loop_.get_background_sender();
-  if (sender == nullptr) return false;
-  background_send_ = sender->start_send(socket_.get(), output_, [this](ssize_t result) {
-    background_send_ = nullptr;
-    // The kernel cancels the call, before it sends anything, if it cannot create a thread.
-    may_send_in_background_ = result != -ECANCELED;
-    if (may_send_in_background_) record_send_result(result);
-    is_send_blocked_ ? update_watch() : flush_.schedule();
-  });
-  return background_send_ != nullptr;
-}
-
-void SocketStream::record_send_result(ssize_t result) {
-  if (result >= 0) {
-    output_.drop_bytes(result);
-  } else if (result == -EAGAIN) {
-    is_send_blocked_ = true;
-  } else {
-    send_error_ = static_cast<int>(-result);
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/byte_queue.h"
-#include "runtime/linux/background_sender.h"
 #include "runtime/linux/event_loop.h"
 #include "runtime/linux/socket_address.h"
 
@@ -11,7 +10,6 @@ namespace fedpool {
 class SocketStream final : public Stream {
  public:
   SocketStream(EventLoop& loop, FileDescriptor socket, const SocketAddress& peer_address);
-  ~SocketStream() override;
 
   void set_handler(StreamHandler& handler) override;
   void set_reading(bool is_enabled) override;
@@ -29,12 +27,9 @@ class SocketStream final : public Stream {
   void handle_events(uint32_t events);
   void receive_input();
   void send_output();
-  bool try_start_background_send();
-  // `result` is a byte count or a negated errno.
-  void record_send_result(ssize_t result);
   void report_close(int error_number);
 
-  EventLoop& loop_;
+  ReceiveArena& arena_;
   FileDescriptor socket_;
   SocketAddress peer_address_;
   StreamHandler* handler_ = nullptr;  // Null before set_handler() and after handle_close().
@@ -42,8 +37,6 @@ class SocketStream final : public Stream {
   bool is_reading_ = true;
   bool is_send_blocked_ = false;
   int send_error_ = 0;
-  BackgroundSend* background_send_ = nullptr;  // In flight, for the first bytes of output_.
-  bool may_send_in_background_ = true;
   DescriptorWatch watch_;
   BatchedFlush flush_;
 };

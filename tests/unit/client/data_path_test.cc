@@ -40,6 +40,23 @@ TEST_P(DataPathByCopies, PowerLossOfAllMembersKeepsAcknowledgedWrites) {
 
 INSTANTIATE_TEST_SUITE_P(All, DataPathByCopies, testing::Range<size_t>(1, 6));
 
+TEST_F(DataPath, BurstOfReadsUsesEverySlowReplica) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1, 64));
+  const auto get_read_units = [&](size_t index) {
+    const shaper::PoolCounters counters = servers[index].instance->shaper->get_pool_counters(PoolId{config.pool_id()});
+    return counters.delivered_units[static_cast<size_t>(shaper::IoClass::kWithinBudget)];
+  };
+  for (size_t index = 0; index < 3; ++index) {
+    servers[index].instance->shaper->set_share(PoolId{config.pool_id()}, {.iops = 1000, .p99 = 10ms});
+  }
+  ASSERT_OK(simulation.run_task(run_until_failure(gateway.process, 64, 64, [&](size_t block) -> Task<Status> {
+    co_return (co_await gateway.volume.read(block * kBlockBytes, kBlockBytes)).status();
+  })));
+  for (size_t index = 0; index < 3; ++index) EXPECT_GT(get_read_units(index), 0) << "index=" << index;
+}
+
 TEST_F(DataPath, AllocationDistinguishesDataFromZeros) {
   create_shard(3, 1);
   Gateway& gateway = add_gateway();

@@ -59,6 +59,13 @@ TEST_P(FileDeviceTest, CancelledReadDoesNotWriteToReusedMemory) {
   EXPECT_TRUE(std::ranges::equal(reused, make_random_buffer(kMiB)));
 }
 
+TEST_P(FileDeviceTest, TaskThatReadsInALoopLetsTimersRun) {
+  const auto read_forever = [&]() -> Task<Status> {
+    while (true) FEDPOOL_CO_RETURN_IF_ERROR((co_await device->read(0, kBlockBytes)).status());
+  };
+  EXPECT_EQ(runtime->run(run_with_timeout(*runtime, 1ms, read_forever())), std::nullopt);
+}
+
 TEST_P(FileDeviceTest, RefusesASecondUser) {
   EXPECT_THAT(runtime->open_device(options), has_error(StatusCode::kFailedPrecondition, "in use"));
 }

@@ -14,7 +14,7 @@ class PollingPolicyTest : public testing::Test {
     }
   }
 
-  PollingPolicy policy{100us};
+  PollingPolicy policy{300us};
   TimePoint now;
 };
 
@@ -23,7 +23,7 @@ TEST_F(PollingPolicyTest, PollsOnlyBrieflyAndUnderDenseTraffic) {
   for (const Duration wait_time : {10'000us, 40us, 60us}) {
     record_waits(wait_time);
     EXPECT_EQ(policy.should_poll(now), wait_time == 40us);
-    EXPECT_EQ(policy.should_poll(now += 99us), wait_time == 40us);
+    EXPECT_EQ(policy.should_poll(now += 299us), wait_time == 40us);
     EXPECT_FALSE(policy.should_poll(now += 1us));
   }
 }
@@ -32,6 +32,27 @@ TEST_F(PollingPolicyTest, NeverPollsWithZeroDuration) {
   policy = PollingPolicy(0us);
   record_waits(0us);
   EXPECT_FALSE(policy.should_poll(now));
+}
+
+TEST_F(PollingPolicyTest, PollsOnRequestUntilTheDeadline) {
+  policy = PollingPolicy(0us);
+  policy.request_polling(now + 1ms);
+  EXPECT_TRUE(policy.should_poll(now += 999us));
+  EXPECT_FALSE(policy.should_poll(now += 1us));
+}
+
+TEST_F(PollingPolicyTest, IgnoresARequestAfterALongYield) {
+  policy.record_yield(now, now + 20ms);
+  policy.request_polling(now + 21ms);
+  EXPECT_FALSE(policy.should_poll(now + 20ms));
+}
+
+TEST_F(PollingPolicyTest, SleepsWhileTheDeviceIsBusy) {
+  record_waits(10us);
+  for (const bool is_busy : {true, false}) {
+    policy.set_device_busy(is_busy);
+    EXPECT_EQ(policy.should_poll(now), !is_busy);
+  }
 }
 
 TEST_F(PollingPolicyTest, SuspendsPollingAfterLongYields) {

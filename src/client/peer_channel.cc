@@ -9,6 +9,7 @@ constexpr Duration kUnansweredPingInterval = 50ms;
 constexpr Duration kAnsweredPingInterval = 2ms;
 constexpr Duration kBlockedSilence = 1s;
 constexpr Duration kReportLifetime = 200ms;
+constexpr size_t kBacklogBytes = 64 * kKiB;
 constexpr size_t kBlockedBytes = rpc::kMaxPendingWriteBytes / 2;
 
 }  // namespace
@@ -55,6 +56,11 @@ bool PeerChannel::is_unresponsive(Duration timeout, TimePoint now) {
 bool PeerChannel::is_blocked() const {
   return get_silence(scheduler_.get_time()) >= kBlockedSilence ||
          (link_ && link_->get_pending_write_bytes() >= kBlockedBytes);
+}
+
+bool PeerChannel::has_unsent_frames() const {
+  const size_t byte_count = link_ ? link_->get_pending_write_bytes() : 0;
+  return byte_count > 0 && byte_count < kBacklogBytes;
 }
 
 bool PeerChannel::is_saturated(Duration limit) const {

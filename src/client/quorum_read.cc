@@ -20,6 +20,10 @@ constexpr Duration kVoidVersionTimeout = 3s;
 // Waits that follow each other within kMaxVoidWaitGap share that timeout, but each lasts at least kMinVoidWait.
 constexpr Duration kMaxVoidWaitGap = 5s;
 constexpr Duration kMinVoidWait = 100ms;
+// A frame that joins others to the same server saves a message and a wake-up each way. That concentrates a burst on
+// fewer devices, so only small data requests do it, and only if the device's latency is this many times below the hedge
+// delay.
+constexpr int kSharingDivisor = 32;
 
 bool is_void_required(const MergedExtent& extent) { return (extent.holders & extent.void_holders).any(); }
 
@@ -171,6 +175,9 @@ void QuorumRead::request_data(const HedgeTimer& timer, MemberSet late) {
     if (candidates.none() && (!required_.empty() || data_requests_.get_pending().none())) candidates = preferred;
     if (candidates.none() && !required_.empty()) candidates = unsent & ~reported_;
     if (candidates.none()) return;
+    const MemberSet sharing =
+        route_.find_with_unsent_frames(candidates, ownership_.get_hedge_policy().get_hedge_delay() / kSharingDivisor);
+    if (sharing.any() && blocks_.size() * kBlockBytes <= kIoUnitBytes) candidates = sharing;
     data_requests_.send_request(
         HedgePolicy::choose_data_source(route_, candidates, ownership_.get_runtime().get_random()));
   }
@@ -179,7 +186,8 @@ void QuorumRead::request_data(const HedgeTimer& timer, MemberSet late) {
 void QuorumRead::request_versions(MemberSet late) {
   const MemberSet current = (ownership_.get_current_members() & ~reported_) | current_;
   const auto get_expected = [&] { return (reported_ | (get_pending() & ~late)) & ~excluded_; };
-  for (const MemberSet candidates : {current & ~late, ~late, late}) {
+  const MemberSet sharing = route_.find_with_unsent_frames(current & ~late & route_.get_replicas());
+  for (const MemberSet candidates : {sharing, current & ~late, ~late, late}) {
     for (const size_t index : MemberIndices(candidates & probes_.get_unsent() & ~excluded_)) {
       if (!needs_all_versions_ && route_.is_read_quorum(get_expected(), current)) return;
       if (needs_all_versions_ ? !reported_[index] : !get_expected()[index]) probes_.send_request(index);

@@ -36,6 +36,14 @@ class ShardRoute : public replication::ShardQuorum {
     return members;
   }
 
+  // Returns those of `members` to which a message is about to be sent, and whose expected latency is within the limit.
+  [[nodiscard]] MemberSet find_with_unsent_frames(MemberSet members, Duration max_latency = Duration::max()) const {
+    for (const size_t index : MemberIndices(members)) {
+      members[index] = channels_[index]->get_expected_latency() <= max_latency && channels_[index]->has_unsent_frames();
+    }
+    return members;
+  }
+
   // Addresses `request` to one member and sends it.
   template <typename Request>
   Task<Result<typename Request::Response>> call_member(rpc::Endpoint& endpoint, size_t index, Request request,

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kHandoverTimeout = 1s;
 constexpr Duration kMinFenceTimeout = 100ms;
 constexpr Duration kMaxFenceTimeout = 2s;
+constexpr int kFenceRoundTripCount = 8;
 constexpr Duration kMinRetryDelay = 250us;
 constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kMinSealCleanupDelay = 2s;
@@ -70,8 +71,9 @@ Task<> EpochController::run_epochs() {
 Task<bool> EpochController::acquire_epoch() {
   ownership_ = std::make_shared<Ownership>(state_);
   const bool is_forced = state_.gateway.runtime.get_time() >= force_time_;
-  const FenceResult fence = co_await fence_members(
-      *ownership_, {compute_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), is_forced});
+  const Duration timeout = state_.gateway.endpoint.get_round_trip().extend_delay(
+      compute_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), kFenceRoundTripCount);
+  const FenceResult fence = co_await fence_members(*ownership_, {timeout, is_forced});
   update_force_time(fence);
   if (!fence.has_quorum) {
     last_failure_ = absl::UnavailableError(fmt::format(

@@ -34,7 +34,8 @@ class FenceRound {
     co_await calls.wait_until([&] { return ownership_.has_ended() || has_quorum(); }, start_time + options_.timeout);
     if (has_quorum()) {
       // With an answer from every member, no seal is necessary.
-      const Duration delay = ownership_.get_hedge_policy().get_hedge_delay();
+      const Duration delay =
+          state_.gateway.endpoint.get_round_trip().extend_delay(ownership_.get_hedge_policy().get_hedge_delay(), 2);
       const MemberSet unresponsive = route_.find_unresponsive(delay);
       co_await calls.wait_until([&] { return ownership_.has_ended() || (calls.get_pending() & ~unresponsive).none(); },
                                 runtime.get_time() + delay);

@@ -12,10 +12,8 @@ constexpr Duration kReportInterval = 1s;
 constexpr Duration kMinReportInterval = 100ms;
 constexpr Duration kReportTimeout = 250ms;
 constexpr int kReportAttemptCount = 3;
-// After this many consecutive calls without a timely response, the hosts are probably overloaded. Only one report is
-// then in progress at a time, with a longer timeout.
-constexpr uint64_t kMaxLateReportCount = 6;
-constexpr Duration kOverloadReportTimeout = 2s;
+// In an overload, in round trips.
+constexpr int kRefreshRoundTripCount = 32;
 constexpr Duration kErrorLogInterval = 5s;
 
 }  // namespace
@@ -74,7 +72,8 @@ Task<> PoolSession::refresh_layout() {
   Result<proto::PoolLayout> layout = co_await fetch_layout_();
   if (absl::IsNotFound(layout.status())) is_deleted_ = true;
   if (layout.ok() && layout->pool_id() == layout_.pool_id()) apply_layout(*std::move(layout));
-  co_await sleep_for(get_runtime(), kMinRefreshInterval);
+  co_await sleep_for(get_runtime(), context_.gateway.endpoint.get_round_trip().extend_delay(kMinRefreshInterval,
+                                                                                            kRefreshRoundTripCount));
 }
 
 Task<> PoolSession::report_traffic() {
@@ -82,7 +81,8 @@ Task<> PoolSession::report_traffic() {
   while (true) {
     while (meter_.is_empty() && blocking_grant_ids_.empty()) co_await report_changed_.wait();
     const TimePoint start_time = runtime.get_time();
-    co_await sleep_for(runtime, kMinReportInterval);
+    co_await sleep_for(runtime, context_.gateway.endpoint.get_round_trip().extend_delay(kMinReportInterval,
+                                                                                        rpc::kTimeoutRoundTripCount));
     while (blocking_grant_ids_.empty()) {
       if (!co_await report_changed_.wait_until(start_time + kReportInterval)) break;
     }
@@ -93,11 +93,7 @@ Task<> PoolSession::report_traffic() {
     for (const GrantId grant_id : std::exchange(blocking_grant_ids_, {})) {
       report.add_blocking_grant_ids(to_number(grant_id));
     }
-    if (late_report_count_ < kMaxLateReportCount) {
-      tasks_.spawn(send_report(std::move(report)));
-    } else {
-      co_await send_report(std::move(report));
-    }
+    tasks_.spawn(send_report(std::move(report)));
   }
 }
 
@@ -108,10 +104,11 @@ Task<> PoolSession::send_report(proto::ReportTrafficRequest report) {
         !manager_address_.empty()
             ? manager_address_
             : layout_.voters(get_runtime().get_random().draw_below(layout_.voters_size())).address();
-    const TimePoint due_time = get_runtime().get_time() + kReportTimeout;
+    rpc::RoundTripMedian& round_trip = context_.gateway.endpoint.get_round_trip();
+    const TimePoint start_time = get_runtime().get_time();
     const auto response = co_await context_.gateway.endpoint.call(
-        address, report, late_report_count_ < kMaxLateReportCount ? kReportTimeout : kOverloadReportTimeout);
-    late_report_count_ = get_runtime().get_time() < due_time ? 0 : late_report_count_ + 1;
+        address, report, round_trip.extend_delay(kReportTimeout, rpc::kTimeoutRoundTripCount));
+    if (response.ok()) round_trip.add_sample(get_runtime().get_time() - start_time);
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
     if (manager_address_ == address) break;

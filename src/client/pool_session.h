@@ -43,7 +43,6 @@ class PoolSession {
   TrafficMeter meter_;
   std::set<GrantId> blocking_grant_ids_;
   Address manager_address_;
-  uint64_t late_report_count_ = 0;
   TimePoint next_error_log_time_ = TimePoint::min();
   Condition layout_changed_;
   Condition report_changed_;

@@ -204,7 +204,7 @@ void QuorumRead::retry_members(HedgeTimer& timer) {
   const MemberSet failed = data_requests_.get_failed() | probes_.get_failed();
   if (timer.get_elapsed_time() < kStallTime || (failed | timer.get_late_members()).none()) {
     if (get_pending().any()) return;
-  } else {
+  } else if (ownership_.get_state().locator.is_stalled(timer.get_elapsed_time())) {
     ownership_.get_state().locator.search_config();
   }
   // Starts over without the reports of failed members: a version that only they hold has no majority.

@@ -42,7 +42,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (timer.is_past_deadline()) co_return make_write_quorum_error(route_);
     timer.advance(requests_.get_pending());
-    if (timer.get_elapsed_time() >= kStallTime && is_write_quorum_delayed(timer)) {
+    if (ownership_->get_state().locator.is_stalled(timer.get_elapsed_time()) && is_write_quorum_delayed(timer)) {
       ownership_->get_state().locator.handle_stalled_write(requests_.get_failed());
     }
     requests_.reset_members(requests_.get_failed());

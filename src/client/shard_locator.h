@@ -40,6 +40,8 @@ class ShardLocator {
 
   // For a short time, exchanges configs with the members and the pool. Call repeatedly while requests make no progress.
   void search_config();
+  // Whether a request that has waited this long is later than an overload explains.
+  [[nodiscard]] bool is_stalled(Duration elapsed_time) const;
   // As search_config(), and reports the unresponsive members if they prevent a write quorum.
   // `failed` holds the members that refused the write, such as a full standby.
   void handle_stalled_write(MemberSet failed = {});
@@ -47,6 +49,8 @@ class ShardLocator {
   void report_silent_members();
 
  private:
+  [[nodiscard]] Duration extend_delay(Duration minimum) const;
+  [[nodiscard]] MemberSet find_silent_members() const;
   Task<> exchange_configs(RoutePtr route);
 
   PoolContext& pool_;

@@ -59,7 +59,8 @@ Task<Status> LeaderClient::run_until_leader_changes(const Attempt& attempt, Addr
     finished.notify_all();
   });
   scope.spawn([&]() -> Task<> {
-    co_await sleep_for(runtime_, kLeaderCheckDelay);
+    co_await sleep_for(runtime_,
+                       endpoint_.get_round_trip().extend_delay(kLeaderCheckDelay, rpc::kTimeoutRoundTripCount));
     const Result<Address> successor = co_await find_leader(deadline, address);
     if (!successor.ok()) co_return;
     FEDPOOL_COVER("consensus.call_redirected");
@@ -105,7 +106,8 @@ Task<Result<Address>> LeaderClient::find_leader(TimePoint deadline, std::optiona
     }
   };
   start_pollers(1);
-  if (!pollers.is_empty()) co_await progress.wait_for(kHedgeDelay);
+  if (!pollers.is_empty())
+    co_await progress.wait_for(endpoint_.get_round_trip().extend_delay(kHedgeDelay, rpc::kHedgeRoundTripCount));
   while (!result.ok() && runtime_.get_time() < deadline) {
     start_pollers(voters_.size());
     if (pollers.is_empty()) break;

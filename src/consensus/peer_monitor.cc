@@ -187,6 +187,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   void record_round_trip(Duration round_trip) {
+    endpoint_.get_round_trip().add_sample(round_trip);
     mean_round_trip_ += (std::min(round_trip, kMaxRoundTripSample) - mean_round_trip_) / kRoundTripSampleCount;
     if (!membership_.is_large_fleet() || round_trip < estimate_round_trip()) return;
     peak_round_trip_ = std::min(round_trip, kMaxPeakRoundTrip);

@@ -134,7 +134,8 @@ class DirectoryClient::Implementation {
   // within `timeout`.
   template <typename Request, typename Predicate>
   Task<Result<typename Request::Response>> run_query(Request request, Duration timeout, Predicate is_usable) {
-    auto response = co_await call_leader(request, kPromptTimeout);
+    auto response = co_await call_leader(
+        request, endpoint_.get_round_trip().extend_delay(kPromptTimeout, rpc::kTimeoutRoundTripCount));
     if (!absl::IsUnavailable(response.status()) || !leader_client_) co_return response;
     FEDPOOL_COVER("directory.stale_read");
     Request stale_request = request;

@@ -191,7 +191,9 @@ class BidCollector {
     ++call_count_;
     ++pending_count_;
     if (is_expected) ++expected_count_;
-    auto response = co_await endpoint_.call(server.address(), request_, time_factor_ * kBidTimeout);
+    auto response = co_await endpoint_.call(
+        server.address(), request_,
+        endpoint_.get_round_trip().extend_delay(time_factor_ * kBidTimeout, rpc::kTimeoutRoundTripCount));
     if (response.ok() && response->bid().server().server_id() == server.server_id() && is_valid_bid(response->bid())) {
       bids_.push_back(*std::move(response));
     }

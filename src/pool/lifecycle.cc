@@ -200,7 +200,9 @@ Task<> Lifecycle::maintain_registration() {
       continue;
     }
     // Spreads the calls of the managers that a failure or a cold start affects together.
-    co_await sleep_for(runtime, context_.server.get_directory_call_interval(kMaxFleetRegistrationsPerSecond));
+    const Duration interval = context_.server.get_directory_call_interval(kMaxFleetRegistrationsPerSecond);
+    co_await sleep_for(runtime,
+                       context_.server.endpoint.get_round_trip().extend_delay(interval, rpc::kTimeoutRoundTripCount));
     registration_status_ = co_await register_pool();
     if (absl::IsNotFound(registration_status_)) {
       // The deletion was among the commits that a rebuilt group has lost.

@@ -82,6 +82,7 @@ void Manager::update_roster() {
 }
 
 void Manager::update_preferred_voters() {
+  if (context_.is_overloaded() && !preferred_voter_ids_.empty()) return;
   const auto& members = context_.observations.members;
   std::vector<proto::ServerRef> servers;
   // Includes this server, so that a change of the members causes no change of the manager.
@@ -227,6 +228,10 @@ TimePoint Manager::get_next_check_time() const {
 Task<> Manager::poll_members() {
   for (uint64_t poll_count = 1;; ++poll_count) {
     co_await sleep_until(context_.server.runtime, context_.server.runtime.get_next_tick(kMovePollInterval));
+    if (context_.is_overloaded()) {
+      while (context_.is_overloaded()) co_await sleep_for(context_.server.runtime, kMovePollInterval);
+      for (auto& [server_id, session] : sessions_) session.notify_change();  // Delivers the roster.
+    }
     // In a large fleet these polls would be most of the control traffic, so the periodic reports must suffice.
     if (!context_.observations.is_large_fleet && poll_count % kMovePollsPerUsagePoll == 0 &&
         std::exchange(has_unpolled_writes_, false)) {

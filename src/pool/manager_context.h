@@ -25,6 +25,7 @@ struct ManagerContext {
   }
 
   [[nodiscard]] TimePoint get_time() const { return server.runtime.get_time(); }
+  [[nodiscard]] bool is_overloaded() const { return server.endpoint.get_round_trip().is_overloaded(); }
   // A rebuilt group may have lost commits. Its manager must not act before it has merged what the members store.
   [[nodiscard]] bool needs_recovery() const { return state.get_header().rebuild_count() != group.get_rebuild_count(); }
 };

@@ -134,7 +134,9 @@ Task<> MemberSession::run_calls() {
     Delivery delivery = delivery_;
     const proto::UpdateMemberRequest update = make_update(delivery);
     bool is_successful = true;
-    if (is_report_due_ || update.has_changes()) {
+    // The bid of a repair grows stale with each round trip.
+    const bool is_award_urgent = ledger_steps_ && ledger_steps_->releases.empty();
+    if (!is_award_urgent && (is_report_due_ || update.has_changes())) {
       is_successful = co_await send_update(update, std::move(delivery));
     } else if (ledger_steps_) {
       is_successful = co_await run_ledger_steps(*std::exchange(ledger_steps_, std::nullopt));
@@ -174,8 +176,8 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
     }
     delivery.catalog_revision = catalog.revision();
   }
-  const bool is_prompt =
-      context_.roster.members_size() <= kMaxPromptRosterSize && !context_.observations.is_large_fleet;
+  const bool is_prompt = context_.roster.members_size() <= kMaxPromptRosterSize &&
+                         !context_.observations.is_large_fleet && !context_.is_overloaded();
   const bool may_send_roster =
       delivery.roster_version == 0 || is_prompt || context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
   if (may_send_roster && std::exchange(delivery.roster_version, context_.roster_version) != context_.roster_version) {

@@ -22,6 +22,8 @@ template <typename Request>
 Task<Result<typename Request::Response>> call_any(
     Scheduler& scheduler, Endpoint& endpoint, std::vector<Address> addresses, Request request, HedgeOptions options,
     std::function<bool(const typename Request::Response&)> is_usable = nullptr) {
+  options.delay = endpoint.get_round_trip().extend_delay(options.delay, kHedgeRoundTripCount);
+  options.timeout = endpoint.get_round_trip().extend_delay(options.timeout, kTimeoutRoundTripCount);
   const TimePoint deadline = scheduler.get_time() + options.timeout;
   Result<typename Request::Response> result = absl::UnavailableError("there is no address to call");
   const size_t address_count = addresses.size();

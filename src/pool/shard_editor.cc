@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kStandbyGracePeriod = 3s;
 // An auction in a large fleet opens dozens of connections, which would prolong an overload that caused the silence.
 constexpr Duration kMinLargeFleetGracePeriod = 15s;
-// Each pool adds its own fraction of this, so that the pools of a failed rack do not all open theirs at once.
+// A pool with several silent servers adds its own fraction of this, which staggers the repairs after a rack failure.
 constexpr Duration kLargeFleetGraceSpread = 20s;
 // The least grace periods of a replica whose server has stopped cleanly; the second if writes are waiting for it.
 constexpr Duration kRestartGracePeriod = 15s;
@@ -21,8 +21,9 @@ constexpr Duration kBlockingRestartGracePeriod = 8s;
 // The first rejection may precede the release of the grants that an old ledger wrongly holds.
 constexpr uint32_t kRejectionsUntilLost = 3;
 
-Duration get_min_large_fleet_grace_period(PoolId pool_id) {
-  return kMinLargeFleetGracePeriod + Duration(to_number(pool_id) % kLargeFleetGraceSpread.count());
+Duration get_min_large_fleet_grace_period(const PoolContext& context) {
+  if (context.silent_servers.size() == 1) return kMinLargeFleetGracePeriod;
+  return kMinLargeFleetGracePeriod + Duration(to_number(context.state.get_pool_id()) % kLargeFleetGraceSpread.count());
 }
 
 auto find_record(proto::ShardRecord& shard, GrantId grant_id) {
@@ -82,9 +83,8 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
   if (silence.may_be_starting) return proto::MOVE_CAUSE_NONE;
   // The standby of two replicas is their third voter.
   const Duration standby_grace_period = get_config().replicas_size() == 2 ? 0s : kStandbyGracePeriod;
-  const Duration grace_period =
-      std::max(record.grant().is_standby() ? standby_grace_period : silence.grace_period,
-               observations.is_large_fleet ? get_min_large_fleet_grace_period(context_.state.get_pool_id()) : 0s);
+  const Duration grace_period = std::max(record.grant().is_standby() ? standby_grace_period : silence.grace_period,
+                                         observations.is_large_fleet ? get_min_large_fleet_grace_period(context_) : 0s);
   return silence.duration >= grace_period || !has_write_quorum() ? proto::MOVE_CAUSE_SILENT : proto::MOVE_CAUSE_NONE;
 }
 

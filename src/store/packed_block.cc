@@ -48,9 +48,9 @@ std::optional<Buffer> start_packed_block(ByteSpan data, size_t fragment_bytes) {
   // Until the block is finished, its checksum field holds that of the data.
   PackedHeader header{.checksum = compute_crc32c(data), .fragment_bytes = static_cast<uint16_t>(fragment_bytes)};
   Buffer block = Buffer::allocate(kBlockBytes);
-  header.compressed_bytes =
-      LZ4_compress_default(to_text(data).data(), reinterpret_cast<char*>(block.data() + header.get_data_offset()),
-                           kBlockBytes, static_cast<int>(kMaxEndOffset - header.get_data_offset()));
+  header.compressed_bytes = LZ4_compress_default(
+      reinterpret_cast<const char*>(data.data()), reinterpret_cast<char*>(block.data() + header.get_data_offset()),
+      kBlockBytes, static_cast<int>(kMaxEndOffset - header.get_data_offset()));
   if (header.compressed_bytes == 0) return std::nullopt;
   std::ranges::copy(get_object_bytes(header), block.data());
   std::fill(block.begin() + header.get_end_offset(), block.end(), 0);

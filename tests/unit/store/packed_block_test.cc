@@ -162,8 +162,8 @@ TEST_F(PackedStoreTest, DISABLED_CreatesTheStoredDisk) {
   Buffer contents = Buffer::allocate(kMinDeviceBytes);
   device.get_image().read_bytes(0, contents);
   std::string compressed(kMinDeviceBytes, 0);
-  compressed.resize(
-      LZ4_compress_HC(to_text(contents).data(), compressed.data(), kMinDeviceBytes, kMinDeviceBytes, LZ4HC_CLEVEL_MAX));
+  compressed.resize(LZ4_compress_HC(reinterpret_cast<const char*>(contents.data()), compressed.data(), kMinDeviceBytes,
+                                    kMinDeviceBytes, LZ4HC_CLEVEL_MAX));
   ASSERT_TRUE(std::ofstream(kFixturePath, std::ios::binary) << compressed << std::flush);
 }
 

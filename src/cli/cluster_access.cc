@@ -15,7 +15,9 @@ Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments) {
   }
   const Result<rpc::ClusterSecret> secret = rpc::read_secret_file(arguments.get_text("--secret-file"));
   if (!secret.ok()) return secret.status();
-  return rpc::EndpointOptions{.secret = *secret, .encrypts_local_links = arguments.is_enabled("--encrypt-local-links")};
+  return rpc::EndpointOptions{.secret = *secret,
+                              .encrypts_local_links = arguments.is_enabled("--encrypt-local-links"),
+                              .uses_unix_links = arguments.is_enabled("--unix-links")};
 }
 
 Parameter make_busy_poll_parameter(std::string default_value) {

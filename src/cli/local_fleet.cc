@@ -218,7 +218,9 @@ std::vector<std::string> LocalFleet::make_common_words(const std::string& group_
   for (const char* flag : {"--join", "--secret-file", "--log-level"}) {
     words.insert(words.end(), {flag, client_arguments.get_text(flag)});
   }
-  if (settings_.is_enabled("--encrypt-local-links")) words.emplace_back("--encrypt-local-links");
+  for (const char* flag : {"--encrypt-local-links", "--unix-links"}) {
+    if (settings_.is_enabled(flag)) words.emplace_back(flag);
+  }
   return words;
 }
 

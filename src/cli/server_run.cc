@@ -111,7 +111,8 @@ Status run_server(const Arguments& given_arguments) {
                                       .join_addresses = arguments.get_items("--join"),
                                       .secret = endpoint_options->secret,
                                       .profile = *profile,
-                                      .encrypts_local_links = endpoint_options->encrypts_local_links};
+                                      .encrypts_local_links = endpoint_options->encrypts_local_links,
+                                      .uses_unix_links = endpoint_options->uses_unix_links};
   return runtime.run(
       serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, std::move(termination)));
 }

@@ -24,6 +24,8 @@ constexpr int kResponseSampleCount = 8;
 constexpr Duration kResponseSampleLifetime = 10s;
 constexpr int kMaxTimeoutFactor = 4;
 
+Address get_unix_address(const Address& address) { return "abstract:fedpool/" + address; }
+
 class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
  public:
   NetworkEndpoint(Runtime& runtime, EndpointOptions options) : runtime_(runtime), options_(std::move(options)) {}
@@ -34,13 +36,9 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
 
   Status start_listening() {
     if (!options_.listen_address) return absl::OkStatus();
-    auto listener = runtime_.get_network().listen(*options_.listen_address, [this](std::unique_ptr<Stream> stream) {
-      PeerLink& link = add_link(HandshakeRole::kServer, stream->get_peer_address());
-      link.start({}, authenticate_stream(runtime_, options_, HandshakeRole::kServer, std::move(stream)));
-    });
-    if (!listener.ok()) return listener.status();
-    listener_ = *std::move(listener);
-    return absl::OkStatus();
+    FEDPOOL_RETURN_IF_ERROR(add_listener(*options_.listen_address));
+    if (!options_.uses_unix_links) return absl::OkStatus();
+    return add_listener(get_unix_address(options_.advertised_address.value_or(*options_.listen_address)));
   }
 
   LinkPtr get_link(const Address& address) override { return get_outgoing_link(address); }
@@ -61,6 +59,16 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
 
   Registration register_method(uint32_t method_id, MethodHandler handler) override {
     return methods_.register_method(method_id, std::move(handler));
+  }
+
+  Status add_listener(const Address& address) {
+    auto listener = runtime_.get_network().listen(address, [this](std::unique_ptr<Stream> stream) {
+      PeerLink& link = add_link(HandshakeRole::kServer, stream->get_peer_address());
+      link.start({}, authenticate_stream(runtime_, options_, HandshakeRole::kServer, std::move(stream)));
+    });
+    if (!listener.ok()) return listener.status();
+    listeners_.push_back(*std::move(listener));
+    return absl::OkStatus();
   }
 
   PeerLink& add_link(HandshakeRole role, const Address& peer_address) {
@@ -85,6 +93,14 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   }
 
   Task<Result<AuthenticatedStream>> connect_to_peer(Address address) {
+    if (options_.uses_unix_links) {
+      // Any local process can take the name of a remote server, so a failed handshake leads to TCP too.
+      if (auto stream = co_await connect_and_authenticate(get_unix_address(address)); stream.ok()) co_return stream;
+    }
+    co_return co_await connect_and_authenticate(std::move(address));
+  }
+
+  Task<Result<AuthenticatedStream>> connect_and_authenticate(Address address) {
     auto stream = co_await runtime_.get_network().connect(std::move(address), get_timeout_factor() * kConnectTimeout);
     if (!stream.ok()) co_return absl::UnavailableError(stream.status().message());
     co_return co_await authenticate_stream(runtime_, options_, HandshakeRole::kClient, *std::move(stream));
@@ -143,7 +159,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
 
   // An endpoint without a listener belongs to a command, which reports the error itself.
   void log_link_close(const Status& error) {
-    if (absl::IsUnavailable(error) || !listener_ || runtime_.get_time() < next_refusal_log_time_) {
+    if (absl::IsUnavailable(error) || listeners_.empty() || runtime_.get_time() < next_refusal_log_time_) {
       return log_debug("link closed: {}", get_message(error));
     }
     next_refusal_log_time_ = runtime_.get_time() + kRefusalLogInterval;
@@ -160,7 +176,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   Duration mean_response_time_{};
   TimePoint sample_time_ = TimePoint::min();
   TimePoint next_refusal_log_time_ = TimePoint::min();
-  std::unique_ptr<Listener> listener_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
 };
 
 }  // namespace

@@ -80,7 +80,7 @@ class Network {
 
   virtual ~Network() = default;
 
-  // A Unix socket gets mode 0600.
+  // The socket "unix:PATH" gets mode 0600. Any process in the network namespace can connect to "abstract:NAME".
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler handler) = 0;
   virtual Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) = 0;
   virtual Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(const Address& address,

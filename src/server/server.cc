@@ -108,11 +108,11 @@ class StorageServer final : public Server {
 
  private:
   Status start_data_plane() {
-    auto endpoint =
-        options_.factories.create_endpoint(runtime_, {.secret = options_.secret,
-                                                      .listen_address = options_.listen_address,
-                                                      .advertised_address = options_.advertised_address,
-                                                      .encrypts_local_links = options_.encrypts_local_links});
+    auto endpoint = options_.factories.create_endpoint(runtime_, {.secret = options_.secret,
+                                                                  .listen_address = options_.listen_address,
+                                                                  .advertised_address = options_.advertised_address,
+                                                                  .encrypts_local_links = options_.encrypts_local_links,
+                                                                  .uses_unix_links = options_.uses_unix_links});
     FEDPOOL_RETURN_IF_ERROR(endpoint.status());
     endpoint_ = *std::move(endpoint);
     replica_host_ =

@@ -36,6 +36,7 @@ struct ServerOptions {
   rpc::ClusterSecret secret;
   DeviceProfile profile;                     // The declared performance of the device.
   bool encrypts_local_links = false;         // See rpc::EndpointOptions.
+  bool uses_unix_links = false;              // See rpc::EndpointOptions.
   uint64_t index_memory_bytes = UINT64_MAX;  // See market::LedgerOptions.
   // Called at most once, from the event loop, after a device write or sync has failed. The caller must then destroy the
   // server, and may do so inside the callback.

@@ -15,6 +15,7 @@ namespace fedpool {
 namespace {
 
 constexpr std::string_view kUnixPrefix = "unix:";
+constexpr std::string_view kAbstractPrefix = "abstract:";
 
 Result<SocketAddresses> make_unix_address(std::string_view path) {
   SocketAddress result{.length = sizeof(sockaddr_un)};
@@ -30,6 +31,7 @@ Result<SocketAddresses> make_unix_address(std::string_view path) {
 
 Result<SocketAddresses> look_up_address(const Address& address, int flags) {
   if (address.starts_with(kUnixPrefix)) return make_unix_address(address.substr(kUnixPrefix.size()));
+  if (address.starts_with(kAbstractPrefix)) return make_unix_address('\0' + address.substr(kAbstractPrefix.size()));
   const size_t colon_index = address.rfind(':');
   uint32_t port = 0;
   if (colon_index == Address::npos || colon_index == 0 || !absl::SimpleAtoi(address.substr(colon_index + 1), &port) ||
@@ -61,8 +63,13 @@ SocketAddress SocketAddress::get_local_address(int socket) {
   return result;
 }
 
+bool SocketAddress::is_abstract() const {
+  const auto& path = reinterpret_cast<const sockaddr_un&>(storage).sun_path;
+  return get_family() == AF_UNIX && path[0] == '\0' && path[1] != '\0';
+}
+
 std::string SocketAddress::get_host() const {
-  if (get_family() == AF_UNIX) return reinterpret_cast<const sockaddr_un&>(storage).sun_path;
+  if (get_family() == AF_UNIX) return &reinterpret_cast<const sockaddr_un&>(storage).sun_path[is_abstract() ? 1 : 0];
   std::array<char, NI_MAXHOST> text{};
   getnameinfo(get_pointer(), length, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
   const std::string host = text.data();
@@ -77,7 +84,7 @@ bool SocketAddress::is_loopback() const {
 
 Address SocketAddress::to_string() const {
   const std::string host = get_host();
-  if (get_family() == AF_UNIX) return fmt::format("{}{}", kUnixPrefix, host);
+  if (get_family() == AF_UNIX) return fmt::format("{}{}", is_abstract() ? kAbstractPrefix : kUnixPrefix, host);
   static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
   const uint16_t port = ntohs(reinterpret_cast<const sockaddr_in&>(storage).sin_port);
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port) : fmt::format("[{}]:{}", host, port);

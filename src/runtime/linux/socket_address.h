@@ -19,7 +19,9 @@ struct SocketAddress {
   [[nodiscard]] sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
   [[nodiscard]] const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
   [[nodiscard]] int get_family() const { return storage.ss_family; }
-  // Returns the numeric host, or the path of a Unix socket.
+  // Whether this is a Unix socket that has a name but no file. Its address is "abstract:NAME".
+  [[nodiscard]] bool is_abstract() const;
+  // Returns the numeric host, or the path or name of a Unix socket.
   [[nodiscard]] std::string get_host() const;
   [[nodiscard]] bool is_loopback() const;
   [[nodiscard]] Address to_string() const;

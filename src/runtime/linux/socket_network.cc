@@ -57,6 +57,12 @@ int listen_on_unix_socket(int socket, const SocketAddress& address) {
   return error == EEXIST ? EADDRINUSE : error;
 }
 
+// Without a name of its own, every client of a Unix socket would have the same channel binding.
+bool bind_automatic_name(int socket) {
+  const sockaddr address{.sa_family = AF_UNIX};
+  return bind(socket, &address, sizeof(address.sa_family)) == 0;
+}
+
 struct BoundSocket {
   FileDescriptor descriptor;
   SocketAddress address;
@@ -66,15 +72,15 @@ Result<BoundSocket> open_bound_socket(const Address& address, int type) {
   const Result<SocketAddresses> candidates = resolve_address(address);
   if (!candidates.ok()) return candidates.status();
   const SocketAddress& local_address = candidates->front();
-  const bool is_unix = local_address.get_family() == AF_UNIX;
+  const bool has_file = local_address.get_family() == AF_UNIX && !local_address.is_abstract();
   FileDescriptor socket = open_socket(local_address, type);
   int error = errno;
   if (socket.is_open()) {
-    error = is_unix ? listen_on_unix_socket(socket.get(), local_address)
-                    : acquire_with_retry(EADDRINUSE, [&] { return bind_socket(socket.get(), local_address, type); });
+    error = has_file ? listen_on_unix_socket(socket.get(), local_address)
+                     : acquire_with_retry(EADDRINUSE, [&] { return bind_socket(socket.get(), local_address, type); });
   }
   if (error != 0) return absl::ErrnoToStatus(error, "cannot listen on " + address);
-  const SocketAddress bound_address = is_unix ? local_address : SocketAddress::get_local_address(socket.get());
+  const SocketAddress bound_address = has_file ? local_address : SocketAddress::get_local_address(socket.get());
   return BoundSocket{std::move(socket), bound_address};
 }
 
@@ -91,7 +97,7 @@ class SocketListener final : public Listener {
   }
 
   ~SocketListener() override {
-    if (address_.get_family() == AF_UNIX) unlink(address_.get_host().c_str());
+    if (address_.get_family() == AF_UNIX && !address_.is_abstract()) unlink(address_.get_host().c_str());
   }
 
   [[nodiscard]] Address get_address() const override { return address_.to_string(); }
@@ -187,7 +193,8 @@ Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_host(Address add
 
 Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_socket(const SocketAddress& address) {
   FileDescriptor socket = open_socket(address, SOCK_STREAM);
-  int error = socket.is_open() && ::connect(socket.get(), address.get_pointer(), address.length) == 0 ? 0 : errno;
+  const bool is_ready = socket.is_open() && (!address.is_abstract() || bind_automatic_name(socket.get()));
+  int error = is_ready && ::connect(socket.get(), address.get_pointer(), address.length) == 0 ? 0 : errno;
   if (error == EINPROGRESS) {
     co_await loop_.wait_until_ready(socket.get(), EPOLLOUT);
     socklen_t length = sizeof(error);

@@ -1,8 +1,10 @@
 #include "rpc/endpoint_factory.h"
 #include "rpc/peer_link.h"
+#include "runtime/linux_runtime.h"
 #include "simulation/runtime/simulation.h"
 #include "simulation/runtime/status_matchers.h"
 #include "unit/runtime/stream_recorder.h"
+#include "unit/runtime/temporary_directory.h"
 
 namespace fedpool::rpc {
 namespace {
@@ -37,6 +39,40 @@ struct FrameRecorder : FrameHandler {
   std::vector<std::string> frames;
   int close_count = 0;
 };
+
+struct UnixLinkTest : testing::Test {
+  [[nodiscard]] std::unique_ptr<Endpoint> start_unix_server(std::string_view secret) const {
+    return create_endpoint(*runtime, {.secret = ClusterSecret(secret),
+                                      .listen_address = "127.0.0.1:0",
+                                      .advertised_address = address,
+                                      .uses_unix_links = true})
+        .value();
+  }
+
+  // Returns kUnimplemented if the call reached a server with the right secret.
+  [[nodiscard]] StatusCode call_server(bool uses_unix_links) const {
+    const auto client =
+        create_endpoint(*runtime, {.secret = ClusterSecret("secret"), .uses_unix_links = uses_unix_links}).value();
+    return runtime->run(client->call(address, Echo{}, 1min)).status().code();
+  }
+
+  TemporaryDirectory directory;
+  Address address = "unix:" + directory.get_path("server.sock");
+  std::unique_ptr<LinuxRuntime> runtime = *LinuxRuntime::create();
+};
+
+TEST_F(UnixLinkTest, IsUsedOnlyIfEnabled) {
+  const auto server = start_unix_server("secret");
+  EXPECT_EQ(call_server(true), StatusCode::kUnimplemented);
+  EXPECT_EQ(call_server(false), StatusCode::kUnavailable);
+}
+
+TEST_F(UnixLinkTest, FallsBackIfTheNameIsAbsentOrBelongsToAnotherCluster) {
+  const auto server = create_endpoint(*runtime, {ClusterSecret("secret"), address}).value();
+  EXPECT_EQ(call_server(true), StatusCode::kUnimplemented);
+  const auto other_server = start_unix_server("other secret");
+  EXPECT_EQ(call_server(true), StatusCode::kUnimplemented);
+}
 
 // The parameter is whether links are local, and therefore unencrypted.
 struct EndpointTest : testing::TestWithParam<bool> {

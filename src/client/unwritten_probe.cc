@@ -1,5 +1,6 @@
 #include "client/unwritten_probe.h"
 
+#include "base/test_hooks.h"
 #include "client/member_requests.h"
 
 namespace fedpool::client {
@@ -30,6 +31,10 @@ Task<bool> probe_unwritten_blocks(Ownership& ownership, BlockRange blocks, Reque
   MemberRequests probes(ownership, replication::FrameType::kProbe, blocks, options, wakeup, &detector);
   for (const size_t index : MemberIndices(members)) probes.send_request(index);
   while (!detector.has_version && !ownership.has_ended() && probes.get_failed().none()) {
+    if (FEDPOOL_PLANTED_BUG("probe_only_read_quorum") &&
+        route.is_read_quorum(members & ~probes.get_pending(), detector.current_members)) {
+      co_return true;
+    }
     if (probes.get_pending().none()) co_return route.is_read_quorum(members, detector.current_members);
     if (!co_await wakeup.wait_until(deadline)) break;
   }

@@ -51,6 +51,7 @@ else()
       acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery
       consensus.skip_search count_leaving_replica discard_unconfirmed_hedges pool.ignore_digests pool.release_early
       market.award_skips_admission no_restamp_on_read no_restart_merge no_seal pool.complete_before_sync
-      read_uncommitted_write restamp_after_fence restart_merge_from_one single_reply_read unconditional_renewal)
+      probe_only_read_quorum read_uncommitted_write restamp_after_fence restart_merge_from_one
+      single_reply_read unconditional_renewal)
   add_test(NAME planted_bugs COMMAND fedpool_simulate --seed-count 20000 --find-planted-bugs ${planted_bugs})
 endif()

@@ -113,7 +113,10 @@ Task<Status> CheckedVolume::run_allocation_query(client::Volume& volume, History
 Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation operation) {
   operation.kind = Kind::kIndeterminateWrite;
   started_writes_.push_back(operation);
-  const absl::Cleanup record_on_exit = [&] { record_operation(std::move(operation)); };
+  const absl::Cleanup record_on_exit = [&, index = started_writes_.size() - 1] {
+    started_writes_[index].end_time = to_history_time(context_.simulation.get_time());
+    record_operation(std::move(operation));
+  };
   const uint64_t offset = context_.codec.get_offset(operation.first_sector);
   Task<Status> write =
       operation.values.front() == 0
@@ -139,7 +142,7 @@ Version CheckedVolume::find_quorum_version(const HistoryOperation& write, uint64
   Version version = find_holders(write, sector, TimePoint::max()).quorum_version;
   const uint64_t end = std::min(write.first_sector + write.values.size(), round_up(sector + 1, kSectorsPerBlock));
   for (auto other = started_writes_.rbegin(); version == Version() && other != started_writes_.rend(); ++other) {
-    if (other->client != write.client || other->first_sector > sector ||
+    if (other->client != write.client || other->end_time < write.start_time || other->first_sector > sector ||
         other->first_sector + other->values.size() < end) {
       continue;
     }
@@ -150,15 +153,35 @@ Version CheckedVolume::find_quorum_version(const HistoryOperation& write, uint64
   return version;
 }
 
-// A gateway stores no tombstone for a block that no member has, so none is required until the block had acknowledged
-// data.
+// Whether an intact disk of a present member had stored a version of `block`, also of a failed write, before `time`.
+bool CheckedVolume::was_block_stored(uint64_t block, int64_t time) const {
+  const auto [shard_index, blocks] = map_block(block);
+  const replication::ShardQuorum& quorum = context_.control_plane.get_latest_config(pool_id_, shard_index);
+  const Version handed_off_version = replication::get_config_start(quorum.get_config().converged_number());
+  for (size_t index = 0; index < quorum.get_members().size(); ++index) {
+    const proto::ShardMember& member = *quorum.get_members()[index];
+    if (context_.durability.is_disk_damaged(member.server().name())) continue;
+    const store::ObjectId object_id{GrantId{member.grant_id()}, VolumeId{layout_.volume_id()}};
+    for (const StoredWrite& stored : context_.durability.get_writes(member.server().name())) {
+      if (stored.object_id == object_id && stored.blocks.overlaps(blocks) &&
+          to_history_time(stored.completion_time) < time &&
+          (!quorum.get_standbys()[index] || stored.version > handed_off_version)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// A gateway stores no tombstone for a block that no member has.
 bool CheckedVolume::is_zeroing_of_empty_block(const HistoryOperation& write, uint64_t sector) const {
   const uint64_t first_sector = sector - sector % kSectorsPerBlock;
-  return write.values.front() == 0 && std::ranges::none_of(history_, [&](const HistoryOperation& other) {
-           return other.kind == Kind::kWrite && other.values.front() != 0 && other.end_time <= write.start_time &&
-                  other.first_sector < first_sector + kSectorsPerBlock &&
-                  first_sector < other.first_sector + other.values.size();
-         });
+  if (write.values.front() != 0 || was_block_stored(sector / kSectorsPerBlock, write.start_time)) return false;
+  return std::ranges::none_of(history_, [&](const HistoryOperation& other) {
+    return other.kind == Kind::kWrite && other.values.front() != 0 && other.end_time <= write.start_time &&
+           other.first_sector < first_sector + kSectorsPerBlock &&
+           first_sector < other.first_sector + other.values.size();
+  });
 }
 
 void CheckedVolume::record_operation(HistoryOperation operation) {

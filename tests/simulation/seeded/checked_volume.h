@@ -49,6 +49,7 @@ class CheckedVolume {
   Task<Status> run_write(client::Volume& volume, HistoryOperation operation);
   // Returns the version that holds `write` from `sector` to the end of its block, or zero without a quorum.
   [[nodiscard]] Version find_quorum_version(const HistoryOperation& write, uint64_t sector) const;
+  [[nodiscard]] bool was_block_stored(uint64_t block, int64_t time) const;
   [[nodiscard]] bool is_zeroing_of_empty_block(const HistoryOperation& write, uint64_t sector) const;
   void record_operation(HistoryOperation operation);
   [[nodiscard]] uint64_t get_length(const HistoryOperation& operation) const;

@@ -41,6 +41,7 @@ class DurabilityMonitor {
   // Call before the contents of the disk are replaced or corrupted.
   void record_disk_damage(const std::string& server_name);
 
+  [[nodiscard]] bool is_disk_damaged(const std::string& server_name) const { return disks_.at(server_name).is_damaged; }
   // In the order of completion.
   [[nodiscard]] const std::vector<StoredWrite>& get_writes(const std::string& server_name) const {
     return disks_.at(server_name).writes;

@@ -2,6 +2,7 @@
 
 #include "base/names.h"
 #include "membership/cluster_state.h"
+#include "membership/rack_sampling.h"
 #include "simulation/runtime/status_matchers.h"
 #include "unit/membership/gossip_fleet.h"
 
@@ -199,6 +200,23 @@ TEST_P(MembershipTest, IdleFleetOpensNoConnectionAndWritesNothing) {
   const uint64_t expected_count = count_operations();
   simulation.advance_time(120s);
   EXPECT_EQ(count_operations(), expected_count);
+}
+
+TEST(RackSamplingTest, FetchesMoreCandidatesThanTheViewHolds) {
+  GossipFleet fleet;
+  fleet.start_servers(30, 30);
+  for (int index = 0; index < 39; ++index) fleet.add_server(1).start_process();
+  ASSERT_TRUE(fleet.wait_for_server_count(69));
+  GossipServer& server = fleet.servers[0];
+  const auto count_candidates = [&](size_t count) {
+    return fleet.simulation
+        .run_task(fetch_candidates(server.process, *server.endpoint, *server.membership, {"rack-1"}, count))
+        .size();
+  };
+  EXPECT_EQ(count_candidates(35), 35);
+  EXPECT_EQ(count_candidates(100), 40);
+  for (GossipServer* peer : fleet.list_rack(1)) peer->power_off();
+  EXPECT_THAT(count_candidates(35), testing::AllOf(testing::Gt(0), testing::Lt(35)));
 }
 
 TEST(ClusterStateTest, KeepsOnlyTheLatestForgottenServers) {

@@ -4,6 +4,7 @@
 
 #include "pool/auction_runner.h"
 #include "pool/shard_plan.h"
+#include "replication/config_transitions.h"
 #include "simulation/runtime/status_matchers.h"
 
 namespace fedpool::pool {
@@ -86,6 +87,19 @@ class Reconciler : public testing::Test {
     for (const uint64_t number : numbers) get_report(number).set_synced_number(get_config().number());
   }
 
+  // Restarts every server. The replicas then report equal digests, and the standby is empty.
+  void start_comparison() {
+    for (auto& [server_id, member] : observations_.members)
+      member.peer.incarnation = Incarnation{to_number(member.peer.incarnation) + 1};
+    run_until_stable();
+    ASSERT_TRUE(replication::is_comparing(get_config()));
+    for (const uint64_t number : {1, 2, 3, 4}) {
+      get_report(number).set_config_number(get_config().number());
+      get_report(number).set_block_digest(number == 4 ? 0 : 7);
+      get_report(number).set_seal_digest(1);
+    }
+  }
+
   MemberView& get_member(uint64_t number) { return observations_.members[ServerId{number}]; }
   proto::GrantReport& get_report(uint64_t number) { return get_member(number).grants.at(GrantId{number}); }
   [[nodiscard]] const proto::ShardConfig& get_config() const { return state_.get_shards()[0].config(); }
@@ -98,6 +112,34 @@ TEST_F(Reconciler, SettledPoolNeedsNoStep) {
   const Steps steps = run_pass();
   EXPECT_EQ(steps.command.ByteSizeLong(), 0);
   EXPECT_THAT(steps.demands, IsEmpty());
+}
+
+TEST_F(Reconciler, EqualDigestsCompleteTheSyncOnceAllMembersHaveTheConfig) {
+  start_comparison();
+  get_report(4).set_config_number(0);
+  EXPECT_THAT(run_pass().command.shards(), IsEmpty());
+  get_report(4).set_config_number(get_config().number());
+  run_pass();
+  EXPECT_FALSE(replication::is_sync_pending(get_config()));
+}
+
+TEST_F(Reconciler, AnyDifferenceOrSilenceEndsTheComparisonWithASync) {
+  const std::map<std::string, std::function<void()>> changes = {
+      {"other blocks", [&] { get_report(3).set_block_digest(8); }},
+      {"blocks on the standby", [&] { get_report(4).set_block_digest(7); }},
+      {"other seals", [&] { get_report(4).set_seal_digest(2); }},
+      {"no digests",
+       [&] {
+         for (const uint64_t number : {1, 2, 3, 4}) get_report(number).clear_seal_digest();
+       }},
+      {"silent member", [&] { set_silent(2, 1s); }}};
+  for (const auto& [name, apply_change] : changes) {
+    start_comparison();
+    apply_change();
+    run_pass();
+    EXPECT_FALSE(replication::is_comparing(get_config())) << name;
+    EXPECT_TRUE(replication::is_sync_pending(get_config())) << name;
+  }
 }
 
 TEST_F(Reconciler, GracePeriodGrowsWithTheData) {

@@ -212,6 +212,19 @@ TEST_P(EndpointTest, ReconnectsSoonAfterAPartitionOfAnyLength) {
   }
 }
 
+TEST_P(EndpointTest, SlowResponsesLengthenTheSilenceTimeoutForAWhile) {
+  const auto call_during_pause = [&](Duration duration) {
+    server_process.pause();
+    simulation.schedule_callback(duration, [&] { server_process.resume(); });
+    return call_server();
+  };
+  ASSERT_OK(call_server());
+  for (int index = 0; index < 4; ++index) ASSERT_OK(call_during_pause(2500ms));
+  EXPECT_OK(call_during_pause(4s));
+  simulation.advance_time(15s);
+  EXPECT_THAT(call_during_pause(4s), has_error(StatusCode::kUnavailable, "does not respond"));
+}
+
 TEST_P(EndpointTest, LimitsTheRateOfConnectionAttempts) {
   stop_server();
   const TimePoint end_time = simulation.get_time() + 10s;

@@ -65,3 +65,43 @@ It used 0.40% of a core, nearly all for waking up: about 35 times a second, by c
 
 Simulated at 18,000 servers, idle messages fell from 35 to 17 a second, although a pool has twice as many members.
 Small fleets keep the short timeouts: their pools share the same few server pairs, so they would gain little.
+
+## The second round: counting calls by method
+
+The run of 18,000 servers still had 186 elections in untouched pools, grants after 15.6 s and a cold start of 97 s. Its logs
+showed 120 TCP segments per opened connection in the cold start, so handshakes alone were the wrong guess.
+
+The reproduction was 900 real servers in 22 network namespaces on 5 cores. A relay between them added 3 ms per round trip
+and made every link use TLS, and a temporary patch counted the calls by method. Per server, that is about a third of the
+packet rate that the real hosts sustain. Each row is one measured run, and includes the changes of those above it.
+
+| Run | Leading calls in the worst 10 s | Outcome | Changed afterwards |
+|---|---|---|---|
+| 1 | 170,000 member reports, 148,000 failed connections, 126,000 link pings | Collapse in the prefill | Members wait for their manager's call. Link timeouts follow the handshake time, and one ping is outstanding. The silence timeout follows the peak round trip, not the mean. No usage polls |
+| 2 | 159,000 config searches, 90,000 failed connections, 46,000 traffic reports | Collapse after a 3 s pause of two servers | Gateways skip members that do not answer, and send one late report at a time |
+| 3 | 93,000 layout parts | Collapse after the first kill | A voter answers an attached gateway from its own state |
+| 4 | 23,000 member reports, 14,000 leader searches, 9,700 hedge confirmations | Saturated until it was stopped, 40 s after the load | Backoff for hand-offs, registrations and directory lookups |
+
+The load of that setup exceeds its capacity, and it was not run again with faults. The next run, on 22 real hosts, met every
+target but attainment. There, the pools all ended their grace period within 8 s: the median host went from 25% to 66% busy,
+and 24% of the requests of the 25 ms pools were late for 10 s. Each pool now adds 0 to 20 s. At full size, where a rack is half
+as large a part of the fleet, the worst 10 s had 37% and 0.6%.
+
+That delay has a cost. In the full run it also applied to a server that had died 24 s before the rack, and one shard with
+a replica on each had no majority until the rack returned. It now applies only if several of a pool's servers are silent.
+
+### Digests through the manager
+
+After a cold start, each replica contacted the three other members of its shard, almost always to find them equal.
+
+| Option | Assessment |
+|---|---|
+| Use a link in both directions | Saves a third of these connections at most, and changes how one-way partitions and clones are detected. Not built |
+| Synchronize on demand, the rest slowly | Helps only while few shards are read. Not built |
+| Members return digests with the config's delivery; the manager compares them | Chosen. Shards that differ synchronize as before, one commit later |
+
+The cold start of 18,000 servers then opened about 7,900 connections per host instead of 25,000, and took 24 s instead of
+97 s, on 4 vCPUs per host instead of 3. The planted bug `pool.ignore_digests` is caught by seed 145.
+
+Not tried: heartbeats to members every 16 s. They are now most of an idle fleet's packets, but a silent member would
+be noticed 8 s later.

@@ -43,3 +43,25 @@ had alternated at random. That share of the gain over 4.1 h was not measured.
 
 Not tried: a ledger that tracks the shards it shares with each rack over all its pools. Each pool now limits only its
 own, so the sum on a server is still random.
+
+## The candidates were the limit
+
+A scratch model ran the production planner on 6,000 servers with synthetic bids, and copied with the benchmark's device model.
+Each row gives the copy time over the bound for four racks (simulated). Rows after the first also let a bid count the
+server's work as a source, which alone gave 2.3 to 4.4.
+
+| Variant | Copy time / bound |
+|---|---|
+| As released | 2.4 to 4.2 |
+| Four times the price of the copy time | 2.3 to 4.2 |
+| A price on slow pairs that share several shards | 2.0 to 5.2 |
+| A quadratic price on the shards shared with a rack | 2.7 to 3.4 |
+| Shards of half the size (touches 18% of the pools, not 14%) | 2.0 to 3.0 |
+| Up to 512 bids per repair | 2.1 to 3.1 |
+| That, and 32 known servers per rack at the repair | 2.0 to 2.6 |
+| That, and 32 known servers per rack at the **creation** | 1.7 to 1.9 |
+| 32 at both, and both new prices | 1.7 to 1.9 |
+
+The guess had been prices. But gossip holds 16 servers of each other rack and all of the own rack, so a large pool put many
+replicas on the same 16. A new pool now asks each of its racks for candidates; nothing else was adopted. No variant reached
+1.5: one replica occupies the slowest disk for 1.5 times the bound.

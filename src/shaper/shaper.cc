@@ -25,6 +25,7 @@ constexpr Duration kBackgroundLeadTime = 1ms;
 // On a busy device a write waits for others, because the store commits concurrent writes in one device operation.
 constexpr double kMinBatchingUtilization = 0.45;
 constexpr double kFullBatchingUtilization = 0.75;
+constexpr double kSaturatedUtilization = 0.85;
 constexpr double kBatchDelayFraction = 0.25;  // Of what the p99 target leaves after three device operations.
 constexpr size_t kMaxBatchWrites = 6;
 constexpr size_t kMaxBatchScanCount = 32;
@@ -37,6 +38,14 @@ constexpr double kGrantBurstUnits = 8;
 constexpr double kGrantBurstSeconds = 0.02;
 // The fraction of device time that each background tier gets even if higher tiers could use all of it.
 constexpr double kBackgroundFloor = 0.02;
+// The floor of requests above the budget that have waited this long, so that they complete before the request timeout.
+constexpr Duration kOverdueTime = 2s;
+constexpr double kOverdueFloor = 0.25;
+double K(const char* n, double d) {
+  const char* v = getenv(n);
+  return v ? atof(v) : d;
+}
+const double kUrg = K("URG", 0), kBor = K("BOR", 0);
 constexpr int kUrgentRepairWeight = 8;
 // A background request claims the floor after this wait.
 constexpr Duration kStarvationTime = 100ms;
@@ -84,6 +93,7 @@ struct QueuedRequest : TimerSetHook {
 
   Duration tag;
   TimePoint arrival_time;
+  Duration p99;
   Duration service_time;
   uint64_t write_bytes;  // 0 for a read.
   Condition dispatched;
@@ -109,8 +119,9 @@ class DeadlineShaper final : public Shaper {
     const Tier tier = classify_request(*pool, request.io_class, units, now);
     double& delivered_units = pool->counters.delivered_units[static_cast<size_t>(request.io_class)];
     const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
+    const bool is_delayed = kUrg > 0 && request.io_class == IoClass::kDelayed;
     if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
-      co_await join_write_batch(now + delay);
+      co_await join_write_batch(is_delayed ? now : now + delay);
     } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
       delivered_units += units;
       co_return issue_permit(service_time);
@@ -125,7 +136,7 @@ class DeadlineShaper final : public Shaper {
     }
     TierQueue& tier_queue = tiers_[tier];
     // Half of the target is left for the device and the network.
-    const Duration tag = tier == kGranted ? now.time_since_epoch() + pool->share.p99 / 2
+    const Duration tag = tier == kGranted ? now.time_since_epoch() + pool->share.p99 / (is_delayed ? 8 : 2)
                                           : std::max(pool_queue.finish_tag, tier_queue.virtual_time);
     pool_queue.finish_tag =
         tag + (tier == kRepair && request.is_urgent ? service_time / kUrgentRepairWeight : service_time);
@@ -137,7 +148,7 @@ class DeadlineShaper final : public Shaper {
     };
     count_request(1);
     const absl::Cleanup uncount_request = [&] { count_request(-1); };
-    QueuedRequest queued{{}, tag, now, service_time, write_bytes, Condition(scheduler_), {}};
+    QueuedRequest queued{{}, tag, now, pool->share.p99, service_time, write_bytes, Condition(scheduler_), {}};
     tier_queue.requests.insert(queued);
     dispatch_timer_.post();
     co_await queued.dispatched.wait();
@@ -216,7 +227,11 @@ class DeadlineShaper final : public Shaper {
       return 0s;
     }
     const double slack_seconds = to_seconds(pool.share.p99) - 3 * (to_seconds(profile_.latency) + 1 / profile_.iops);
-    return from_seconds(weight * std::min(kBatchDelayFraction * slack_seconds, kMaxBatchWrites / profile_.iops));
+    // Larger batches leave device time to the store's write-backs, which would otherwise have to delay the tenants.
+    const bool is_saturated =
+        meter_.get_utilization() > kSaturatedUtilization && !tiers_[kMaintenance].requests.empty();
+    const double fraction = is_saturated ? 1 : kBatchDelayFraction;
+    return from_seconds(weight * std::min(fraction * slack_seconds, kMaxBatchWrites / profile_.iops));
   }
 
   Waiter join_write_batch(TimePoint deadline) {
@@ -270,6 +285,15 @@ class DeadlineShaper final : public Shaper {
            now - queue.requests.begin()->arrival_time >= kStarvationTime;
   }
 
+  // A request above its grant goes first if its deadline is earlier and all granted requests can wait.
+  [[nodiscard]] bool can_yield_to_above_grant(TimePoint now) const {
+    if (tiers_[kAboveGrant].requests.empty()) return false;
+    const QueuedRequest& granted = *tiers_[kGranted].requests.begin();
+    const QueuedRequest& other = *tiers_[kAboveGrant].requests.begin();
+    const TimePoint finish_time = now + get_pending_time() + other.service_time + tiers_[kGranted].service_time;
+    return std::max(finish_time + granted.p99 / 8, other.arrival_time + other.p99 / 2) < TimePoint(granted.tag);
+  }
+
   void dispatch_requests() {
     const TimePoint now = scheduler_.get_time();
     for (Tier tier = find_first_tier(); tier != kTierCount && has_window_capacity(tier); tier = find_first_tier()) {
@@ -277,6 +301,7 @@ class DeadlineShaper final : public Shaper {
         dispatch_timer_.start_at(paced_time);
         return;
       }
+      if (kBor > 0 && tier == kGranted && can_yield_to_above_grant(now)) tier = kAboveGrant;
       for (const Tier background_tier : {kBestEffort, kRepair}) {
         if (is_starved(background_tier, now)) tier = background_tier;
       }
@@ -288,7 +313,9 @@ class DeadlineShaper final : public Shaper {
     TierQueue& queue = tiers_[tier];
     QueuedRequest& request = *queue.requests.begin();
     queue.virtual_time = request.tag;
-    queue.next_floor_time = now + from_seconds(to_seconds(request.service_time) / kBackgroundFloor);
+    const bool is_overdue = tier == kBestEffort && now - request.arrival_time >= kOverdueTime;
+    queue.next_floor_time =
+        now + from_seconds(to_seconds(request.service_time) / (is_overdue ? kOverdueFloor : kBackgroundFloor));
     dispatch_request(request, request.service_time);
     if (request.write_bytes > 0) dispatch_further_writes(tier, request.write_bytes);
   }

@@ -9,7 +9,6 @@ namespace fedpool::client {
 struct RequestOptions {
   TimePoint deadline;
   bool is_above_budget = false;
-  bool is_delayed = false;  // Has waited for a block lock, or is being sent again.
 };
 
 // Decides, for one pool, which replica serves a read and when a request is also sent to another member.

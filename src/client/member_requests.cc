@@ -12,7 +12,6 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
       header_(ownership.make_header(type)),
       first_request_id_(ownership.get_state().gateway.router.add_receiver(*this)) {
   header_.blocks = blocks;
-  if (options.is_delayed) header_.flags |= replication::RequestHeader::kDelayed;
   if (options.is_above_budget) header_.flags |= replication::RequestHeader::kAboveBudget;
 }
 

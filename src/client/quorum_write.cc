@@ -83,8 +83,6 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   if ((replicas & requests_.get_failed()).any()) flags |= replication::RequestHeader::kReplicaSkipped;
   if ((replicas & (requests_.get_failed() | route_.find_unresponsive(kStallTime))).any())
     flags |= replication::RequestHeader::kFailover;
-  if (timer.get_elapsed_time() >= ownership_->get_hedge_policy().get_hedge_delay())
-    flags |= replication::RequestHeader::kDelayed;
   FEDPOOL_COVER("client.standby_write");
   for (const size_t index : MemberIndices(standbys)) requests_.send_request(index, checksums_, data_);
 }

@@ -58,7 +58,6 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
                  write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size());
   if (!lock.is_granted()) {
     co_await lock.wait_until(options.deadline);
-    options.is_delayed = true;
     if (lock.is_overwritten()) co_return absl::OkStatus();
     if (!lock.is_granted())
       co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
@@ -91,7 +90,6 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
     if (status.ok()) lock.mark_durable();
     if (!absl::IsCancelled(status)) co_return status;
-    options.is_delayed = true;
   }
 }
 

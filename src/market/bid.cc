@@ -8,11 +8,6 @@
 namespace fedpool::market {
 namespace {
 
-double K(const char* n, double d) {
-  const char* v = getenv(n);
-  return v ? atof(v) : d;
-}
-const double kPred = K("PRED", 2), kSq = K("SQ", 0), kSlack = K("SLACK", 0);
 constexpr double kMaxIops = 1e10;
 constexpr uint64_t kMaxCapacityBytes = uint64_t{1} << 56;
 constexpr uint64_t kMaxP99Microseconds = uint64_t{1} << 42;
@@ -31,6 +26,8 @@ constexpr Duration kPathLatency = 500us;
 // Gateways steer reads away from a busy replica, so only this part of the granted reads adds to its queue.
 constexpr double kUnsteeredReadFraction = 0.25;
 constexpr double kTailProbability = 0.01;
+// Requests of any class that are already in the device: one in service and one behind it.
+constexpr double kMinWaitUnits = 2;
 
 // A standby stores the writes of a grace period. Later grants may take all but a fraction of the capacity.
 constexpr double kStandbyBytesPerIops = 10 * kIoUnitBytes;
@@ -147,7 +144,7 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
   // A full disk is harmless, but a saturated one has no time for skew, failover and repair.
   double queued_iops = get_queued_iops(grant);
   for (const auto& load : bid.latency_classes()) queued_iops += get_queued_iops(load);
-  const double congestion = std::pow((queued_iops + kSq * std::sqrt(queued_iops)) / bid.sellable_iops(), 6);
+  const double congestion = std::pow(queued_iops / bid.sellable_iops(), 6);
   // Lax pools leave the fast disks to those that need them.
   const double unused_speed =
       std::log1p(static_cast<double>(grant.p99_us()) / static_cast<double>(bid.device_latency_us() + 1000) / 100);
@@ -243,12 +240,9 @@ Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t 
   if (utilization >= 1 - kTailProbability) return Duration::max();
   const double decay = 2 * (1 - utilization) / std::cbrt(utilization);  // Within 8% of the root above 0.1.
   const double wait = std::log(utilization / kTailProbability) / decay;
-  if (kPred > 0)
-    return kPathLatency +
-           std::max<Duration>(std::chrono::microseconds(bid.device_latency_us()), from_seconds(1 / bid.device_iops())) +
-           from_seconds(std::max(kPred, wait) / bid.device_iops());
-  return kPathLatency + std::chrono::microseconds(bid.device_latency_us()) +
-         from_seconds(std::max(1.0, wait) / bid.device_iops());
+  const double service_seconds = 1 / bid.device_iops();
+  const double own_seconds = std::max(service_seconds, static_cast<double>(bid.device_latency_us()) / 1e6);
+  return kPathLatency + from_seconds(own_seconds + std::max(kMinWaitUnits, wait) * service_seconds);
 }
 
 bool has_little_slack(const proto::Bid& bid, const proto::Grant& grant) {
@@ -272,10 +266,7 @@ double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
 double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
   const double price =
       grant.is_standby() ? compute_standby_price(bid, grant) : compute_replica_price(bid, grant, iops_per_byte);
-  const double lf =
-      (static_cast<double>(bid.device_latency_us()) + 2e6 / bid.device_iops()) / static_cast<double>(grant.p99_us());
-  return price + (grant.is_standby() ? 0 : kSlack * lf * lf) +
-         (meets_latency_targets(bid, grant) ? 0 : kLatencyRiskPrice) + (bid.is_slow() ? kSlowDevicePrice : 0);
+  return price + (meets_latency_targets(bid, grant) ? 0 : kLatencyRiskPrice) + (bid.is_slow() ? kSlowDevicePrice : 0);
 }
 
 }  // namespace fedpool::market

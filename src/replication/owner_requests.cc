@@ -40,8 +40,8 @@ void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_
 }
 
 shaper::IoClass get_io_class(const RequestHeader& header) {
-  if ((header.flags & RequestHeader::kAboveBudget) != 0) return shaper::IoClass::kAboveBudget;
-  return (header.flags & RequestHeader::kDelayed) != 0 ? shaper::IoClass::kDelayed : shaper::IoClass::kWithinBudget;
+  return (header.flags & RequestHeader::kAboveBudget) != 0 ? shaper::IoClass::kAboveBudget
+                                                           : shaper::IoClass::kWithinBudget;
 }
 
 ReplyStatus to_reply_status(const Status& status) {

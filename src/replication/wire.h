@@ -41,7 +41,6 @@ struct RequestHeader {
   static constexpr uint8_t kReplicaSkipped = 2;  // To a standby: a replica will not receive this write.
   static constexpr uint8_t kQuorumMissed = 4;    // In a probe: a write is readable without a write quorum.
   static constexpr uint8_t kFailover = 8;        // To a standby: a replica is unreachable, so the write depends on it.
-  static constexpr uint8_t kDelayed = 16;        // Is a hedge or has waited at the gateway.
 
   FrameType type{};
   uint8_t flags = 0;

@@ -41,11 +41,6 @@ constexpr double kBackgroundFloor = 0.02;
 // The floor of requests above the budget that have waited this long, so that they complete before the request timeout.
 constexpr Duration kOverdueTime = 2s;
 constexpr double kOverdueFloor = 0.25;
-double K(const char* n, double d) {
-  const char* v = getenv(n);
-  return v ? atof(v) : d;
-}
-const double kUrg = K("URG", 0), kBor = K("BOR", 0);
 constexpr int kUrgentRepairWeight = 8;
 // A background request claims the floor after this wait.
 constexpr Duration kStarvationTime = 100ms;
@@ -93,7 +88,6 @@ struct QueuedRequest : TimerSetHook {
 
   Duration tag;
   TimePoint arrival_time;
-  Duration p99;
   Duration service_time;
   uint64_t write_bytes;  // 0 for a read.
   Condition dispatched;
@@ -119,9 +113,8 @@ class DeadlineShaper final : public Shaper {
     const Tier tier = classify_request(*pool, request.io_class, units, now);
     double& delivered_units = pool->counters.delivered_units[static_cast<size_t>(request.io_class)];
     const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
-    const bool is_delayed = kUrg > 0 && request.io_class == IoClass::kDelayed;
     if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
-      co_await join_write_batch(is_delayed ? now : now + delay);
+      co_await join_write_batch(now + delay);
     } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
       delivered_units += units;
       co_return issue_permit(service_time);
@@ -136,7 +129,7 @@ class DeadlineShaper final : public Shaper {
     }
     TierQueue& tier_queue = tiers_[tier];
     // Half of the target is left for the device and the network.
-    const Duration tag = tier == kGranted ? now.time_since_epoch() + pool->share.p99 / (is_delayed ? 8 : 2)
+    const Duration tag = tier == kGranted ? now.time_since_epoch() + pool->share.p99 / 2
                                           : std::max(pool_queue.finish_tag, tier_queue.virtual_time);
     pool_queue.finish_tag =
         tag + (tier == kRepair && request.is_urgent ? service_time / kUrgentRepairWeight : service_time);
@@ -148,7 +141,7 @@ class DeadlineShaper final : public Shaper {
     };
     count_request(1);
     const absl::Cleanup uncount_request = [&] { count_request(-1); };
-    QueuedRequest queued{{}, tag, now, pool->share.p99, service_time, write_bytes, Condition(scheduler_), {}};
+    QueuedRequest queued{{}, tag, now, service_time, write_bytes, Condition(scheduler_), {}};
     tier_queue.requests.insert(queued);
     dispatch_timer_.post();
     co_await queued.dispatched.wait();
@@ -285,15 +278,6 @@ class DeadlineShaper final : public Shaper {
            now - queue.requests.begin()->arrival_time >= kStarvationTime;
   }
 
-  // A request above its grant goes first if its deadline is earlier and all granted requests can wait.
-  [[nodiscard]] bool can_yield_to_above_grant(TimePoint now) const {
-    if (tiers_[kAboveGrant].requests.empty()) return false;
-    const QueuedRequest& granted = *tiers_[kGranted].requests.begin();
-    const QueuedRequest& other = *tiers_[kAboveGrant].requests.begin();
-    const TimePoint finish_time = now + get_pending_time() + other.service_time + tiers_[kGranted].service_time;
-    return std::max(finish_time + granted.p99 / 8, other.arrival_time + other.p99 / 2) < TimePoint(granted.tag);
-  }
-
   void dispatch_requests() {
     const TimePoint now = scheduler_.get_time();
     for (Tier tier = find_first_tier(); tier != kTierCount && has_window_capacity(tier); tier = find_first_tier()) {
@@ -301,7 +285,6 @@ class DeadlineShaper final : public Shaper {
         dispatch_timer_.start_at(paced_time);
         return;
       }
-      if (kBor > 0 && tier == kGranted && can_yield_to_above_grant(now)) tier = kAboveGrant;
       for (const Tier background_tier : {kBestEffort, kRepair}) {
         if (is_starved(background_tier, now)) tier = background_tier;
       }

@@ -13,9 +13,8 @@
 namespace fedpool::shaper {
 
 // The gateway marks a tenant request as within or above its pool's budget. kMaintenance is the store's own work.
-// kDelayed is within the budget, and has already spent part of its latency target at the gateway.
-enum class IoClass { kWithinBudget, kRepair, kAboveBudget, kScrub, kMaintenance, kDelayed };
-inline constexpr size_t kIoClassCount = 6;
+enum class IoClass { kWithinBudget, kRepair, kAboveBudget, kScrub, kMaintenance };
+inline constexpr size_t kIoClassCount = 5;
 
 struct IoRequest {
   PoolId pool_id{};

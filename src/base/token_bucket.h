@@ -22,8 +22,9 @@ class TokenBucket {
     update_time_ = now;
   }
 
-  bool try_consume(double tokens, TimePoint now) {
-    if (get_balance(now) <= 0) return false;
+  // A caller with a higher `max_debt` has priority over the others.
+  bool try_consume(double tokens, TimePoint now, double max_debt = 0) {
+    if (get_balance(now) <= -max_debt) return false;
     consume(tokens, now);
     return true;
   }

@@ -42,7 +42,7 @@ Member::Member(MemberContext& context, PoolId pool_id, GrantId grant_id)
     : context_(context),
       pool_id_(pool_id),
       grant_id_(grant_id),
-      shaped_store_(context.runtime, context.store, context.shaper, pool_id),
+      shaped_store_(context.runtime, context.store, context.shaper, context.hot_blocks, pool_id),
       write_completed_(context.runtime),
       changed_(context.runtime),
       released_(context.runtime) {}

@@ -27,6 +27,7 @@ struct MemberContext {
   // Returns the share of the capacity for standbys that all standbys use, or only those that vote.
   std::function<double(bool counts_voters_only)> get_standby_usage;
   std::function<void(PoolId, GrantId)> status_listener;
+  HotBlockCache hot_blocks;
 };
 
 // A member's state for one volume. Only the seals and, with each write, the watermark are durable.

@@ -28,6 +28,11 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
                                                         BlockRange blocks) {
   store::BlockData whole{store_.list_extents(object_id, blocks, {}, blocks.size())};
   if (std::ranges::all_of(whole.extents, &Extent::is_zero)) co_return whole;
+  // Scrub and repair must read the device.
+  const bool is_tenant_read = shaper::is_tenant_class(io_class);
+  if (is_tenant_read) {
+    if (auto cached = cache_.find_blocks(object_id, blocks, whole.extents)) co_return *std::move(cached);
+  }
   whole.extents.clear();
   FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(io_class, false, blocks, [&](BlockRange piece) -> Task<Status> {
     Result<store::BlockData> part = co_await store_.read_blocks(object_id, piece);
@@ -39,6 +44,7 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
     }
     co_return absl::OkStatus();
   }));
+  if (is_tenant_read && shaper_.is_device_busy()) cache_.record_read(object_id, blocks, whole);
   co_return whole;
 }
 

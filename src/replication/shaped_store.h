@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/hot_block_cache.h"
 #include "runtime/parallel.h"
 #include "shaper/shaper.h"
 #include "store/block_store.h"
@@ -9,8 +10,9 @@ namespace fedpool::replication {
 // Passes one pool's block operations through the shaper, in pieces short enough not to delay other pools.
 class ShapedStore {
  public:
-  ShapedStore(Scheduler& scheduler, store::BlockStore& store, shaper::Shaper& shaper, PoolId pool_id)
-      : scheduler_(scheduler), store_(store), shaper_(shaper), pool_id_(pool_id) {}
+  ShapedStore(Scheduler& scheduler, store::BlockStore& store, shaper::Shaper& shaper, HotBlockCache& cache,
+              PoolId pool_id)
+      : scheduler_(scheduler), store_(store), shaper_(shaper), cache_(cache), pool_id_(pool_id) {}
 
   void set_repair_urgent(bool is_urgent) { is_repair_urgent_ = is_urgent; }
   [[nodiscard]] uint64_t get_max_piece_blocks(shaper::IoClass io_class) const;
@@ -39,6 +41,7 @@ class ShapedStore {
   Scheduler& scheduler_;
   store::BlockStore& store_;
   shaper::Shaper& shaper_;
+  HotBlockCache& cache_;
   PoolId pool_id_;
   bool is_repair_urgent_ = false;
 };

@@ -22,6 +22,7 @@ constexpr Duration kMaxBackgroundRequestTime = 6ms;
 constexpr int kBackgroundRequestsPerP99 = 4;
 // Repair and maintenance start this long before the device is idle. Otherwise each late wake-up loses device time.
 constexpr Duration kBackgroundLeadTime = 1ms;
+constexpr double kBusyUtilization = 0.1;
 // On a busy device a write waits for others, because the store commits concurrent writes in one device operation.
 constexpr double kMinBatchingUtilization = 0.45;
 constexpr double kFullBatchingUtilization = 0.75;
@@ -36,11 +37,10 @@ constexpr Duration kRepairBacklogLatency = 1ms;
 // A grant's burst absorbs random arrivals. It is small because it delays the requests of other pools.
 constexpr double kGrantBurstUnits = 8;
 constexpr double kGrantBurstSeconds = 0.02;
-// The fraction of device time that each background tier gets even if higher tiers could use all of it.
+// The fraction of device time that each lower tier gets even if higher tiers could use all of it.
 constexpr double kBackgroundFloor = 0.02;
-// The floor of requests above the budget that have waited this long, so that they complete before the request timeout.
-constexpr Duration kOverdueTime = 2s;
-constexpr double kOverdueFloor = 0.25;
+// A tenant request that has waited this long in a lower tier takes its pool's grant before newer requests do.
+constexpr Duration kOverdueTime = 1s;
 constexpr int kUrgentRepairWeight = 8;
 // A background request claims the floor after this wait.
 constexpr Duration kStarvationTime = 100ms;
@@ -89,7 +89,8 @@ struct QueuedRequest : TimerSetHook {
   Duration tag;
   TimePoint arrival_time;
   Duration service_time;
-  uint64_t write_bytes;  // 0 for a read.
+  uint64_t write_bytes;       // 0 for a read.
+  TokenBucket* grant_bucket;  // Null for background work, and for a pool without granted IOPS.
   Condition dispatched;
   Permit permit;
 };
@@ -141,7 +142,9 @@ class DeadlineShaper final : public Shaper {
     };
     count_request(1);
     const absl::Cleanup uncount_request = [&] { count_request(-1); };
-    QueuedRequest queued{{}, tag, now, service_time, write_bytes, Condition(scheduler_), {}};
+    TokenBucket* grant_bucket =
+        is_tenant_class(request.io_class) && pool->share.iops > 0 ? &pool->grant_bucket : nullptr;
+    QueuedRequest queued{{}, tag, now, service_time, write_bytes, grant_bucket, Condition(scheduler_), {}};
     tier_queue.requests.insert(queued);
     dispatch_timer_.post();
     co_await queued.dispatched.wait();
@@ -159,6 +162,10 @@ class DeadlineShaper final : public Shaper {
     const Duration latency =
         std::max(meter_.get_stall_time(), from_seconds(to_seconds(backlog + profile_.latency) * slowdown));
     return tiers_[kRepair].requests.empty() ? latency : latency + kRepairBacklogLatency;
+  }
+
+  [[nodiscard]] bool is_device_busy() const override {
+    return meter_.get_utilization() > kBusyUtilization && !meter_.is_faster_than_declared();
   }
 
   [[nodiscard]] uint64_t get_max_request_bytes(IoClass io_class) const override {
@@ -275,7 +282,22 @@ class DeadlineShaper final : public Shaper {
   [[nodiscard]] bool is_starved(Tier tier, TimePoint now) const {
     const TierQueue& queue = tiers_[tier];
     return !queue.requests.empty() && now >= queue.next_floor_time &&
-           now - queue.requests.begin()->arrival_time >= kStarvationTime;
+           now - queue.requests.begin()->arrival_time >= (tier == kAboveGrant ? kOverdueTime : kStarvationTime);
+  }
+
+  // Charges the first request of `tier` to its pool's grant, if it is overdue.
+  bool try_charge_overdue_request(Tier tier, TimePoint now) {
+    if (tiers_[tier].requests.empty()) return false;
+    const QueuedRequest& request = *tiers_[tier].requests.begin();
+    return request.grant_bucket != nullptr && now - request.arrival_time >= kOverdueTime &&
+           request.grant_bucket->try_consume(to_seconds(request.service_time) * profile_.iops, now, kGrantBurstUnits);
+  }
+
+  Tier select_tier(Tier first_tier, TimePoint now) {
+    for (const Tier tier : {kRepair, kAboveGrant, kBestEffort}) {
+      if (tier > first_tier && (is_starved(tier, now) || try_charge_overdue_request(tier, now))) return tier;
+    }
+    return first_tier;
   }
 
   void dispatch_requests() {
@@ -285,10 +307,7 @@ class DeadlineShaper final : public Shaper {
         dispatch_timer_.start_at(paced_time);
         return;
       }
-      for (const Tier background_tier : {kBestEffort, kRepair}) {
-        if (is_starved(background_tier, now)) tier = background_tier;
-      }
-      dispatch_first_request(tier, now);
+      dispatch_first_request(select_tier(tier, now), now);
     }
   }
 
@@ -296,9 +315,8 @@ class DeadlineShaper final : public Shaper {
     TierQueue& queue = tiers_[tier];
     QueuedRequest& request = *queue.requests.begin();
     queue.virtual_time = request.tag;
-    const bool is_overdue = tier == kBestEffort && now - request.arrival_time >= kOverdueTime;
-    queue.next_floor_time =
-        now + from_seconds(to_seconds(request.service_time) / (is_overdue ? kOverdueFloor : kBackgroundFloor));
+
+    queue.next_floor_time = now + from_seconds(to_seconds(request.service_time) / kBackgroundFloor);
     dispatch_request(request, request.service_time);
     if (request.write_bytes > 0) dispatch_further_writes(tier, request.write_bytes);
   }

@@ -16,6 +16,10 @@ namespace fedpool::shaper {
 enum class IoClass { kWithinBudget, kRepair, kAboveBudget, kScrub, kMaintenance };
 inline constexpr size_t kIoClassCount = 5;
 
+inline bool is_tenant_class(IoClass io_class) {
+  return io_class == IoClass::kWithinBudget || io_class == IoClass::kAboveBudget;
+}
+
 struct IoRequest {
   PoolId pool_id{};
   IoClass io_class = IoClass::kWithinBudget;
@@ -56,6 +60,9 @@ class Shaper {
   virtual Task<Result<Permit>> acquire_permit(IoRequest request) = 0;
   // Returns the queueing delay plus device latency that a small request within the pool's budget would see now.
   [[nodiscard]] virtual Duration get_expected_latency(PoolId pool_id) const = 0;
+
+  // Whether the device has more than a light load and is no faster than declared, so that its time is worth saving.
+  [[nodiscard]] virtual bool is_device_busy() const = 0;
 
   // Returns the size, a multiple of kIoUnitBytes, into which to split an operation: a device cannot be preempted.
   [[nodiscard]] virtual uint64_t get_max_request_bytes(IoClass io_class) const = 0;

@@ -102,6 +102,18 @@ TEST(Shaper, RepairKeepsItsFloorUnderTenantOverload) {
   EXPECT_NEAR(get_iops(repair), 20, 3);
 }
 
+TEST(Shaper, QueuedTenantRequestsFinishBeforeTheTimeoutWhileGrantsSaturateTheDevice) {
+  for (const IoClass io_class : {IoClass::kWithinBudget, IoClass::kAboveBudget}) {
+    ShapedDevice device(0.45);
+    device.start_open_loop(kOtherPool, 470);
+    device.simulation.advance_time(2s);
+    Latencies latencies;
+    for (int index = 0; index < 1000; ++index) device.tasks.spawn(device.run_request(kStrictPool, io_class, latencies));
+    device.simulation.advance_time(kRunTime);
+    EXPECT_EQ(latencies.size(), 1000);
+  }
+}
+
 TEST(Shaper, UrgentRepairGetsMostOfTheRepairTime) {
   ShapedDevice device;
   device.urgent_pool_id = kOtherPool;

@@ -17,6 +17,8 @@ class TokenBucket {
     return balance_ >= burst_ ? burst_ : std::min(burst_, balance_ + rate_ * to_seconds(now - update_time_));
   }
 
+  [[nodiscard]] bool is_full(TimePoint now) const { return get_balance(now) >= burst_; }
+
   void consume(double tokens, TimePoint now) {
     balance_ = get_balance(now) - tokens;
     update_time_ = now;

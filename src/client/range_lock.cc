@@ -43,9 +43,10 @@ void RangeLock::leave_queue() {
   unlink();
 }
 
+// A write of an abandoned connection must not move behind the writes that its client has sent elsewhere.
 RangeLock* RangeLock::find_last_covering_write() {
   for (auto lock = queue_.rbegin(); &*lock != this; ++lock) {
-    if (lock->begin_byte_ <= begin_byte_ && lock->end_byte_ >= end_byte_) return &*lock;
+    if (&lock->origin_ == &origin_ && lock->begin_byte_ <= begin_byte_ && lock->end_byte_ >= end_byte_) return &*lock;
   }
   return nullptr;
 }

@@ -2,6 +2,7 @@
 
 #include "base/task.h"
 #include "base/units.h"
+#include "client/volume.h"
 #include "runtime/condition.h"
 #include "store/extent.h"
 
@@ -13,8 +14,9 @@ class RangeLock : public ListHook {
  public:
   using Queue = IntrusiveList<RangeLock>;
 
-  RangeLock(Scheduler& scheduler, Queue& queue, uint64_t begin_byte, uint64_t end_byte)
+  RangeLock(Scheduler& scheduler, Queue& queue, const RequestOrigin& origin, uint64_t begin_byte, uint64_t end_byte)
       : queue_(queue),
+        origin_(origin),
         begin_byte_(begin_byte),
         end_byte_(end_byte),
         blocks_{begin_byte / kBlockBytes, divide_rounding_up(end_byte, kBlockBytes)},
@@ -30,8 +32,9 @@ class RangeLock : public ListHook {
   // Whether a later write that replaces all bytes of this one is durable, which completes this one too.
   [[nodiscard]] bool is_overwritten() const { return state_ == State::kOverwritten; }
 
-  // Returns once is_granted() or is_overwritten(), or at `deadline` with neither. If a waiting write replaces all bytes
-  // of this one, it goes first, so that the rate of writes to one block is not limited by the write latency.
+  // Returns once is_granted() or is_overwritten(), or at `deadline` with neither. If a waiting write of the same origin
+  // replaces all bytes of this one, it goes first, so that the rate of writes to one block is not limited by the write
+  // latency.
   Task<> wait_until(TimePoint deadline);
   // Requires is_granted().
   void mark_durable() { resume_deferred_writes(State::kOverwritten); }
@@ -46,6 +49,7 @@ class RangeLock : public ListHook {
   void resume_deferred_writes(State state);
 
   Queue& queue_;
+  const RequestOrigin& origin_;
   uint64_t begin_byte_;
   uint64_t end_byte_;
   BlockRange blocks_;

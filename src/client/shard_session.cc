@@ -54,7 +54,7 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
 Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
   const GatewayContext& gateway = locator_.get_pool().gateway;
   const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
-  RangeLock lock(gateway.runtime, write_locks_, begin_byte,
+  RangeLock lock(gateway.runtime, write_locks_, origin, begin_byte,
                  write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size());
   if (!lock.is_granted()) {
     co_await lock.wait_until(options.deadline);

@@ -38,8 +38,6 @@ constexpr double kSlowStandbyFactor = 4;
 // Weights relative to the scarcity price, which is 1 on a full server.
 constexpr double kStrandingPrice = 1.5;
 constexpr double kCongestionPrice = 3;
-// Skew and bursts add about this multiple of the square root of the IOPS, which is a larger part of a slow device.
-constexpr double kLoadDeviations = 8;
 constexpr double kUnusedSpeedPrice = 0.02;
 constexpr double kLatencyRiskPrice = 0.25;
 constexpr double kSlowDevicePrice = 1000;
@@ -146,7 +144,7 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
   // A full disk is harmless, but a saturated one has no time for skew, failover and repair.
   double queued_iops = get_queued_iops(grant);
   for (const auto& load : bid.latency_classes()) queued_iops += get_queued_iops(load);
-  const double congestion = std::pow((queued_iops + kLoadDeviations * std::sqrt(queued_iops)) / bid.sellable_iops(), 6);
+  const double congestion = std::pow(queued_iops / bid.sellable_iops(), 6);
   // Lax pools leave the fast disks to those that need them.
   const double unused_speed =
       std::log1p(static_cast<double>(grant.p99_us()) / static_cast<double>(bid.device_latency_us() + 1000) / 100);

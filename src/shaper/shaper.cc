@@ -39,7 +39,7 @@ constexpr double kGrantBurstUnits = 8;
 constexpr double kGrantBurstSeconds = 0.02;
 // The fraction of device time that each lower tier gets even if higher tiers could use all of it.
 constexpr double kBackgroundFloor = 0.02;
-// A tenant request that has waited this long in a lower tier takes its pool's grant before newer requests do.
+// A tenant request that has waited this long in a lower tier may use its pool's grant.
 constexpr Duration kOverdueTime = 1s;
 constexpr int kUrgentRepairWeight = 8;
 // A background request claims the floor after this wait.
@@ -71,6 +71,9 @@ struct Pool {
   PoolCounters counters;
 };
 
+// Half of the target is left for the device and the network.
+Duration get_deadline_tag(const Pool& pool, TimePoint now) { return now.time_since_epoch() + pool.share.p99 / 2; }
+
 struct QueuedRequest;
 
 struct TierQueue {
@@ -89,8 +92,8 @@ struct QueuedRequest : TimerSetHook {
   Duration tag;
   TimePoint arrival_time;
   Duration service_time;
-  uint64_t write_bytes;       // 0 for a read.
-  TokenBucket* grant_bucket;  // Null for background work, and for a pool without granted IOPS.
+  uint64_t write_bytes;  // 0 for a read.
+  Pool* granted_pool;    // Null for background work, and for a pool without granted IOPS.
   Condition dispatched;
   Permit permit;
 };
@@ -129,9 +132,8 @@ class DeadlineShaper final : public Shaper {
                       pool_queue.byte_count));
     }
     TierQueue& tier_queue = tiers_[tier];
-    // Half of the target is left for the device and the network.
-    const Duration tag = tier == kGranted ? now.time_since_epoch() + pool->share.p99 / 2
-                                          : std::max(pool_queue.finish_tag, tier_queue.virtual_time);
+    const Duration tag =
+        tier == kGranted ? get_deadline_tag(*pool, now) : std::max(pool_queue.finish_tag, tier_queue.virtual_time);
     pool_queue.finish_tag =
         tag + (tier == kRepair && request.is_urgent ? service_time / kUrgentRepairWeight : service_time);
     const auto count_request = [&](int sign) {
@@ -142,9 +144,8 @@ class DeadlineShaper final : public Shaper {
     };
     count_request(1);
     const absl::Cleanup uncount_request = [&] { count_request(-1); };
-    TokenBucket* grant_bucket =
-        is_tenant_class(request.io_class) && pool->share.iops > 0 ? &pool->grant_bucket : nullptr;
-    QueuedRequest queued{{}, tag, now, service_time, write_bytes, grant_bucket, Condition(scheduler_), {}};
+    Pool* granted_pool = is_tenant_class(request.io_class) && pool->share.iops > 0 ? pool.get() : nullptr;
+    QueuedRequest queued{{}, tag, now, service_time, write_bytes, granted_pool, Condition(scheduler_), {}};
     tier_queue.requests.insert(queued);
     dispatch_timer_.post();
     co_await queued.dispatched.wait();
@@ -285,23 +286,33 @@ class DeadlineShaper final : public Shaper {
            now - queue.requests.begin()->arrival_time >= (tier == kAboveGrant ? kOverdueTime : kStarvationTime);
   }
 
-  // Charges the first request of `tier` to its pool's grant, if it is overdue.
-  bool try_charge_overdue_request(Tier tier, TimePoint now) {
-    if (tiers_[tier].requests.empty()) return false;
-    const QueuedRequest& request = *tiers_[tier].requests.begin();
-    return request.grant_bucket != nullptr && now - request.arrival_time >= kOverdueTime &&
-           request.grant_bucket->try_consume(to_seconds(request.service_time) * profile_.iops, now, kGrantBurstUnits);
+  // Requests within the budget take the grant before newer ones do; those above it only if it would go unused.
+  void promote_overdue_requests(Tier tier, TimePoint now) {
+    TierQueue& queue = tiers_[tier];
+    while (!queue.requests.empty()) {
+      QueuedRequest& request = *queue.requests.begin();
+      Pool* pool = request.granted_pool;
+      if (pool == nullptr || now - request.arrival_time < kOverdueTime ||
+          (tier == kBestEffort && !pool->grant_bucket.is_full(now)) ||
+          !pool->grant_bucket.try_consume(to_seconds(request.service_time) * profile_.iops, now, kGrantBurstUnits)) {
+        return;
+      }
+      request.unlink();
+      queue.virtual_time = std::exchange(request.tag, get_deadline_tag(*pool, now));
+      tiers_[kGranted].requests.insert(request);
+    }
   }
 
   Tier select_tier(Tier first_tier, TimePoint now) {
     for (const Tier tier : {kRepair, kAboveGrant, kBestEffort}) {
-      if (tier > first_tier && (is_starved(tier, now) || try_charge_overdue_request(tier, now))) return tier;
+      if (tier > first_tier && is_starved(tier, now)) return tier;
     }
     return first_tier;
   }
 
   void dispatch_requests() {
     const TimePoint now = scheduler_.get_time();
+    for (const Tier tier : {kAboveGrant, kBestEffort}) promote_overdue_requests(tier, now);
     for (Tier tier = find_first_tier(); tier != kTierCount && has_window_capacity(tier); tier = find_first_tier()) {
       if (const TimePoint paced_time = get_paced_time(tier, now); paced_time > now) {
         dispatch_timer_.start_at(paced_time);

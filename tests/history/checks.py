@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from harness.cli import JsonObject
-from history.recorder import SECTORS_PER_BLOCK
+from history.workload import SECTORS_PER_BLOCK
 
 VIOLATION_EXIT_CODE = 1
 

@@ -46,8 +46,8 @@ class Gateway:
     socket_path: Path
     process: subprocess.Popen[bytes] | None = None
 
-    def make_uri(self, pool_name: str) -> str:
-        return make_nbd_uri(self.socket_path, f"{pool_name}/disk")
+    def make_uri(self, pool_name: str, volume_name: str = "disk") -> str:
+        return make_nbd_uri(self.socket_path, f"{pool_name}/{volume_name}")
 
 
 class NetworkedFleet(Fleet):

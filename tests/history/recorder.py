@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Send random requests to one volume until SIGTERM, and record them for fedpool_check_history.
 
 The volume must contain only zeros when its first recording starts. All recorders of a volume must run on one host,
@@ -7,6 +6,7 @@ because they share its monotonic clock.
 
 import argparse
 import errno
+import hashlib
 import json
 import random
 import signal
@@ -14,19 +14,15 @@ import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, BinaryIO
 
 import nbd
 
-SECTOR_BYTES = 512
-SECTORS_PER_BLOCK = 8
-SCAN_SECTOR_COUNT = 2048
+from history.workload import SECTOR_BYTES, SECTORS_PER_MIB, Request, Workload
+
 # No write has this value, so a read that returns it is a violation.
 MALFORMED_VALUE = 1
-COMMAND_WEIGHTS = {"read": 45, "write": 47, "trim": 4, "zero": 4}
-HOT_REGION_COUNT = 4
 RECONNECT_DELAY_S = 0.1
 MAX_RESEND_COUNT = 3
 # The connections to each gateway. The reader continues while the writers wait for a write quorum.
@@ -34,7 +30,11 @@ ROLES = ["reader", "writer-0", "writer-1"]
 
 
 def encode_sector(sector: int, value: int) -> bytes:
-    return struct.pack("<2Q", value, sector) * (SECTOR_BYTES // 16) if value else bytes(SECTOR_BYTES)
+    """An odd `value` gives incompressible data, an even one compressible data, and 0 gives zeros."""
+    header = struct.pack("<2Q", value, sector)
+    if value % 2:
+        return header + hashlib.shake_128(header).digest(SECTOR_BYTES - len(header))
+    return header * (SECTOR_BYTES // len(header)) if value else bytes(SECTOR_BYTES)
 
 
 def decode_sectors(first_sector: int, data: bytes) -> list[int]:
@@ -43,12 +43,6 @@ def decode_sectors(first_sector: int, data: bytes) -> list[int]:
         (value,) = struct.unpack_from("<Q", data, offset)
         values.append(value if data.startswith(encode_sector(sector, value), offset) else MALFORMED_VALUE)
     return values
-
-
-@dataclass(frozen=True)
-class Request:
-    command: str
-    sectors: range
 
 
 class RecordingClient:
@@ -91,10 +85,11 @@ class RecordingClient:
                 return errors
         return self.run_requests(requests)
 
-    def read_volume(self) -> set[str]:
-        sectors = range(self.get_sector_count())
+    def read_volume(self, sector_count: int | None = None) -> set[str]:
+        """Read the first `sector_count` sectors, by default all."""
+        sectors = range(sector_count or self.get_sector_count())
         return self.complete_requests(
-            [Request("read", sectors[first : first + SCAN_SECTOR_COUNT]) for first in sectors[::SCAN_SECTOR_COUNT]]
+            [Request("read", sectors[first : first + SECTORS_PER_MIB]) for first in sectors[::SECTORS_PER_MIB]]
         )
 
     def _connect(self) -> nbd.NBD:
@@ -136,44 +131,28 @@ class RecordingClient:
         self._output.write(json.dumps(record).encode() + b"\n")
 
 
-def draw_request(sector_count: int, is_read_only: bool) -> Request:
-    """Hot regions make requests overlap. Elsewhere a write stays the latest for long enough to reveal its loss."""
-    command = "read" if is_read_only else random.choices(list(COMMAND_WEIGHTS), list(COMMAND_WEIGHTS.values()))[0]
-    if random.random() < 0.7:
-        center = (2 * random.randrange(HOT_REGION_COUNT) + 1) * sector_count // (2 * HOT_REGION_COUNT)
-        first = center + random.randrange(-4 * SECTORS_PER_BLOCK, 4 * SECTORS_PER_BLOCK)
-    else:
-        first = random.randrange(sector_count)
-    if random.random() < 0.6:
-        first -= first % SECTORS_PER_BLOCK
-        length = SECTORS_PER_BLOCK * random.choices([1, 2, 4, 40], [70, 15, 14, 1])[0]
-    else:
-        length = random.randint(1, 2 * SECTORS_PER_BLOCK)
-    return Request(command, range(first, min(first + length, sector_count)))
-
-
 def is_gateway_active(uri: str) -> bool:
     """Alternate between seconds in which several gateways contend and seconds in which one stays the owner."""
     return random.Random(f"{uri} {int(time.monotonic())}").random() < 0.55
 
 
-def run_workload(client: RecordingClient, uri: str, is_read_only: bool, stop_requested: threading.Event) -> None:
-    sector_count = client.get_sector_count()
+def run_workload(client: RecordingClient, uri: str, workload: Workload, stop_requested: threading.Event) -> None:
     while not stop_requested.wait(random.expovariate(200)):
-        requests = [draw_request(sector_count, is_read_only) for _ in range(random.randint(1, 4))]
-        if not is_gateway_active(uri) or client.run_requests(requests):
+        if not is_gateway_active(uri) or client.run_requests(workload.draw_batch()):
             stop_requested.wait(RECONNECT_DELAY_S)
 
 
 def record_until_sigterm(uris: list[str], output: BinaryIO) -> None:
     stop_requested = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_requested.set())
+    start_time_s = time.monotonic()
     with ThreadPoolExecutor(len(uris) * len(ROLES)) as executor:
         futures = []
         for index, uri in enumerate(uris):
             for role in ROLES:
                 client = RecordingClient(uri, f"gateway-{index}/{role}", output)
-                futures.append(executor.submit(run_workload, client, uri, role == "reader", stop_requested))
+                workload = Workload(client.get_sector_count(), role == "reader", start_time_s)
+                futures.append(executor.submit(run_workload, client, uri, workload, stop_requested))
     for future in futures:
         future.result()
 

@@ -1,8 +1,10 @@
 """The four guarantees, as NBD clients on three gateways see them while real processes fail.
 
-By default, the topologies divide the faults. FEDPOOL_SEED_COUNT=N applies each fault to each topology with N seeds.
+By default, the topologies divide the faults. FEDPOOL_SEED_COUNT=N applies each fault to each topology with N seeds,
+and adds N runs on full and busy disks.
 """
 
+import dataclasses
 import os
 import subprocess
 import sys
@@ -26,23 +28,26 @@ from history.checks import (
 )
 from history.cluster import NetworkedFleet, make_scenario, run_fleet
 from history.faults import Impact
-from history.recorder import RecordingClient, Request
+from history.recorder import RecordingClient
 from history.schedule import FIRST_SEED, apply_faults, requires_root, shuffle_fault_names
+from history.workload import COMMAND_WEIGHTS, DENSE_MIB, DENSE_SECTORS, Request
 
-VOLUME_MIB = 8
+SPARSE_MIB_PER_FAULT = 3
 # Below the stripe size, so that the probes reach every shard.
 PROBE_STRIDE_SECTORS = 120
 REFUSAL_DURATION_S = 2
 # The rack count, and the copy count of each pool.
 TOPOLOGIES = [(6, (2, 3, 5)), (3, (2, 3)), (7, (3, 5))]
+SEED_COUNT = int(os.environ.get("FEDPOOL_SEED_COUNT", "0"))
+FULL_POOL_MIB = 96
+FULL_DISK_FAULTS = ["kill_all_processes", "kill_manager", "fail_rack", "roll_back_disk", "overlap_faults"]
 
 
 def list_runs() -> Iterator[object]:
-    seed_count = int(os.environ.get("FEDPOOL_SEED_COUNT", "0"))
-    for seed in range(FIRST_SEED, FIRST_SEED + max(1, seed_count)):
+    for seed in range(FIRST_SEED, FIRST_SEED + max(1, SEED_COUNT)):
         names = shuffle_fault_names(seed)
         for index, (rack_count, copy_counts) in enumerate(TOPOLOGIES):
-            selected_names = names if seed_count else names[index :: len(TOPOLOGIES)]
+            selected_names = names if SEED_COUNT else names[index :: len(TOPOLOGIES)]
             # This fault destroys two racks only if every pool has at least three copies.
             if min(copy_counts) > 2 and "destroy_all_but_one_copy" not in selected_names:
                 selected_names.append("destroy_all_but_one_copy")
@@ -65,7 +70,8 @@ class RecordedVolume:
     @contextmanager
     def record_load(self) -> Iterator[None]:
         uris = [gateway.make_uri(self._pool_name) for gateway in self._fleet.gateways]
-        with subprocess.Popen([sys.executable, recorder.__file__, self._history, *uris]) as process:
+        command = [sys.executable, "-m", recorder.__name__, str(self._history), *uris]
+        with subprocess.Popen(command, cwd=Path(__file__).parents[1]) as process:
             try:
                 wait_until(lambda: self._count_clients() == len(uris) * len(recorder.ROLES), "every client's request")
                 yield
@@ -73,6 +79,8 @@ class RecordedVolume:
                 assert process.wait(timeout=120) == 0
             finally:
                 process.kill()
+        with self._history.open("ab", buffering=0) as output:
+            assert not RecordingClient(uris[0], "scan", output).read_volume()
 
     def check_impact(self, impact: Impact) -> None:
         failed_racks = {server.rack_index for server in impact.servers}
@@ -103,7 +111,7 @@ class RecordedVolume:
             assert not any(
                 write["start_time"] in period and write["end_time"] in period for period in self._rack_shortages
             ), f"{self._pool_name} acknowledged a write with fewer racks than copies: {write}"
-        assert all(outcomes[f"{command} ok"] > 0 for command in recorder.COMMAND_WEIGHTS)
+        assert all(outcomes[f"{command} ok"] > 0 for command in COMMAND_WEIGHTS)
 
     def _track_overlap(self, impact: Impact) -> None:
         now = time.monotonic_ns()
@@ -121,9 +129,9 @@ class RecordedVolume:
         with self._history.open("ab", buffering=0) as output:
             for gateway in (gateway for gateway in self._fleet.gateways if gateway not in impact.gateways):
                 client = RecordingClient(gateway.make_uri(self._pool_name), f"{gateway.name}/probe", output)
-                sectors = range(0, client.get_sector_count(), PROBE_STRIDE_SECTORS) if expects_writes else []
+                sectors = DENSE_SECTORS[::PROBE_STRIDE_SECTORS] if expects_writes else []
                 writes = [Request("write", range(sector, sector + 1)) for sector in sectors]
-                errors = client.read_volume() | client.complete_requests(writes)
+                errors = client.read_volume(len(DENSE_SECTORS)) | client.complete_requests(writes)
                 assert not errors, f"{self._pool_name} is unavailable on {gateway.name}: {errors}"
 
     def _wait_until_degraded(self, impact: Impact) -> None:
@@ -137,15 +145,10 @@ class RecordedVolume:
         wait_until(is_degraded, f"{self._pool_name} to be degraded or unavailable", timeout_s=60)
 
 
-@requires_root
-@pytest.mark.parametrize(("seed", "rack_count", "copy_counts", "fault_names"), list_runs())
-def test_history(
-    binary: Path, tmp_path: Path, seed: int, rack_count: int, copy_counts: tuple[int, ...], fault_names: list[str]
-) -> None:
-    print(f"logs and histories: {tmp_path}")
-    scenario = make_scenario(seed, rack_count, copy_counts, VOLUME_MIB)
-    with run_fleet(scenario, binary, tmp_path) as fleet, ThreadPoolExecutor() as executor, ExitStack() as loads:
-        volumes = [RecordedVolume(fleet, name) for name in scenario.pools]
+def check_histories(fleet: NetworkedFleet, fault_names: list[str]) -> None:
+    print(f"logs and histories: {fleet.directory}")
+    with ThreadPoolExecutor() as executor, ExitStack() as loads:
+        volumes = [RecordedVolume(fleet, name) for name in fleet.scenario.pools]
         for volume in volumes:
             # Safety is checked even after a failed check of availability.
             loads.callback(volume.check_history)
@@ -156,3 +159,35 @@ def test_history(
             list(executor.map(RecordedVolume.check_impact, volumes, [impact] * len(volumes)))
 
         apply_faults(fleet, fault_names, check_impact)
+
+
+def fill_pool(fleet: NetworkedFleet, pool_name: str) -> None:
+    """Shrink the volume "disk" to the dense region, and fragment the disks by overwriting the rest of the pool."""
+    fleet.cli.run("volume", "delete", f"{pool_name}/disk")
+    for name, size_mib in {"disk": DENSE_MIB, "filler": FULL_POOL_MIB - DENSE_MIB}.items():
+        fleet.cli.run("volume", "create", f"{pool_name}/{name}", f"--size={size_mib}MiB")
+    uri = fleet.gateways[0].make_uri(pool_name, "filler")
+    for pattern in (["--rw=write", "--bs=64k"], ["--rw=randwrite", "--bs=4k"]):
+        command = ["fio", "--name=fill", "--ioengine=nbd", f"--uri={uri}", "--iodepth=32", *pattern]
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+
+
+@requires_root
+@pytest.mark.parametrize(("seed", "rack_count", "copy_counts", "fault_names"), list_runs())
+def test_history(
+    binary: Path, tmp_path: Path, seed: int, rack_count: int, copy_counts: tuple[int, ...], fault_names: list[str]
+) -> None:
+    scenario = make_scenario(seed, rack_count, copy_counts, DENSE_MIB + SPARSE_MIB_PER_FAULT * len(fault_names))
+    with run_fleet(scenario, binary, tmp_path) as fleet:
+        check_histories(fleet, fault_names)
+
+
+@requires_root
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+def test_history_on_full_and_busy_disks(binary: Path, tmp_path: Path, seed: int) -> None:
+    """Only such disks pack journal records into data blocks, defragment, and serve reads from a cache."""
+    scenario = make_scenario(seed, 4, [3], FULL_POOL_MIB)
+    scenario.generations["disk"] = dataclasses.replace(scenario.generations["disk"], capacity_mib=48, iops=1200)
+    with run_fleet(scenario, binary, tmp_path) as fleet:
+        fill_pool(fleet, "copies-3")
+        check_histories(fleet, 3 * FULL_DISK_FAULTS)

@@ -89,11 +89,14 @@ def summarize_repair(scenario: Scenario, monitor: Monitor) -> JsonObject:
     moved_bytes, lost_bytes = monitor.get_increase("moved_bytes"), sum(monitor.lost_bytes_by_server.values())
     started_move_count = max(1, monitor.get_increase("started_move_count"))
     untouched_pools = scenario.pools.keys() - monitor.touched_pools
+    bound_s = compute_repair_bound_s(scenario, monitor)
+    repair_s = get_elapsed(monitor.redundant_since_s, monitor.first_move_s or first_event_s)
     return {
         "healthy_after_s": get_elapsed(monitor.healthy_since_s, scenario.last_event_s),
         "first_move_after_s": get_elapsed(monitor.first_move_s, first_event_s),
         "redundant_after_s": get_elapsed(monitor.redundant_since_s, first_event_s),
-        "repair_bound_s": compute_repair_bound_s(scenario, monitor),
+        "repair_bound_s": bound_s,
+        "repair_over_bound": round(repair_s / bound_s, 2) if bound_s and repair_s is not None else None,
         "degraded_count": sum(pool["state"] != "healthy" for pool in monitor.pools.values()),
         "affected_count": len(monitor.affected_pools),
         "move_count": monitor.get_increase("completed_move_count"),

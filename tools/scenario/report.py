@@ -14,7 +14,7 @@ from scenario.spec import IO_UNIT_BYTES, MIB, Scenario
 MIN_WINDOW_SAMPLES = 300
 # The expectations that a slow host meets later, and those on wall-clock time, which it may never meet.
 SETTLING_EXPECTATIONS = {"healthy_within_s", "degraded_expected", "max_leaked_grant_bytes", "min_move_count"}
-TIMED_EXPECTATION = re.compile(r"_m?s$|attainment|p99|missed_window|delivered")
+TIMED_EXPECTATION = re.compile(r"_m?s$|attainment|p99|missed_window|delivered|over_bound")
 
 
 def count_met_windows(windows: list[dict[str, int]]) -> int:

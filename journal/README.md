@@ -11,6 +11,8 @@ are in [docs/](../docs).
 | | [store-on-files](store-on-files.md) | Host cost of durable writes, large writes, metadata redundancy |
 | | [shaper](shaper.md) | Scheduling, hedging and latency admission |
 | | [busy-repair](busy-repair.md) | Hedges, standby space and repair time on a full fleet |
+| | [random-scenarios](random-scenarios.md) | Starvation, admission and hot reads in generated scenarios |
+| | [hot-blocks](hot-blocks.md) | Writes that wait for the same block |
 | | [nbd-server](nbd-server.md) | The NBD front end |
 | Control plane | [market](market.md) | Bids, prices and packing |
 | | [pool-manager](pool-manager.md) | Repair, moves and bidding storms |

@@ -41,3 +41,6 @@ scenarios the cache changed nothing measurable: 31 missed windows with it and 19
 The 56 scenarios, 12 of them chosen because they had missed, still miss 37 of 2,048 windows. Those examined have one of
 two causes. With an exponent of 1.2, a sixth of a pool's writes go to one block and wait for each other. Or skew and a
 repair push a disk of 250 to 500 IOPS past 85% while it holds a pool whose target is a few of its service times.
+
+Forty further scenarios, run once after these changes, missed 25 windows, and 36 of them missed none. One accounts for 16:
+a drain left a rack 90% sold, and uniform writes of mixed sizes cost its nearly full disks about 1.5 units each.

@@ -28,6 +28,16 @@ def sum_granted_bytes(cluster: LocalCluster) -> int:
     return sum(server["granted"]["capacity_bytes"] for server in cluster.cli.list_servers().values())
 
 
+def corrupt_blocks(cluster: LocalCluster, data: bytes, block_indices: set[int]) -> None:
+    """Change one byte in each of these blocks of `data`, on the disk of server-0."""
+    with cluster.get_device_path("server-0").open("r+b") as file, mmap.mmap(file.fileno(), 0) as device:
+        for block_index in block_indices:
+            offset = device.find(data[4096 * block_index :][:4096])
+            assert offset >= 0, f"block_index={block_index} is not on server-0"
+            device[offset] ^= 0xFF
+        device.flush()
+
+
 def test_new_gateway_reads_without_manager_pool_quorum_or_directory(start_cluster: Callable[..., LocalCluster]) -> None:
     # Every server votes in the pool and in the directory. Only two replicas of the single shard survive.
     cluster = start_cluster(5, 5)
@@ -117,13 +127,7 @@ def test_scrub_repairs_blocks_that_no_tenant_reads(start_cluster: Callable[..., 
     uri, data = cluster.create_volume("db", "1MiB"), os.urandom(MIB)
     connect_volume(uri).pwrite(data, 0)
     block_indices = {0, 101, 255}
-    device_path = max(cluster.directory.glob("**/server-0/*"), key=lambda path: path.stat().st_size)
-    with device_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as device:
-        for block_index in block_indices:
-            offset = device.find(data[4096 * block_index :][:4096])
-            assert offset >= 0, f"block_index={block_index} is not in {device_path}"
-            device[offset] ^= 0xFF
-        device.flush()
+    corrupt_blocks(cluster, data, block_indices)
 
     def list_repaired_blocks() -> set[int]:
         log = (cluster.directory / "logs" / "server-0.log").read_text()
@@ -134,3 +138,16 @@ def test_scrub_repairs_blocks_that_no_tenant_reads(start_cluster: Callable[..., 
     cluster.cli.run("server", "remove", "server-1", "server-2")
     wait_until(lambda: cluster.cli.get_pool("db")["members"] == ["server-0"], "server-0 to hold the only copy")
     assert connect_volume(uri).pread(MIB, 0) == data
+
+
+def test_corrupt_only_copy_is_an_error_until_it_is_overwritten(start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(1, 1, "--uncapped", "--capacity=32MiB")
+    connection, data = connect_volume(cluster.create_volume("db", "1MiB", copies=1, p99="60s")), os.urandom(MIB)
+    connection.pwrite(data, 0)
+    corrupt_blocks(cluster, data, {0})
+    with pytest.raises(nbd.Error, match="EIO"):
+        connection.pread(4096, 0)
+    wait_until(lambda: "1 corrupt blocks on server-0" in cluster.cli.run("pool", "show", "db"), "the reason")
+    connection.pwrite(data[:4096], 0)
+    assert connection.pread(MIB, 0) == data
+    cluster.wait_for_healthy_pool("db")

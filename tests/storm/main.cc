@@ -33,8 +33,6 @@ constexpr double kIopsDensitySigma = 0.5;
 // The tenants write this fraction of their capacity, which reaches every shard.
 constexpr uint64_t kDataDivisor = 64;
 constexpr size_t kConcurrentCreationCount = 8;
-// Above this, a new pool may be refused.
-constexpr double kMinAdmittedFraction = 0.85;
 // The limits on awards and moves hold up to this; above it, repairs make room by moving other replicas.
 constexpr double kMaxLimitedSoldFraction = 0.8;
 
@@ -121,19 +119,12 @@ class Storm {
     cluster_.advance_time(15s);  // The servers no longer count as new.
     const std::vector<PoolOptions> pools = draw_pools();
     Status status;
-    double requested_bytes = 0;
-    double admitted_bytes = 0;
     cluster_.run_task(
-        run_in_parallel(cluster_.get_simulation(), pools.size(), kConcurrentCreationCount, [&](size_t index) -> Task<> {
-          const Status creation = co_await create_pool(pools[index]);
-          status.Update(creation);
-          requested_bytes += pools[index].capacity_bytes;
-          if (creation.ok()) admitted_bytes += pools[index].capacity_bytes;
-        }));
+        run_in_parallel(cluster_.get_simulation(), pools.size(), kConcurrentCreationCount,
+                        [&](size_t index) -> Task<> { status.Update(co_await create_pool(pools[index])); }));
     fmt::print("servers={} pools={} refused_pools={} ", cluster_.get_servers().size(), pool_ids_.size(),
                pools.size() - pool_ids_.size());
-    const double admitted_fraction = options_.sold_fraction * admitted_bytes / requested_bytes;
-    return absl::IsResourceExhausted(status) && admitted_fraction > kMinAdmittedFraction ? Status() : status;
+    return status;
   }
 
   // Sums the grants of a server after each of its steps that changed their number.
@@ -146,14 +137,15 @@ class Storm {
       if (std::exchange(grant_counts_[server], ledger.get_grants().size()) == ledger.get_grants().size()) return;
       uint64_t granted_bytes = 0;
       double granted_iops = 0;
+      bool may_lend = false;
       for (const proto::Grant& grant : ledger.list_movable_grants()) {
         granted_bytes += grant.capacity_bytes();
         granted_iops += grant.iops();
+        may_lend |= grant.may_borrow_capacity() && options_.sold_fraction > kMaxLimitedSoldFraction;
       }
       const proto::Bid bid = ledger.get_bid();
       FEDPOOL_CHECK(
-          granted_bytes <= market::get_capacity_limit(bid, options_.sold_fraction > kMaxLimitedSoldFraction) &&
-              granted_iops <= market::get_iops_limit(bid),
+          granted_bytes <= market::get_capacity_limit(bid, may_lend) && granted_iops <= market::get_iops_limit(bid),
           "{} is overcommitted: granted_bytes={} granted_iops={}", process.get_name(), granted_bytes, granted_iops);
     });
   }

@@ -36,6 +36,9 @@ class LocalCluster:
     def get_process_id(self, name: str) -> int:
         return int((self.directory / "run" / f"{name}.pid").read_text())
 
+    def get_device_path(self, name: str) -> Path:
+        return max(self.directory.glob(f"**/{name}/*"), key=lambda path: path.stat().st_size)
+
     def send_signal(self, name: str, signal_number: int) -> None:
         os.kill(self.get_process_id(name), signal_number)
 

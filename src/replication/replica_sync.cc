@@ -65,6 +65,7 @@ class SyncPass {
   void add_source(size_t index, const proto::StartSyncRequest::Response& response) {
     if (response.has_newer_config()) return member_.apply_config(response.newer_config());
     sources_.members.set(index);
+    sources_.fetch_weights[index] = response.fetch_weight();
     sources_.current[index] = response.is_current();
     for (const proto::StartSyncRequest::Volume& volume : response.volumes()) {
       const VolumeId volume_id{volume.volume_id()};

@@ -44,6 +44,9 @@ Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member,
   if (attach_newer_config(member, request.config(), response)) co_return response;
   if (!member.has_config(request.config().number())) co_return make_inactive_error(member.get_grant_id());
   response.set_is_current(member.is_current());
+  const shaper::DeviceHealth health = member.get_context().shaper.get_device_health();
+  response.set_fetch_weight(health.is_slow ? 1
+                                           : static_cast<uint32_t>(std::min<double>(health.declared_iops, UINT32_MAX)));
   for (const VolumeId volume_id : member.list_stored_volumes()) {
     if (member.is_deleted(volume_id)) continue;
     proto::StartSyncRequest::Volume& volume = *response.add_volumes();

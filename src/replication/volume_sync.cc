@@ -152,8 +152,11 @@ Task<Status> VolumeSync::copy_batch(MergedExtents batch, SyncSources sources) {
   std::vector<size_t> holders;
   for (const size_t index : MemberIndices(get_common_holders(batch))) holders.push_back(index);
   std::ranges::shuffle(holders, member_.get_context().runtime.get_random());
-  // The source that answers fastest has the fewest pending fetches.
-  std::ranges::sort(holders, {}, [&](size_t index) { return pending_fetch_counts_[index]; });
+  // A source that answers sooner than its weight suggests has fewer pending fetches.
+  const bool has_weights = std::ranges::all_of(holders, [&](size_t index) { return sources.fetch_weights[index] > 0; });
+  std::ranges::sort(holders, {}, [&](size_t index) {
+    return (pending_fetch_counts_[index] + 1.0) / (has_weights ? sources.fetch_weights[index] : 1);
+  });
   for (const size_t index : holders) {
     ++pending_fetch_counts_[index];
     const Result<store::BlockData> data =

@@ -11,8 +11,9 @@ namespace fedpool::replication {
 struct SyncSources {
   std::shared_ptr<const ShardQuorum> quorum;
   size_t own_index = 0;
-  MemberSet members;  // Excludes own_index.
-  MemberSet current;  // Includes own_index if the replica is current.
+  MemberSet members;                                  // Excludes own_index.
+  MemberSet current;                                  // Includes own_index if the replica is current.
+  std::array<uint32_t, kMaxMembers> fetch_weights{};  // See proto::StartSyncRequest.
 
   // Whether merging `members` makes the replica current.
   [[nodiscard]] bool can_recover() const;

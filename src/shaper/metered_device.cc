@@ -102,7 +102,10 @@ Duration MeteredDevice::get_stall_time() const {
 }
 
 DeviceHealth MeteredDevice::get_health() const {
-  return {.slowdown = slowdown_, .is_slow = is_slow_, .is_stalled = get_stall_time() > kStallTimeout};
+  return {.slowdown = slowdown_,
+          .is_slow = is_slow_,
+          .is_stalled = get_stall_time() > kStallTimeout,
+          .declared_iops = profile_.iops};
 }
 
 void MeteredDevice::record_latency(Duration latency, Duration service_time, Duration queued_time) {

@@ -13,6 +13,7 @@ struct DeviceHealth {
   double slowdown = 1;
   bool is_slow = false;     // Has delivered far less than declared for seconds: move the replicas off.
   bool is_stalled = false;  // Has operations pending, and has completed none for seconds.
+  double declared_iops = 0;
 };
 
 struct DeviceCounters {

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "market/bid.h"
+#include "market/bid_collector.h"
 #include "market/eviction_search.h"
 #include "market/planner.h"
 #include "membership/rack_sampling.h"
@@ -17,13 +18,6 @@ namespace {
 
 using membership::CandidateQuery;
 
-constexpr Duration kBidTimeout = 400ms;
-constexpr Duration kMinLateBidWait = 30ms;
-// Most bids need a new TLS connection. Hundreds of simultaneous handshakes would stall this server, and all time out.
-constexpr size_t kMaxPendingBidCount = 16;
-constexpr Duration kMaxBidSpacing = 5ms;
-// Multiplies the timeout and the spacing in a large fleet, where a bid that times out is replaced by new connections.
-constexpr int kLargeFleetTimeFactor = 3;
 constexpr Duration kAwardTimeout = 3s;
 constexpr Duration kReleaseTimeout = 10s;
 constexpr size_t kMaxConcurrentCalls = 256;
@@ -111,111 +105,12 @@ std::set<std::string> choose_preferred_racks(const PlacementRequest& request, st
   return preferred_racks;
 }
 
-proto::BidRequest make_bid_request(const PlacementRequest& request) {
-  proto::BidRequest bid_request;
-  bid_request.set_should_list_grants(request.miss_count > 0 &&
-                                     (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain ||
-                                      request.purpose == Purpose::kResize));
-  for (const Eviction& eviction : request.evictions) bid_request.add_listed_grant_ids(to_number(eviction.grant_id));
-  return bid_request;
-}
-
 // Whether this is the first attempt to replace lost replicas. Hundreds of managers may be making theirs, so it asks few
 // servers.
 bool is_first_repair(const PlacementRequest& request) {
   return request.purpose == Purpose::kRepair && request.miss_count == 0 && !request.shards.empty() &&
          request.shards.front().replica_count > 0;
 }
-
-bool may_have_room(const proto::ServerOffer& offer, const proto::Grant& grant) {
-  return static_cast<double>(offer.granted_capacity_bytes() + grant.capacity_bytes()) <=
-             (1 - kCapacityReserve) * static_cast<double>(offer.advertised_capacity_bytes()) &&
-         static_cast<double>(offer.granted_iops()) + grant.iops() <= static_cast<double>(offer.advertised_iops());
-}
-
-// Accumulates the bids of one auction. Asks each server once.
-class BidCollector {
- public:
-  BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, const PlacementRequest& request)
-      : scheduler_(scheduler),
-        endpoint_(endpoint),
-        time_factor_(request.is_large_fleet ? kLargeFleetTimeFactor : 1),
-        request_(make_bid_request(request)),
-        known_servers_(request.excluded_servers),
-        suspected_racks_(request.suspected_racks) {
-    for (const Eviction& eviction : request.evictions) add_candidate(eviction.server);
-  }
-
-  void add_candidate(const proto::ServerRef& server) {
-    if (known_servers_.insert(ServerId{server.server_id()}).second) candidates_.push_back(server);
-  }
-
-  void add_sample(membership::Membership& membership, CandidateQuery query,
-                  const proto::Grant* required_grant = nullptr) {
-    query.is_server_permitted = [&](const proto::ServerRecord& record) {
-      return !known_servers_.contains(ServerId{record.server().server_id()}) &&
-             (required_grant == nullptr || may_have_room(record.offer(), *required_grant));
-    };
-    for (const proto::ServerRecord& record : membership.sample_candidates(query)) add_candidate(record.server());
-  }
-
-  [[nodiscard]] bool has_candidates() const { return !candidates_.empty(); }
-  [[nodiscard]] bool are_most_bids_missing() const { return 2 * bids_.size() < call_count_; }
-  [[nodiscard]] const BidList& get_bids() const { return bids_; }
-
-  // Asks the new candidates, and returns shortly after half of them have answered. Later bids are still added.
-  Task<> collect_bids() {
-    const TimePoint start_time = scheduler_.get_time();
-    size_t asked_count = 0;
-    const size_t earlier_count = expected_count_;
-    for (proto::ServerRef& server : std::exchange(candidates_, {})) {
-      if (expected_count_ >= kMaxPendingBidCount) co_await call_finished_.wait_for(time_factor_ * kMaxBidSpacing);
-      const bool is_expected = !suspected_racks_.contains(server.rack());
-      asked_count += is_expected ? 1 : 0;
-      calls_.spawn(request_bid(std::move(server), is_expected));
-    }
-    while (expected_count_ > earlier_count + asked_count / 2) co_await call_finished_.wait();
-    const TimePoint deadline = start_time + 3 * (scheduler_.get_time() - start_time) + kMinLateBidWait;
-    while (expected_count_ > 0 && co_await call_finished_.wait_until(deadline)) {
-    }
-    co_await wait_for_bids(start_time + kMinLateBidWait);
-  }
-
-  Task<> wait_for_bids(TimePoint deadline) {
-    while (pending_count_ > 0 && co_await call_finished_.wait_until(deadline)) {
-    }
-  }
-
- private:
-  Task<> request_bid(proto::ServerRef server, bool is_expected) {
-    ++call_count_;
-    ++pending_count_;
-    if (is_expected) ++expected_count_;
-    auto response = co_await endpoint_.call(
-        server.address(), request_,
-        endpoint_.get_round_trip().extend_delay(time_factor_ * kBidTimeout, rpc::kTimeoutRoundTripCount));
-    if (response.ok() && response->bid().server().server_id() == server.server_id() && is_valid_bid(response->bid())) {
-      bids_.push_back(*std::move(response));
-    }
-    --pending_count_;
-    if (is_expected) --expected_count_;
-    call_finished_.notify_all();
-  }
-
-  Scheduler& scheduler_;
-  rpc::Endpoint& endpoint_;
-  int time_factor_;
-  proto::BidRequest request_;
-  std::set<ServerId> known_servers_;
-  std::set<std::string> suspected_racks_;
-  std::vector<proto::ServerRef> candidates_;
-  BidList bids_;
-  size_t call_count_ = 0;
-  size_t pending_count_ = 0;
-  size_t expected_count_ = 0;  // The pending calls outside the suspected racks.
-  Condition call_finished_{scheduler_};
-  TaskScope calls_;
-};
 
 // Awaits `function(server, indices)` once per server, with the indices of its assignments.
 template <typename Entry, typename Function>

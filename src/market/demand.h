@@ -21,6 +21,8 @@ enum class Purpose {
   kRebalance,  // Assigns a server only if the move from ShardDemand::leaving_server is a clear gain.
 };
 
+using BidList = std::vector<proto::BidRequest::Response>;
+
 struct RankedBid {
   std::string server_name;
   double price = 0;

@@ -8,43 +8,15 @@
 #include "base/test_hooks.h"
 #include "market/bid.h"
 #include "market/eviction_search.h"
+#include "market/pricing.h"
 #include "market/reclaim_plan.h"
 #include "market/shortfall.h"
 
 namespace fedpool::market {
 namespace {
 
-// Surcharges that bound a pool's copysets and the number of pools that a rack failure touches.
-constexpr double kNewServerPrice = 0.02;
-constexpr double kNewRackPrice = 0.1;
-// The smooth stranding price of a bid fades as a server nears balance, which strands the last few percent.
-constexpr double kImbalancePrice = 1.5;
-// Reads need one fast replica.
-constexpr double kAllReplicasSlowPrice = 10;
-// Repairs come in storms, in which many managers see the same bids. So claiming a large part of what a server has
-// left costs extra.
-constexpr double kContentionPrice = 3;
-// A repair ends when the destination with the most data to copy has finished.
-constexpr double kCopyTimePrice = 30;
-// A large fleet has enough free servers to choose mainly by the time of the copy.
-constexpr double kLargeFleetCopyTimePrice = 150;
-// An evicted grant must not take the room that another eviction has made.
-constexpr double kPendingRepairPrice = 5;
-// The rack of a failed server may be failing, and shards with a copy in every rack need what it has left.
-constexpr double kSuspectedRackPrice = 1;
-// If two servers share most of their shards, one is the only repair source when the other fails. This is the
-// price with two copies; more copies have more sources.
-constexpr double kSharedPeerPrice = 0.6;
-// In a large fleet: per shard that a server of mean speed would have to supply after the failure of one rack.
-constexpr double kExposurePrice = 0.05;
-// Two slow servers must not be the only sources of a shard.
-constexpr double kSlowPairPrice = 0.1;
-constexpr double kLargeFleetNewRackPrice = 1;
 // Bounds the time of a plan with hundreds of bidders.
 constexpr size_t kMaxStandbyBidderCount = 128;
-// A voluntary move must leave the destination this much less utilized than the source, so no move is ever reversed.
-constexpr double kRebalanceMargin = 0.25;
-constexpr double kMinRebalanceUtilization = 0.6;
 // Gives evictions time to finish before a repair accepts fewer IOPS.
 constexpr uint32_t kMaxMissesWithEvictions = 20;
 constexpr uint32_t kMaxMissesWithoutEvictions = 7;
@@ -60,58 +32,27 @@ bool has_equal_amounts(const proto::Grant& left, const proto::Grant& right) {
          left.write_iops() == right.write_iops() && left.p99_us() == right.p99_us();
 }
 
-// What the pool, and the shard that is being planned, have in one rack.
-struct Rack {
-  bool has_member = false;
-  bool has_replica = false;
-  bool has_standby = false;
-  double exposure = 0;  // What the winners of the shard would have to supply after a failure of this rack.
-};
-
-struct Bidder {
-  proto::Bid bid;  // Includes the planned grants.
-  Rack* rack = nullptr;
-  const proto::BidRequest::Response* response = nullptr;
-  bool is_member = false;
-  double offered_utilization = 0;
-  uint64_t planned_bytes = 0;
-  double slowness = 1;  // The time of a copy, relative to that on the mean bidder.
-  // Has an entry for each other replica of each shard that is planned here.
-  std::vector<Bidder*> peers;
-  size_t shared_peer_count = 0;  // The entries that hold a replica of the shard that is being planned.
-  // For one more replica of the shard that is being planned.
-  Rejection rejection = Rejection::kNone;
-  double price = 0;
-};
-
 class Planner {
  public:
   Planner(const PlacementRequest& request, const BidList& bids, Random& random, uint32_t max_miss_count)
-      : request_(request), random_(random), max_miss_count_(max_miss_count) {
+      : request_(request), random_(random), max_miss_count_(max_miss_count), pricing_(request, bids) {
     std::set<uint64_t> member_ids;
     for (const proto::ServerRef& member : request.members) {
       member_ids.insert(member.server_id());
       racks_[member.rack()].has_member = true;
     }
-    double sellable_iops = 0;
-    double sellable_bytes = 1;
     for (const auto& response : bids) {
       const proto::Bid& bid = response.bid();
       bidders_.push_back({.bid = bid,
                           .rack = &racks_[bid.server().rack()],
                           .response = &response,
                           .is_member = member_ids.contains(bid.server().server_id()),
-                          .offered_utilization = get_utilization(bid)});
+                          .offered_utilization = get_utilization(bid),
+                          .slowness = pricing_.get_slowness(bid)});
       // A move between slow servers would be repeated forever.
       if (bid.is_slow() && request.purpose != Purpose::kRepair) bidders_.back().bid.set_is_closed(true);
       reclaims_.add_bidder(bid);
-      sellable_iops += bid.sellable_iops();
-      sellable_bytes += static_cast<double>(bid.sellable_bytes());
     }
-    iops_per_byte_ = sellable_iops / sellable_bytes;
-    const auto bidder_count = static_cast<double>(bidders_.size());
-    for (Bidder& bidder : bidders_) bidder.slowness = sellable_iops / bidder_count / bidder.bid.sellable_iops();
-    mean_sellable_bytes_ = sellable_bytes / std::max(1.0, bidder_count);
     std::shuffle(bidders_.begin(), bidders_.end(), random);
   }
 
@@ -172,40 +113,7 @@ class Planner {
 
   void update_price(Bidder& bidder) const {
     bidder.rejection = check_admission(bidder.bid, shard_->grant, get_priority(request_.purpose));
-    if (bidder.rejection != Rejection::kNone) return;
-    bidder.price = compute_price(bidder.bid, shard_->grant, iops_per_byte_);
-    if (request_.should_pack_tightly) bidder.price += kImbalancePrice * get_imbalance_change(bidder.bid, shard_->grant);
-    if (get_priority(request_.purpose) == proto::GRANT_PRIORITY_GROWTH) return;
-    const double claimed = get_utilization(bidder.bid, shard_->grant) - bidder.offered_utilization;
-    bidder.price += kContentionPrice * claimed / std::max(claimed + 1e-9, 1 - bidder.offered_utilization);
-    bidder.price += get_backfill_price(bidder);
-    if (request_.purpose == Purpose::kEviction && bidder.bid.is_repair_pending()) bidder.price += kPendingRepairPrice;
-    if (request_.suspected_racks.contains(bidder.bid.server().rack())) bidder.price += kSuspectedRackPrice;
-  }
-
-  [[nodiscard]] double get_new_rack_price() const {
-    return request_.is_large_fleet && request_.purpose == Purpose::kGrowth ? kLargeFleetNewRackPrice : kNewRackPrice;
-  }
-
-  [[nodiscard]] double get_backfill_price(const Bidder& bidder) const {
-    const double byte_count = static_cast<double>(bidder.bid.backfill_bytes()) +
-                              static_cast<double>(bidder.planned_bytes + get_backfill_bytes(shard_->grant));
-    return (request_.is_large_fleet ? kLargeFleetCopyTimePrice : kCopyTimePrice) * bidder.slowness * byte_count /
-           mean_sellable_bytes_;
-  }
-
-  // Returns the price of the time that the bidder and the shard's winners would need as sources of a later repair.
-  [[nodiscard]] double get_source_price(const Bidder& bidder) const {
-    if (!request_.is_large_fleet) return 0;
-    const auto open_count = static_cast<double>(shard_->replica_count - winners_.size() - 1);
-    double shard_count =
-        open_count * static_cast<double>(bidder.peers.size()) / static_cast<double>(request_.rack_limit - 1);
-    for (const Bidder* peer : bidder.peers) shard_count += peer->rack->has_replica ? 1 : 0;
-    double price = kExposurePrice * (shard_count * bidder.slowness + bidder.rack->exposure);
-    for (const Bidder* winner : winners_) {
-      price += kSlowPairPrice * std::max(0.0, winner->slowness - 1) * std::max(0.0, bidder.slowness - 1);
-    }
-    return price;
+    if (bidder.rejection == Rejection::kNone) bidder.price = pricing_.compute_replica_price(bidder, shard_->grant);
   }
 
   [[nodiscard]] bool is_leaving(const Bidder& bidder) const {
@@ -220,11 +128,9 @@ class Planner {
   template <typename PriceFunction>
   Bidder* find_cheapest(PriceFunction get_price) {
     const size_t rack_count = std::ranges::count_if(racks_, [](const auto& entry) { return entry.second.has_member; });
-    const double new_rack_price = rack_count < request_.rack_limit ? 0 : get_new_rack_price();
     ranking_.clear();
     for (Bidder& bidder : bidders_) {
-      const double price =
-          get_price(bidder) + (bidder.is_member ? 0 : kNewServerPrice) + (bidder.rack->has_member ? 0 : new_rack_price);
+      const double price = get_price(bidder) + pricing_.get_membership_price(bidder, rack_count);
       if (std::isfinite(price)) ranking_.emplace_back(price, &bidder);
     }
     const size_t ranked_count = std::min(ranking_.size(), kRankedBidCount);
@@ -269,24 +175,12 @@ class Planner {
     for (const auto& [price, ranked] : ranking_) assignment.bids.push_back({ranked->bid.server().name(), price});
   }
 
-  // Whether moving the replica from `source` lowers both the utilization and the price clearly.
-  [[nodiscard]] bool is_clear_gain(const Bidder& source, const Bidder& destination) const {
-    const double utilization = get_utilization(source.bid);
-    if (utilization < kMinRebalanceUtilization || source.bid.granted_bytes() < shard_->grant.capacity_bytes())
-      return false;
-    proto::Bid relieved = source.bid;
-    remove_grant(relieved, shard_->grant);
-    return get_utilization(destination.bid, shard_->grant) + kRebalanceMargin < utilization &&
-           destination.price < compute_price(relieved, shard_->grant, iops_per_byte_);
-  }
-
-  [[nodiscard]] double get_slow_replica_price() const {
+  [[nodiscard]] bool are_other_replicas_slow() const {
     const size_t slow_count = std::ranges::count_if(bidders_, [&](const Bidder& bidder) {
       return bidder.rack->has_replica && has_little_slack(bidder.bid, shard_->grant) &&
              std::ranges::count(replicas_, bidder.bid.server().server_id(), &proto::ServerRef::server_id) > 0;
     });
-    const bool would_all_be_slow = slow_count + 1 == shard_->replicas.size() + shard_->replica_count;
-    return would_all_be_slow ? kAllReplicasSlowPrice : 0;
+    return slow_count + 1 == shard_->replicas.size() + shard_->replica_count;
   }
 
   Bidder* find_bidder(const proto::ServerRef& server) {
@@ -311,19 +205,12 @@ class Planner {
     const bool is_voluntary = request_.purpose == Purpose::kRebalance;
     const auto source = std::ranges::find_if(bidders_, [&](const Bidder& bidder) { return is_leaving(bidder); });
     if (is_voluntary && source == bidders_.end()) return false;
-    const double shared_peer_price = kSharedPeerPrice / std::pow(std::max<size_t>(2, shard_->replica_count) - 1, 3);
-    const double slow_replica_price = get_slow_replica_price();
+    const bool are_others_slow = are_other_replicas_slow();
 
     Bidder* winner = find_cheapest([&](const Bidder& bidder) -> double {
       if (bidder.rejection != Rejection::kNone || !may_hold_replica(bidder)) return INFINITY;
-      if (is_voluntary && !is_clear_gain(*source, bidder)) return INFINITY;
-
-      const double shared_fraction =
-          static_cast<double>(bidder.shared_peer_count) / static_cast<double>(bidder.peers.size() + 4);
-      // A standby in the winner's rack would have to move to another.
-      return bidder.price + get_source_price(bidder) + shared_peer_price * shared_fraction +
-             (bidder.rack->has_standby ? 2 * kNewRackPrice : 0) +
-             (has_little_slack(bidder.bid, shard_->grant) ? slow_replica_price : 0);
+      if (is_voluntary && !pricing_.is_clear_gain(*source, bidder, shard_->grant)) return INFINITY;
+      return bidder.price + pricing_.compute_peer_price(bidder, *shard_, winners_, are_others_slow);
     });
     if (winner == nullptr) return false;
     assign_grant(*winner, shard_->grant);
@@ -367,8 +254,7 @@ class Planner {
     if (reclaimer == nullptr || !can_reclaim(*reclaimer)) {
       required = shard_->grant;
       reclaimer = find_cheapest([&](const Bidder& bidder) -> double {
-        return can_reclaim(bidder) ? compute_price(bidder.bid, required, iops_per_byte_) + get_backfill_price(bidder)
-                                   : INFINITY;
+        return can_reclaim(bidder) ? pricing_.compute_replica_price(bidder, required) : INFINITY;
       });
     }
     if (reclaimer != nullptr) reclaims_.add_reclaim(reclaimer->bid, required);
@@ -452,7 +338,7 @@ class Planner {
       if (!is_rack_permitted || bidder.rack->has_standby || is_leaving(bidder)) return INFINITY;
       if (request_.is_large_fleet && random_.draw_below(bidders_.size()) >= kMaxStandbyBidderCount) return INFINITY;
       if (check_admission(bidder.bid, grant, get_priority(request_.purpose)) != Rejection::kNone) return INFINITY;
-      return compute_price(bidder.bid, grant, iops_per_byte_);
+      return pricing_.compute_server_price(bidder.bid, grant);
     });
     if (winner != nullptr) assign_grant(*winner, std::move(grant));
     return winner != nullptr;
@@ -470,10 +356,9 @@ class Planner {
   const PlacementRequest& request_;
   Random& random_;
   uint32_t max_miss_count_;  // After which a repair accepts fewer IOPS.
+  Pricing pricing_;
   std::map<std::string, Rack> racks_;
   std::vector<Bidder> bidders_;
-  double iops_per_byte_ = 0;
-  double mean_sellable_bytes_ = 0;
   Plan plan_;
   std::vector<std::pair<double, Bidder*>> ranking_;  // The best prices of the last find_cheapest().
 

@@ -7,8 +7,6 @@
 
 namespace fedpool::market {
 
-using BidList = std::vector<proto::BidRequest::Response>;
-
 struct Plan {
   Placement placement;
   // The highest utilization, with its new grants, of a server that gets a replica.

@@ -20,7 +20,7 @@ struct EndpointOptions {
   // and a TLS handshake costs milliseconds of CPU (journal/pool-listing.md). Turn it on if an untrusted local process
   // has CAP_NET_RAW or CAP_NET_ADMIN. See "Local authentication" in journal/event-loop.md.
   bool encrypts_local_links = false;
-  // Links to a server in the same network namespace, which has this option too, use a Unix socket instead of TCP. That
+  // Links to a server with the same user and network namespace, and this option, use a Unix socket instead of TCP. That
   // saves about a tenth of the CPU time. Off because firewall rules and traffic shaping on the loopback device then no
   // longer apply. Turn it on for a fleet on one host that has neither. See "Third round" in journal/data-path-speed.md.
   bool uses_unix_links = false;

@@ -80,7 +80,7 @@ class Network {
 
   virtual ~Network() = default;
 
-  // The socket "unix:PATH" gets mode 0600. Any process in the network namespace can connect to "abstract:NAME".
+  // The socket "unix:PATH" gets mode 0600. Both ends of "abstract:NAME" refuse a process of another user.
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler handler) = 0;
   virtual Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) = 0;
   virtual Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(const Address& address,

@@ -63,6 +63,13 @@ bool bind_automatic_name(int socket) {
   return bind(socket, &address, sizeof(address.sa_family)) == 0;
 }
 
+// Any user can choose the names at both ends of an abstract socket, so its channel binding does not expose a relay.
+bool is_peer_same_user(int socket) {
+  ucred credentials{};
+  socklen_t length = sizeof(credentials);
+  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &length) == 0 && credentials.uid == geteuid();
+}
+
 struct BoundSocket {
   FileDescriptor descriptor;
   SocketAddress address;
@@ -106,6 +113,7 @@ class SocketListener final : public Listener {
   void accept_connection() {
     SocketAddress peer;
     FileDescriptor socket(accept4(socket_.get(), peer.get_pointer(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (socket.is_open() && address_.is_abstract() && !is_peer_same_user(socket.get())) return;
     if (socket.is_open()) return handler_(std::make_unique<SocketStream>(loop_, std::move(socket), peer));
     if (const int error = errno; error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM) {
       log_warning("cannot accept a connection on {}: {}", get_address(), std::strerror(error));
@@ -204,6 +212,7 @@ Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_socket(const Soc
   if (error == 0 && SocketAddress::get_local_address(socket.get()).to_string() == address.to_string()) {
     error = ECONNREFUSED;
   }
+  if (error == 0 && address.is_abstract() && !is_peer_same_user(socket.get())) error = EACCES;
   if (error != 0) co_return absl::UnavailableError(fmt::format("cannot connect: {}", std::strerror(error)));
   co_return std::make_unique<SocketStream>(loop_, std::move(socket), address);
 }

@@ -65,6 +65,11 @@ TimePoint VoterMaintainer::advance_time(TimePoint now) {
 
   review_time_ = now + kReviewInterval;
   ServerList voters = choose_voters(now);
+  // A new voter must hear from the present ones, which it finds at the addresses in the config.
+  ServerList present_voters = list_voters(node_.get_log().get_config());
+  for (proto::ServerRef& voter : present_voters) peers_.update_address(voter);
+  if (!are_lists_equivalent(present_voters, list_voters(node_.get_log().get_config())))
+    voters = std::move(present_voters);
   is_settled_ = voters.empty() || are_lists_equivalent(voters, list_voters(node_.get_log().get_config()));
   if (voters.size() < kVoterCount || !is_settled_) review_time_ = std::min(review_time_, now + kShortReviewInterval);
   if (is_settled_) voters.clear();

@@ -1,5 +1,8 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <set>
 
+#include "base/test_hooks.h"
 #include "consensus/leader_client.h"
 #include "consensus/raft_config.h"
 #include "unit/consensus/host_fleet.h"
@@ -197,6 +200,23 @@ TEST_F(GroupHostTest, RecoversAfterEveryVoterChangesItsAddress) {
   expect_replicas(5, "ab");
   for (const auto& voter : find_group(get_voter(1))->get_voters())
     EXPECT_THAT(voter.address(), testing::EndsWith(":2"));
+}
+
+TEST_F(GroupHostTest, AddsAVoterInALargeFleetAfterTheOthersChangeTheirAddresses) {
+  bool& is_large_fleet = test_hooks::get_switches().at("large_fleet");
+  is_large_fleet = true;
+  const absl::Cleanup reset_switch = [&] { is_large_fleet = false; };
+  create_group(4, 4);
+  for (const size_t index : {1, 2, 3}) {
+    servers[index].crash_process();
+    servers[index].reference.set_address(servers[index].reference.name() + ":2");
+  }
+  add_servers(4, 8);
+  for (const size_t index : {1, 2, 3}) start_server(servers[index]);
+  simulation.advance_time(1s);
+  wait_for_leader();
+  simulation.advance_time(5s);
+  EXPECT_EQ(get_group().get_voters().size(), 5);
 }
 
 TEST_F(GroupHostTest, ClonedLeaderDoesNotForkTheGroup) {

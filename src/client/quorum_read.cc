@@ -20,6 +20,8 @@ constexpr Duration kVoidVersionTimeout = 3s;
 // Waits that follow each other within kMaxVoidWaitGap share that timeout, but each lasts at least kMinVoidWait.
 constexpr Duration kMaxVoidWaitGap = 5s;
 constexpr Duration kMinVoidWait = 100ms;
+// A member with a stalled disk reports its versions from memory, but never their data.
+constexpr Duration kHolderTimeout = 500ms;
 // A frame that joins others to the same server saves a message and a wake-up each way. That concentrates a burst on
 // fewer devices, so only small data requests do it, and only if the device's latency is this many times below the hedge
 // delay.
@@ -208,7 +210,10 @@ void QuorumRead::retry_members(HedgeTimer& timer) {
     ownership_.get_state().locator.search_config();
   }
   // Starts over without the reports of failed members: a version that only they hold has no majority.
-  const MemberSet stale = failed | ~current_ | route_.find_unresponsive(kStallTime);
+  MemberSet stale = failed | ~current_ | route_.find_unresponsive(kStallTime);
+  if (!required_.empty() && timer.get_elapsed_time() >= kHolderTimeout) {
+    stale |= missing_holders_ & data_requests_.get_pending() & timer.get_late_members();
+  }
   reported_ &= ~stale;
   current_ &= reported_;
   with_data_ &= reported_;

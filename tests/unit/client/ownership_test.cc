@@ -158,6 +158,18 @@ TEST_F(Takeover, NewOwnerWithoutHedgeCreditDoesNotWaitForAStalledDisk) {
   EXPECT_LT((simulation.get_time() - start_time) / 1ms, 250);
 }
 
+TEST_F(Takeover, NewOwnerDoesNotWaitForAWriteThatOnlyAStalledDiskHolds) {
+  abandon_write_on_one_replica();
+  servers[2].device.set_stalled(true);
+  servers[2].process.resume();
+  // The stalled member is then in the first read quorum.
+  servers[0].process.pause();
+  simulation.schedule_callback(2s, [&] { servers[0].process.resume(); });
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_EQ(read_block(add_gateway(), 0), 1);
+  EXPECT_LT((simulation.get_time() - start_time) / 1ms, 4000);
+}
+
 TEST_F(Takeover, IdleOwnerOverwritesVoidVersionsAndDropsTheSeal) {
   abandon_write_on_one_replica();
   ASSERT_EQ(read_block(add_gateway(), 0), 1);

@@ -206,17 +206,20 @@ TEST_F(GroupHostTest, AddsAVoterInALargeFleetAfterTheOthersChangeTheirAddresses)
   bool& is_large_fleet = test_hooks::get_switches().at("large_fleet");
   is_large_fleet = true;
   const absl::Cleanup reset_switch = [&] { is_large_fleet = false; };
-  create_group(4, 4);
-  for (const size_t index : {1, 2, 3}) {
-    servers[index].crash_process();
-    servers[index].reference.set_address(servers[index].reference.name() + ":2");
+  create_group(12, 12);
+  const std::array moved_voters{&get_voter(1), &get_voter(2), &get_voter(3)};
+  TestServer& draining_voter = get_voter(4);
+  for (TestServer* server : moved_voters) server->crash_process();
+  simulation.advance_time(30s);
+  draining_voter.monitor->set_draining(true);
+  simulation.advance_time(10s);
+  for (TestServer* server : moved_voters) {
+    server->reference.set_address(server->reference.name() + ":2");
+    start_server(*server);
   }
-  add_servers(4, 8);
-  for (const size_t index : {1, 2, 3}) start_server(servers[index]);
-  simulation.advance_time(1s);
-  wait_for_leader();
-  simulation.advance_time(5s);
-  EXPECT_EQ(get_group().get_voters().size(), 5);
+  append_text("b");
+  simulation.advance_time(9s);
+  EXPECT_FALSE(is_voter(draining_voter));
 }
 
 TEST_F(GroupHostTest, ClonedLeaderDoesNotForkTheGroup) {

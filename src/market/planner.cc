@@ -368,7 +368,7 @@ class Planner {
 
   std::vector<const ShardDemand*> short_shards_;
   Shortfall shortfall_;
-  ReclaimPlan reclaims_;
+  ReclaimPlan reclaims_{request_.miss_count > 0};
 };
 
 }  // namespace

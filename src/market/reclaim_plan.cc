@@ -23,7 +23,8 @@ void ReclaimPlan::add_bidder(const proto::Bid& bid) {
 bool ReclaimPlan::can_reclaim(const proto::Bid& bid, const proto::Grant& required) const {
   const proto::Resources missing = get_missing(bid, required);
   return missing.capacity_bytes() <= bid.provisional().capacity_bytes() &&
-         get_shifted_iops(bid, missing) <= std::min(bid.shiftable_iops(), std::max(0.0, unsold_iops_));
+         (is_retry_ ? kShiftSuccessFraction : 1) * get_shifted_iops(bid, missing) <=
+             std::min(bid.shiftable_iops(), std::max(0.0, unsold_iops_));
 }
 
 void ReclaimPlan::add_reclaim(const proto::Bid& bid, const proto::Grant& required) {

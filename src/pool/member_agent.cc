@@ -4,16 +4,7 @@
 
 #include <algorithm>
 
-#include "market/read_shares.h"
-
 namespace fedpool::pool {
-namespace {
-
-double get_shiftable_iops(const proto::Grant& grant) {
-  return grant.read_share_count() < 0 ? 0 : market::get_read_share_iops(grant.iops(), grant.write_iops());
-}
-
-}  // namespace
 
 MemberAgent::MemberAgent(const ServerContext& server, market::Ledger& ledger, replication::ReplicaHost& replica_host,
                          const shaper::Shaper& shaper, store::MetadataStore& metadata)
@@ -132,13 +123,14 @@ void MemberAgent::prune_pools() {
 }
 
 void MemberAgent::complete_bid(proto::Bid& bid) const {
+  const TimePoint now = context_.server.runtime.get_time();
   uint64_t backfill_bytes = 0;
   double shiftable_iops = 0;
   for (const auto& [grant_id, grant] : context_.ledger.get_grants()) {
     const auto status = grant.is_standby() ? std::nullopt : context_.replica_host.get_status(grant_id);
     if (!status) continue;
     if (status->is_current) {
-      shiftable_iops += get_shiftable_iops(grant);
+      shiftable_iops += read_shifts_.get_shiftable_iops(grant, now);
     } else {
       const uint64_t total_bytes = market::get_backfill_bytes(grant);
       backfill_bytes += total_bytes - std::min(total_bytes, status->used_bytes);
@@ -153,15 +145,11 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
   }
 }
 
-// The choice is random because only a manager can find out whether another replica has IOPS to spare.
 void MemberAgent::reclaim_resources(const proto::ReclaimRequest& reclaim) {
   std::map<PoolId, proto::ReduceGrantsRequest> requests;
-  std::vector<proto::Grant> grants = context_.ledger.list_movable_grants();
-  std::ranges::shuffle(grants, context_.server.runtime.get_random());
-  double shifted_iops = 0;
-  for (const proto::Grant& grant : grants) {
-    if (shifted_iops >= reclaim.shifted_iops() || get_shiftable_iops(grant) <= 0) continue;
-    shifted_iops += get_shiftable_iops(grant);
+  Runtime& runtime = context_.server.runtime;
+  for (const proto::Grant& grant : read_shifts_.select_grants(
+           context_.ledger.list_movable_grants(), reclaim.shifted_iops(), runtime.get_time(), runtime.get_random())) {
     requests[PoolId{grant.pool_id()}].add_shifted_grant_ids(grant.grant_id());
   }
   for (const auto& [pool_id, pool] : pools_) {

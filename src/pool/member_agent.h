@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "pool/pool_member.h"
+#include "pool/read_shift_selector.h"
 #include "pool/rebalancer.h"
 
 namespace fedpool::pool {
@@ -56,6 +57,7 @@ class MemberAgent {
   MemberContext context_;
   bool is_device_slow_ = false;
   std::map<PoolId, PoolMember> pools_;
+  ReadShiftSelector read_shifts_;
   Timer prune_timer_;
   Rebalancer rebalancer_{context_};
   std::vector<rpc::Registration> registrations_;

@@ -9,11 +9,15 @@ namespace {
 int32_t get_share_count(const proto::GrantRecord* replica) { return replica->grant().read_share_count(); }
 
 bool is_shift_requested(const ShardEditor& editor, const proto::GrantRecord& replica) {
-  return editor.get_observations().read_shift_requests.contains(get_grant_id(replica));
+  const Observations& observations = editor.get_observations();
+  // A replica that was repaired with too few IOPS needs fewer if it gives reads away itself.
+  return observations.read_shift_requests.contains(get_grant_id(replica)) ||
+         (observations.find_rejection(replica) != nullptr &&
+          replica.grant().iops() < editor.get_own_repair_amounts(replica).iops);
 }
 
 const proto::GrantRecord* find_donor(const ShardEditor& editor) {
-  if (editor.get_observations().read_shift_requests.empty() || is_moving(editor.get_shard())) return nullptr;
+  if (is_moving(editor.get_shard())) return nullptr;
   for (const proto::GrantRecord* replica : list_replicas(editor.get_shard())) {
     if (is_shift_requested(editor, *replica) && get_share_count(replica) >= 0) return replica;
   }

@@ -8,6 +8,8 @@ are in [docs/](../docs).
 | Data path | [data-path](data-path.md) | Replication without failover; unacknowledged writes of a former owner |
 | | [store-layout](store-layout.md) | Four disk layouts and their device cost |
 | | [store-background-work](store-background-work.md) | Pacing, caching, backfill on full disks, defragmentation |
+| | [store-write-cost](store-write-cost.md) | Where the extra units go; packed blocks; the overload by mixed writes |
+| | [store-cpu](store-cpu.md) | Profile of the store in a server, large transfers, restart time |
 | | [store-on-files](store-on-files.md) | Host cost of durable writes, large writes, metadata redundancy |
 | | [shaper](shaper.md) | Scheduling, hedging and latency admission |
 | | [busy-repair](busy-repair.md) | Hedges, standby space and repair time on a full fleet |

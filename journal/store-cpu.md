@@ -1,0 +1,46 @@
+# The store's CPU time, large transfers and restart
+
+All figures are **measured**, as the median (range) of three alternating runs.
+
+## Small requests
+
+With six servers on tmpfs under fio, the store's functions took 22-28% of the servers' CPU for 4 KiB writes, and 11-16%
+for reads. Most of that is cache misses in the index; classifying free runs and encoding checkpoints took 5% each.
+
+`store_benchmark resources --data-gib 8` on an idle host; each row adds to the last:
+
+| Change | Overwrite at depth 32, µs | Read, µs | Restart, s |
+|---|---|---|---|
+| Before | 3.42 (3.07-3.68) | 1.02 (1.00-1.23) | 0.37 (0.33-0.40) |
+| Classify a group's free runs with word operations | 3.15 (2.69-3.40) | 1.01 (0.95-1.14) | 0.38 (0.34-0.40) |
+| Prefetch the index entries of a commit or journal page | 2.81 (2.54-3.09) | 1.02 (0.93-1.27) | 0.39 (0.31-0.44) |
+| Prefetch checksums (with the buffer changes below) | 2.82 (2.63-2.90) | 0.90 (0.90-1.07) | 0.26 (0.25-0.30) |
+
+The steps' ranges overlap; only the totals for writes and restart are clear. On real servers on a loaded host, the store's
+share fell from 22.0% (21.9-22.1) to 18.7% (18.0-19.6) for writes, and from 15.7% (13.6-15.9) to 13.9% (13.4-14.2) for
+reads. The change in the servers' whole CPU time was within the noise.
+
+## 1 MiB requests
+
+For sequential writes the store makes one copy, which aligns and joins the data: 6-8% of the servers' CPU. For reads it
+verifies checksums: 4-8%, or 70 µs per MiB. On disk another 18% went to zeroing new pages, because join buffers of many
+sizes overflowed the memory cache.
+
+| Change | Result for six servers on one disk, loaded host |
+|---|---|
+| Join buffers in powers of two | 764 (670-909) to 1,003 (854-1,081) MiB/s; 4.2 (3.1-4.5) to 3.3 (2.9-3.3) ms of server CPU per MiB |
+| No copy of aligned buffers from 256 KiB (commit be9b123) | Removed unmeasured: the profile shows that tenant data arrives unaligned |
+
+One store seemed to match the bare device for 1 MiB writes while the benchmark wrote zeros to the latter. With the same
+random data the bare device is faster, and the store reaches 62% of it, and 67% for reads. Our untested explanation is that
+one thread copies or verifies all 16 requests before it submits any.
+
+## Write p99 at depth 1
+
+The store adds about 26 µs to the bare device's 275 µs, of 1,400 µs for the whole system. One commit in 90 also writes a
+full journal page, which is just enough to set the p99. We left that: a deferred page would delay the next write instead.
+
+## Restart
+
+The earlier 2.7 to 4.2 s for 20 GiB came from an overloaded host. Before these changes the store opened such a file in
+1.5 s (1.45-1.75) at a load average of about 60. Afterwards a whole server answered a read in 1.1 s (1.1-1.6), at 35.

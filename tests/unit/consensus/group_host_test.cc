@@ -207,7 +207,7 @@ TEST_F(GroupHostTest, AddsAVoterInALargeFleetAfterTheOthersChangeTheirAddresses)
   is_large_fleet = true;
   const absl::Cleanup reset_switch = [&] { is_large_fleet = false; };
   create_group(12, 12);
-  const std::array moved_voters{&get_voter(1), &get_voter(2), &get_voter(3)};
+  const std::array moved_voters{&get_voter(0), &get_voter(1), &get_voter(2), &get_voter(3)};
   TestServer& draining_voter = get_voter(4);
   for (TestServer* server : moved_voters) server->crash_process();
   simulation.advance_time(30s);

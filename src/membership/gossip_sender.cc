@@ -67,6 +67,8 @@ void GossipSender::send_datagram(const proto::ServerRef& recipient, proto::Gossi
   if (recipient.rack() == view_.get_own_rack_name()) {
     add_updates(builder, rack_updates_);
   } else if (datagram.is_sample()) {
+    // Digests alone spread a summary in a time that grows with the number of racks.
+    builder.add_summary(view_.get_own_summary());
     for (size_t index = 0; index < kSampleRecordCount; ++index) {
       builder.add_record(view_.get_own_rack().draw_record(runtime_.get_random()));
     }

@@ -5,10 +5,12 @@ target_link_libraries(scale_benchmark PRIVATE fedpool_admin)
 if(FEDPOOL_BUILD_TESTS)
   # One thread, because the coverage counters of a test build are not atomic.
   add_test(NAME scale_benchmark_small_fleet
-           COMMAND scale_benchmark --servers 120 --rack-size 10 --sold 0.4 --churn-seconds 120 --cold-start --threads 1 --no-targets)
+           COMMAND scale_benchmark --idle-delay-seconds 10
+                   --servers 120 --rack-size 10 --sold 0.4 --churn-seconds 120 --cold-start --threads 1 --no-targets)
   # Above membership::kMaxSmallFleetSize.
   add_test(NAME scale_benchmark_large_fleet
-           COMMAND scale_benchmark --servers 750 --rack-size 30 --sold 0.05 --no-rack-failure --cold-start --threads 1)
+           COMMAND scale_benchmark --idle-delay-seconds 10
+                   --servers 750 --rack-size 30 --sold 0.05 --no-rack-failure --cold-start --threads 1)
 else()
   set_target_properties(scale_benchmark PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()

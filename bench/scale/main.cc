@@ -9,6 +9,7 @@
 int main(int argc, char** argv) {
   namespace scale = fedpool::scale;
   scale::FleetOptions options;
+  int idle_delay_seconds = 100;  // Covers the delayed rosters and directory entries of the new pools.
   int churn_seconds = 0;
   uint32_t churn_speedup = 1;
   bool fails_rack = true;
@@ -25,6 +26,8 @@ int main(int argc, char** argv) {
   app.add_flag("--uniform-racks", options.has_uniform_racks, "One hardware generation per rack");
   app.add_option("--host-cores", options.host_core_count,
                  fmt::format("Cores that {} servers share; 0 for no limit", scale::kServersPerHost))
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--idle-delay-seconds", idle_delay_seconds, "From the creation of the pools to the idle measurement")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--cold-start", restarts_fleet, "Restart every server at once, and attach every pool");
   app.add_flag("!--no-rack-failure", fails_rack);
@@ -44,7 +47,7 @@ int main(int argc, char** argv) {
   const auto start_time = std::chrono::steady_clock::now();
   scale::Fleet fleet(options);
   scale::Report report;
-  scale::run_setup(fleet, report);
+  scale::run_setup(fleet, std::chrono::seconds(idle_delay_seconds), report);
   if (fails_rack) scale::run_rack_failure(fleet, report);
   if (pauses_manager) scale::run_manager_pause(fleet, report);
   if (churn_seconds > 0) scale::run_churn(fleet, std::chrono::seconds(churn_seconds), churn_speedup, report);

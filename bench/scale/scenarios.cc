@@ -16,8 +16,7 @@ constexpr Duration kProgressInterval = 30min;
 // Covers the longest period of any routine message.
 constexpr Duration kIdleDuration = 30s;
 constexpr Duration kDetectionDuration = 10s;
-// Managers spread their updates of the directory over a time that grows with the fleet.
-constexpr Duration kRegistrationDelayPerServer = 1500us;
+
 constexpr Duration kEventInterval = 2min;
 constexpr Duration kStartupSpread = 3s;
 constexpr Duration kColdStartTimeout = 1min;
@@ -139,7 +138,7 @@ Task<> attach_pool(ModelServer& host, std::vector<Address> join_addresses, std::
 
 }  // namespace
 
-void run_setup(Fleet& fleet, Report& report) {
+void run_setup(Fleet& fleet, Duration idle_delay, Report& report) {
   report.add_figure("servers", static_cast<double>(fleet.get_servers().size()));
   fleet.start_servers();
   report.add_figure("fleet_ready_s", get_seconds_since(fleet, {}));
@@ -153,8 +152,7 @@ void run_setup(Fleet& fleet, Report& report) {
   for (const std::string& error : errors) fmt::print(stderr, "refused {}\n", error);
 
   report_placement(fleet, wait_until_settled(fleet, report), report);
-  fleet.get_simulation().advance_time(kDetectionDuration +
-                                      kRegistrationDelayPerServer * std::ssize(fleet.get_servers()));
+  fleet.get_simulation().advance_time(idle_delay);
   const CostMeter meter(fleet);
   fleet.get_simulation().advance_time(kIdleDuration);
   meter.report_costs("idle", report);
@@ -226,7 +224,7 @@ void run_manager_pause(Fleet& fleet, Report& report) {
   }
   const uint64_t move_bytes = sum_holdings(fleet, drained, pool_id).byte_count;
   const TimePoint start_time = fleet.get_modelled_time();
-  for (const size_t index : drained) fleet.drain_server(fleet.get_servers()[index]);
+  fleet.drain_servers(drained);
   const auto is_half_moved = [&] { return 2 * sum_holdings(fleet, drained, pool_id).byte_count <= move_bytes; };
   fleet.set_copy_speedup(kCopySpeedup);
   FEDPOOL_CHECK(fleet.wait_until(is_half_moved, kSettleTimeout / kCopySpeedup), "the drain makes no progress");
@@ -314,7 +312,7 @@ void run_churn(Fleet& fleet, Duration duration, uint32_t speedup, Report& report
     if (event == kFailure) failure_times[server.get_index()] = fleet.get_modelled_time();
     if (event == kFailure || event == kRestart) server.cut_power();
     if (event == kPause) server.set_state(Node::State::kPaused);
-    if (event == kDrain) fleet.drain_server(server);
+    if (event == kDrain) fleet.drain_servers({server.get_index()});
     if (event == kArrival) fleet.start_server(fleet.add_server(server.rack_index));
     simulation.advance_time(simulation.get_random().add_jitter(event == kRestart ? 40s : 10s));
     if (event == kRestart) fleet.start_server(server);

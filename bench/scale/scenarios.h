@@ -6,8 +6,8 @@
 
 namespace fedpool::scale {
 
-// Starts the servers, creates the pools, and measures the idle fleet.
-void run_setup(Fleet& fleet, Report& report);
+// Starts the servers, creates the pools, and measures the idle fleet after `idle_delay`.
+void run_setup(Fleet& fleet, Duration idle_delay, Report& report);
 
 // Cuts the power of the last rack for good.
 void run_rack_failure(Fleet& fleet, Report& report);

@@ -135,6 +135,8 @@ acknowledged write whenever a store discards it. [consensus.md](consensus.md#out
 |---|---|---|---|
 | 38 | Discard check, 8 of 400 seeds | **An acknowledged write in too few racks.** The manager released a dropped standby, or the destination of a cancelled move, at once. A write under the last config could count on it. | The release waits for the next convergence. If the majority is lost before that, the member returns as a standby. |
 | 39 | Large-fleet mode, 5 of 3,000 seeds | For 90 s after any restart a server gave no layout without a manager, so reads failed despite a majority. | It refuses only until it has seen a manager. |
+| 40 | Large-fleet mode, 7 of about 80,000 seeds | **No voter was ever replaced** after several had changed their addresses. Each new voter took longer to locate them than the leader waited. | The leader first commits the new addresses. |
+| 41 | Large-fleet mode, 1 of those seeds | A takeover took 10 s. A stalled disk reported an unacknowledged version, but never its data. In a small fleet a new config usually ends that wait. | The read drops that report after 500 ms. |
 
 For 38, synchronizing before the drop is not enough, because writes continue until the drop. Marking the standby as
 leaving would be, but 0.1.0 rejects that flag without a successor.
@@ -142,6 +144,10 @@ leaving would be, but 0.1.0 rejects that flag without a successor.
 Half of the discard check's first reports were its own mistake: a write that a crash interrupts can be durable without
 ever being reported, and a synchronization then rightly skips it. The log check had to allow one loss: the rollback of a
 group that really has one voter (3 of 177,200 seeds).
+
+The directed test for 40 passed without its fix in three versions, and that for 41 in one. A second model's review
+found two exemptions from the copy count too wide: a write that had ended could stand in for a later one, and a trim
+needed no tombstone over a failed write. The planted bug `probe_only_read_quorum` checks the second.
 
 A test switch forces the large-fleet mode on 3 to 12 servers, at no extra cost per seed. A real fleet of 721 servers per
 seed was not tried.
@@ -153,7 +159,7 @@ Halving the cost of a seed failed. The profile is still flat, with no function a
 | tcmalloc preloaded | 0.117 s instead of 0.129 s |
 | That, profile-guided optimization, ThinLTO and static protobuf | 0.129 s instead of 0.165 s, for two further builds of 3 minutes |
 
-Only the first is used, for the large runs.
+With an hour-old profile the second was only 5% ahead of the first, which the large runs therefore use.
 
 ## Directed tests
 

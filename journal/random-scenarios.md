@@ -25,6 +25,10 @@ missed 7 windows of 1,548 instead of 12.
 longest took 8.5 s. A server now caches up to 4 MiB of repeatedly read blocks, and that scenario misses no window. Over 56
 scenarios the cache changed nothing measurable: 31 missed windows with it and 19 without, of 2,048.
 
+**A repair looked like saturation.** The long write batches of [store-write-cost.md](store-write-cost.md) also began when a
+repair filled a device's idle time. In a half-size `busy_repair` with 4% stalls, the 10 ms pools' write p99 rose from
+5.5-5.8 ms to 6.8-7.4 ms over 7 seeds. They now require that no repair or scrub got idle time for 100 ms: 5.8-6.2 ms.
+
 ## Tried and not kept
 
 | Variant | Missed windows, against the default | Reason |

@@ -26,7 +26,9 @@ constexpr double kBusyUtilization = 0.1;
 // On a busy device a write waits for others, because the store commits concurrent writes in one device operation.
 constexpr double kMinBatchingUtilization = 0.45;
 constexpr double kFullBatchingUtilization = 0.75;
+// A device is saturated above this utilization, unless it has had idle time for a lower tier within kSaturationTime.
 constexpr double kSaturatedUtilization = 0.85;
+constexpr Duration kSaturationTime = 100ms;
 constexpr double kBatchDelayFraction = 0.25;  // Of what the p99 target leaves after three device operations.
 constexpr size_t kMaxBatchWrites = 6;
 constexpr size_t kMaxBatchScanCount = 32;
@@ -229,8 +231,9 @@ class DeadlineShaper final : public Shaper {
     }
     const double slack_seconds = to_seconds(pool.share.p99) - 3 * (to_seconds(profile_.latency) + 1 / profile_.iops);
     // Larger batches leave device time to the store's write-backs, which would otherwise have to delay the tenants.
-    const bool is_saturated =
-        meter_.get_utilization() > kSaturatedUtilization && !tiers_[kMaintenance].requests.empty();
+    const auto& write_backs = tiers_[kMaintenance].requests;
+    const bool is_saturated = !write_backs.empty() && meter_.get_utilization() > kSaturatedUtilization &&
+                              scheduler_.get_time() > last_idle_dispatch_time_ + kSaturationTime;
     const double fraction = is_saturated ? 1 : kBatchDelayFraction;
     return from_seconds(weight * std::min(fraction * slack_seconds, kMaxBatchWrites / profile_.iops));
   }
@@ -318,6 +321,7 @@ class DeadlineShaper final : public Shaper {
         dispatch_timer_.start_at(paced_time);
         return;
       }
+      if (tier >= kRepair) last_idle_dispatch_time_ = now;
       dispatch_first_request(select_tier(tier, now), now);
     }
   }
@@ -381,6 +385,7 @@ class DeadlineShaper final : public Shaper {
   TokenBucket spare_bucket_;
   std::array<TierQueue, kTierCount> tiers_;
   Duration permitted_time_{};
+  TimePoint last_idle_dispatch_time_ = TimePoint::min();
   TimePoint probe_end_time_ = TimePoint::min();
   Condition write_batch_;
   size_t batch_write_count_ = 0;

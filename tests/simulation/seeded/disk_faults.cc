@@ -1,5 +1,6 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "runtime/parallel.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault.h"
 #include "simulation/seeded/random_choices.h"
@@ -103,7 +104,8 @@ Task<> slow_down_disk(Fault fault) {
 
 Task<> delete_filler(store::Store& store) { (co_await store.discard_blocks(kFiller, kMaxVersion)).IgnoreError(); }
 
-Task<> occupy_free_space(Fault fault) {
+// Leaves `isolated_block_count` free blocks, of which no two are adjacent.
+Task<> occupy_free_space(Fault fault, size_t isolated_block_count) {
   store::Store& store = fault.server.get_instance()->get_store();
   const Buffer zeros = Buffer::allocate_zeroed(store::kMaxTransferBlocks * kBlockBytes);
   const uint32_t checksum = compute_crc32c(zeros.get_slice(0, kBlockBytes));
@@ -116,6 +118,11 @@ Task<> occupy_free_space(Fault fault) {
     first_block += block_count;
     if (!status.ok()) block_count /= 2;
   }
+  co_await run_in_parallel(
+      fault.server.get_process(), isolated_block_count, isolated_block_count, [&](size_t index) -> Task<> {
+        const BlockRange blocks{2 * index, 2 * index + 1};
+        (co_await store.write_blocks({.object_id = kFiller, .blocks = blocks, .version = {1, 2}})).IgnoreError();
+      });
   fault.context.fault_changed.notify_all();
   co_await sleep_for(fault.server.get_process(), fault.duration);
   co_await delete_filler(store);
@@ -123,8 +130,21 @@ Task<> occupy_free_space(Fault fault) {
 
 Task<> fill_disk(Fault fault) {
   if (!fault.server.is_serving() || !fault.server.get_tasks().is_empty()) co_return;
-  fault.server.get_tasks().spawn(occupy_free_space(fault));
+  fault.server.get_tasks().spawn(occupy_free_space(fault, 0));
   while (!fault.server.get_tasks().is_empty()) co_await sleep_for(fault.context.simulation, 100ms);
+}
+
+// A store with only isolated free blocks packs its commit records into data blocks, and must recover them from there.
+Task<> cut_power_of_fragmented_disk(Fault fault) {
+  if (!fault.server.is_serving() || !fault.server.get_tasks().is_empty()) co_return;
+  Random& random = fault.context.random;
+  fault.duration += 1s;
+  fault.server.get_tasks().spawn(occupy_free_space(fault, 1000));
+  co_await sleep_for(fault.context.simulation, 300ms);
+  fault.workload.start_burst(fault.gateway, 100, 0.7);
+  co_await sleep_for(fault.context.simulation, draw_log_uniform(random, 10ms, 300ms));
+  fault.server.crash(CrashKind::kPowerLoss);
+  restart_server(fault.server);
 }
 
 // A crash or an old disk leaves the filler behind.
@@ -192,6 +212,7 @@ std::vector<FaultKind> list_disk_faults() {
       {"stalled_disk", kOneServer, stall_disk},
       {"slow_disk", kOneServer, slow_down_disk},
       {"full_disk", kOneServer, fill_disk},
+      {"fragmented_disk", kOneServer, cut_power_of_fragmented_disk},
   };
 }
 

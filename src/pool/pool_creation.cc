@@ -5,6 +5,7 @@
 #include "base/names.h"
 #include "base/stop_point.h"
 #include "consensus/leader_client.h"
+#include "membership/rack_sampling.h"
 #include "pool/auction_runner.h"
 #include "pool/lifecycle.h"
 #include "pool/shard_plan.h"
@@ -17,6 +18,7 @@ using CreationResult = Result<proto::CreatePoolRequest::Response>;
 
 constexpr Duration kCreationTimeout = 28s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr size_t kDelegateSampleSize = 64;  // More than gossip holds of one among many racks.
 
 Task<CreationResult> wait_for_creation(const ServerContext& server, PoolId pool_id,
                                        std::vector<proto::ServerRef> voters, uint64_t request_id) {
@@ -29,10 +31,22 @@ Task<CreationResult> wait_for_creation(const ServerContext& server, PoolId pool_
   co_return response->response();
 }
 
+// In a large fleet, a draw from the gossip samples alone would put all managers on the same few hundred servers.
+Task<proto::ServerRef> choose_delegate(const ServerContext& server) {
+  std::vector<proto::ServerRecord> candidates = server.membership.sample_candidates({.count = 1});
+  if (!candidates.empty() && server.membership.is_large_fleet()) {
+    std::set<std::string> racks = {candidates.front().server().rack()};
+    candidates = co_await membership::fetch_candidates(server.runtime, server.endpoint, server.membership,
+                                                       std::move(racks), kDelegateSampleSize);
+  }
+  if (candidates.empty()) co_return server.get_local_server();
+  const size_t index = candidates.size() == 1 ? 0 : server.runtime.get_random().draw_below(candidates.size());
+  co_return candidates[index].server();
+}
+
 // Gives up when the delegate falls silent, because a creation has no useful fixed timeout.
 Task<CreationResult> delegate_creation(const ServerContext& server, const proto::CreatePoolRequest& request) {
-  const std::vector<proto::ServerRecord> candidates = server.membership.sample_candidates({.count = 1});
-  const proto::ServerRef delegate = candidates.empty() ? server.get_local_server() : candidates.front().server();
+  const proto::ServerRef delegate = co_await choose_delegate(server);
   proto::StartPoolRequest start;
   *start.mutable_request() = request;
   CreationResult result = absl::UnavailableError(delegate.name() + " fell silent while it created the pool");

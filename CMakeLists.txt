@@ -2,7 +2,6 @@ cmake_minimum_required(VERSION 3.25)
 project(fedpool VERSION 0.2.0 LANGUAGES CXX)
 
 option(FEDPOOL_BUILD_TESTS "Build the tests, and compile coverage points and planted bugs into the libraries" OFF)
-set(FEDPOOL_PGO "off" CACHE STRING "Profile-guided optimization of a build without tests: use, generate or off")
 set(FEDPOOL_SANITIZERS "" CACHE STRING "Value of -fsanitize")
 
 include(cmake/compiler.cmake)

@@ -8,7 +8,7 @@ CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
 PYTEST_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 5 + 2 )))
 
-.PHONY: bench-scale build build-test test simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench profile package clean
+.PHONY: bench-scale build build-test test simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -58,12 +58,6 @@ bench: build
 	@scripts/install_packages.sh bench
 	PYTHONPATH=tools $(PYTHON) bench/compare_peers.py fedpool=build/release/fedpool \
 	  --peer ceph=bench/ceph_cluster.sh $(BENCH_FLAGS)
-
-profile:
-	@scripts/install_packages.sh build profile
-	cmake --preset release -B build/profile -DFEDPOOL_PGO=generate --log-level=WARNING
-	cmake --build build/profile --target fedpool
-	scripts/update_profile.sh build/profile/fedpool
 
 bench-scale: build
 	cmake --build build/release --target scale_benchmark

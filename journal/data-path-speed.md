@@ -101,6 +101,66 @@ Unix sockets save 10% here and 13% of the CPU time with 96 servers on one host. 
 and they would bypass firewall rules on the servers' ports, including those of the partition tests. Shared-memory rings have the
 same limits and were not built.
 
+## Third round
+
+The machine has no cycle counters, so costs are CPU time. This is a 4 x QD32 read of version 0.1.0, at 345 kIOPS:
+
+| | fio | Gateway | Servers | Vitastor, all processes |
+|---|---|---|---|---|
+| CPU µs per read | 9.1 | 11.3 | 17.4 | 61 |
+| Of that, user space | 2.6 | 3.2 | 4.8 | |
+| Sends | 1.8 | 6.1 | 5.2 | |
+| Receives | 2.9 | 2.0 | 0.8 | |
+| Waiting and polling | 1.3 | 0.4 | 4.1 | |
+| `pread` | | | 1.6 | |
+| Wake-ups per read | 0.04 | 0.00 | 0.00 | 0.39 |
+| Wake-ups per QD1 write | 1.0 | 2.6 | 3.0 | 17.6 |
+
+All 14 threads are nearly always running, so IOPS per core rise only with the throughput, and fio limits that.
+
+Commits 6e83657 and 3a702b3 hold the variants, which `bench/experiment.py` switches in a running cluster. Each row differs from
+the first in one thing. Three runs of 1 s on the idle machine:
+
+| Variant | Read kIOPS | CPU µs per read | Decision |
+|---|---|---|---|
+| With the changes that the next four rows undo | 273-278 | 47 | |
+| Neither probes nor data requests prefer a server with unsent frames | 233-265 | 51 | |
+| Only probes do | 245-262 | 52 | Both kept; data requests only on a device far below the latency target |
+| A read from tmpfs waits for the end of the loop iteration | 251-266 | 51 | Immediate reads kept |
+| Shards and members are looked up in trees | 267-272 | 48 | Hash tables kept |
+| The gateway sends at most every 40 µs | 271-282 | 47 | No gain |
+| The same, every 100 µs | 258-286 | 47 | No gain |
+| 2 gateway threads, with a polling threshold of 40 µs | 144-156 | 43 | Loses 45% of the throughput |
+| 1 gateway thread | 102-111 | 38 | Loses 63% |
+
+The three changes seemed to give 11%, 9% and 3%. Against 0.1.0, on another machine of the same kind, together they gave only 7% more
+reads and 6% more per core.
+
+| Variant | Sequential read MiB/s | CPU µs per MiB | Sequential write MiB/s | CPU µs per MiB |
+|---|---|---|---|---|
+| Unchanged | 3,670-5,090 | 2,437 | 1,770-1,930 | 5,527 |
+| Sends of 256 KiB or more run on io_uring's worker threads | 4,690-5,000 | 3,264 | 1,720-2,180 | 6,314 |
+| The same, only in the gateway | 4,440-4,640 | 2,733 | 1,920-2,080 | 6,585 |
+| The same, only for 1,000 KiB or more | 4,570-5,480 | 2,530 | 2,030-2,120 | 5,132 |
+
+We expected the workers to double the sequential reads, because sends are half of a gateway thread's time. They mostly added CPU time,
+and were removed. The last row gains 10 to 14%, but also for writes, whose sends should rarely be that large, so it may be noise.
+
+These were measured only on a busy machine:
+
+| Change | Result | Decision |
+|---|---|---|
+| One `io_uring_enter` for six sends and one for six receives, in a separate program on one CPU | 5.6-6.6 µs per message, against 5.9-7.0 with epoll | Not built |
+| Sending as soon as 120 KiB are queued, while they are in the cache (not committed) | Sequential reads 3,670-4,300 MiB/s, against 3,650-4,350 | No gain |
+| Profile-guided optimization with ThinLTO (12621d8) | Write, read and mix per core +2%, -3% and +10%, with overlapping ranges | Removed |
+
+The last was meant for low queue depth. With 32 servers on emulated devices, half of a server's CPU time is user space, with
+no function above 4%, and a quarter of a gateway's is for waking receivers. We have no valid comparison for that case.
+
+Unix sockets became the option `--unix-links`. We expected 10% from them, and the final run gave 15 to 30% more IOPS. Their first version
+trusted the channel binding. A review showed that any user can choose both names of an abstract socket and relay the handshake, so
+both ends now compare user IDs.
+
 ## Sequential I/O on a disk
 
 Huge pages and larger stripes had gained nothing on tmpfs, and were dismissed for that reason. That was wrong for the disk.
@@ -150,7 +210,7 @@ So `--allocation zeroed` is an option. Block devices are not affected.
   the NBD hop, or reads without a version probe, which would make safety depend on leases.
 - Sequential I/O. A gateway thread receives each written byte once and sends it three times, and on loopback it also runs
   the receivers' TCP stack. The roofline gives each of those copies its own core. Not tried: several threads per volume,
-  sends by io_uring workers, and `MSG_ZEROCOPY`, which copies anyway on loopback.
+  and `MSG_ZEROCOPY`, which copies anyway on loopback.
 - Repair. Its data travels in a Protobuf field, and copying or clearing memory in user space takes a fifth of its CPU time.
   A response with a separate payload would avoid most of that.
 

@@ -9,7 +9,7 @@ on an idle 32-core virtual machine with tmpfs.
 ## Policy
 
 The first policy polled while two thirds of the gaps between inputs were below twice the limit. By calculation, with a limit of
-300 µs, it would poll from 1,800 random messages per second on. The present one has two conditions:
+300 µs, it would poll from 1,800 random messages per second on. The second had two conditions:
 
 - The mean of the recent waits is below half the limit. A wake-up costs about 100 µs of CPU time here, so at 300 µs polling costs
   at most about as much as the wake-ups that it replaces.
@@ -45,10 +45,32 @@ latency targets.
 We expected the policy to stay off here. In the servers it does. But a gateway thread with a busy pool has short waits even though
 each request takes a millisecond, so it polls for no gain, and the longest request was worse in both runs.
 
-## Choice
+## First choice
 
 Servers poll for 300 µs by default. Gateways do not poll, which also leaves the cores of a tenant's host to its guests.
 `--busy-poll` changes either.
 
 The choice was made without a trial on the disk, which was a mistake. There the device limits the throughput, and the final
-benchmark gave 11 to 16% fewer IOPS per core than the baseline. Not polling while device operations are in flight is the next thing to try.
+benchmark gave 11 to 16% fewer IOPS per core than the baseline.
+
+## Present policy
+
+Commits 6e83657 and 3a702b3 hold these trials. CPU time is per request, and includes fio. On the disk, means of two runs of 1 s:
+
+| Servers | Read kIOPS | CPU µs | Write kIOPS | CPU µs |
+|---|---|---|---|---|
+| Poll | 109 | 92 | 67 | 135 |
+| Never poll | 103 | 80 | 61 | 119 |
+| **Poll only without device operations in flight** | 100 | 82 | 54 | 127 |
+
+So polling does explain the loss per core. Giving it up has a price: 6 to 19% of the IOPS on the disk. We chose the CPU time,
+because servers may share a host. Why writes did worse in the third row than in the second is not known.
+
+The threshold for the mean wait is now a sixth of the limit, 50 µs. With a gateway of two threads, servers at the old threshold
+used 30 µs per read, and at 40 µs they used 16 µs, for 11% fewer reads. With four threads, thresholds of 150, 80 and 40 µs gave 278, 271
+and 263 kIOPS.
+
+A gateway now polls for a client whose requests do not overlap and follow within 500 µs. On tmpfs that takes QD1 writes from 330
+to 237 µs and reads from 242 to 173 µs. The CPU time of a read rose by 6% in that trial, and by 30% against 0.1.0 in the final run.
+We first polled for any peer that answers quickly, with the same gain. But a deep queue on a disk has quick answers too, and would
+have paid for nothing.

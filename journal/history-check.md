@@ -71,3 +71,38 @@ fleet with such a pool can lose only one rack for good, so the fleet of 3 and 5 
 Wrong guesses, refuted by reading alone: that zeroing ahead races with a write to the same chunk (`spawn` runs the task
 before it returns), and that a standby with a replica's watermark hides a void version from a fence (the fence sends
 the seals).
+
+## Third review
+
+A model that had written none of the changes read those of version 0.2.0, and repeated the checks.
+
+**The workload missed most new paths.** Its 8 MiB volume was soon written completely, its data was always compressible, and
+its disks were nearly empty. It now has bursts on one block, a frontier in unwritten space, incompressible data, and a
+fleet with full and slow disks. The coverage counters of the running processes, sampled during one seed (4edaaee), show:
+
+| Path | Count |
+|---|---|
+| Write completed by a later one | 28,251 |
+| Range found unwritten | 32,601 |
+| Read from the cache of hot blocks | 301,688 |
+| Packed block written; recovered after a crash | 1,042; **0** |
+| Digests equal; different | 223; 19 |
+| Read shares shifted; inconclusive election | **0**; **0** |
+
+So histories say nothing about the paths with a count of 0.
+
+| Finding, by reading | Outcome |
+|---|---|
+| The simulator let any earlier write of a gateway stand in for an under-replicated one, if a read-modify-write had stored its value again. | Only concurrent writes count (bfc5354). |
+| The simulator excused a missing tombstone over a failed write. | It inspects the members' disks, and catches a planted bug (bfc5354). |
+| A deferred write of an abandoned connection could move behind the client's later write on a new connection. | Writes are deferred within one connection only (d7cdc8b). |
+| Any local user could choose both names of an abstract Unix socket, so the channel binding of `--unix-links` did not expose a relay. | Both ends refuse another user (33480fa). |
+| A gateway samples its median round trip only from managers. With one pool, one slow manager lengthens the waits of its fences and delays its reports of blocking members. | Open; not reproduced. It would cost latency only. |
+
+**One failed write appeared late,** in 1 of the 8 histories of seed 202, during `fail_rack_after_hiding_writes` on three
+racks. The read had waited 4 s for the previous contents, so this is the documented limit.
+
+**Mixed versions** (0fa4558, seed 203): a wrapper started each gateway and command as 0.1.0 or 0.2.0 at random, and upgraded a
+server for good with a probability of 22% at each start. All 1,260,861 requests under 84 faults were linearizable. Ten
+writes returned `EIO` while a pool of three copies had two racks for 31 s. The fault lasted that long because the probes
+took up to 17 s, at a load average of 95 to 114.

@@ -65,6 +65,16 @@ TEST(Founder, OfAPoolWithOneCopyDoesNotLeadAloneWithItsFirstDiskImage) {
   expect_one_group(cluster, group_id);
 }
 
+// An old disk of its only voter would leave the pool's name and grants without a manager.
+TEST(Founder, CreatesNoPoolWithOneCopyWhileNoOtherServerCanVote) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  for (const char* name : {"server-1", "server-2"}) ASSERT_OK(set_drain(cluster, cluster.get_server(name)));
+  cluster.advance_time(10s);
+  const auto outcome =
+      cluster.run_task(cluster.get_admin().create_pool("db", PoolOptions{.copy_count = 1}.to_target()));
+  EXPECT_THAT(outcome, has_error(absl::StatusCode::kAborted, "no second server"));
+}
+
 TEST(Founder, DoesNotReviveADeletedPool) {
   LoadedCluster cluster;
   const GroupId group_id = get_group_id(cluster.create_pool({.copy_count = 1}));

@@ -65,6 +65,10 @@ int64_t count_removed(const ServerContext& server, const ServerField& voters) {
       voters, [&](const proto::ServerRef& voter) { return server.membership.is_forgotten(get_server_id(voter)); });
 }
 
+bool is_majority_removed(const ServerContext& server, const ServerField& voters) {
+  return 2 * count_removed(server, voters) > voters.size();
+}
+
 bool are_all_removed(const ServerContext& server, const ServerField& voters) {
   return !voters.empty() && count_removed(server, voters) == voters.size();
 }
@@ -98,24 +102,28 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
 }
 
 Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part) {
-  if (!part.has_catalog() || !are_all_removed(server, part.roster().voters())) co_return;
+  // A roster may be a minute old, and name former voters that still run.
+  if (!part.has_catalog() || count_removed(server, part.roster().voters()) == 0) co_return;
   const PoolId pool_id{part.catalog().pool_id()};
   const Result<proto::PoolRef> registered = co_await server.directory.find_pool_by_id(pool_id);
   if (registered.ok()) {
-    if (2 * count_removed(server, registered->voters()) <= registered->voters_size()) co_return;
+    if (!is_majority_removed(server, registered->voters())) co_return;
     // The entry may lag behind the roster. Its other servers must then confirm that they are no voters.
     part.mutable_roster()->mutable_members()->MergeFrom(registered->voters());
   } else if (!absl::IsFailedPrecondition(registered.status())) {
     co_return;
   }
   const CollectedLayout collected = co_await collect_layout(server, part.catalog(), part.roster(), kCollectionTimeout);
-  if (!collected.silent_servers.empty() || collected.has_voter || !are_all_removed(server, collected.layout.voters()) ||
-      collected.members.empty() || *collected.members.begin() != get_server_id(server.get_local_server())) {
+  if (!collected.silent_servers.empty() || collected.has_voter ||
+      (!registered.ok() && !is_majority_removed(server, collected.layout.voters())) || collected.members.empty() ||
+      *collected.members.begin() != get_server_id(server.get_local_server())) {
     co_return;
   }
   // The members and the directory may all have missed a move of the group.
   const consensus::ReplicaSearchResult replicas = co_await consensus::search_replicas(
-      server.runtime, server.endpoint, server.membership, {.group_id = get_group_id(pool_id)});
+      server.runtime, server.endpoint, server.membership,
+      {.group_id = get_group_id(pool_id),
+       .published_voters = {collected.layout.voters().begin(), collected.layout.voters().end()}});
   if (!replicas.silent_servers.empty()) {
     log_warning("pool {}: a silent server may hold its group; restart or remove {}", collected.layout.name(),
                 fmt::join(replicas.silent_servers, ", "));

@@ -12,8 +12,9 @@ namespace fedpool::pool {
 // config number and volume identifier above those that the lost commits may have used.
 proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected);
 
-// Creates the pool's group anew on this server if the operator has removed every voter, every other member answers, no
-// server has a replica, and this server has the lowest identifier among the members. `part` is this server's.
+// Creates the pool's group anew on this server if the operator has removed most of its last known voters, every other
+// member and voter answers, no server has a replica, and this server has the lowest identifier among the members.
+// `part` is this server's.
 Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part);
 
 // Frees the name. Surviving members release their grants when the directory tells them that the pool is deleted.

@@ -1,5 +1,8 @@
 // Replicas whose config is outdated. LogMonitor aborts each of these tests if a group forks.
 
+#include <absl/cleanup/cleanup.h>
+
+#include "base/test_hooks.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -146,6 +149,25 @@ TEST(FormerVoters, ThatHaveLostTheirTombstonesDoNotElectAnOldDisk) {
     restore_disk(servers[index], images[index]);
   }
   cluster.advance_time(1s);
+  expect_one_group(cluster, get_group_id(pool_id));
+}
+
+TEST(Rebuild, RecreatesAGroupInALargeFleetWhoseMembersListAFormerVoter) {
+  bool& is_large_fleet = test_hooks::get_switches().at("large_fleet");
+  is_large_fleet = true;
+  const absl::Cleanup reset_switch = [&] { is_large_fleet = false; };
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
+  const PoolId pool_id = cluster.create_pool({.copy_count = 5});
+  const SimulatedServer* former_voter = list_voters(cluster, pool_id).back();
+  ASSERT_OK(set_drain(cluster, *former_voter));
+  cluster.advance_time(20s);
+  ASSERT_EQ(former_voter->find_group(get_group_id(pool_id)), nullptr);
+  std::vector<std::string> lost_names;
+  for (SimulatedServer* server : list_voters(cluster, pool_id)) {
+    server->crash();
+    lost_names.push_back(server->get_name());
+  }
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
   expect_one_group(cluster, get_group_id(pool_id));
 }
 

@@ -69,8 +69,11 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (!is_write_quorum_reachable()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum(options.deadline));
     const Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
     if (!admission.ok()) co_return admission.status();
-    if (origin.is_disconnected_after_fence(gateway.fence_count))
-      co_return absl::AbortedError("the client disconnected");
+    if (origin.is_disconnected_after_fence(gateway.fence_count)) {
+      co_await origin.wait_for_final_input();
+      if (origin.is_disconnected()) co_return absl::AbortedError("the client disconnected");
+      continue;
+    }
     may_be_stored |= attempt && attempt->may_be_stored();
     if (may_be_stored && !can_send_again(sent, *admission->ownership)) {
       FEDPOOL_COVER("client.write_conflict");

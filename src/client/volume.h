@@ -19,6 +19,9 @@ class RequestOrigin {
 
   // Whether the tenant has disconnected by now, and so may have resent its writes elsewhere. Called after each fence.
   [[nodiscard]] virtual bool is_disconnected() const = 0;
+  // Requires is_disconnected(). Returns once that answer is final: unread input may show that the tenant has only
+  // stopped sending, and awaits its replies.
+  virtual Task<> wait_for_final_input() const { co_return; }
 
   // As is_disconnected(), but asks the connection only once per value of the gateway's `fence_count`.
   [[nodiscard]] bool is_disconnected_after_fence(uint64_t fence_count) const {

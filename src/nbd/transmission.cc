@@ -67,6 +67,11 @@ bool Transmission::is_disconnected() const {
   return channel_.is_peer_closed();
 }
 
+// The peer has closed, so read_requests() soon reaches either DISC or the end of the input, which cancels the caller.
+Task<> Transmission::wait_for_final_input() const {
+  while (state_ == State::kReading && !has_disconnect_request_) co_await sleep_for(scheduler_, kMaxOpenCheckAge);
+}
+
 // Keeps last_open_time_ current on an idle connection, which distinguishes it from one in a paused process.
 void Transmission::poll_peer() {
   poll_timer_.start_after(kIdlePollInterval);

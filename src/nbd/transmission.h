@@ -27,6 +27,7 @@ class Transmission final : private client::RequestOrigin {
   enum class State { kReading, kFinishing, kAborted };
 
   [[nodiscard]] bool is_disconnected() const override;
+  Task<> wait_for_final_input() const override;
   void poll_peer();
   [[nodiscard]] bool check_peer_closed();
   Task<> inspect_final_input(uint64_t unread_payload_bytes);

@@ -157,6 +157,14 @@ TEST_F(DataPath, DeferredWritesFailWithoutWriteQuorum) {
   }));
 }
 
+TEST_F(DataPath, WriteBeforeAnUnreadDisconnectRequestIsApplied) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  gateway.is_client_closed = gateway.has_unread_disconnect_request = true;
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  EXPECT_EQ(read_block(gateway, 0), 1);
+}
+
 TEST_F(DataPath, AnyPausedMemberCostsOnlyAHedge) {
   create_shard(3, 1);
   Gateway& gateway = add_gateway();

@@ -40,9 +40,14 @@ class ShardFixture : public testing::Test {
   struct Gateway : RequestOrigin {
     Gateway(simulation::SimulatedProcess& process, ShardFixture& fixture);
     [[nodiscard]] bool is_disconnected() const override { return is_client_closed; }
+    Task<> wait_for_final_input() const override {
+      is_client_closed = !has_unread_disconnect_request;
+      co_return;
+    }
 
     simulation::SimulatedProcess& process;
-    bool is_client_closed = false;
+    mutable bool is_client_closed = false;
+    bool has_unread_disconnect_request = false;
     std::unique_ptr<rpc::Endpoint> endpoint;
     GatewayContext context;
     StripedVolume volume;

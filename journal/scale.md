@@ -71,3 +71,22 @@ average (measured). The likely limit is that a window lasts as long as its longe
 1,000 shards. The latency is now 10 ms and more pools are created at once; that has not been timed on 32 cores. Until
 the pools exist, gossip takes about 60% of the CPU time, mostly in merging records. A server takes 1.5 MB, so 50,000 need
 more than 75 GB.
+
+A later round brought the run to 365 s and a server to 1.2 MiB (measured). The modelled disks share equal metadata values,
+the threads poll before they sleep, and the allocator is mimalloc; these were not timed separately. Of a server's memory,
+about 560 KB is pool state and 330 KB gossip records, both as Protobuf objects.
+
+## 50,000 servers
+
+All figures are simulated.
+
+- **Gossip had not converged after 130 CPU-minutes.** With 125 racks, six summaries per digest are too few, and each late
+  summary restarted the resampling of its rack. A sample now carries its rack's summary, and the fleet is ready after 32 s. At
+  18,000 servers that cut 36 s to 25 s.
+- **The busiest idle server had 1,304 messages a second, and 729 at 18,000.** The guess was the directory's leader, whose
+  registrations overlapped the measurement. A later measurement still gave 746, and the server had 1,945 peers: it managed
+  several large pools. One join address chose every manager from its gossip samples, which hold about 1,000 servers in any
+  fleet. It now asks the sampled rack for a random server: 405 at 18,000. The run of 50,000 was not repeated.
+- **The manager pause at 18,000 servers first moved one replica too many** (1.018 per drained byte). The guess is that it went
+  to a server whose drain started a moment later. The benchmark now starts the drains together, and the next run gave 1.000,
+  but it also had another placement.

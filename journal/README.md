@@ -19,6 +19,9 @@ are in [docs/](../docs).
 | Control plane | [market](market.md) | Bids, prices and packing |
 | | [pool-manager](pool-manager.md) | Repair, moves and bidding storms |
 | | [full-fleet-repair](full-fleet-repair.md) | Making room at 90% sold |
+| | [read-shares](read-shares.md) | Freeing IOPS and capacity for a repair without moving data |
+| | [repair-time](repair-time.md) | Slow-disk detection, and the choice of sources and destinations |
+| | [starved-storm](starved-storm.md) | A repair storm on a host that is short of CPU |
 | | [consensus](consensus.md) | Raft on disks that may be old or cloned |
 | | [membership](membership.md) | Gossip within and between racks |
 | | [scale](scale.md) | What failed on the way to 18,000 servers |

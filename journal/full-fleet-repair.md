@@ -35,6 +35,8 @@ Each row adds to the one before. Other changes shift the random sequence, so a s
 | `three_racks_server_kill`, simulated | 6 of 7 seeds | 40 of 40 (at 2% load), within 16 s of the kill |
 | `full_fleet_repair.json`, measured | 4 of 5 runs | 13 of 13 runs end healthy on a loaded host; in one, reads timed out while the host was starved |
 
+[Read shares](read-shares.md) later replaced most exchanges, and the search now takes a shortest chain.
+
 ## Mistakes
 
 - Rejected awards count as misses. A repair that had been outbid nine times therefore accepted fewer IOPS at its first

@@ -67,14 +67,43 @@ With all terms, three seeds at 80% gave at most 0.001 rejections per replica, 63
 within 0.14 s. At 90%: 0.49 rejections, 0.47 s, and no eviction. **Miss:** at 90% sold, 3 of the 4,000 pools were refused
 at creation.
 
+Repeated for 0.2.0 with seed 31; at 90% with 4,500 servers, because 18,000 did not finish in five minutes. Every policy
+placed every replica, and no pool was refused. The model's ledgers offer no [read shares](read-shares.md).
+
+| Policy | 80%, 590 managers: rejected, released unused, calls per replica | 90%, 504 managers |
+|---|---|---|
+| Everyone asks the emptiest servers | 0.66, 0, 10.6 | 0.62, 0, 14.8 |
+| Bids that reserve | 0, 3.26, 11.3 | 0, 0.99, 16.8 |
+| Sample weighted by spare resources | 0.024, 0, 5.1 | 0.48, 0, 14.1 |
+| Uniform sample | 0.033, 0, 5.3 | 0.59, 0, 14.7 |
+| **Uniform twice, then weighted** | 0.033, 0, 5.3 | 0.59, 0, 14.7 |
+
+Weighting is now slightly better on this one seed, probably because the price of the copy time spreads the managers.
+
 ## Packing
 
 `market_benchmark packing --servers 4500` offers pools until the fleet is full. The bound is the linear program with only
 the two fleet-wide constraints, which is at least the optimum of the program with constraints per server and rack. At the
 first refusal, three seeds had sold 95.5%, 96.3% and 96.0% of it; with the smaller pools that followed, 96.9% to 97.7%.
 
-**Miss:** after the later changes to prices and sampling, two seeds gave 94.5% and 94.8% at the first refusal (target
-95%), and 95.7% and 95.9% at the end. Which change costs that point was not isolated.
+After the later changes to prices and sampling, four seeds gave 94.4% to 95.2% (target 95%). At the first refusal the
+fastest servers, which have half of all IOPS, had sold 99% of their capacity and only 92% of their IOPS. The slope of the
+smooth stranding term fades near balance, so nothing corrected the last few percent.
+
+| Added term, on the two worst seeds | First refusal |
+|---|---|
+| None | 94.4%, 94.7% |
+| The change of abs(x - y), weight 1, fading in above 70% of a server | 96.9%, 97.6% |
+| The same above 85% | 96.3%, 96.3% |
+| Only once most racks are 82% sold, weight 0.3 | 94.4%, 95.0% |
+| The same, weight 1 | 96.3%, 96.3% |
+| **The same, weight 1.5**, on ten fresh seeds (41 to 50) and the final code | 96.2% to 97.5% |
+
+The second row packs best, but it changes placements at 80% sold, where the absolute term had cost attainment.
+
+Of 100 generated fleets of 15 to 21 servers, 16 refused a pool at 76% to 80% sold. Their slowest servers have capacity
+that no pool can use: by the exact linear program, each of the 16 asked for at least 93% of the optimum. So creation
+still moves no replica.
 
 ## When nothing fits
 

@@ -75,6 +75,9 @@ class SteppedCluster:
 
         wait_until(are_grants_exact, f"the grants of exactly pool_count={pool_count} pools")
 
+    def list_events(self) -> list[JsonObject]:
+        return wait_until(lambda: list(self.cli.run_json("pool", "events", "db")), "the events of pool db")
+
     def find_destination(self, members: list[str]) -> str | None:
         servers = self.cli.list_servers()
         return next((name for name in servers.keys() - members if servers[name]["granted"]["capacity_bytes"]), None)
@@ -120,6 +123,7 @@ def test_move_survives_an_interruption_at_every_step(stepped: SteppedCluster, ro
     for step in STEPS_AFTER_AWARD + ([] if role == "destination" else STEPS_BEFORE_AWARD):
         initial = stepped.wait_for_settled_pool()
         source = next(name for name in initial["members"] if name != initial["manager"])
+        last_sequence = stepped.list_events()[-1]["sequence"]
         stepped.stop_points.arm_step(step)
         stepped.cli.run("server", "drain", source)
         victim = stopped_server = stepped.wait_for_stop(step)
@@ -133,8 +137,13 @@ def test_move_survives_an_interruption_at_every_step(stepped: SteppedCluster, ro
             final = stepped.wait_for_settled_pool(source, victim)
         stepped.cli.run("server", "drain", source, "--cancel")
         stepped.wait_for_releases()
+        # The manager can win the auction itself.
+        is_destination = role == "destination" or any(
+            event["sequence"] > last_sequence and f"from {source} to {victim} " in event["message"]
+            for event in stepped.list_events()
+        )
         # Each replica that left, and the copy on an interrupted destination, is copied at most once.
-        copy_count = len({source, victim} if role == "destination" else {source, victim} & set(initial["members"]))
+        copy_count = len({source, victim} if is_destination else {source, victim} & set(initial["members"]))
         moved_bytes = final["counters"]["moved_bytes"] - initial["counters"]["moved_bytes"]
         assert moved_bytes <= 1.1 * copy_count * VOLUME_BYTES, f"step={step}"
 

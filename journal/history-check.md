@@ -99,7 +99,7 @@ So histories say nothing about the paths with a count of 0.
 | Any local user could choose both names of an abstract Unix socket, so the channel binding of `--unix-links` did not expose a relay. | Both ends refuse another user (33480fa). |
 | A gateway samples its median round trip only from managers. With one pool, one slow manager lengthens the waits of its fences and delays its reports of blocking members. | Open; not reproduced. It would cost latency only. |
 
-**One failed write appeared late,** in 1 of the 8 histories of seed 202, during `fail_rack_after_hiding_writes` on three
+**A failed write appeared late,** in 1 of the 8 histories of seed 202, during `fail_rack_after_hiding_writes` on three
 racks. The read had waited 4 s for the previous contents, so this is the documented limit.
 
 **Mixed versions** (0fa4558, seed 203): a wrapper started each gateway and command as 0.1.0 or 0.2.0 at random, and upgraded a

@@ -26,6 +26,8 @@ donor's, so the sum never falls below the target. The repair starts its copy at 
 | `stranded_iops` ends healthy | 0 of 20 | 400 of 400 |
 | 24 racks at 90% sold: healthy after; bytes moved per lost byte | up to 20 s; 1.0 to 1.4 | up to 14 s; 1.03 on average, at most 1.15 (20 seeds) |
 
+On real processes `rack_silence_full_promise` was healthy after 12.6, 11.7 and 21.6 s.
+
 The cost is that a slow server ends up with more writes, which cannot be steered. Those runs missed no window.
 
 ## Failures on the way

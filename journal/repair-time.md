@@ -11,7 +11,8 @@ throttled disk serves the first operation after a pause at once. Timer lateness 
 of adding to it. Correcting only that gave about 14 s (measured). A period is now slow if 70% of its operations are
 late. The probes of one block had also declared the disk recovered, so they now take 2 ms of declared time.
 
-Simulated, the first move comes after 5.3 to 6.0 s instead of 8.4 to 11.7 s. On a saturated host, whose own delays exceed
+Simulated, the first move comes after 5.3 to 6.0 s instead of 8.4 to 11.7 s. Measured, it comes after 5.5 to 7.0 s
+(six runs). On a saturated host, whose own delays exceed
 the disk's, detection still took 63 s (measured).
 
 ## Changes

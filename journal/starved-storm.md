@@ -32,7 +32,8 @@ changes. An award goes before the member's other updates.
 Scaling only the gateway's fence, search and report delays cut a quarter to a third of their calls, and the repair still
 did not finish. The shared hedges halved the leader searches; the stall threshold and the deferred calls did the rest.
 
-The times prove less than the counts: an earlier run of the old code, at a quieter moment, took 10.5 s. **Grants still miss
-2 s on such a host.** What remains is mostly necessary: about 16 Raft messages per commit, and 0.18 rejected awards per
+The times prove less than the counts: an earlier run of the old code, at a quieter moment, took 10.5 s. On 11 cores of an
+idle VM the whole storm now takes 3.6 and 4.2 s; the old code was not run there. **Grants still miss 2 s on such a host.**
+What remains is mostly necessary: about 16 Raft messages per commit, and 0.18 rejected awards per
 replica because bids are seconds old. Sending the commit index only with the next entry would save up to half of the Raft
 messages; it was not tried, because followers serve layouts.

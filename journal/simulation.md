@@ -137,6 +137,18 @@ acknowledged write whenever a store discards it. [consensus.md](consensus.md#out
 | 39 | Large-fleet mode, 5 of 3,000 seeds | For 90 s after any restart a server gave no layout without a manager, so reads failed despite a majority. | It refuses only until it has seen a manager. |
 | 40 | Large-fleet mode, 7 of about 80,000 seeds | **No voter was ever replaced** after several had changed their addresses. Each new voter took longer to locate them than the leader waited. | The leader first commits the new addresses. |
 | 41 | Large-fleet mode, 1 of those seeds | A takeover took 10 s. A stalled disk reported an unacknowledged version, but never its data. In a small fleet a new config usually ends that wait. | The read drops that report after 500 ms. |
+| 42 | 2 of 1,029,000 seeds | A pool with one copy was created with one voter, whose old disk then left its name and grants without a manager. This is bug 22, whose fix had exempted such pools. | Only a cluster of one server is exempt. |
+| 43 | `lost_voters` in the large-fleet mode | A group that had lost every voter was never recreated, because the members' roster still named a running former voter. | That server only has to answer the search. |
+
+| Run | Commit | Seeds without a focus | Focused seeds | Failures |
+|---|---|---|---|---|
+| 9 | `c995ca8` | 103,600 | 73,600 | 4, in which a new check reported what a fault had destroyed |
+| 10 | `080d9e2` | 180,000 | 53,000 | 8: bugs 40 and 41 |
+| 11 | `41c6aee` | 1,029,000 | | 2: bug 42 |
+| 12 | `844b85b` | 1,005,000 | | 2 of other kinds, listed in [testing.md](../docs/testing.md#results) |
+
+Runs 11 and 12 each missed what the other found, so further liveness bugs of that rarity are likely. The fix for 42 made
+the failing seed of 43 pass by changing its schedule, and only 200 further focused seeds showed the bug again.
 
 For 38, synchronizing before the drop is not enough, because writes continue until the drop. Marking the standby as
 leaving would be, but 0.1.0 rejects that flag without a successor.

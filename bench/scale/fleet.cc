@@ -113,13 +113,10 @@ std::vector<std::string> Fleet::create_pools() {
   return errors;
 }
 
-void Fleet::drain_servers(const ServerSet& indices) {
-  run_as_operator([&](Runtime& runtime, admin::AdminClient& client) {
-    return run_in_parallel(runtime, indices.size(), indices.size(), [&](size_t position) -> Task<> {
-      const ModelServer& server = servers_[*std::next(indices.begin(), static_cast<ptrdiff_t>(position))];
-      const Status status = co_await client.set_drain(server.get_name(), true);
-      FEDPOOL_CHECK(status.ok(), "cannot drain {}: {}", server.get_name(), status.ToString());
-    });
+void Fleet::drain_server(const ModelServer& server) {
+  run_as_operator([&](Runtime& /*runtime*/, admin::AdminClient& client) -> Task<> {
+    const Status status = co_await client.set_drain(server.get_name(), true);
+    FEDPOOL_CHECK(status.ok(), "cannot drain {}: {}", server.get_name(), status.ToString());
   });
 }
 

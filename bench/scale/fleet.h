@@ -42,8 +42,7 @@ class Fleet {
 
   ModelServer& add_server(size_t rack_index);
   void start_server(ModelServer& server) { server.start_process(join_addresses_); }
-  // Starts all drains together, so that no replica moves from one of these servers to another.
-  void drain_servers(const ServerSet& indices);
+  void drain_server(const ModelServer& server);
 
   // Makes copying `factor` times as fast, to shorten the hours in which only data moves. The modelled time then
   // advances `factor` times as fast as the simulated time, which overstates the delays of the control plane.

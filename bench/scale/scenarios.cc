@@ -224,7 +224,7 @@ void run_manager_pause(Fleet& fleet, Report& report) {
   }
   const uint64_t move_bytes = sum_holdings(fleet, drained, pool_id).byte_count;
   const TimePoint start_time = fleet.get_modelled_time();
-  fleet.drain_servers(drained);
+  for (const size_t index : drained) fleet.drain_server(fleet.get_servers()[index]);
   const auto is_half_moved = [&] { return 2 * sum_holdings(fleet, drained, pool_id).byte_count <= move_bytes; };
   fleet.set_copy_speedup(kCopySpeedup);
   FEDPOOL_CHECK(fleet.wait_until(is_half_moved, kSettleTimeout / kCopySpeedup), "the drain makes no progress");
@@ -312,7 +312,7 @@ void run_churn(Fleet& fleet, Duration duration, uint32_t speedup, Report& report
     if (event == kFailure) failure_times[server.get_index()] = fleet.get_modelled_time();
     if (event == kFailure || event == kRestart) server.cut_power();
     if (event == kPause) server.set_state(Node::State::kPaused);
-    if (event == kDrain) fleet.drain_servers({server.get_index()});
+    if (event == kDrain) fleet.drain_server(server);
     if (event == kArrival) fleet.start_server(fleet.add_server(server.rack_index));
     simulation.advance_time(simulation.get_random().add_jitter(event == kRestart ? 40s : 10s));
     if (event == kRestart) fleet.start_server(server);

@@ -175,4 +175,4 @@ class Actions:
 
     def _run_command(self, *arguments: object) -> None:
         if self._is_coordinator:
-            self._fleet.run_command(*arguments)
+            self._fleet.cli.run(*arguments)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness.cli import Cli
 from harness.stop_points import DIRECTORY_VARIABLE, StopPoints
-from harness.waiting import wait_for_listener, wait_until
+from harness.waiting import wait_for_listener
 from scenario.hosts import HostGroup
 from scenario.spec import Generation, Scenario
 
@@ -79,12 +79,6 @@ class Fleet:
             name, generation, rack_index, host, self.allocate_port(host), host_index == self._hosts.index
         )
         return self.servers[name]
-
-    def run_command(self, *arguments: object) -> None:
-        if len(self._hosts.addresses) == 1:
-            self.cli.run(*arguments)
-        else:  # Among hundreds of hosts, one timeout should not end the run.
-            wait_until(lambda: self.cli.run(*arguments), f"the command {arguments[:3]}")
 
     def allocate_port(self, host: str) -> int:
         return next(self._ports[host])

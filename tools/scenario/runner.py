@@ -116,8 +116,8 @@ class ScenarioRun:
 
     def _create_pool(self, name: str) -> None:
         pool = self._scenario.pools[name]
-        self._fleet.run_command("pool", "create", name, *format_target(dataclasses.asdict(pool)))
-        self._fleet.run_command("volume", "create", f"{name}/disk", f"--size={pool.capacity_mib}MiB")
+        self._cli.run("pool", "create", name, *format_target(dataclasses.asdict(pool)))
+        self._cli.run("volume", "create", f"{name}/disk", f"--size={pool.capacity_mib}MiB")
 
     def _are_pools_healthy(self) -> bool:
         return {name for name, pool in self._cli.list_pools().items() if pool["state"] == "healthy"} == set(

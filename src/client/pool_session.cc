@@ -104,11 +104,12 @@ Task<> PoolSession::send_report(proto::ReportTrafficRequest report) {
         !manager_address_.empty()
             ? manager_address_
             : layout_.voters(get_runtime().get_random().draw_below(layout_.voters_size())).address();
-    rpc::RoundTripMedian& round_trip = context_.gateway.endpoint.get_round_trip();
+    rpc::RoundTripEstimator& round_trip = context_.gateway.endpoint.get_round_trip();
     const TimePoint start_time = get_runtime().get_time();
     const auto response = co_await context_.gateway.endpoint.call(
         address, report, round_trip.extend_delay(kReportTimeout, rpc::kTimeoutRoundTripCount));
-    if (response.ok()) round_trip.add_sample(get_runtime().get_time() - start_time);
+    const TimePoint now = get_runtime().get_time();
+    if (response.ok()) round_trip.add_sample(address, now - start_time, now);
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
     if (manager_address_ == address) break;

@@ -1,7 +1,6 @@
 #include "consensus/peer_monitor.h"
 
 #include <bit>
-#include <cmath>
 #include <map>
 #include <utility>
 
@@ -17,11 +16,6 @@ namespace {
 // Silence is counted in ticks instead of time, so that a pause of this process does not count against its peers.
 constexpr Duration kTickInterval = 400ms;
 constexpr uint32_t kMaxMissedTickCount = 3;
-// When hosts or the network are overloaded, false alarms add to the load. So the timeout grows by this multiple of the
-// mean round trip to all peers; in a large fleet, of the recent peak, because an overload starts within a second.
-constexpr int kRoundTripFactor = 16;
-constexpr int kRoundTripSampleCount = 32;
-constexpr Duration kMaxRoundTripSample = 500ms;  // In a small fleet, where one slow peer weighs much.
 // After this many ticks, a silent peer gets a heartbeat only every kSlowHeartbeatTickCount ticks.
 constexpr uint32_t kLongSilenceTickCount = 25;
 // Also the interval at which a peer whose heartbeats arrive is checked for reachability in the other direction.
@@ -34,9 +28,7 @@ constexpr size_t kMaxRoutineGroupSize = 16;
 // Added to the timeout of all but leaders in a large fleet: a member that returns makes all its shards synchronize.
 constexpr uint32_t kRelaxedTickCount = 9;
 // In the cold start of a large fleet, connections are slow before any round trip has shown it.
-constexpr Duration kLargeFleetInitialRoundTrip = 250ms;
-constexpr Duration kMaxPeakRoundTrip = 1s;
-constexpr Duration kPeakRoundTripHalfLife = 15s;
+constexpr Duration kInitialPeakRoundTrip = 250ms;
 constexpr Duration kHeartbeatTimeout = 2s;
 constexpr Duration kMaxLocateInterval = 8s;
 constexpr Duration kMaxLargeFleetLocateInterval = 32s;
@@ -100,6 +92,7 @@ class HeartbeatMonitor final : public PeerMonitor {
             })) {
     local_.state.server = std::move(options.server);
     local_.state.incarnation = options.incarnation;
+    endpoint.get_round_trip().raise_peak(kInitialPeakRoundTrip, runtime.get_time());
   }
 
   std::unique_ptr<PeerWatch> watch_peer(const proto::ServerRef& server, std::function<void()> listener) override {
@@ -180,22 +173,14 @@ class HeartbeatMonitor final : public PeerMonitor {
     return to_number(server_id) % routine_group_count_ == routine_group_index_ || !membership_.is_large_fleet();
   }
 
+  // In an overload, false alarms add to the load, so the timeouts grow with this.
   [[nodiscard]] Duration estimate_round_trip() const {
-    if (!membership_.is_large_fleet()) return mean_round_trip_;
-    const double half_life_count = to_seconds(runtime_.get_time() - peak_time_) / to_seconds(kPeakRoundTripHalfLife);
-    return from_seconds(to_seconds(peak_round_trip_) * std::exp2(-half_life_count));
-  }
-
-  void record_round_trip(Duration round_trip) {
-    endpoint_.get_round_trip().add_sample(round_trip);
-    mean_round_trip_ += (std::min(round_trip, kMaxRoundTripSample) - mean_round_trip_) / kRoundTripSampleCount;
-    if (!membership_.is_large_fleet() || round_trip < estimate_round_trip()) return;
-    peak_round_trip_ = std::min(round_trip, kMaxPeakRoundTrip);
-    peak_time_ = runtime_.get_time();
+    const rpc::RoundTripEstimator& round_trip = endpoint_.get_round_trip();
+    return membership_.is_large_fleet() ? round_trip.get_peak(runtime_.get_time()) : round_trip.get_median();
   }
 
   [[nodiscard]] uint32_t get_missed_tick_limit() const {
-    return kMaxMissedTickCount + kRoundTripFactor * estimate_round_trip() / kTickInterval;
+    return kMaxMissedTickCount + rpc::kTimeoutRoundTripCount * estimate_round_trip() / kTickInterval;
   }
 
   void handle_tick() {
@@ -288,7 +273,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.is_call_pending = false;
     peer.is_reachable = is_answered;
     if (!response.ok()) co_return;
-    record_round_trip(runtime_.get_time() - start_time);
+    endpoint_.get_round_trip().add_sample(address, runtime_.get_time() - start_time, runtime_.get_time());
     if (is_answered || is_successor) update_field(peer, peer.state.is_replaced, is_successor);
     if (is_answered) accept_heartbeat(peer, response->state());
   }
@@ -353,9 +338,6 @@ class HeartbeatMonitor final : public PeerMonitor {
   Peer local_;
   std::map<ServerId, Peer> peers_;
   uint64_t tick_count_ = 1;
-  Duration mean_round_trip_{};
-  Duration peak_round_trip_ = kLargeFleetInitialRoundTrip;
-  TimePoint peak_time_ = runtime_.get_time();
   uint64_t routine_group_count_ = 1;
   uint64_t routine_group_index_ = 0;
   TimePoint routine_time_;  // In a large fleet, of the next heartbeats to the peers that are not urgent.

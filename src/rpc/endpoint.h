@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "base/units.h"
-#include "rpc/round_trip_median.h"
+#include "rpc/round_trip_estimator.h"
 
 namespace fedpool::rpc {
 
@@ -64,7 +64,7 @@ class Endpoint {
   // Sets the receiver of all data frames; nullptr discards them.
   virtual void set_frame_handler(FrameHandler* handler) = 0;
 
-  RoundTripMedian& get_round_trip() { return round_trip_; }
+  RoundTripEstimator& get_round_trip() { return round_trip_; }
 
   // Sends `request` once, also to this endpoint's own address. Returns the handler's result, kUnavailable if the link
   // fails, or kDeadlineExceeded. `request` is serialized before this function returns.
@@ -103,7 +103,7 @@ class Endpoint {
     return absl::InvalidArgumentError("malformed message of type " + message.GetTypeName());
   }
 
-  RoundTripMedian round_trip_;
+  RoundTripEstimator round_trip_;
 
   template <typename Response>
   static Task<Result<Response>> parse_response(Task<Result<Buffer>> pending_call) {

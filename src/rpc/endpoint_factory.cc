@@ -10,19 +10,12 @@ namespace fedpool::rpc {
 namespace {
 
 constexpr Duration kConnectTimeout = 2s;
+constexpr int kConnectRoundTripCount = 32;
 constexpr Duration kMinReconnectInterval = 10ms;
 constexpr Duration kMaxReconnectInterval = 250ms;
 // How long the reconnect interval of an address is remembered after its link has closed.
 constexpr Duration kDestinationLifetime = 2s;
 constexpr Duration kRefusalLogInterval = 10s;
-// On overloaded hosts, each link that times out costs another handshake. So the timeouts grow by their base value for
-// each kSlowResponseTime that recent successful handshakes and pings took on average. Dead peers do not affect that
-// mean.
-constexpr Duration kSlowResponseTime = 200ms;
-constexpr Duration kMaxResponseSample = 1500ms;
-constexpr int kResponseSampleCount = 8;
-constexpr Duration kResponseSampleLifetime = 10s;
-constexpr int kMaxTimeoutFactor = 4;
 
 Address get_unix_address(const Address& address) { return "abstract:fedpool/" + address; }
 
@@ -74,7 +67,8 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   PeerLink& add_link(HandshakeRole role, const Address& peer_address) {
     const uint64_t link_id = ++last_link_id_;
     Owner& owner = *this;
-    return *(links_[link_id] = std::make_shared<PeerLink>(runtime_, owner, role, peer_address, link_id));
+    return *(links_[link_id] =
+                 std::make_shared<PeerLink>(runtime_, owner, get_round_trip(), role, peer_address, link_id));
   }
 
   PeerLinkPtr get_outgoing_link(const Address& address) {
@@ -82,7 +76,8 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     if (destination.link == nullptr || destination.link->is_closed()) {
       const TimePoint now = runtime_.get_time();
       const TimePoint attempt_time = std::max(now, destination.next_attempt_time);
-      destination.next_attempt_time = attempt_time + get_timeout_factor() * destination.reconnect_interval;
+      destination.next_attempt_time =
+          attempt_time + get_round_trip().extend_delay(destination.reconnect_interval, kHedgeRoundTripCount);
       destination.reconnect_interval = std::min(2 * destination.reconnect_interval, kMaxReconnectInterval);
       destination.expiry_timer.reset();
       destination.link = &add_link(HandshakeRole::kClient, address);
@@ -101,7 +96,8 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   }
 
   Task<Result<AuthenticatedStream>> connect_and_authenticate(Address address) {
-    auto stream = co_await runtime_.get_network().connect(std::move(address), get_timeout_factor() * kConnectTimeout);
+    const Duration timeout = get_round_trip().extend_delay(kConnectTimeout, kConnectRoundTripCount);
+    auto stream = co_await runtime_.get_network().connect(std::move(address), timeout);
     if (!stream.ok()) co_return absl::UnavailableError(stream.status().message());
     co_return co_await authenticate_stream(runtime_, options_, HandshakeRole::kClient, *std::move(stream));
   }
@@ -132,20 +128,6 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     if (frame_handler_ != nullptr) frame_handler_->handle_link_close(link);
   }
 
-  void record_response_time(Duration duration) override {
-    const Duration mean = get_mean_response_time();
-    mean_response_time_ = mean + (std::min(duration, kMaxResponseSample) - mean) / kResponseSampleCount;
-    sample_time_ = runtime_.get_time();
-  }
-
-  [[nodiscard]] Duration get_mean_response_time() const {
-    return runtime_.get_time() < sample_time_ + kResponseSampleLifetime ? mean_response_time_ : 0s;
-  }
-
-  [[nodiscard]] int get_timeout_factor() const override {
-    return std::min(kMaxTimeoutFactor, 1 + static_cast<int>(get_mean_response_time() / kSlowResponseTime));
-  }
-
   void release_destination(const PeerLink& link) {
     const auto position = destinations_.find(link.get_peer_address());
     if (position == destinations_.end() || position->second.link != &link) return;
@@ -173,8 +155,6 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   uint64_t last_link_id_ = 0;
   absl::btree_map<uint64_t, PeerLinkPtr> links_;
   absl::node_hash_map<Address, Destination> destinations_;
-  Duration mean_response_time_{};
-  TimePoint sample_time_ = TimePoint::min();
   TimePoint next_refusal_log_time_ = TimePoint::min();
   std::vector<std::unique_ptr<Listener>> listeners_;
 };

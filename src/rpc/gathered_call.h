@@ -26,7 +26,7 @@ Task<GatheredResponses<typename Request::Response>> gather_responses(Scheduler& 
                                                                      std::vector<Address> addresses, Request request,
                                                                      GatherOptions options, Predicate is_final) {
   GatheredResponses<typename Request::Response> result;
-  const RoundTripMedian& round_trip = endpoint.get_round_trip();
+  const RoundTripEstimator& round_trip = endpoint.get_round_trip();
   if (options.hedge_delay > 0s)
     options.hedge_delay = round_trip.extend_delay(options.hedge_delay, kHedgeRoundTripCount);
   options.timeout = round_trip.extend_delay(options.timeout, kTimeoutRoundTripCount);

@@ -8,6 +8,9 @@
 namespace fedpool::rpc {
 namespace {
 
+constexpr int kHandshakeRoundTripCount = 3;
+constexpr int kPingRoundTripCount = 8;
+
 Status make_message_size_error(size_t byte_count) {
   return absl::ResourceExhaustedError(
       fmt::format("a message of {} bytes exceeds the limit of {} bytes", byte_count, kMaxFramePayloadBytes));
@@ -15,9 +18,11 @@ Status make_message_size_error(size_t byte_count) {
 
 }  // namespace
 
-PeerLink::PeerLink(Scheduler& scheduler, Owner& owner, HandshakeRole role, Address peer_address, uint64_t link_id)
+PeerLink::PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, HandshakeRole role,
+                   Address peer_address, uint64_t link_id)
     : scheduler_(scheduler),
       owner_(owner),
+      round_trip_(round_trip),
       role_(role),
       peer_address_(std::move(peer_address)),
       link_id_(link_id),
@@ -37,11 +42,14 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   const TimePoint start_time = scheduler_.get_time();
   Result<AuthenticatedStream> result = co_await connection;
   if (!result.ok()) co_return close(result.status().code(), get_message(result.status()));
-  owner_.record_response_time(scheduler_.get_time() - start_time);
   stream_ = std::move(result->stream);
   stream_->set_handler(*this);
   while (!queued_output_.empty()) stream_->write(queued_output_.take_buffer());
-  if (role_ == HandshakeRole::kClient) schedule_liveness_check();
+  if (role_ == HandshakeRole::kClient) {
+    const TimePoint now = scheduler_.get_time();
+    round_trip_.add_sample(peer_address_, (now - start_time) / kHandshakeRoundTripCount, now);
+    schedule_liveness_check();
+  }
   input_.push(std::move(result->early_input));
   if (!input_.empty()) early_input_timer_.post();
 }
@@ -106,7 +114,7 @@ void PeerLink::handle_data(Buffer data) {
   const LinkPtr self = shared_from_this();
   last_input_time_ = scheduler_.get_time();
   is_answer_expected_ = false;
-  if (std::exchange(silent_check_count_, 0) > 0) owner_.record_response_time(last_input_time_ - ping_time_);
+  silent_check_count_ = 0;
   input_.push(std::move(data));
   while (!is_closed() && !input_.empty()) {
     Result<std::optional<Frame>> frame = take_frame(input_);
@@ -155,7 +163,9 @@ void PeerLink::report_progress() {
   write_frame(FrameType::kPong, {}, {});
 }
 
-void PeerLink::schedule_liveness_check() { liveness_timer_.start_after(owner_.get_timeout_factor() * kPingInterval); }
+void PeerLink::schedule_liveness_check() {
+  liveness_timer_.start_after(round_trip_.extend_delay(kPingInterval, kPingRoundTripCount));
+}
 
 // Counts checks instead of elapsed time, so that a pause of this process does not close the link.
 void PeerLink::check_liveness() {
@@ -173,10 +183,7 @@ void PeerLink::check_liveness() {
       return close(absl::StatusCode::kUnavailable, "the peer does not respond");
     }
     // A further ping cannot be answered sooner than the first.
-    if (silent_check_count_ == 1) {
-      ping_time_ = scheduler_.get_time();
-      write_frame(FrameType::kPing, {}, {});
-    }
+    if (silent_check_count_ == 1) write_frame(FrameType::kPing, {}, {});
   }
   schedule_liveness_check();
 }

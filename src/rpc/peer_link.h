@@ -17,6 +17,7 @@ using PeerLinkPtr = std::shared_ptr<PeerLink>;
 //
 // The client side detects a dead connection: while it awaits an answer it pings a silent peer, and closes the link
 // after kSilenceTimeout. Otherwise TCP's exponential retransmission delay would outlast a partition by as long again.
+// In an overload that timeout grows up to fourfold, because each closed link costs another handshake.
 class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink>, private StreamHandler {
  public:
   static constexpr Duration kPingInterval = 500ms;
@@ -30,13 +31,10 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
     virtual void handle_data_frame(const LinkPtr& link, Frame frame) = 0;
     virtual void handle_request(PeerLinkPtr link, Frame frame) = 0;
     virtual void handle_link_close(const PeerLinkPtr& link) = 0;
-    // The duration of a successful handshake or ping.
-    virtual void record_response_time(Duration duration) = 0;
-    // Multiplies kPingInterval and kSilenceTimeout.
-    [[nodiscard]] virtual int get_timeout_factor() const = 0;
   };
 
-  PeerLink(Scheduler& scheduler, Owner& owner, HandshakeRole role, Address peer_address, uint64_t link_id);
+  PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, HandshakeRole role, Address peer_address,
+           uint64_t link_id);
 
   // Runs `connection` after `delay`. Frames are queued until it completes.
   void start(Duration delay, Task<Result<AuthenticatedStream>> connection);
@@ -76,6 +74,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
 
   Scheduler& scheduler_;
   Owner& owner_;
+  RoundTripEstimator& round_trip_;
   HandshakeRole role_;
   Address peer_address_;
   uint64_t link_id_;
@@ -93,7 +92,6 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   bool is_answer_expected_ = false;  // A frame was sent after the last input.
   bool is_idle_ = false;             // liveness_timer_ measures kIdleTimeout.
   int silent_check_count_ = 0;
-  TimePoint ping_time_;
 
   Timer early_input_timer_;
   Timer liveness_timer_;

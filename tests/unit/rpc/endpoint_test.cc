@@ -212,16 +212,21 @@ TEST_P(EndpointTest, ReconnectsSoonAfterAPartitionOfAnyLength) {
   }
 }
 
-TEST_P(EndpointTest, SlowResponsesLengthenTheSilenceTimeoutForAWhile) {
+TEST_P(EndpointTest, SilenceTimeoutGrowsDuringAnOverloadOnly) {
   const auto call_during_pause = [&](Duration duration) {
     server_process.pause();
     simulation.schedule_callback(duration, [&] { server_process.resume(); });
     return call_server();
   };
-  ASSERT_OK(call_server());
-  for (int index = 0; index < 4; ++index) ASSERT_OK(call_during_pause(2500ms));
+  const auto add_samples = [&](Duration round_trip) {
+    for (int index = 0; index < 16; ++index)
+      client->get_round_trip().add_sample(std::to_string(index), round_trip, client_process.get_time());
+  };
+  ASSERT_OK(call_during_pause(1500ms));
+  EXPECT_GT(client->get_round_trip().get_peak(client_process.get_time()), 400ms);  // The handshake is a sample.
+  add_samples(1s);
   EXPECT_OK(call_during_pause(4s));
-  simulation.advance_time(15s);
+  add_samples(1ms);
   EXPECT_THAT(call_during_pause(4s), has_error(StatusCode::kUnavailable, "does not respond"));
 }
 

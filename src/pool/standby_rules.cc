@@ -41,10 +41,10 @@ bool can_drop_standby(const ShardEditor& editor, const proto::GrantRecord& stand
 bool may_hold_second_copy(const ShardEditor& editor, const proto::GrantRecord& standby) {
   const proto::ShardConfig& config = editor.get_config();
   if (config.replicas_size() != 2 || FEDPOOL_PLANTED_BUG("pool.drop_standby_early")) return false;
-  if (!config.is_standby_voter()) return true;
-  // A vote that complete_sync() has restored in this pass is not committed yet.
-  const bool is_vote_committed = editor.get_state().get_shards()[editor.get_index()].config().is_standby_voter();
-  return is_vote_committed && config.standbys(0).grant_id() == standby.grant().grant_id();
+  // Only a complete_sync() of this pass shows that the replicas have merged the writes of a standby without a vote.
+  const proto::ShardConfig& committed = editor.get_state().get_shards()[editor.get_index()].config();
+  if (!committed.is_standby_voter()) return config.converged_number() == committed.converged_number();
+  return !config.is_standby_voter() || config.standbys(0).grant_id() == standby.grant().grant_id();
 }
 
 bool needs_standby(const ShardEditor& editor, const RecordList& selected, const RecordList& replicas) {
@@ -102,7 +102,8 @@ void update_standbys(ShardEditor& editor) {
       return true;
     }
     const bool is_retained = may_hold_second_copy(editor, standby);
-    needs_demotion |= is_retained && editor.get_config().is_standby_voter();
+    needs_demotion |=
+        is_retained && (editor.get_config().is_standby_voter() || !replication::is_sync_pending(editor.get_config()));
     return is_retained;
   });
   for (const proto::GrantRecord* intent : intents) {

@@ -37,6 +37,14 @@ void update_members(proto::ShardConfig& config, const std::function<void(proto::
   }
 }
 
+// With two replicas, a standby on the server of one of them would put a majority on one disk.
+bool can_standby_vote(const proto::ShardConfig& config) {
+  if (config.standbys().empty()) return false;
+  return config.replicas_size() != 2 || std::ranges::none_of(config.replicas(), [&](const proto::ShardMember& replica) {
+           return replica.server().server_id() == config.standbys(0).server().server_id();
+         });
+}
+
 }  // namespace
 
 proto::ShardConfig make_initial_config(PoolId pool_id, uint32_t shard_index, const MemberList& replicas,
@@ -133,7 +141,7 @@ proto::ShardConfig complete_sync(proto::ShardConfig config) {
   if (config.is_standby_leaving()) config.mutable_standbys()->DeleteSubrange(0, 1);
   config.set_is_standby_leaving(false);
   config.set_converged_number(config.number());
-  config.set_is_standby_voter(!config.standbys().empty());
+  config.set_is_standby_voter(can_standby_vote(config));
   config.set_has_dropped_member(false);
   config.set_has_lost_majority(false);
   return renew_config(std::move(config));

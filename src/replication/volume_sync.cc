@@ -30,8 +30,11 @@ MemberSet get_common_holders(const MergedExtents& batch) {
 bool may_have_majority(const SyncSources& sources) {
   const ShardQuorum& quorum = *sources.quorum;
   const MemberSet others = (quorum.get_all() & ~sources.members).reset(sources.own_index);
+  std::set<uint64_t> server_ids;
+  for (const size_t index : MemberIndices(others)) server_ids.insert(quorum.get_members()[index]->server().server_id());
+  // One of two replicas and a standby on another server may have been a majority under an earlier config.
   return quorum.get_config().has_lost_majority() || quorum.is_sync_quorum(others) ||
-         (quorum.get_replicas().count() == 2 && others.count() >= 2);
+         (quorum.get_replicas().count() == 2 && server_ids.size() >= 2);
 }
 
 // Groups extents into batches: one of all zero extents, and others that one read from one source can supply.

@@ -1,5 +1,7 @@
 // A shard with two copies must keep a third voter while its standby is replaced.
 
+#include "base/checksum.h"
+#include "replication/epoch.h"
 #include "replication/quorum.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -32,6 +34,54 @@ TEST_P(TwoCopyDrain, EveryConfigSurvivesTheFailureOfAnyRack) {
   ASSERT_TRUE(cluster.wait_until(is_drained, 2min, 1ms));
   EXPECT_EQ(exposed_time / 1ms, 0);
   EXPECT_OK(cluster.verify_final_state());
+}
+
+// With three servers, a drain moves a replica to the server of the standby.
+class ColocatedStandby : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+    ASSERT_OK(set_drain(cluster, drained));
+    const auto has_moved = [&] { return get_config().replicas(1).server().name() == shared.get_name(); };
+    ASSERT_TRUE(cluster.wait_until(has_moved, 10s, 1ms));
+  }
+
+  proto::ShardConfig get_config() { return cluster.get_pool_layout(pool_id).shards(0); }
+
+  LoadedCluster cluster{{.rack_count = 3, .servers_per_rack = 1, .gateway_count = 2}};
+  PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .copy_count = 2});
+  SimulatedServer& drained = cluster.get_server(get_config().replicas(0).server().name());
+  SimulatedServer& other = cluster.get_server(get_config().replicas(1).server().name());
+  SimulatedServer& shared = cluster.get_server(get_config().standbys(0).server().name());
+};
+
+TEST_F(ColocatedStandby, IsDroppedWithoutASuccessor) {
+  EXPECT_TRUE(cluster.wait_until([&] { return get_config().standbys().empty(); }, 10s));
+}
+
+TEST_F(ColocatedStandby, CorruptUnacknowledgedWriteDoesNotBlockTheRestartedReplica) {
+  other.crash();
+  drained.pause();
+  const std::vector<uint64_t> old_blocks = shared.get_device().get_image().list_nonzero_blocks();
+  const replication::ShardQuorum quorum(get_config());
+  const Buffer data = Buffer::copy_from(make_block(2));
+  for (const proto::ShardMember* member : std::span(quorum.get_members()).subspan(1)) {
+    ASSERT_OK(cluster.run_task(shared.get_instance()->get_store().write_blocks(
+        {.object_id = {GrantId{member->grant_id()}, VolumeId{1}},
+         .blocks = {0, 1},
+         .version = {replication::get_config_start(get_config().number()).epoch + 1, 1},
+         .data = data,
+         .checksums = {compute_crc32c(data)}})));
+  }
+  for (const uint64_t block : shared.get_device().get_image().list_nonzero_blocks()) {
+    if (!std::ranges::binary_search(old_blocks, block)) shared.get_device().corrupt_bytes(block * kBlockBytes, 64);
+  }
+  other.start();
+  drained.resume();
+  ASSERT_OK(set_drain(cluster, drained, false));
+  const Result<Block> block = cluster.read_block(pool_id, 0, 1);
+  ASSERT_OK(block);
+  EXPECT_EQ(*block, make_block(1));
 }
 
 TEST(LostStandby, IsReplacedAsSoonAsItsSilenceIsDetected) {

@@ -57,6 +57,15 @@ class QuorumByCopies : public testing::TestWithParam<std::tuple<size_t, size_t>>
   }
 };
 
+TEST(Quorum, ReplicaAndStandbyOnOneServerAreNoMajority) {
+  MemberList next = make_members(1, 2);
+  next.back().set_grant_id(10);
+  const ShardQuorum quorum(complete_sync(begin_move(make_config(2, 1), next)));
+  const MemberSet members = quorum.select_members([](const auto& member) { return member.server().server_id() == 3; });
+  ASSERT_EQ(members.count(), 2);
+  EXPECT_FALSE(quorum.is_majority(members));
+}
+
 TEST_P(QuorumByCopies, MajoritiesOfConsecutiveConfigsIntersect) {
   const proto::ShardConfig moving = replace_first_replica();
   const proto::ShardConfig new_standby = set_standbys(config, make_members(11, 1));

@@ -10,6 +10,7 @@
 #include "directory/layout_finder.h"
 #include "membership/membership.h"
 #include "rpc/hedged_call.h"
+#include "runtime/timeout.h"
 
 namespace fedpool::directory {
 namespace {
@@ -24,13 +25,39 @@ constexpr Duration kPromptTimeout = 300ms;
 // The voters are looked up again at this interval.
 constexpr Duration kAttemptTimeout = 3s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kDirectoryQueryInterval = 10s;
 constexpr Duration kMovedPoolSearchInterval = 10s;
 constexpr Duration kLayoutRetryDelay = 1s;
-constexpr Duration kLargeFleetMemberQueryDelay = 8s;
-constexpr Duration kLargeFleetSearchDelay = 30s;
+constexpr Duration kFullLookupInterval = 8s;
+constexpr Duration kSearchDelayPerServer = 10ms;
+constexpr Duration kMaxSearchDelay = 30s;
 // How long the news of an initialization may take to reach a server.
 constexpr Duration kGossipTimeout = 2s;
 constexpr rpc::HedgeOptions kStaleReadOptions = {.delay = 25ms, .timeout = 500ms};
+
+// The lookups of one pool that its manager has not answered.
+struct LookupHistory {
+  // Call it before each lookup. An outage ends with the manager's answer, or when the lookups cease.
+  void extend_outage(TimePoint now) {
+    if (now > outage_expiry_time) {
+      outage_start_time = now;
+      full_lookup_time = now + kFullLookupInterval;
+    }
+    outage_expiry_time = now + kMaxSearchDelay;
+  }
+
+  // A search costs one connection per server.
+  [[nodiscard]] bool may_search_fleet(uint64_t server_count, TimePoint now) const {
+    return !membership::is_large_fleet_size(server_count) ||
+           now - outage_start_time >= std::min<Duration>(server_count * kSearchDelayPerServer, kMaxSearchDelay);
+  }
+
+  TimePoint outage_start_time;
+  TimePoint outage_expiry_time = TimePoint::min();
+  TimePoint full_lookup_time;
+  TimePoint moved_pool_search_time = TimePoint::min();
+  Throttle directory_throttle{kDirectoryQueryInterval};
+};
 
 }  // namespace
 
@@ -63,59 +90,88 @@ class DirectoryClient::Implementation {
     }
   }
 
-  // Voters that are only overloaded look like lost ones. If all gateways then searched a large fleet, their connections
-  // would keep it overloaded.
+  // Voters that are only overloaded look like lost ones. If all gateways of a large fleet then ran full lookups, their
+  // connections would keep it overloaded.
   Task<LayoutResult> find_layout(std::string pool_name, Confirmation confirmation) {
-    const TimePoint start_time = runtime_.get_time();
+    const std::shared_ptr<LookupHistory> history = get_lookup_history(pool_name);
     while (true) {
-      auto layout = co_await try_find_layout(pool_name, confirmation, runtime_.get_time() - start_time);
-      if (layout) co_return *std::move(layout);
+      history->extend_outage(runtime_.get_time());
+      const Duration delay = is_large_fleet_ ? history->full_lookup_time - runtime_.get_time() : 0s;
+      std::optional<LayoutResult> layout;
+      if (delay > 0s) {
+        auto answer = co_await run_with_timeout(runtime_, delay, run_voter_lookup(pool_name, confirmation, *history));
+        if (!answer) continue;
+        if (*answer) layout = **std::move(answer);
+      } else {
+        // Only this confirmation makes a voter of a large fleet collect the configs that it has missed.
+        layout =
+            co_await run_full_lookup(pool_name, is_large_fleet_ ? Confirmation::kRequired : confirmation, *history);
+        history->full_lookup_time = runtime_.get_time() + kFullLookupInterval;
+      }
+      if (layout) {
+        if (layout->ok() && (*layout)->is_from_manager()) history->outage_expiry_time = TimePoint::min();
+        if (absl::IsNotFound(layout->status())) lookup_histories_.erase(pool_name);
+        co_return *std::move(layout);
+      }
       co_await sleep_for(runtime_, runtime_.get_random().add_jitter(kLayoutRetryDelay));
     }
   }
 
-  // Returns nullopt if only a search that is not permitted could find the pool.
-  Task<std::optional<LayoutResult>> try_find_layout(std::string pool_name, Confirmation confirmation,
-                                                    Duration elapsed_time) {
-    const bool may_ask_members = !is_large_fleet_ || elapsed_time >= kLargeFleetMemberQueryDelay;
-    const bool may_search_large_fleet = elapsed_time >= kLargeFleetSearchDelay;
-    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, confirmation, may_ask_members);
+  // Asks the known voters, and those that the directory lists. Returns nullopt if none answers.
+  Task<std::optional<LayoutResult>> run_voter_lookup(std::string pool_name, Confirmation confirmation,
+                                                     LookupHistory& history) {
+    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, confirmation);
+    if (answer && answer->is_from_manager()) co_return *std::move(answer);
+    // In an overload, every gateway refreshes its layouts once a second and misses their managers.
+    if (confirmation == Confirmation::kRequired || history.directory_throttle.try_acquire(runtime_.get_time())) {
+      const Status status = (co_await query_listed_voters(pool_name, 0s, confirmation, answer)).status();
+      if (!status.ok() && !absl::IsUnavailable(status)) co_return status;
+    }
+    if (!answer) co_return std::nullopt;
+    co_return *std::move(answer);
+  }
+
+  // Also asks members, follows changes of address, and searches the fleet. Returns nullopt if that search is not due.
+  Task<std::optional<LayoutResult>> run_full_lookup(std::string pool_name, Confirmation confirmation,
+                                                    LookupHistory& history) {
+    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, confirmation);
+    if (!answer) answer = co_await finder_.query_located_servers(make_fleet_client(), pool_name, confirmation);
     if (answer && answer->is_from_manager()) co_return *std::move(answer);
 
-    // In an overload, every gateway of a large fleet refreshes its layouts once a second and misses their managers.
-    if (is_large_fleet_ && confirmation == Confirmation::kOptional && !try_acquire_search(pool_name)) {
-      if (!answer) co_return std::nullopt;
-      co_return *std::move(answer);
-    }
     // Only a pool that nothing else finds is worth waiting for an election of the directory.
     Status error;
     for (const Duration timeout : {Duration(0), kLeaderTimeout}) {
-      const Result<proto::PoolRef> pool = co_await find_pool(pool_name, timeout);
+      const Result<proto::PoolRef> pool = co_await query_listed_voters(pool_name, timeout, confirmation, answer);
       error = pool.status();
-      if (absl::IsNotFound(error)) finder_.forget_pool(pool_name);
       if (!error.ok() && !absl::IsUnavailable(error)) co_return error;
-      if (pool.ok()) {
-        if (answer && answer->layout().pool_id() != pool->pool_id()) answer.reset();
-        LayoutAnswer other = co_await finder_.query_voters(*pool, confirmation);
-        if (!answer || (other && other->layout().revision() >= answer->layout().revision())) answer = std::move(other);
-      }
-      proto::PoolRef name_only;
-      name_only.set_name(pool_name);
       if (!answer) {
-        if (is_large_fleet_ && !may_search_large_fleet) co_return std::nullopt;
         const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
-        if (membership::is_large_fleet_size(server_count.value_or(0)) && !may_search_large_fleet)
-          co_return std::nullopt;
+        if (!history.may_search_fleet(server_count.value_or(0), runtime_.get_time())) co_return std::nullopt;
+        proto::PoolRef name_only;
+        name_only.set_name(pool_name);
         if (server_count.ok())
           answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only), confirmation);
       }
       if (answer && answer->lacks_majority()) {
-        if (LayoutAnswer other = co_await search_moved_pool(answer->layout(), confirmation)) answer = std::move(other);
+        LayoutAnswer other = co_await search_moved_pool(answer->layout(), confirmation, history);
+        if (other) answer = std::move(other);
       }
       if (answer) co_return *std::move(answer);
       if (pool.ok()) co_return absl::UnavailableError(fmt::format("no server of pool '{}' answers", pool_name));
     }
     co_return error;
+  }
+
+  // Returns the result of find_pool(). The answer of its voters replaces `answer`, unless it is older.
+  Task<Result<proto::PoolRef>> query_listed_voters(std::string pool_name, Duration timeout, Confirmation confirmation,
+                                                   LayoutAnswer& answer) {
+    Result<proto::PoolRef> pool = co_await find_pool(pool_name, timeout);
+    if (absl::IsNotFound(pool.status())) finder_.forget_pool(pool_name);
+    if (!pool.ok()) co_return pool;
+    if (answer && answer->layout().pool_id() != pool->pool_id()) answer.reset();
+    LayoutAnswer other = co_await finder_.query_voters(*pool, confirmation);
+    if (!answer || (other && other->layout().revision() >= answer->layout().revision())) answer = std::move(other);
+    co_return pool;
   }
 
   // Waits up to `timeout` for a leader if no voter that has caught up knows the pool.
@@ -175,17 +231,23 @@ class DirectoryClient::Implementation {
   }
 
  private:
-  bool try_acquire_search(const std::string& pool_name) {
-    return search_throttles_.try_emplace(pool_name, kMovedPoolSearchInterval)
-        .first->second.try_acquire(runtime_.get_time());
+  std::shared_ptr<LookupHistory> get_lookup_history(const std::string& pool_name) {
+    std::shared_ptr<LookupHistory>& history = lookup_histories_[pool_name];
+    if (!history) history = std::make_shared<LookupHistory>();
+    return history;
   }
 
-  // A server with an old disk may know only servers that have left the pool or are silent. In a large fleet, a search
-  // after each loss of a majority would cost too much.
-  Task<LayoutAnswer> search_moved_pool(const proto::PoolLayout& layout, Confirmation confirmation) {
-    if (!try_acquire_search(layout.name())) co_return std::nullopt;
+  // A server with an old disk may know only servers that have left the pool or are silent.
+  Task<LayoutAnswer> search_moved_pool(const proto::PoolLayout& layout, Confirmation confirmation,
+                                       LookupHistory& history) {
+    const TimePoint now = runtime_.get_time();
+    if (now < history.moved_pool_search_time) co_return std::nullopt;
+    history.moved_pool_search_time = now + kMovedPoolSearchInterval;
     const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
-    if (!server_count.ok() || membership::is_large_fleet_size(*server_count)) co_return std::nullopt;
+    if (!server_count.ok() || !history.may_search_fleet(*server_count, now)) co_return std::nullopt;
+    // Every lasting loss of all majorities repeats this search.
+    history.moved_pool_search_time =
+        now + std::max<Duration>(kMovedPoolSearchInterval, *server_count * kSearchDelayPerServer);
     proto::PoolRef pool;
     pool.set_pool_id(layout.pool_id());
     pool.set_name(layout.name());
@@ -231,7 +293,7 @@ class DirectoryClient::Implementation {
   bool is_location_stale_ = true;
   bool is_large_fleet_ = false;  // When the directory was last located.
   LayoutFinder finder_;
-  std::map<std::string, Throttle> search_throttles_;  // By pool name.
+  std::map<std::string, std::shared_ptr<LookupHistory>> lookup_histories_;  // By pool name.
 };
 
 DirectoryClient::DirectoryClient(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> join_addresses)

@@ -13,7 +13,7 @@ namespace {
 constexpr rpc::GatherOptions kQueryOptions = {.hedge_delay = 25ms, .grace_period = 50ms, .timeout = 2s};
 constexpr rpc::HedgeOptions kSearchOptions = {.delay = 5ms, .timeout = 1s};
 constexpr size_t kSearchBatchSize = 512;
-constexpr size_t kMaxMemberAddressCount = 3;
+constexpr size_t kMaxKnownMemberCount = 3;
 
 proto::GetPoolLayoutRequest make_request(uint64_t pool_id, Confirmation confirmation) {
   proto::GetPoolLayoutRequest request;
@@ -24,15 +24,20 @@ proto::GetPoolLayoutRequest make_request(uint64_t pool_id, Confirmation confirma
 
 }  // namespace
 
-Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name, Confirmation confirmation,
-                                                     bool may_ask_members) {
+Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name, Confirmation confirmation) {
   const auto entry = locations_by_name_.find(pool_name);
   if (entry == locations_by_name_.end()) co_return std::nullopt;
-  Location location = entry->second;
-  if (LayoutAnswer answer = co_await query_servers(pool_name, location, confirmation)) co_return answer;
-  if (!may_ask_members) co_return std::nullopt;
-  location.addresses = std::move(location.member_addresses);
-  co_return co_await query_servers(pool_name, std::move(location), confirmation);
+  co_return co_await query_servers(pool_name, {entry->second.pool_id, entry->second.addresses}, confirmation);
+}
+
+Task<LayoutAnswer> LayoutFinder::query_located_servers(membership::FleetClient fleet, std::string pool_name,
+                                                       Confirmation confirmation) {
+  const auto entry = locations_by_name_.find(pool_name);
+  if (entry == locations_by_name_.end()) co_return std::nullopt;
+  const Location known = entry->second;
+  std::vector<Address> addresses = co_await fleet.locate_servers(known.servers);
+  for (const Address& address : known.addresses) std::erase(addresses, address);
+  co_return co_await query_servers(pool_name, {known.pool_id, std::move(addresses)}, confirmation);
 }
 
 Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool, Confirmation confirmation) {
@@ -62,7 +67,7 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
     auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions);
     if (!response.ok() || !response->has_layout()) continue;
     cache_location(pool.name(), response->layout(), {});
-    LayoutAnswer answer = co_await query_known_servers(pool.name(), confirmation, true);
+    LayoutAnswer answer = co_await query_known_servers(pool.name(), confirmation);
     if (answer && answer->layout().revision() >= response->layout().revision()) co_return answer;
     co_return *std::move(response);
   }
@@ -84,19 +89,22 @@ Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location l
 }
 
 void LayoutFinder::cache_location(const std::string& pool_name, const proto::PoolLayout& layout,
-                                  const Address& responder_address) {
+                                  const Address& source_address) {
   Location& location = locations_by_name_[pool_name] = {layout.pool_id()};
-  for (const proto::ServerRef& voter : layout.voters()) {
-    location.addresses.push_back(voter.address());
-    if (voter.address() == responder_address) std::swap(location.addresses.front(), location.addresses.back());
-  }
-  std::set<Address> members;
+  std::map<uint64_t, const proto::ServerRef*> members;
   for (const proto::ShardConfig& shard : layout.shards()) {
-    for (const proto::ShardMember& replica : shard.replicas()) members.insert(replica.server().address());
+    for (const proto::ShardMember& replica : shard.replicas())
+      members[replica.server().server_id()] = &replica.server();
   }
-  for (const Address& address : location.addresses) members.erase(address);
-  std::ranges::sample(members, std::back_inserter(location.member_addresses), kMaxMemberAddressCount,
-                      runtime_.get_random());
+  if (!source_address.empty()) location.addresses.push_back(source_address);
+  for (const proto::ServerRef& voter : layout.voters()) {
+    if (voter.address() != source_address) location.addresses.push_back(voter.address());
+    location.servers.push_back(voter);
+    members.erase(voter.server_id());
+  }
+  std::vector<std::pair<uint64_t, const proto::ServerRef*>> sample;
+  std::ranges::sample(members, std::back_inserter(sample), kMaxKnownMemberCount, runtime_.get_random());
+  for (const auto& [server_id, member] : sample) location.servers.push_back(*member);
 }
 
 }  // namespace fedpool::directory

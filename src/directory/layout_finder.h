@@ -22,8 +22,11 @@ class LayoutFinder {
  public:
   LayoutFinder(Runtime& runtime, rpc::Endpoint& endpoint) : runtime_(runtime), endpoint_(endpoint) {}
 
-  // Asks the voters of the last layout found under this name, and some members if no voter answers.
-  Task<LayoutAnswer> query_known_servers(std::string pool_name, Confirmation confirmation, bool may_ask_members);
+  // Asks the source and the voters of the last layout found under this name.
+  Task<LayoutAnswer> query_known_servers(std::string pool_name, Confirmation confirmation);
+  // Asks some members of that layout, and the voters for which their racks report a new address.
+  Task<LayoutAnswer> query_located_servers(membership::FleetClient fleet, std::string pool_name,
+                                           Confirmation confirmation);
   Task<LayoutAnswer> query_voters(proto::PoolRef pool, Confirmation confirmation);
   // Asks every server until one knows the pool. pool.pool_id() may be 0.
   Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool, Confirmation confirmation,
@@ -33,12 +36,12 @@ class LayoutFinder {
  private:
   struct Location {
     uint64_t pool_id = 0;
-    std::vector<Address> addresses;  // The voters, the presumed manager first.
-    std::vector<Address> member_addresses;
+    std::vector<Address> addresses;         // The source of the layout, then the other voters.
+    std::vector<proto::ServerRef> servers;  // The voters and some members.
   };
 
   Task<LayoutAnswer> query_servers(std::string pool_name, Location location, Confirmation confirmation);
-  void cache_location(const std::string& pool_name, const proto::PoolLayout& layout, const Address& responder_address);
+  void cache_location(const std::string& pool_name, const proto::PoolLayout& layout, const Address& source_address);
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;

@@ -31,6 +31,7 @@ constexpr Duration kSilentSummaryContactTimeout = 550ms;
 // The callee may take 600 ms to probe its rack.
 constexpr rpc::HedgeOptions kRackOptions = {.delay = 700ms, .timeout = 1400ms};
 constexpr Duration kMirrorTimeout = 300ms;
+constexpr rpc::HedgeOptions kLocateOptions = {.delay = 100ms, .timeout = 500ms};
 
 template <typename Request>
 Task<Result<typename Request::Response>> call_join_address(Runtime& runtime, rpc::Endpoint& endpoint,
@@ -192,6 +193,27 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::s
   if (identities.empty()) co_return absl::NotFoundError(fmt::format("server {} does not exist", quote_text(name)));
   std::ranges::sort(identities, is_newer_identity);
   co_return identities;
+}
+
+Task<std::vector<Address>> FleetClient::locate_servers(std::vector<proto::ServerRef> servers) {
+  const auto fleet =
+      (co_await call_join_address(runtime_, endpoint_, join_addresses_, GetRacksRequest(), kLocateOptions))
+          .value_or(GetRacksRequest::Response());
+  std::vector<Address> addresses(servers.size());
+  co_await run_in_parallel(runtime_, servers.size(), servers.size(), [&](size_t index) -> Task<> {
+    ListRackRequest request;
+    request.set_cluster_id(fleet.cluster().cluster_id());
+    request.set_rack(servers[index].rack());
+    request.set_server_id(servers[index].server_id());
+    std::vector<Address> contacts;
+    for (const GetRacksRequest::Rack& rack : fleet.racks()) {
+      if (rack.summary().rack() == request.rack()) contacts.assign(rack.addresses().begin(), rack.addresses().end());
+    }
+    const auto listing = co_await rpc::call_any(runtime_, endpoint_, std::move(contacts), request, kLocateOptions);
+    const bool is_found = listing.ok() && !listing->records().empty();
+    addresses[index] = (is_found ? listing->records(0).server() : servers[index]).address();
+  });
+  co_return addresses;
 }
 
 Task<Result<uint64_t>> FleetClient::estimate_server_count() {

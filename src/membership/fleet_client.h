@@ -28,6 +28,8 @@ class FleetClient {
   Task<Result<std::vector<proto::RackSummary>>> list_racks();
   // Returns every known identity with this name, the newest first, or kNotFound.
   Task<Result<std::vector<proto::ServerRecord>>> find_servers_by_name(std::string name);
+  // Returns the address of each of `servers` that its rack knows, or else the given one. Calls only these racks.
+  Task<std::vector<Address>> locate_servers(std::vector<proto::ServerRef> servers);
   // Returns the number of servers that a join address knows of. Calls no other server.
   Task<Result<uint64_t>> estimate_server_count();
   // See Membership::forget_server.

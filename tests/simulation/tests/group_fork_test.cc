@@ -153,9 +153,7 @@ TEST(FormerVoters, ThatHaveLostTheirTombstonesDoNotElectAnOldDisk) {
 }
 
 TEST(Rebuild, RecreatesAGroupInALargeFleetWhoseMembersListAFormerVoter) {
-  bool& is_large_fleet = test_hooks::get_switches().at("large_fleet");
-  is_large_fleet = true;
-  const absl::Cleanup reset_switch = [&] { is_large_fleet = false; };
+  const LargeFleetMode large_fleet_mode;
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
   const PoolId pool_id = cluster.create_pool({.copy_count = 5});
   const SimulatedServer* former_voter = list_voters(cluster, pool_id).back();

@@ -1,0 +1,90 @@
+// A gateway of a large fleet must find a shard's majority within the request timeout, although the pool has no manager.
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+class LargeFleetLookup : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+    // An idle gateway learns of no change.
+    cluster.advance_time(5s);
+  }
+
+  SimulatedServer& get_replica() {
+    return cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name());
+  }
+
+  void change_replica_address() {
+    SimulatedServer& replica = get_replica();
+    replica.get_options().listen_address = replica.get_name() + ":7001";
+    restart_server(replica);
+    const auto has_rejoined = [&] {
+      return cluster.is_pool_converged(pool_id) &&
+             cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().address().ends_with(":7001");
+    };
+    ASSERT_TRUE(cluster.wait_until(has_rejoined, 1min));
+  }
+
+  // Also pauses the voters of the directory.
+  void expect_read_without(std::vector<SimulatedServer*> servers) {
+    std::ranges::copy(directory_voters, std::back_inserter(servers));
+    const SimulatedServer& replica = get_replica();
+    for (SimulatedServer* server : servers) {
+      if (server != &replica) server->pause();
+    }
+    const Result<Block> block = cluster.read_block(pool_id, 0);
+    ASSERT_OK(block);
+    EXPECT_EQ(*block, make_block(7));
+  }
+
+  LargeFleetMode large_fleet_mode;
+  LoadedCluster cluster{{.rack_count = 8, .servers_per_rack = 3}};
+  PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .copy_count = 1});
+  std::vector<SimulatedServer*> directory_voters = list_voters(cluster, cluster.get_directory_group_id());
+};
+
+TEST_F(LargeFleetLookup, FindsAReplicaAtANewAddress) {
+  change_replica_address();
+  const uint64_t search_count = test_hooks::get_coverage_counts().at("directory.fleet_searched");
+  expect_read_without(list_voters(cluster, pool_id));
+  EXPECT_EQ(test_hooks::get_coverage_counts().at("directory.fleet_searched"), search_count);
+}
+
+TEST_F(LargeFleetLookup, SearchesBeyondAVoterThatMissedAMove) {
+  // The manager cannot update the entry any more.
+  ASSERT_OK(edit_directory_entry(cluster, [](proto::PoolRef&) {}));
+  std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  SimulatedServer& old_replica = get_replica();
+  std::erase(voters, &old_replica);
+  SimulatedServer& lagging = *voters.back();
+  lagging.pause();
+  ASSERT_OK(set_drain(cluster, old_replica));
+  voters.pop_back();
+  for (const SimulatedServer* voter : voters) ASSERT_OK(set_drain(cluster, *voter));
+  cluster.advance_time(2min);
+  ASSERT_NE(&get_replica(), &old_replica);
+  ProcessList other_servers;
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    if (&server != &lagging) other_servers.push_back(&server.get_process());
+  }
+  cluster.get_network().partition({&lagging.get_process()}, other_servers);
+  lagging.resume();
+  directory_voters.clear();
+  voters.push_back(&old_replica);
+  expect_read_without(voters);
+}
+
+TEST_F(LargeFleetLookup, FindsAReplicaThatHasMovedToAnUnknownServer) {
+  std::vector<SimulatedServer*> silent_servers = list_voters(cluster, pool_id);
+  for (const SimulatedServer* server : silent_servers) ASSERT_OK(set_drain(cluster, *server));
+  cluster.advance_time(2min);
+  ASSERT_THAT(silent_servers, testing::Not(testing::Contains(&get_replica())));
+  directory_voters = list_voters(cluster, cluster.get_directory_group_id());
+  expect_read_without(silent_servers);
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -6,9 +6,13 @@
 
 #include "base/test_hooks.h"
 #include "store/packed_block.h"
+#include "store/recovery_device.h"
 
 namespace fedpool::store {
 namespace {
+
+// A device that fails as a whole may recover within this time.
+constexpr Duration kDeviceFailureTimeout = 60s;
 
 // Returns false, and changes nothing, if `extents` would exceed `max_count`.
 bool append_extent(const StoredExtent& stored, size_t max_count, ExtentList& extents) {
@@ -105,10 +109,15 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
   const BlockReclaimer::ReadGuard guard(reclaimer_);
   if (plan.runs[0].block_count == blocks.size()) {
     Result<Buffer> data = co_await read_run(device_, plan.runs[0]);
-    FEDPOOL_CO_RETURN_IF_ERROR(data.status());
+    if (!data.ok()) {
+      const Result<std::vector<Buffer>> contents = co_await retry_read(plan.runs, data.status());
+      FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
+      data = contents->front();
+    }
     result.data = *std::move(data);
   } else {
-    const Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, plan.runs);
+    Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, plan.runs);
+    if (!contents.ok()) contents = co_await retry_read(plan.runs, contents.status());
     FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
     if (plan.block_count == blocks.size()) result.data = Buffer::allocate(to_byte_count(blocks.size()));
     if (result.data.empty()) result.data = Buffer::allocate_zeroed(to_byte_count(blocks.size()));
@@ -123,6 +132,25 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
                                               blocks.begin + *index));
   }
   co_return result;
+}
+
+Task<Result<std::vector<Buffer>>> BlockReader::retry_read(RunList runs, Status error) {
+  if (co_await is_superblock_readable(device_)) {
+    // read_runs() would also read the gaps between the runs, which may hold the unreadable block.
+    std::vector<Buffer> contents;
+    for (const BlockRun run : runs) {
+      Result<Buffer> data = co_await read_run(device_, run);
+      if (!data.ok()) break;
+      contents.push_back(*std::move(data));
+    }
+    if (contents.size() == runs.size()) co_return contents;
+  } else {
+    const TimePoint now = scheduler_.get_time();
+    if (std::exchange(last_failure_time_, now) + kDeviceFailureTimeout < now) first_failure_time_ = now;
+    if (now < first_failure_time_ + kDeviceFailureTimeout) co_return error;
+  }
+  FEDPOOL_COVER("store.unreadable_data_block");
+  co_return absl::DataLossError(error.message());
 }
 
 ExtentList BlockReader::list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,

@@ -17,11 +17,18 @@ class BlockReader {
                                         size_t max_count) const;
 
  private:
+  // Repeats a read that has failed with `error`. Fails with kDataLoss if the failure is permanent, so that the caller
+  // repairs the blocks.
+  Task<Result<std::vector<Buffer>>> retry_read(RunList runs, Status error);
+
   Scheduler& scheduler_;
   Device& device_;
   const BlockIndex& index_;
   const WriteBackCache& cache_;
   BlockReclaimer& reclaimer_;
+  // Of the latest series of failed reads of the superblocks.
+  TimePoint first_failure_time_;
+  TimePoint last_failure_time_ = TimePoint::min();
 };
 
 // Fails with kInvalidArgument unless `blocks` is within kAllBlocks and has from 1 to `max_blocks` blocks.

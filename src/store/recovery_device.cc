@@ -28,7 +28,7 @@ Task<Result<Buffer>> RecoveryDevice::read(uint64_t offset, size_t length) {
 Task<Result<Buffer>> RecoveryDevice::read_block(uint64_t offset) {
   if (!unreadable_offsets_.contains(offset)) {
     Result<Buffer> block = co_await device_.read(offset, kBlockBytes);
-    if (block.ok() || !co_await is_superblock_readable()) co_return block;
+    if (block.ok() || !co_await is_superblock_readable(device_)) co_return block;
     block = co_await device_.read(offset, kBlockBytes);
     if (block.ok() || unreadable_offsets_.size() >= kMaxUnreadableBlocks) co_return block;
     FEDPOOL_COVER("store.unreadable_block");
@@ -40,9 +40,9 @@ Task<Result<Buffer>> RecoveryDevice::read_block(uint64_t offset) {
   co_return replacement;
 }
 
-Task<bool> RecoveryDevice::is_superblock_readable() {
+Task<bool> is_superblock_readable(Device& device) {
   for (BlockAddress address = 0; address < kSuperblockCount; ++address) {
-    if ((co_await read_run(device_, {address, 1})).ok()) co_return true;
+    if ((co_await read_run(device, {address, 1})).ok()) co_return true;
   }
   co_return false;
 }

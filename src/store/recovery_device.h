@@ -6,6 +6,9 @@
 
 namespace fedpool::store {
 
+// Tells an unreadable block from a device that fails as a whole.
+Task<bool> is_superblock_readable(Device& device);
+
 // Returns invalid contents for an unreadable block, so that recovery handles it as a corrupt one. A read still fails
 // if the device fails as a whole or has many unreadable blocks, because its data may be intact.
 class RecoveryDevice final : public Device {
@@ -22,7 +25,6 @@ class RecoveryDevice final : public Device {
 
  private:
   Task<Result<Buffer>> read_block(uint64_t offset);
-  Task<bool> is_superblock_readable();
 
   Device& device_;
   absl::btree_set<uint64_t> unreadable_offsets_;

@@ -85,6 +85,7 @@ void SimulatedDevice::corrupt_bytes(uint64_t offset, uint64_t length) {
 void SimulatedDevice::restore_image(DiskImage image) {
   abandon_operations();
   cache_.clear();
+  unreadable_offsets_.clear();
   durable_image_ = std::move(image);
 }
 
@@ -135,6 +136,10 @@ void SimulatedDevice::abandon_operations() {
 
 Status SimulatedDevice::apply_read(Operation& operation) {
   if (options_.fails_reads) return make_io_error("read");
+  if (unreadable_offsets_.lower_bound(operation.offset) !=
+      unreadable_offsets_.lower_bound(operation.offset + operation.data.size())) {
+    return {make_io_error("read").code(), "unrecovered medium error"};
+  }
   uint8_t* const output = operation.data.data();
   durable_image_.read_bytes(operation.offset, {output, operation.data.size()});
   std::for_each(cache_.lower_bound(operation.offset), cache_.lower_bound(operation.offset + operation.data.size()),
@@ -151,6 +156,8 @@ Status SimulatedDevice::apply_write(Operation& operation) {
     write_partially(operation.offset, data, draw_survival_probability());
     return make_io_error("write");
   }
+  unreadable_offsets_.erase(unreadable_offsets_.lower_bound(operation.offset),
+                            unreadable_offsets_.lower_bound(operation.offset + data.size()));
   if (is_durable) {
     cache_.erase(cache_.lower_bound(operation.offset), cache_.lower_bound(operation.offset + data.size()));
     durable_image_.write_bytes(operation.offset, data);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "runtime/device.h"
 #include "simulation/runtime/disk_image.h"
@@ -52,6 +53,8 @@ class SimulatedDevice final : public Device, private ProcessResource {
   void set_stalled(bool is_stalled);
   // Inverts one random bit in [offset, offset + length).
   void corrupt_bytes(uint64_t offset, uint64_t length);
+  // Fails every read of the block at `offset`, until it is written or the image is replaced.
+  void make_block_unreadable(uint64_t offset) { unreadable_offsets_.insert(offset); }
 
   // Returns the durable contents. A copy is a snapshot.
   [[nodiscard]] const DiskImage& get_image() const { return durable_image_; }
@@ -85,6 +88,7 @@ class SimulatedDevice final : public Device, private ProcessResource {
   DeviceCounters counters_;
   bool is_stalled_ = false;
   DiskImage durable_image_;
+  std::set<uint64_t> unreadable_offsets_;
   // The completed, unsynced writes by block offset, oldest first.
   absl::btree_multimap<uint64_t, CachedWrite> cache_;
   uint64_t cached_write_count_ = 0;

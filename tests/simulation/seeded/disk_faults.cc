@@ -63,6 +63,9 @@ Task<> install_sole_voter_disk(Fault fault) {
   context.cluster.get_network().heal(partition_id);
 }
 
+enum class BlockDamage { kInvertedBit, kReadError };
+
+template <BlockDamage kDamage>
 Task<> corrupt_disk(Fault fault) {
   if (!try_damage_disk(fault.context, fault.server)) co_return;
   FEDPOOL_COVER("disk.corrupted");
@@ -74,7 +77,12 @@ Task<> corrupt_disk(Fault fault) {
       random.draw_bool(0.7) ? store::compute_geometry(device.get_size_bytes()).data.address : 0;
   const double probability = draw_value(random, {0.02, 0.3, 1.0});
   for (const uint64_t block : device.get_image().list_nonzero_blocks()) {
-    if (block >= first_block && random.draw_bool(probability)) device.corrupt_bytes(block * kBlockBytes, kBlockBytes);
+    if (block < first_block || !random.draw_bool(probability)) continue;
+    if constexpr (kDamage == BlockDamage::kReadError) {
+      device.make_block_unreadable(block * kBlockBytes);
+    } else {
+      device.corrupt_bytes(block * kBlockBytes, kBlockBytes);
+    }
   }
 }
 
@@ -205,7 +213,8 @@ std::vector<FaultKind> list_disk_faults() {
       {"empty_disk", kOneServer, install_empty_disk},
       {"old_disk", kOneServer, install_old_disk},
       {"sole_voter_disk", kOneServer, install_sole_voter_disk},
-      {"corruption", kOneServer, corrupt_disk},
+      {"corruption", kOneServer, corrupt_disk<BlockDamage::kInvertedBit>},
+      {"unreadable_blocks", kOneServer, corrupt_disk<BlockDamage::kReadError>},
       {"failed_reads", kOneServer, fail_reads},
       {"failed_writes", kOneServer, fail_operations<&DeviceOptions::fails_writes>},
       {"failed_syncs", kOneServer, fail_operations<&DeviceOptions::fails_syncs>},

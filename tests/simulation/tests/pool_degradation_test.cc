@@ -71,7 +71,11 @@ TEST(Degradation, SlowDiskIsEvacuated) {
   EXPECT_GT(cluster.get_counters(pool_id).completed_move_count(), 0);
 }
 
-TEST(Scrub, RepairsCorruptionThatNoTenantReads) {
+// The parameter is whether the device fails reads of the corrupt blocks.
+class Scrub : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Damage, Scrub, testing::Bool());
+
+TEST_P(Scrub, RepairsCorruptionThatNoTenantReads) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = kMiB}, kMiB);
   cluster.get_tenant(pool_id).stop_traffic();
@@ -81,6 +85,7 @@ TEST(Scrub, RepairsCorruptionThatNoTenantReads) {
   for (const uint64_t block_index : server.get_device().get_image().list_nonzero_blocks()) {
     if (block_index >= first_data_block && block_index % 8 == 0) {
       server.get_device().corrupt_bytes(block_index * kBlockBytes, kBlockBytes);
+      if (GetParam()) server.get_device().make_block_unreadable(block_index * kBlockBytes);
     }
   }
   store::Store& store = server.get_instance()->get_store();

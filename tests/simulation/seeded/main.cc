@@ -24,9 +24,10 @@ bool simulate_seeds(const RunnerOptions& options) {
   if (totals.failure_count > 0)
     fmt::print("replay a seed with: FEDPOOL_LOG=debug fedpool_simulate [--focus NAME] --replay SEED\n");
   fmt::print(
-      "seeds={} failed={} replayed={} covered={}/{} events={} simulated_hours={:.1f} cpu_seconds_per_seed={:.3f}\n",
+      "seeds={} failed={} replayed={} covered={}/{} events={} trace_hash={:016x} simulated_hours={:.1f} "
+      "cpu_seconds_per_seed={:.3f}\n",
       totals.seed_count, totals.failure_count, totals.replay_count, covered_count, totals.coverage_counts.size(),
-      totals.event_count, totals.simulated_seconds / 3600, totals.cpu_seconds / totals.seed_count);
+      totals.event_count, totals.trace_hash, totals.simulated_seconds / 3600, totals.cpu_seconds / totals.seed_count);
   return totals.failure_count == 0;
 }
 
@@ -78,6 +79,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--first-seed", options.first_seed, "The first seed")->check(CLI::NonNegativeNumber);
   app.add_option("--seed-count", options.seed_count, "The number of consecutive seeds")->check(CLI::PositiveNumber);
   app.add_option("--jobs", options.job_count, "The number of seeds to run at a time")->check(CLI::PositiveNumber);
+  app.add_option("--batch-size", options.batch_size, "The number of seeds per child process")
+      ->check(CLI::Range(1, 100));
   app.add_option("--replay-interval", options.replay_interval, "Check the determinism of every Nth seed")
       ->check(CLI::PositiveNumber);
   app.add_option("--replay", replay_seed, "Run one seed in this process; FEDPOOL_LOG=debug or info prints its log");
@@ -90,7 +93,11 @@ int main(int argument_count, char** arguments) {
                                                                {"lost_voters", kLostVoters},
                                                                {"former_voters", kFormerVoters},
                                                                {"large_fleet", kLargeFleet},
-                                                               {"skew", kSkew}};
+                                                               {"skew", kSkew},
+                                                               {"two_copies", kTwoCopies},
+                                                               {"stale_layouts", kStaleLayouts},
+                                                               {"slow_takeovers", kSlowTakeovers},
+                                                               {"damaged_blocks", kDamagedBlocks}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));
   app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));

@@ -89,6 +89,39 @@ void apply_focus(Scenario& scenario, Focus focus) {
       scenario.mean_fault_interval = 10s;
       scenario.fault_phase_duration = 130s;
       break;
+    case Focus::kTwoCopies:
+      cluster.rack_count = std::min<size_t>(cluster.rack_count, 4);
+      limit_copy_counts(scenario, 2, 2);
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.is_large_fleet = cluster.seed % 2 == 1;
+      scenario.focused_faults = {"corruption",
+                                 "hidden_unacknowledged_writes",
+                                 "shard_quorum_shift",
+                                 "empty_disk",
+                                 "cluster_power_loss",
+                                 "gateway_crash_while_writing",
+                                 "drain",
+                                 "copy_count_change"};
+      break;
+    case Focus::kStaleLayouts:
+      cluster.servers_per_rack = 2;
+      limit_copy_counts(scenario, 1, 1 + cluster.seed % 3);
+      scenario.allows_single_copy = std::ranges::count(scenario.pools, 1, &PoolOptions::copy_count) > 0;
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.is_large_fleet = true;
+      scenario.focused_faults = {"new_address", "old_disk", "sole_voter_disk", "gateway_pause", "drain", "new_server"};
+      break;
+    case Focus::kDamagedBlocks:
+      limit_copy_counts(scenario, 2, 5);
+      scenario.min_device_bytes = kGiB;
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.focused_faults = {"corruption", "unreadable_blocks", "repeated_crashes", "cluster_power_loss"};
+      break;
+    case Focus::kSlowTakeovers:
+      cluster.gateway_count = 3;
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.focused_faults = {"slow_disk", "stalled_disk", "gateway_crash_while_writing"};
+      break;
   }
 }
 
@@ -119,8 +152,10 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   scenario.cluster.concurrent_init_count = draw_value(random, {1, 1, 1, 3});
   scenario.is_large_fleet = random.draw_bool(0.15);
   apply_focus(scenario, focus);
-  scenario.cluster.configure_server = [random](size_t, server::ServerOptions&, ServerHardware& hardware) mutable {
+  scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes](
+                                          size_t, server::ServerOptions&, ServerHardware& hardware) mutable {
     hardware = draw_hardware(random);
+    hardware.device_bytes = std::max(hardware.device_bytes, min_device_bytes);
   };
   return scenario;
 }

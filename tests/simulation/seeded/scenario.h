@@ -24,6 +24,10 @@ enum class Focus {
   kFormerVoters,   // Old disks of founders, and of voters whose fellow voters have been replaced.
   kLargeFleet,     // Every process behaves as in a large fleet.
   kSkew,           // Lasting traffic to few shards, which shifts grants.
+  kTwoCopies,      // Two copies that move, with unacknowledged writes, corruption and restarts.
+  kStaleLayouts,   // Few copies that move or change their address while gateways are cut off, in a large fleet.
+  kSlowTakeovers,  // Gateways that depose each other while their writes are running on slow disks.
+  kDamagedBlocks,  // Restarts with corrupt or unreadable blocks, on disks that keep two copies of the journal.
 };
 
 // The parameters that a seed draws before its run starts.
@@ -45,6 +49,7 @@ struct Scenario {
   double former_voter_probability = 0.02;
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
   bool is_large_fleet = false;
+  uint64_t min_device_bytes = 0;
   // Between two requests of a tenant, outside bursts.
   Duration max_idle_interval = 10s;
   // If it names fault kinds of a scope, the run draws only these.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "simulation/cluster/simulated_cluster.h"
@@ -16,21 +18,42 @@ class RepairTimeline {
   void record_fault(const SimulatedServer& server);
   // Runs the simulation, and polls the pools until they are redundant again.
   void advance_time(Duration duration);
+  [[nodiscard]] bool is_complete() const { return redundancy_delay_.has_value(); }
   // Empty without a fault. The bound is the time in which the device units that the surviving servers have left beside
   // the load before the fault would read and write the lost data.
   [[nodiscard]] std::string format_report() const;
+  // Returns one line for each surviving server, with its part of the repair.
+  [[nodiscard]] std::string format_servers() const;
+  // Returns the servers and their replicas at the fault: the input of bench/repair_optimum.py.
+  [[nodiscard]] const nlohmann::json& get_fleet_state() const { return fleet_state_; }
 
  private:
+  // Cumulative, in device units.
+  struct Counters {
+    double device_units = 0;
+    double repair_units = 0;
+    double tenant_units = 0;
+  };
+  struct ServerProgress {
+    double idle_iops = 0;  // Before the fault.
+    Counters at_start;
+    Counters before_copy;
+    Counters after_copy;
+    Duration copy_start{};  // Since the fault.
+    Duration copy_end{};
+  };
+
   void poll_pools();
-  [[nodiscard]] double count_device_units() const;
+  void poll_servers();
+  [[nodiscard]] Counters get_counters(const SimulatedServer& server) const;
 
   SimulatedCluster& cluster_;
   const std::vector<PoolId>& pool_ids_;
   TimePoint start_time_ = cluster_.get_simulation().get_time();
-  double start_units_ = count_device_units();
+  std::map<std::string, ServerProgress> survivors_;
   std::set<std::string> failed_servers_;
+  nlohmann::json fleet_state_;
   TimePoint fault_time_;
-  double idle_iops_ = 0;
   uint64_t lost_bytes_ = 0;
   std::optional<Duration> first_move_delay_;
   std::optional<Duration> redundancy_delay_;

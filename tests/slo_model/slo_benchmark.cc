@@ -16,14 +16,18 @@ namespace {
 
 using nlohmann::json;
 
+constexpr Duration kEarlyFaultTime = 3s;
+
 struct Options {
   std::string scenario_path;
+  std::string fleet_state_path;
   uint64_t seed = 1;
   double iops_scale = 1;
   double prefill_scale = 1;
   double load_scale = 1;
   double stall_fraction = 0;
   bool is_verbose = false;
+  bool is_repair_only = false;
 };
 
 struct PoolGroup {
@@ -43,10 +47,11 @@ double get_quantile_ms(std::vector<Duration>& latencies, double quantile) {
 class ScenarioRun {
  public:
   explicit ScenarioRun(const Options& options)
-      : is_verbose_(options.is_verbose),
+      : options_(options),
         scenario_(json::parse(std::ifstream(options.scenario_path))),
         duration_(from_seconds(scenario_.at("duration_s"))),
         cluster_(make_cluster_options(options.seed)) {
+    if (options_.is_repair_only) scenario_.at("events").at(0).at("at_s") = kEarlyFaultTime / 1s;
     for (json pool : scenario_.at("pools")) {
       pool["iops"] = std::lround(pool.at("iops").get<double>() * options.iops_scale);
       pool["prefill_mib"] = std::lround(std::ceil(pool.at("prefill_mib").get<double>() * options.prefill_scale));
@@ -66,7 +71,7 @@ class ScenarioRun {
     for (Tenant& tenant : tenants_) tenant.start_load(duration_);
     describe_devices();
     RepairTimeline timeline(cluster_, pool_ids_);
-    for (Duration time = 0s; time < duration_; time += 1s) {
+    for (Duration time = 0s; time < duration_ && !(options_.is_repair_only && timeline.is_complete()); time += 1s) {
       for (const json& event : scenario_.at("events")) {
         if (event.at("at_s").get<int>() * 1s == time) apply_event(event, timeline);
       }
@@ -76,6 +81,9 @@ class ScenarioRun {
       if ((time + 1s) % kWindowTime == 0s) window_descriptions_.push_back(describe_devices());
     }
     repair_report_ = timeline.format_report();
+    if (options_.is_verbose) fmt::print(stderr, "{}", timeline.format_servers());
+    if (!options_.fleet_state_path.empty()) std::ofstream(options_.fleet_state_path) << timeline.get_fleet_state();
+    for (Tenant& tenant : tenants_) tenant.stop_load();
     cluster_.advance_time(5s);
   }
 
@@ -244,7 +252,7 @@ class ScenarioRun {
     for (size_t index = 0; index < generations_.size(); ++index) {
       const SimulatedServer& server = cluster_.get_servers()[index];
       if (!server.is_serving()) continue;
-      if (is_verbose_) print_server(server);
+      if (options_.is_verbose) print_server(server);
       const Duration busy_time = server.get_instance()->get_shaper().get_device_counters().busy_time;
       utilizations[generations_[index].at("name")].push_back(
           to_seconds(busy_time - std::exchange(busy_times_[index], busy_time)) / to_seconds(kWindowTime));
@@ -295,7 +303,7 @@ class ScenarioRun {
         total.completed_units / to_seconds(duration_) / group.promised_iops);
   }
 
-  bool is_verbose_;
+  Options options_;
   json scenario_;
   Duration duration_;
   std::vector<json> generations_;  // By server index.
@@ -329,6 +337,9 @@ int main(int argc, char** argv) {
                  "Fraction of the time for which each process gets no processor")
       ->check(CLI::Range(0.0, 0.5));
   app.add_flag("--verbose", options.is_verbose, "Prints each server's load after each window");
+  app.add_flag("--repair-only", options.is_repair_only,
+               "Applies the first event after 3 s, and stops at full redundancy");
+  app.add_option("--fleet-state", options.fleet_state_path, "Writes the input of bench/repair_optimum.py to this file");
   CLI11_PARSE(app, argc, argv);
   fedpool::simulation::ScenarioRun run(options);
   run.run_load(options.stall_fraction);

@@ -57,7 +57,7 @@ Task<> Tenant::generate_requests(Duration duration) {
   const double burst_phase = random.draw_fraction();
 
   const TimePoint start_time = runtime_.get_time();
-  for (Duration time = from_seconds(draw_interval(random)); time < duration;
+  for (Duration time = from_seconds(draw_interval(random)); time < duration && !is_stopped_;
        time += from_seconds(draw_interval(random))) {
     const bool is_idle =
         !burst.is_null() && std::fmod(to_seconds(time) / burst.at("period_s").get<double>() + burst_phase, 1) >=

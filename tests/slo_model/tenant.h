@@ -32,6 +32,7 @@ class Tenant {
 
   Task<> prefill_volume();
   void start_load(Duration duration);
+  void stop_load() { is_stopped_ = true; }
   [[nodiscard]] const TenantResults& get_results() const { return results_; }
 
  private:
@@ -46,6 +47,7 @@ class Tenant {
   Duration p99_;
   client::Volume* volume_ = nullptr;
   TenantConnection connection_;
+  bool is_stopped_ = false;
   size_t in_flight_count_ = 0;
   TenantResults results_;
   TaskScope tasks_;

@@ -29,6 +29,9 @@ constexpr size_t kMaxRoutineGroupSize = 16;
 constexpr uint32_t kRelaxedTickCount = 9;
 // In the cold start of a large fleet, connections are slow before any round trip has shown it.
 constexpr Duration kInitialPeakRoundTrip = 250ms;
+constexpr size_t kMaxReportedSilenceCount = 8;
+// A silence that another server noticed longer before this one has a different cause, such as a partition.
+constexpr Duration kMaxDetectionSkew = 3s;
 constexpr Duration kHeartbeatTimeout = 2s;
 constexpr Duration kMaxLocateInterval = 8s;
 constexpr Duration kMaxLargeFleetLocateInterval = 32s;
@@ -187,6 +190,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     std::erase_if(peers_, [](const auto& entry) { return entry.second.watches.empty(); });
     const bool is_slow_tick = ++tick_count_ % kSlowHeartbeatTickCount == 0;
     const bool is_routine_tick = try_start_routine_tick();
+    recently_silent_ids_.clear();
     for (auto& [server_id, peer] : peers_) {
       if (!peer.needs_every_tick()) {
         if (!is_routine_tick || !is_in_routine_group(server_id)) continue;
@@ -200,6 +204,10 @@ class HeartbeatMonitor final : public PeerMonitor {
       peer.is_silent |= peer.missed_tick_count >= get_missed_tick_limit() + (is_relaxed ? kRelaxedTickCount : 0);
       if (peer.missed_tick_count == 1) notify_subscribers(peer);
       update_liveness(peer);
+      if (peer.is_silent && peer.missed_tick_count <= kLongSilenceTickCount &&
+          recently_silent_ids_.size() < kMaxReportedSilenceCount) {
+        recently_silent_ids_.push_back(server_id);
+      }
       const bool is_slow =
           std::exchange(peer.has_recent_request, false) || peer.missed_tick_count > kLongSilenceTickCount;
       if (!peer.is_call_pending && (is_slow_tick || !is_slow)) start_heartbeat(peer, peer.state.server.address());
@@ -286,6 +294,17 @@ class HeartbeatMonitor final : public PeerMonitor {
     update_field(peer, peer.state.incarnation, Incarnation{heartbeat.incarnation()});
     update_field(peer, peer.state.is_draining, heartbeat.is_draining());
     update_liveness(peer);
+    for (const proto::PeerSilence& silence : heartbeat.silences()) merge_silence(silence);
+  }
+
+  // Routine heartbeats and elections delay the detection. With the earliest one, all grace periods start together.
+  void merge_silence(const proto::PeerSilence& silence) {
+    const auto entry = peers_.find(ServerId{silence.server_id()});
+    if (entry == peers_.end() || !entry->second.is_silent) return;
+    Peer& peer = entry->second;
+    const Duration duration = std::chrono::microseconds(silence.duration_us());
+    if (duration > peer.missed_tick_count * kTickInterval + kMaxDetectionSkew) return;
+    update_field(peer, peer.state.silent_since, std::min(peer.state.silent_since, runtime_.get_time() - duration));
   }
 
   Task<> locate_peer(Peer& peer) {
@@ -328,6 +347,13 @@ class HeartbeatMonitor final : public PeerMonitor {
     heartbeat.set_incarnation(to_number(local_.state.incarnation));
     heartbeat.set_is_disk_stalled(is_disk_stalled_ && is_disk_stalled_());
     heartbeat.set_is_draining(local_.state.is_draining);
+    for (const ServerId server_id : recently_silent_ids_) {
+      const Peer& peer = peers_.at(server_id);
+      if (!peer.is_silent) continue;
+      proto::PeerSilence& silence = *heartbeat.add_silences();
+      silence.set_server_id(to_number(server_id));
+      silence.set_duration_us(std::min<int64_t>((runtime_.get_time() - peer.state.silent_since) / 1us, UINT32_MAX));
+    }
     return heartbeat;
   }
 
@@ -337,6 +363,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   std::function<bool()> is_disk_stalled_;
   Peer local_;
   std::map<ServerId, Peer> peers_;
+  std::vector<ServerId> recently_silent_ids_;  // Keys of peers_, as of the last tick.
   uint64_t tick_count_ = 1;
   uint64_t routine_group_count_ = 1;
   uint64_t routine_group_index_ = 0;

@@ -12,6 +12,8 @@ namespace fedpool::market {
 
 // The fraction of the advertised capacity that is held back for standby writes and repair.
 inline constexpr double kCapacityReserve = 0.02;
+// The part of it that no repair may borrow.
+inline constexpr double kStandbyReserve = 0.005;
 
 enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kCapacity, kIops, kLatency, kStaleBid };
 

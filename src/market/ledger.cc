@@ -17,8 +17,6 @@ constexpr std::string_view kDrainingKey = "market/draining";
 
 // Held back for standby writes, failover reads, repair and metadata.
 constexpr double kIopsReserve = 0.05;
-// Standby writes keep the rest of the capacity reserve.
-constexpr double kLendableReserveFraction = 0.75;
 constexpr uint64_t kIndexBytesPerBlock = 24;
 // Includes the grant's part of its pool's layout and log.
 constexpr uint64_t kMetadataBytesPerGrant = 1024;
@@ -66,8 +64,7 @@ Ledger::Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Sha
   bid_.set_sellable_bytes(static_cast<uint64_t>(static_cast<double>(block_count) * (1 - kCapacityReserve)) *
                           kBlockBytes);
   bid_.set_lendable_bytes(
-      static_cast<uint64_t>(static_cast<double>(block_count) * kCapacityReserve * kLendableReserveFraction) *
-      kBlockBytes);
+      static_cast<uint64_t>(static_cast<double>(block_count) * (kCapacityReserve - kStandbyReserve)) * kBlockBytes);
   bid_.set_sellable_iops(std::floor(device_iops * (1 - kIopsReserve)));
   bid_.set_device_iops(device_iops);
   bid_.set_device_latency_us(options.profile.latency / 1us);

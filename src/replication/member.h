@@ -9,6 +9,7 @@
 #include "replication/quorum.h"
 #include "replication/replica_host.h"
 #include "replication/shaped_store.h"
+#include "replication/standby_space.h"
 #include "rpc/endpoint.h"
 #include "runtime/condition.h"
 #include "runtime/runtime.h"
@@ -24,8 +25,7 @@ struct MemberContext {
   store::MetadataStore& metadata;
   shaper::Shaper& shaper;
   Incarnation incarnation;
-  // Returns the share of the capacity for standbys that all standbys use, or only those that vote.
-  std::function<double(bool counts_voters_only)> get_standby_usage;
+  std::function<StandbySpace()> get_standby_space;
   std::function<void(PoolId, GrantId)> status_listener;
   HotBlockCache hot_blocks;
 };

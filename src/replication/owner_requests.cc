@@ -11,11 +11,6 @@ namespace fedpool::replication {
 namespace {
 
 constexpr Duration kMaxWait = 10s;
-// Hedged writes leave the rest of the standby space to writes that have no other way to a quorum.
-constexpr double kMaxHedgeUsage = 0.5;
-constexpr double kGuaranteedVoterUsage = 0.5;
-// From here on, the replica that a standby stands in for is replaced without a grace period.
-constexpr double kNearlyFullUsage = 0.6;
 
 TimePoint get_wait_deadline(const Member& member, uint32_t wait_ms) {
   return member.get_context().runtime.get_time() + std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
@@ -59,16 +54,14 @@ ReplyStatus to_reply_status(const Status& status) {
   }
 }
 
-// A voter needs every write until its shard's move ends, so the data of the other standbys must not lock it out.
 bool has_standby_space(const Member& member, bool is_failover) {
-  const auto& get_usage = member.get_context().get_standby_usage;
-  return get_usage(false) < (is_failover ? 1 : kMaxHedgeUsage) ||
-         (is_failover && member.is_voting_standby() && get_usage(true) < kGuaranteedVoterUsage);
+  const StandbySpace space = member.get_context().get_standby_space();
+  return is_failover ? space.admits_failover(member.is_voting_standby()) : space.admits_hedge();
 }
 
 bool is_standby_nearly_full(const Member& member, const RequestHeader& header) {
   return (header.flags & RequestHeader::kFailover) != 0 && member.is_standby() &&
-         member.get_context().get_standby_usage(false) >= kNearlyFullUsage;
+         member.get_context().get_standby_space().is_nearly_full();
 }
 
 Task<ReplyStatus> serve_write(Member& member, Request& request) {

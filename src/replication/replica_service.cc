@@ -14,10 +14,6 @@ namespace fedpool::replication {
 namespace {
 
 constexpr Duration kStandbyCheckInterval = 2s;
-// A repair takes the ungranted capacity just when the standbys need it. While much of the store is empty, they may
-// use a multiple of it, up to a tenth of the store.
-constexpr uint64_t kMaxBorrowingFillPercent = 70;
-constexpr uint64_t kBorrowingFactor = 5;
 constexpr Duration kScrubPassInterval = 10s;
 
 template <typename Request>
@@ -32,7 +28,7 @@ GrantId get_grant_id(const Request& request) {
 class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
  public:
   explicit ReplicaService(MemberContext context) : context_(std::move(context)) {
-    context_.get_standby_usage = [this](bool counts_voters_only) { return get_standby_usage(counts_voters_only); };
+    context_.get_standby_space = [this] { return get_standby_space(); };
     context_.endpoint.set_frame_handler(this);
     serve_method<proto::FenceRequest>(serve_fence);
     serve_method<proto::SealRequest>(serve_seal);
@@ -149,18 +145,17 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
 
   void handle_link_close(const rpc::LinkPtr& /*link*/) override {}
 
-  [[nodiscard]] double get_standby_usage(bool counts_voters_only) const {
-    uint64_t used_bytes = 0;
+  [[nodiscard]] StandbySpace get_standby_space() const {
+    StandbySpace space{.store_capacity_bytes = context_.store.get_capacity_bytes(),
+                       .store_used_bytes = context_.store.get_used_bytes(),
+                       .ungranted_bytes = standby_capacity_bytes_};
     for (const auto& [grant_id, entry] : entries_) {
-      const bool is_counted = counts_voters_only ? entry.member->is_voting_standby() : entry.member->is_standby();
-      if (is_counted) used_bytes += context_.store.get_used_bytes(grant_id);
+      if (!entry.member->is_standby()) continue;
+      const uint64_t used_bytes = context_.store.get_used_bytes(grant_id);
+      space.standby_bytes += used_bytes;
+      if (entry.member->is_voting_standby()) space.voter_bytes += used_bytes;
     }
-    const uint64_t store_bytes = context_.store.get_capacity_bytes();
-    const bool may_borrow = context_.store.get_used_bytes() < store_bytes / 100 * kMaxBorrowingFillPercent;
-    const uint64_t limit_bytes =
-        std::max(standby_capacity_bytes_,
-                 may_borrow ? std::min(store_bytes / 10, kBorrowingFactor * standby_capacity_bytes_) : 0);
-    return static_cast<double>(used_bytes + 1) / (static_cast<double>(limit_bytes) + 1);
+    return space;
   }
 
   Task<> check_standbys() {

@@ -11,7 +11,6 @@ namespace fedpool::replication {
 namespace {
 
 constexpr Duration kMaxHoldTime = 5min;
-constexpr double kStandbyUsageThreshold = 0.25;
 // The last write to an idle shard stays above the watermark. So an attempt that leaves writes behind is repeated only
 // after a delay that doubles, or once the standby holds this much.
 constexpr uint64_t kMinPromptHandOffBytes = 128 * kKiB;
@@ -57,6 +56,10 @@ Task<bool> discard_replicated_writes(Member& member, std::shared_ptr<const Shard
   co_return (co_await store.discard_blocks(member.get_object_id(volume_id), versions.through)).ok();
 }
 
+bool needs_hand_off(const Member& member) {
+  return member.get_context().get_standby_space().needs_hand_off(member.is_voting_standby());
+}
+
 bool has_writes(const Member& member) {
   return std::ranges::any_of(member.get_context().store.list_volumes(member.get_grant_id()),
                              [&](VolumeId volume_id) { return has_volume_writes(member, volume_id); });
@@ -77,8 +80,7 @@ void StandbyHandOff::check_standby(Member& member) {
 bool StandbyHandOff::is_attempt_due(const Member& member) const {
   const MemberContext& context = member.get_context();
   return context.runtime.get_time() >= retry_time_ ||
-         context.store.get_used_bytes(member.get_grant_id()) >= kMinPromptHandOffBytes ||
-         context.get_standby_usage(false) >= kStandbyUsageThreshold;
+         context.store.get_used_bytes(member.get_grant_id()) >= kMinPromptHandOffBytes || needs_hand_off(member);
 }
 
 Task<> StandbyHandOff::hand_off_writes(Member& member) {
@@ -96,8 +98,7 @@ Task<> StandbyHandOff::hand_off_writes(Member& member) {
   const TimePoint now = context.runtime.get_time();
   holding_since_ = has_writes(member) ? std::min(holding_since_, now) : TimePoint::max();
   retry_time_ = now + std::min(now - std::min(holding_since_, now), kMaxRetryDelay);
-  if (holding_since_ <= now - kMaxHoldTime ||
-      (!is_replicated && context.get_standby_usage(false) >= kStandbyUsageThreshold)) {
+  if (holding_since_ <= now - kMaxHoldTime || (!is_replicated && needs_hand_off(member))) {
     holding_since_ = TimePoint::max();
     member.request_sync();
   }

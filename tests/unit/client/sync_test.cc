@@ -68,6 +68,22 @@ TEST_F(Sync, WritesBesideASilentReplicaMayUseAllStandbySpace) {
   EXPECT_LT(simulation.get_time() - start_time, 200ms);
 }
 
+TEST_F(Sync, VotingStandbyFreesHedgesThatWouldNotFitTheReserveAfterARepair) {
+  create_shard(2, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  const auto hedge_blocks = [&](uint64_t block_count) {
+    servers[1].process.pause();
+    ASSERT_OK(write_blocks(gateway, 0, 2, block_count));
+    servers[1].process.resume();
+    simulation.advance_time(10s);
+  };
+  hedge_blocks(1);
+  EXPECT_FALSE(servers[2].get_status().needs_sync);
+  hedge_blocks(16);
+  EXPECT_TRUE(servers[2].get_status().needs_sync);
+}
+
 TEST_F(Sync, StandbyThatMissedAFenceKeepsTheLateHedgeOfTheDeposedGateway) {
   create_shard(3, 1);
   Gateway& deposed = add_gateway();

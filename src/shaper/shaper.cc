@@ -117,12 +117,15 @@ class DeadlineShaper final : public Shaper {
     const Duration service_time = profile_.get_service_time(request.byte_count);
     const double units = count_io_units(request.byte_count);
     const Tier tier = classify_request(*pool, request.io_class, units, now);
-    double& delivered_units = pool->counters.delivered_units[static_cast<size_t>(request.io_class)];
+    const auto count_delivery = [&] {
+      pool->counters.delivered_units[static_cast<size_t>(request.io_class)] += units;
+      delivered_units_[static_cast<size_t>(request.io_class)] += units;
+    };
     const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
     if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
       co_await join_write_batch(now + delay);
     } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
-      delivered_units += units;
+      count_delivery();
       co_return issue_permit(service_time);
     }
 
@@ -151,7 +154,7 @@ class DeadlineShaper final : public Shaper {
     tier_queue.requests.insert(queued);
     dispatch_timer_.post();
     co_await queued.dispatched.wait();
-    delivered_units += units;
+    count_delivery();
     co_return std::move(queued.permit);
   }
 
@@ -202,6 +205,7 @@ class DeadlineShaper final : public Shaper {
   [[nodiscard]] PoolCounters get_pool_counters(PoolId pool_id) const override {
     return pools_.contains(pool_id) ? get_pool(pool_id)->counters : PoolCounters{};
   }
+  [[nodiscard]] const UnitsByClass& get_delivered_units() const override { return delivered_units_; }
   [[nodiscard]] DeviceCounters get_device_counters() const override { return meter_.get_counters(); }
   [[nodiscard]] DeviceHealth get_device_health() const override { return meter_.get_health(); }
 
@@ -379,6 +383,7 @@ class DeadlineShaper final : public Shaper {
   // Queued requests share ownership, because a share may be removed while they wait.
   absl::flat_hash_map<PoolId, std::shared_ptr<Pool>> pools_;
   std::shared_ptr<Pool> default_pool_ = std::make_shared<Pool>();
+  UnitsByClass delivered_units_{};
   double granted_iops_ = 0;
   Duration lowest_p99_ = kDefaultP99;  // Among the pools with a replica here.
   // The reserve and the unsold IOPS, which give standby writes and skewed traffic a deadline too.

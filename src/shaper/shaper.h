@@ -15,6 +15,7 @@ namespace fedpool::shaper {
 // The gateway marks a tenant request as within or above its pool's budget. kMaintenance is the store's own work.
 enum class IoClass { kWithinBudget, kRepair, kAboveBudget, kScrub, kMaintenance };
 inline constexpr size_t kIoClassCount = 5;
+using UnitsByClass = std::array<double, kIoClassCount>;
 
 inline bool is_tenant_class(IoClass io_class) {
   return io_class == IoClass::kWithinBudget || io_class == IoClass::kAboveBudget;
@@ -36,7 +37,7 @@ struct PoolShare {
 
 // Counters since the pool got its share.
 struct PoolCounters {
-  std::array<double, kIoClassCount> delivered_units{};  // Indexed by IoClass.
+  UnitsByClass delivered_units{};
   uint64_t rejected_count = 0;
 };
 
@@ -75,6 +76,8 @@ class Shaper {
   virtual Device& get_metered_device() = 0;
 
   [[nodiscard]] virtual PoolCounters get_pool_counters(PoolId pool_id) const = 0;
+  // Of all pools and the store, since the start.
+  [[nodiscard]] virtual const UnitsByClass& get_delivered_units() const = 0;
   [[nodiscard]] virtual DeviceCounters get_device_counters() const = 0;
   [[nodiscard]] virtual DeviceHealth get_device_health() const = 0;
 

@@ -55,4 +55,6 @@ else()
       probe_only_read_quorum read_uncommitted_write restamp_after_fence restart_merge_from_one
       single_reply_read unconditional_renewal)
   add_test(NAME planted_bugs COMMAND fedpool_simulate --seed-count 20000 --find-planted-bugs ${planted_bugs})
+  add_test(NAME planted_fence_bug COMMAND fedpool_simulate --seed-count 20000 --focus slow_takeovers
+                                          --find-planted-bugs fence_ignores_running_writes)
 endif()

@@ -54,26 +54,26 @@ TEST_F(LargeFleetLookup, FindsAReplicaAtANewAddress) {
 }
 
 TEST_F(LargeFleetLookup, SearchesBeyondAVoterThatMissedAMove) {
-  // The manager cannot update the entry any more.
-  ASSERT_OK(edit_directory_entry(cluster, [](proto::PoolRef&) {}));
   std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
   SimulatedServer& old_replica = get_replica();
   std::erase(voters, &old_replica);
   SimulatedServer& lagging = *voters.back();
-  lagging.pause();
-  ASSERT_OK(set_drain(cluster, old_replica));
-  voters.pop_back();
-  for (const SimulatedServer* voter : voters) ASSERT_OK(set_drain(cluster, *voter));
-  cluster.advance_time(2min);
-  ASSERT_NE(&get_replica(), &old_replica);
   ProcessList other_servers;
   for (const SimulatedServer& server : cluster.get_servers()) {
     if (&server != &lagging) other_servers.push_back(&server.get_process());
   }
   cluster.get_network().partition({&lagging.get_process()}, other_servers);
-  lagging.resume();
-  directory_voters.clear();
+  ASSERT_OK(set_drain(cluster, old_replica));
+  voters.pop_back();
+  for (const SimulatedServer* voter : voters) ASSERT_OK(set_drain(cluster, *voter));
+  cluster.advance_time(2min);
+  ASSERT_NE(&get_replica(), &old_replica);
+  directory_voters = list_voters(cluster, cluster.get_directory_group_id());
   voters.push_back(&old_replica);
+  std::ranges::copy(list_voters(cluster, pool_id), std::back_inserter(voters));
+  ASSERT_OK(edit_directory_entry(cluster, [](proto::PoolRef& entry) {
+    for (proto::ServerRef& voter : *entry.mutable_voters()) voter.set_address(voter.name() + ":1");
+  }));
   expect_read_without(voters);
 }
 

@@ -51,6 +51,8 @@ class Fleet {
 
   // Returns false after `timeout` of simulated time.
   [[nodiscard]] bool wait_until(absl::FunctionRef<bool()> predicate, Duration timeout, Duration poll_interval = 1s);
+  // Runs `function` on the first server, which no scenario stops.
+  void run_as_operator(const std::function<Task<>(Runtime&, admin::AdminClient&)>& function);
   // Omits the pools that have no running manager.
   PoolViews inspect_pools();
   // Whether every pool is healthy, at rest, and has no member or voter on a server that is not serving.
@@ -64,8 +66,6 @@ class Fleet {
 
  private:
   std::vector<proto::PoolTarget> draw_targets();
-  // Runs `function` on the first server, which no scenario stops.
-  void run_as_operator(const std::function<Task<>(Runtime&, admin::AdminClient&)>& function);
 
   FleetOptions options_;
   ParallelSimulation simulation_;

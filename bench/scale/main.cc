@@ -9,7 +9,7 @@
 int main(int argc, char** argv) {
   namespace scale = fedpool::scale;
   scale::FleetOptions options;
-  int idle_delay_seconds = 100;  // Covers the delayed rosters and directory entries of the new pools.
+  int idle_delay_seconds = 100;
   int churn_seconds = 0;
   uint32_t churn_speedup = 1;
   bool fails_rack = true;
@@ -27,7 +27,8 @@ int main(int argc, char** argv) {
   app.add_option("--host-cores", options.host_core_count,
                  fmt::format("Cores that {} servers share; 0 for no limit", scale::kServersPerHost))
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--idle-delay-seconds", idle_delay_seconds, "From the creation of the pools to the idle measurement")
+  app.add_option("--idle-delay-seconds", idle_delay_seconds,
+                 "From the creation of the pools to the second idle measurement")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--cold-start", restarts_fleet, "Restart every server at once, and attach every pool");
   app.add_flag("!--no-rack-failure", fails_rack);

@@ -15,6 +15,7 @@ constexpr double kMaxRepairTimePerBound = 3;
 constexpr Duration kProgressInterval = 30min;
 // Covers the longest period of any routine message.
 constexpr Duration kIdleDuration = 30s;
+constexpr Duration kEarlyIdleDelay = 10s;
 constexpr Duration kDetectionDuration = 10s;
 
 constexpr Duration kEventInterval = 2min;
@@ -79,6 +80,15 @@ Holdings sum_holdings(Fleet& fleet, const ServerSet& servers, uint64_t pool_id =
   return sum;
 }
 
+double sum_written_bytes(Fleet& fleet, const ServerSet& servers) {
+  double byte_count = 0;
+  for (const size_t index : servers) {
+    const ModelServer& server = fleet.get_servers()[index];
+    byte_count += to_seconds(server.repair_write_time) * server.generation.get_repair_bandwidth();
+  }
+  return byte_count;
+}
+
 bool uses_any_server(const PoolView& pool, const ServerSet& servers) {
   return std::ranges::any_of(list_pool_servers(pool.status), [&](size_t index) { return servers.contains(index); });
 }
@@ -129,6 +139,24 @@ ModelServer& draw_active_server(Fleet& fleet) {
   }
 }
 
+void measure_idle_costs(Fleet& fleet, const std::string& prefix, Report& report) {
+  const CostMeter meter(fleet);
+  fleet.get_simulation().advance_time(kIdleDuration);
+  meter.report_costs(prefix, report);
+}
+
+void measure_cluster_status(Fleet& fleet, const std::string& prefix, Report& report) {
+  fleet.run_as_operator([&](Runtime& runtime, admin::AdminClient& client) -> Task<> {
+    const TimePoint start_time = runtime.get_time();
+    const uint64_t& byte_count = fleet.get_servers().front().get_counters().byte_count;
+    const uint64_t start_byte_count = byte_count;
+    const Status status = (co_await client.get_cluster_status()).status();
+    if (!status.ok()) report.add_violation("cluster status failed: " + status.ToString());
+    report.add_figure(prefix + "_cluster_status_s", to_seconds(runtime.get_time() - start_time));
+    report.add_figure(prefix + "_cluster_status_kib", divide_counts(byte_count - start_byte_count, kKiB));
+  });
+}
+
 Task<> attach_pool(ModelServer& host, std::vector<Address> join_addresses, std::string pool_name,
                    std::atomic<size_t>& attached_count) {
   directory::DirectoryClient directory(host, host.instance->get_endpoint(), std::move(join_addresses));
@@ -152,10 +180,13 @@ void run_setup(Fleet& fleet, Duration idle_delay, Report& report) {
   for (const std::string& error : errors) fmt::print(stderr, "refused {}\n", error);
 
   report_placement(fleet, wait_until_settled(fleet, report), report);
-  fleet.get_simulation().advance_time(idle_delay);
-  const CostMeter meter(fleet);
-  fleet.get_simulation().advance_time(kIdleDuration);
-  meter.report_costs("idle", report);
+  fleet.get_simulation().advance_time(kEarlyIdleDelay);
+  measure_idle_costs(fleet, "early_idle", report);
+  if (idle_delay >= kEarlyIdleDelay + kIdleDuration) {
+    fleet.get_simulation().advance_time(idle_delay - kEarlyIdleDelay - kIdleDuration);
+    measure_idle_costs(fleet, "idle", report);
+  }
+  measure_cluster_status(fleet, "idle", report);
 }
 
 void run_rack_failure(Fleet& fleet, Report& report) {
@@ -170,6 +201,8 @@ void run_rack_failure(Fleet& fleet, Report& report) {
   const CostMeter detection_meter(fleet);
   fleet.get_simulation().advance_time(kDetectionDuration);
   detection_meter.report_costs("rack_first_10s", report);
+
+  measure_cluster_status(fleet, "rack", report);
 
   const CostMeter repair_meter(fleet);
   const auto is_granted = [&] {
@@ -223,6 +256,7 @@ void run_manager_pause(Fleet& fleet, Report& report) {
       drained.insert(index);
   }
   const uint64_t move_bytes = sum_holdings(fleet, drained, pool_id).byte_count;
+  const double earlier_written_bytes = sum_written_bytes(fleet, drained);
   const TimePoint start_time = fleet.get_modelled_time();
   for (const size_t index : drained) fleet.drain_server(fleet.get_servers()[index]);
   const auto is_half_moved = [&] { return 2 * sum_holdings(fleet, drained, pool_id).byte_count <= move_bytes; };
@@ -244,6 +278,9 @@ void run_manager_pause(Fleet& fleet, Report& report) {
   const uint64_t moved_bytes = after.at(name).status.counters().moved_bytes() - largest.status.counters().moved_bytes();
   report.add_figure("pause_move_tb", divide_counts(move_bytes, kTB));
   report.add_target("pause_moved_per_drained_byte", divide_counts(moved_bytes, move_bytes), 1);
+  // Of all pools. A move may choose one of these servers before its drain starts.
+  report.add_figure("pause_copied_to_drained_servers_gb",
+                    (sum_written_bytes(fleet, drained) - earlier_written_bytes) / 1e9);
   report.add_figure("pause_drain_s", get_seconds_since(fleet, start_time));
 }
 

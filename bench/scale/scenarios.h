@@ -6,7 +6,8 @@
 
 namespace fedpool::scale {
 
-// Starts the servers, creates the pools, and measures the idle fleet after `idle_delay`.
+// Starts the servers, creates the pools, and measures the idle fleet for 30 s: 10 s later, and again `idle_delay`
+// after the creation unless that time has passed.
 void run_setup(Fleet& fleet, Duration idle_delay, Report& report);
 
 // Cuts the power of the last rack for good.

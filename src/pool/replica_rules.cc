@@ -175,6 +175,17 @@ proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::Gr
   return has_moved_lately ? proto::MOVE_CAUSE_NONE : proto::MOVE_CAUSE_REBALANCE;
 }
 
+// Completing a move to a draining server would copy the data twice. A repair accepts that, to restore the copy sooner.
+std::vector<Vacancy> find_draining_destinations(const ShardEditor& editor) {
+  std::vector<Vacancy> vacancies;
+  if (!is_moving(editor.get_shard()) || is_repair(editor.get_shard().move_cause())) return vacancies;
+  for (const proto::GrantRecord* replica : list_new_replicas(editor.get_shard())) {
+    if (editor.find_evacuation(*replica) == proto::MOVE_CAUSE_DRAIN)
+      vacancies.push_back(make_vacancy(proto::MOVE_CAUSE_DRAIN, *replica));
+  }
+  return vacancies;
+}
+
 // Returns the additional copies, or one replica that should leave.
 std::vector<Vacancy> find_voluntary_vacancies(const ShardEditor& editor, const RecordList& replicas) {
   std::vector<std::vector<Vacancy>> choices;
@@ -269,9 +280,11 @@ void update_replicas(ShardEditor& editor) {
   if (progress.repair_time || (vacancies.empty() && progress.replica_auctions.failure_count > 0)) {
     editor.get_context().steps.satisfied_shards.push_back(editor.get_index());
   }
-  if (vacancies.empty()) return;
+  if (vacancies.empty() || !is_auction_due(editor) || !observations.are_usable(replicas)) return;
   int& budget = editor.get_context().voluntary_move_budget;
-  if (budget > 0 && is_auction_due(editor) && !is_moving(shard) && observations.are_usable(replicas)) {
+  if (const std::vector<Vacancy> destinations = find_draining_destinations(editor); !destinations.empty()) {
+    demand_replicas(editor, destinations);
+  } else if (budget > 0 && !is_moving(shard)) {
     --budget;
     demand_replicas(editor, vacancies);
   }

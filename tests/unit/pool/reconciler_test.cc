@@ -180,6 +180,33 @@ TEST_F(Reconciler, OldGrantIsReleasedOnlyAfterEveryNextReplicaHasSynchronized) {
   EXPECT_THAT(state_.get_shards()[0].grants(), SizeIs(4));
 }
 
+TEST_F(Reconciler, MoveIsRedirectedIfItsDestinationStartsToDrain) {
+  get_member(1).is_draining = true;
+  commit_intents(run_pass().demands, {5});
+  run_until_stable();
+  get_member(5).is_draining = true;
+  const std::vector<Demand> demands = run_pass().demands;
+  ASSERT_THAT(demands, SizeIs(1));
+  commit_intents(demands, {6});
+  run_until_stable();
+  EXPECT_FALSE(replication::ShardQuorum(get_config()).find_member(GrantId{5}));
+  for (int sync_count = 0; sync_count < 2; ++sync_count) {
+    report_sync({1, 2, 3, 6});
+    run_until_stable();
+  }
+  EXPECT_THAT(get_member(1).grants, IsEmpty());
+  EXPECT_THAT(get_member(5).grants, IsEmpty());
+  EXPECT_EQ(state_.get_snapshot().counters().completed_move_count(), 1);
+}
+
+TEST_F(Reconciler, RepairContinuesIfItsDestinationStartsToDrain) {
+  set_silent(1, 1min);
+  commit_intents(run_pass().demands, {5});
+  run_until_stable();
+  get_member(5).is_draining = true;
+  EXPECT_THAT(run_pass().demands, IsEmpty());
+}
+
 TEST_F(Reconciler, IntentIsReleasedIfTheReplicaReturnsBeforeTheMoveStarts) {
   set_silent(1, 1min);
   commit_intents(run_pass().demands, {5});

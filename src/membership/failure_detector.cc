@@ -162,8 +162,8 @@ void FailureDetector::handle_ack(const GossipDatagram& ack) {
 
 // Dead servers send no acknowledgments, so a late one shows an overload.
 void FailureDetector::record_late_ack() {
-  if (!view_.is_large_fleet()) return;
-  timeout_multiplier_ = std::min(timeout_multiplier_ + kMaxTimeoutMultiplier, kMaxLateAckTimeoutMultiplier);
+  timeout_multiplier_ =
+      std::min(timeout_multiplier_ + view_.get_policy().late_ack_timeout_increase, kMaxLateAckTimeoutMultiplier);
 }
 
 void FailureDetector::add_suspicion(const ServerRecord& record, bool is_confirmed) {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/names.h"
-#include "membership/membership.h"
+#include "membership/fleet_policy.h"
 #include "membership/rack_mirror.h"
 #include "membership/server_record.h"
 #include "rpc/call_errors.h"
@@ -23,9 +23,6 @@ constexpr rpc::HedgeOptions kJoinOptions = {.delay = 25ms, .timeout = 5s};
 constexpr rpc::HedgeOptions kInitializedJoinOptions = {.delay = 25ms, .timeout = 250ms};
 constexpr Duration kContactHedgeDelay = 100ms;
 constexpr Duration kContactTimeout = 1200ms;
-constexpr Duration kSummaryContactTimeout = 800ms;
-// The listing of a large silent rack takes a further call, to a mirror.
-constexpr Duration kLargeFleetSummaryContactTimeout = 600ms;
 // For a rack that gossip already knows to be silent.
 constexpr Duration kSilentSummaryContactTimeout = 550ms;
 // The callee may take 600 ms to probe its rack.
@@ -86,10 +83,10 @@ class RackCollector {
     const GetRacksRequest::Rack& rack = fleet_.racks(rack_index);
     std::vector<Address> addresses(rack.addresses().begin(), rack.addresses().end());
     Duration timeout = kContactTimeout;
-    if (omits_records_)
-      timeout = count_live_servers(rack.summary()) == 0 ? kSilentSummaryContactTimeout : kSummaryContactTimeout;
-    if (omits_records_ && is_large_fleet_size(count_fleet_servers(fleet_)))
-      timeout = std::min(timeout, kLargeFleetSummaryContactTimeout);
+    if (omits_records_) {
+      const FleetPolicy& policy = get_fleet_policy(is_large_fleet_size(count_fleet_servers(fleet_)));
+      timeout = count_live_servers(rack.summary()) == 0 ? kSilentSummaryContactTimeout : policy.rack_summary_timeout;
+    }
     const auto contact = co_await rpc::call_any(runtime_, endpoint_, addresses, GetClusterRecordRequest(),
                                                 {.delay = kContactHedgeDelay, .timeout = timeout});
     if (!contact.ok()) co_return std::vector<Address>();

@@ -3,7 +3,6 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "membership/membership.h"
 
 namespace fedpool::membership {
 namespace {

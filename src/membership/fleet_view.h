@@ -6,6 +6,7 @@
 
 #include "base/throttle.h"
 #include "membership/cluster_state.h"
+#include "membership/fleet_policy.h"
 #include "membership/gossip_clock.h"
 #include "membership/server_record.h"
 #include "runtime/runtime.h"
@@ -76,6 +77,7 @@ class FleetView {
   [[nodiscard]] proto::RackSummary get_own_summary() const;
   // See Membership::is_large_fleet. Changes only in update_fleet_size().
   [[nodiscard]] bool is_large_fleet() const { return is_large_fleet_; }
+  [[nodiscard]] const FleetPolicy& get_policy() const { return get_fleet_policy(is_large_fleet_); }
   // The number of records kept of each other rack.
   [[nodiscard]] size_t get_sample_limit() const;
 

@@ -9,8 +9,6 @@ constexpr int kUrgentTransmissionCount = 10;
 constexpr int kRoutineTransmissionCount = 4;
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kBurstInterval = 60ms;
-// When a large fleet starts, every server hears of hundreds of urgent changes.
-constexpr double kLargeFleetTokensPerRound = 4;
 
 // The content of a digest.
 constexpr size_t kSummaryCount = 6;
@@ -148,7 +146,7 @@ void GossipSender::start_burst(int& remaining_round_count) {
 
 void GossipSender::run_burst_round() {
   if (rack_burst_round_count_ == 0 && fleet_burst_round_count_ == 0) return;
-  if (!burst_budget_.try_consume(view_.is_large_fleet() ? kLargeFleetTokensPerRound : 1, runtime_.get_time())) return;
+  if (!burst_budget_.try_consume(view_.get_policy().tokens_per_burst_round, runtime_.get_time())) return;
   if (rack_burst_round_count_ > 0) {
     --rack_burst_round_count_;
     send_ping(view_.get_own_rack().draw_live_record(runtime_.get_random(), view_.get_own_id()));

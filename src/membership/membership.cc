@@ -18,7 +18,6 @@ using proto::ServerRecord;
 
 // All periodic work shares one timer, so that an idle server wakes up rarely.
 constexpr Duration kProtocolPeriod = 1s;
-constexpr uint64_t kLargeFleetPeriodsPerProbe = 2;
 constexpr rpc::HedgeOptions kLocateOptions = {.delay = 400ms, .timeout = 1s};
 // Each call costs a connection, and in an overload all servers look for many peers at once.
 constexpr size_t kLocateAddressCount = 2;
@@ -122,7 +121,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
 
   void run_period() {
     period_timer_.start_at(runtime_.get_next_tick(kProtocolPeriod));
-    if (++period_count_ % kLargeFleetPeriodsPerProbe == 0 || !view_.is_large_fleet()) {
+    if (++period_count_ % get_policy().periods_per_probe == 0) {
       view_.update_fleet_size();
       detector_.run_period();
       synchronizer_.run_period();

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/test_hooks.h"
+#include "membership/fleet_policy.h"
 #include "membership/membership.pb.h"
 #include "rpc/cluster_secret.h"
 #include "rpc/endpoint.h"
@@ -14,14 +14,6 @@
 #include "store/metadata_store.h"
 
 namespace fedpool::membership {
-
-// Up to this size, the pools share their server pairs, and a server can afford a connection to every other. A larger
-// fleet detects failures later, with fewer messages (docs/scale.md).
-inline constexpr uint64_t kMaxSmallFleetSize = 720;
-
-inline bool is_large_fleet_size(uint64_t server_count) {
-  return server_count > (FEDPOOL_TEST_SWITCH("large_fleet") ? 0 : kMaxSmallFleetSize);
-}
 
 struct CandidateQuery {
   enum class Weighting { kUniform, kSpareResources };
@@ -48,6 +40,7 @@ class Membership {
   [[nodiscard]] virtual std::vector<proto::RackSummary> get_rack_summaries() const = 0;
   // Whether the fleet had more than kMaxSmallFleetSize servers a second ago. Costs nothing.
   [[nodiscard]] virtual bool is_large_fleet() const = 0;
+  [[nodiscard]] const FleetPolicy& get_policy() const { return get_fleet_policy(is_large_fleet()); }
 
   // Returns the newest identity of each name in the local view, alive or not.
   [[nodiscard]] virtual std::vector<proto::ServerRecord> list_known_servers() const = 0;

@@ -8,8 +8,6 @@ namespace {
 
 using proto::SyncMembershipRequest;
 
-constexpr Duration kCallTimeout = 1s;
-constexpr Duration kLargeFleetCallTimeout = 5s;  // A retry goes to another server, and so takes a new connection.
 // A shorter mismatch is usually an update that is still spreading.
 constexpr Duration kMinMismatchDuration = 400ms;
 constexpr Duration kMinSyncInterval = 200ms;
@@ -87,7 +85,7 @@ Task<> Synchronizer::exchange_state(Address address, Scope scope) {
   *request.mutable_state() =
       make_state(scope == SyncMembershipRequest::SAMPLES ? SyncMembershipRequest::CLUSTER : scope);
   request.set_scope(scope);
-  auto pending_call = endpoint_.call(address, request, view_.is_large_fleet() ? kLargeFleetCallTimeout : kCallTimeout);
+  auto pending_call = endpoint_.call(address, request, view_.get_policy().view_sync_timeout);
   request.clear_state();  // Frees the copy of the view before the response arrives.
   const auto response = co_await pending_call;
   const Status status =

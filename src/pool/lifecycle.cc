@@ -21,14 +21,11 @@ using proto::PoolHeader;
 
 // Keeps a registration small enough for a directory that is short of space to accept it.
 constexpr size_t kMaxRegistrationBytes = 7 * kKiB;
-// Bounds the directory of a large fleet, and spares it a write for each move of a large pool.
-constexpr size_t kMaxLargeFleetMemberCount = 16;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kVoterTimeout = 3s;
 constexpr int kMaxRegistrationAttemptCount = 3;
 constexpr double kMaxFleetRegistrationsPerSecond = 1000;
 constexpr Duration kRegistrationCheckInterval = 5s;
-constexpr Duration kLargeFleetRegistrationRetryDelay = 30s;  // A failed attempt polls every voter of the directory.
 constexpr Duration kPlacementTimeout = 20s;
 // Concurrent creations can make one auction miss, so a creation fails only after several.
 constexpr uint32_t kMaxCreationMissCount = 4;
@@ -154,7 +151,7 @@ proto::PoolRef Lifecycle::make_pool_ref() const {
   std::set<std::string> members;
   for (const proto::ShardRecord& shard : context_.state.get_shards()) {
     for (const proto::ShardMember& replica : shard.config().replicas()) members.insert(replica.server().name());
-    if (members.size() > kMaxLargeFleetMemberCount && context_.server.membership.is_large_fleet()) return pool;
+    if (members.size() > context_.server.membership.get_policy().max_registered_members) return pool;
   }
   pool.mutable_members()->Assign(members.begin(), members.end());
   if (pool.ByteSizeLong() > kMaxRegistrationBytes) pool.clear_members();
@@ -210,8 +207,7 @@ Task<> Lifecycle::maintain_registration() {
       // The deletion was among the commits that a rebuilt group has lost.
       co_await commit_until_applied([&] { return make_deletion_command(context_.state, absl::OkStatus()); });
     } else if (!registration_status_.ok()) {
-      const Duration delay =
-          context_.server.membership.is_large_fleet() ? kLargeFleetRegistrationRetryDelay : kRetryDelay;
+      const Duration delay = context_.server.membership.get_policy().registration_retry_delay;
       co_await sleep_for(runtime, runtime.get_random().add_jitter(delay));
     }
   }

@@ -10,11 +10,7 @@ namespace {
 
 constexpr Duration kMinSilenceCheckInterval = 100ms;
 constexpr Duration kMinStallTime = 500ms;
-constexpr Duration kIdleCheckInterval = 5s;
-constexpr Duration kLargeFleetIdleCheckInterval = 30s;
-// Lets the reports of several members share one pass and one log entry.
-constexpr Duration kBatchDelay = 2ms;
-constexpr Duration kLargeFleetBatchDelay = 100ms;
+constexpr Duration kReturnGossipTimeout = 5s;
 // A pass takes about 10 us per shard, during which the server does no I/O. This limits passes to a tenth of its time.
 constexpr Duration kBatchDelayPerShard = 100us;
 constexpr Duration kCommitRetryDelay = 1s;
@@ -120,7 +116,7 @@ Task<> Manager::run_reconciler() {
       co_await context_.changed.wait_until(check_time);
       record_stall(context_.get_time() - check_time);
     }
-    const Duration min_delay = context_.observations.is_large_fleet ? kLargeFleetBatchDelay : kBatchDelay;
+    const Duration min_delay = context_.observations.policy.pass_batch_delay;
     co_await sleep_for(runtime, std::max(min_delay, kBatchDelayPerShard * context_.state.get_shards().size()));
   }
 }
@@ -138,7 +134,7 @@ void Manager::refresh_observations() {
   Observations& observations = context_.observations;
   const TimePoint now = observations.now = context_.get_time();
   observations.max_command_bytes = context_.group.get_max_command_bytes();
-  observations.is_large_fleet = context_.server.membership.is_large_fleet();
+  observations.policy = context_.server.membership.get_policy();
   observations.is_fleet_starting = context_.server.is_fleet_starting();
   std::erase_if(observations.move_requests, [&](const auto& entry) { return now > entry.second.expiry_time; });
   for (auto* expiry_times : {&observations.blocking_grants, &observations.read_shift_requests}) {
@@ -194,7 +190,7 @@ void Manager::start_steps(Steps steps, const std::vector<uint32_t>& reconfigured
 TimePoint Manager::get_next_check_time() const {
   const Observations& observations = context_.observations;
   const TimePoint now = context_.get_time();
-  TimePoint check_time = now + (observations.is_large_fleet ? kLargeFleetIdleCheckInterval : kIdleCheckInterval);
+  TimePoint check_time = now + observations.policy.idle_pass_interval;
   const auto add_deadline = [&](TimePoint deadline) {
     if (deadline > observations.now) check_time = std::min(check_time, deadline);
   };
@@ -206,7 +202,7 @@ TimePoint Manager::get_next_check_time() const {
   for (const auto& [server_id, member] : observations.members) {
     for (const auto& [grant_id, rejection] : member.rejections) add_deadline(rejection.retry_time);
     // Gossip reports the rack of a returned server a little later, and standbys may then move back to it.
-    if (now < member.return_time + kIdleCheckInterval) add_deadline(now + kFleetCheckInterval);
+    if (now < member.return_time + kReturnGossipTimeout) add_deadline(now + kFleetCheckInterval);
     // Notices the end of any grace period within a twentieth of its length.
     if (member.is_silent())
       add_deadline(now + std::max(kMinSilenceCheckInterval, (now - member.peer.silent_since) / 20));
@@ -222,12 +218,11 @@ Task<> Manager::poll_members() {
       while (context_.is_overloaded()) co_await sleep_for(context_.server.runtime, kMovePollInterval);
       for (auto& [server_id, session] : sessions_) session.notify_change();  // Delivers the roster.
     }
-    // In a large fleet these polls would be most of the control traffic, so the periodic reports must suffice.
-    if (!context_.observations.is_large_fleet && poll_count % kMovePollsPerUsagePoll == 0 &&
-        std::exchange(has_unpolled_writes_, false)) {
+    const membership::FleetPolicy& policy = context_.observations.policy;
+    if (policy.polls_usage && poll_count % kMovePollsPerUsagePoll == 0 && std::exchange(has_unpolled_writes_, false)) {
       for (auto& [server_id, session] : sessions_) session.request_report();
     }
-    if (poll_count % kMovePollsPerUsagePoll != 0 && context_.observations.is_large_fleet) continue;
+    if (poll_count % policy.seconds_per_move_poll != 0) continue;
     for (const proto::ShardRecord& shard : context_.state.get_shards()) {
       if (!is_moving(shard)) continue;
       for (const auto* replica : list_new_replicas(shard))

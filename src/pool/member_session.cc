@@ -10,8 +10,6 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kFirstAwardBackoff = 250ms;
 constexpr Duration kMaxAwardBackoff = 5s;
 constexpr Duration kFirstAuctionBackoff = 10ms;
-// Sending each change of a roster to every member costs the square of its size.
-constexpr int kMaxPromptRosterSize = 64;
 constexpr Duration kLargeRosterInterval = 60s;
 constexpr Duration kOutageRetention = 30min;
 
@@ -176,8 +174,8 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
     }
     delivery.catalog_revision = catalog.revision();
   }
-  const bool is_prompt = context_.roster.members_size() <= kMaxPromptRosterSize &&
-                         !context_.observations.is_large_fleet && !context_.is_overloaded();
+  const bool is_prompt = context_.roster.members_size() <= context_.observations.policy.max_prompt_roster_size &&
+                         !context_.is_overloaded();
   const bool may_send_roster =
       delivery.roster_version == 0 || is_prompt || context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
   if (may_send_roster && std::exchange(delivery.roster_version, context_.roster_version) != context_.roster_version) {

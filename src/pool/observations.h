@@ -73,7 +73,7 @@ struct Observations {
   TimePoint now;
   TimePoint restart_time = TimePoint::min();  // See ServerContext.
   bool is_fleet_starting = false;             // See ServerContext.
-  bool is_large_fleet = false;
+  membership::FleetPolicy policy;
   size_t rack_count = 0;                    // Racks with a server that is up, by gossip.
   uint64_t max_command_bytes = UINT64_MAX;  // See consensus::Group.
   // Has every server with a grant record.

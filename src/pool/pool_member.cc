@@ -19,13 +19,10 @@ constexpr Duration kManagerCallTimeout = 30s;
 constexpr Duration kLargeFleetReportTimeout = 15s;
 constexpr uint32_t kLargeFleetReportAttemptCount = 3;
 constexpr Duration kBatchDelay = 2ms;
-constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 4s;
 constexpr rpc::HedgeOptions kReportHedging{.delay = 300ms, .timeout = 3s};
 // The directory rarely knows more, and every member of every pool would call it during an overload.
 constexpr uint32_t kFailuresPerDirectoryLookup = 4;
-constexpr double kFleetDirectoryCallsPerSecond = 100;
-constexpr double kLargeFleetDirectoryCallsPerSecond = 15;  // Each takes new connections.
 
 void add_addresses(std::vector<Address>& addresses,
                    const google::protobuf::RepeatedPtrField<proto::ServerRef>& servers) {
@@ -59,8 +56,8 @@ proto::MemberReport MemberContext::make_empty_report() {
 
 bool MemberContext::try_acquire_directory_call() {
   const TimePoint now = server.runtime.get_time();
-  const Duration interval = server.get_directory_call_interval(
-      server.membership.is_large_fleet() ? kLargeFleetDirectoryCallsPerSecond : kFleetDirectoryCallsPerSecond);
+  const Duration interval =
+      server.get_directory_call_interval(server.membership.get_policy().directory_lookups_per_second);
   if (interval < kMaxRetryDelay) return true;
   // The first call after a quiet period waits too.
   if (!directory_call_time || now > *directory_call_time + interval + 1min)
@@ -177,8 +174,8 @@ Task<> PoolMember::run_reports() {
       interval = std::ranges::any_of(grant_ids_, is_doubted) ? kDoubtedGrantReportInterval : kReportInterval;
     } else {
       is_report_due_ = true;
-      interval =
-          compute_backoff(is_large_fleet ? kMaxRetryDelay / 2 : kFirstRetryDelay, kMaxRetryDelay, failure_count++);
+      interval = compute_backoff(context_.server.membership.get_policy().first_report_retry_delay, kMaxRetryDelay,
+                                 failure_count++);
     }
   }
 }

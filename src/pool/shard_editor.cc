@@ -11,19 +11,18 @@ namespace {
 
 // Replacing a standby copies no data, so it only has to outlast the restart of a process.
 constexpr Duration kStandbyGracePeriod = 3s;
-// An auction in a large fleet opens dozens of connections, which would prolong an overload that caused the silence.
-constexpr Duration kMinLargeFleetGracePeriod = 15s;
-// A pool with several silent servers adds its own fraction of this, which staggers the repairs after a rack failure.
-constexpr Duration kLargeFleetGraceSpread = 20s;
 // The least grace periods of a replica whose server has stopped cleanly; the second if writes are waiting for it.
 constexpr Duration kRestartGracePeriod = 15s;
 constexpr Duration kBlockingRestartGracePeriod = 8s;
 // The first rejection may precede the release of the grants that an old ledger wrongly holds.
 constexpr uint32_t kRejectionsUntilLost = 3;
 
-Duration get_min_large_fleet_grace_period(const PoolContext& context) {
-  if (context.silent_servers.size() == 1) return kMinLargeFleetGracePeriod;
-  return kMinLargeFleetGracePeriod + Duration(to_number(context.state.get_pool_id()) % kLargeFleetGraceSpread.count());
+// Staggers the repairs of the pools after a rack failure.
+Duration get_min_grace_period(const PoolContext& context) {
+  const membership::FleetPolicy& policy = context.observations.policy;
+  if (context.silent_servers.size() == 1 || policy.grace_period_spread == 0s) return policy.min_grace_period;
+  return policy.min_grace_period +
+         Duration(to_number(context.state.get_pool_id()) % policy.grace_period_spread.count());
 }
 
 auto find_record(proto::ShardRecord& shard, GrantId grant_id) {
@@ -84,7 +83,7 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
   // The standby of two replicas is their third voter.
   const Duration standby_grace_period = get_config().replicas_size() == 2 ? 0s : kStandbyGracePeriod;
   const Duration grace_period = std::max(record.grant().is_standby() ? standby_grace_period : silence.grace_period,
-                                         observations.is_large_fleet ? get_min_large_fleet_grace_period(context_) : 0s);
+                                         get_min_grace_period(context_));
   return silence.duration >= grace_period || !has_write_quorum() ? proto::MOVE_CAUSE_SILENT : proto::MOVE_CAUSE_NONE;
 }
 

@@ -105,11 +105,12 @@ class ModelReplicaHost final : public replication::ReplicaHost {
     }
   }
 
-  // Returns false if the source is silent or incomplete.
+  // Returns false if the source is silent, is incomplete or has a newer config.
   Task<bool> fetch_piece(GrantId grant_id, Replica& replica, const proto::ShardMember& source, uint64_t piece_bytes) {
     const GrantId source_id{source.grant_id()};
-    const auto serve_piece = [=, requester_index = server_.get_index()](ModelReplicaHost& host,
-                                                                        Replica& source_replica) {
+    const auto serve_piece = [=, requester_index = server_.get_index(), config_number = replica.status.config_number](
+                                 ModelReplicaHost& host, Replica& source_replica) {
+      if (config_number < source_replica.status.config_number) return;
       if (host.server_.disk.replica_bytes[source_id] < source_replica.capacity_bytes) return;
       host.send_to_replica(requester_index, MessageKind::kStream, grant_id,
                            [source_id, done_time = host.reserve_device(piece_bytes, host.server_.repair_read_time)](

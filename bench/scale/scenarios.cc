@@ -150,7 +150,7 @@ void measure_cluster_status(Fleet& fleet, const std::string& prefix, Report& rep
     const TimePoint start_time = runtime.get_time();
     const uint64_t& byte_count = fleet.get_servers().front().get_counters().byte_count;
     const uint64_t start_byte_count = byte_count;
-    const Status status = (co_await client.get_cluster_status()).status();
+    const Status status = (co_await client.get_cluster_status(admin::PoolDetail::kSummary)).status();
     if (!status.ok()) report.add_violation("cluster status failed: " + status.ToString());
     report.add_figure(prefix + "_cluster_status_s", to_seconds(runtime.get_time() - start_time));
     report.add_figure(prefix + "_cluster_status_kib", divide_counts(byte_count - start_byte_count, kKiB));

@@ -125,12 +125,12 @@ Task<Result<directory::InitResult>> AdminClient::initialize_cluster() {
   return directory::initialize_cluster(runtime_, endpoint_, join_addresses_);
 }
 
-Task<Result<ClusterStatus>> AdminClient::get_cluster_status() {
+Task<Result<ClusterStatus>> AdminClient::get_cluster_status(PoolDetail detail) {
   Result<std::vector<proto::RackSummary>> racks;
   Result<std::vector<proto::PoolStatus>> pools;
   co_await run_in_parallel(runtime_, 2, 2, [&](size_t index) -> Task<> {
     if (index == 0) racks = co_await fleet_.list_racks();
-    if (index == 1) pools = co_await list_pools();
+    if (index == 1) pools = co_await list_pools(detail);
   });
   FEDPOOL_CO_RETURN_IF_ERROR(racks.status());
   FEDPOOL_CO_RETURN_IF_ERROR(pools.status());
@@ -283,10 +283,11 @@ Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   co_return (co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool})).front();
 }
 
-Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools() {
+Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail detail) {
   const Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
   if (!pools.ok()) co_return pools.status();
-  co_return co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools);
+  co_return co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools,
+                                               {.omits_lists = detail == PoolDetail::kSummary});
 }
 
 Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::string pool_name) {
@@ -349,7 +350,7 @@ Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
   // A status costs less than a layout, but only a confirmed one is certain to have every volume.
   std::vector<std::string> unconfirmed_names;
   for (const proto::PoolStatus& pool :
-       co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, /*requests_confirmation=*/true)) {
+       co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.requests_confirmation = true})) {
     if (pool.is_confirmed() && pool.state() != proto::POOL_STATE_UNAVAILABLE) {
       std::ranges::move(make_volume_infos(pool.name(), pool.volumes()), std::back_inserter(listing.volumes));
     } else {

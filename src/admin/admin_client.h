@@ -13,6 +13,9 @@
 
 namespace fedpool::admin {
 
+// A summary may lack the members, standbys, voters and volumes of the pool.
+enum class PoolDetail { kFull, kSummary };
+
 struct ClusterStatus {
   std::vector<proto::RackSummary> racks;
   std::vector<proto::PoolStatus> pools;
@@ -55,7 +58,7 @@ class AdminClient {
   AdminClient(Runtime& runtime, rpc::Endpoint& endpoint, const std::vector<Address>& join_addresses);
 
   Task<Result<directory::InitResult>> initialize_cluster();
-  Task<Result<ClusterStatus>> get_cluster_status();
+  Task<Result<ClusterStatus>> get_cluster_status(PoolDetail detail = PoolDetail::kFull);
 
   Task<Result<std::vector<proto::ServerRecord>>> list_servers();
   // Returns once the server has recorded the change.
@@ -75,7 +78,7 @@ class AdminClient {
   Task<Status> delete_pool(std::string pool_name);
   // These two report the last known values of a pool whose manager is silent.
   Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
-  Task<Result<std::vector<proto::PoolStatus>>> list_pools();
+  Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull);
   // Oldest first.
   Task<Result<std::vector<proto::PoolEvent>>> list_pool_events(std::string pool_name);
 

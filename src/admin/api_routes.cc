@@ -120,7 +120,7 @@ Reply revoke_credential(const ApiCall& call) {
 }
 
 Reply get_cluster_metrics(const ApiCall& call) {
-  co_return make_metrics_response(co_await call.admin.get_cluster_status());
+  co_return make_metrics_response(co_await call.admin.get_cluster_status(PoolDetail::kSummary));
 }
 
 Reply get_server_metrics(const ApiCall& call) { co_return make_metrics_response(co_await call.admin.list_servers()); }

@@ -21,12 +21,13 @@ Task<Status> initialize_cluster(Session session) {
 }
 
 Task<Status> show_status(Session session) {
+  const auto detail = session.arguments.is_enabled("--json") ? admin::PoolDetail::kFull : admin::PoolDetail::kSummary;
   if (!session.arguments.is_enabled("--watch")) {
-    co_return session.print_result(co_await session.admin.get_cluster_status());
+    co_return session.print_result(co_await session.admin.get_cluster_status(detail));
   }
   for (bool is_first = true;; is_first = false) {
     const TimePoint next_refresh = session.runtime.get_time() + kWatchInterval;
-    const Result<admin::ClusterStatus> status = co_await session.admin.get_cluster_status();
+    const Result<admin::ClusterStatus> status = co_await session.admin.get_cluster_status(detail);
     if (is_first && !status.ok()) co_return status.status();
     if (!session.arguments.is_enabled("--json")) print_text(isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n");
     if (!session.print_result(status).ok()) log_warning("{}; retrying", get_message(status.status()));

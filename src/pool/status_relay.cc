@@ -17,6 +17,7 @@ constexpr size_t kBatchSize = 32;
 // Small on a server, whose event loop also serves block I/O.
 constexpr size_t kRelayWindowSize = 8;
 constexpr size_t kClientWindowSize = 64;
+constexpr size_t kBatchWindowSize = 128;
 constexpr rpc::HedgeOptions kRelayOptions = {.delay = 300ms, .timeout = 3s};
 
 proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
@@ -29,6 +30,13 @@ proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
   *status.mutable_members() = pool.members();
   if (pool.members().empty()) status.add_warnings("the members are unknown until a voter answers");
   return status;
+}
+
+void clear_lists(proto::PoolStatus& status) {
+  status.clear_members();
+  status.clear_standbys();
+  status.clear_voters();
+  status.clear_volumes();
 }
 
 Task<Statuses> fetch_from_voters(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools,
@@ -55,32 +63,34 @@ std::vector<Address> choose_relays(std::span<const proto::PoolRef> pools) {
 }
 
 Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, std::span<const proto::PoolRef> pools,
-                                   bool requests_confirmation) {
+                                   StatusOptions options) {
   RelayPoolStatusRequest request;
-  request.set_requests_confirmation(requests_confirmation);
+  request.set_requests_confirmation(options.requests_confirmation);
+  request.set_omits_lists(options.omits_lists);
   request.mutable_pools()->Add(pools.begin(), pools.end());
   const auto response =
       co_await rpc::call_any(runtime, endpoint, choose_relays(pools), std::move(request), kRelayOptions);
   if (response.ok() && response->statuses_size() == std::ssize(pools)) {
     co_return Statuses(response->statuses().begin(), response->statuses().end());
   }
-  co_return co_await fetch_from_voters(runtime, endpoint, {pools.begin(), pools.end()}, requests_confirmation,
+  co_return co_await fetch_from_voters(runtime, endpoint, {pools.begin(), pools.end()}, options.requests_confirmation,
                                        kRelayWindowSize);
 }
 
 }  // namespace
 
 Task<Statuses> fetch_pool_statuses(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools,
-                                   bool requests_confirmation) {
+                                   StatusOptions options) {
   if (pools.size() <= 2 * kClientWindowSize) {
-    co_return co_await fetch_from_voters(runtime, endpoint, std::move(pools), requests_confirmation, kClientWindowSize);
+    co_return co_await fetch_from_voters(runtime, endpoint, std::move(pools), options.requests_confirmation,
+                                         kClientWindowSize);
   }
   Statuses statuses(pools.size());
   co_await run_paced_queries(
-      runtime, divide_rounding_up(pools.size(), kBatchSize), kClientWindowSize, [&](size_t batch_index) -> Task<> {
+      runtime, divide_rounding_up(pools.size(), kBatchSize), kBatchWindowSize, [&](size_t batch_index) -> Task<> {
         const size_t first_index = batch_index * kBatchSize;
         const auto batch = std::span(pools).subspan(first_index, std::min(kBatchSize, pools.size() - first_index));
-        std::ranges::move(co_await fetch_through_relay(runtime, endpoint, batch, requests_confirmation),
+        std::ranges::move(co_await fetch_through_relay(runtime, endpoint, batch, options),
                           statuses.begin() + first_index);
       });
   co_return statuses;
@@ -98,6 +108,7 @@ rpc::Registration serve_status_relay(Runtime& runtime, rpc::Endpoint& endpoint) 
                                        request.requests_confirmation(), kRelayWindowSize);
         RelayPoolStatusRequest::Response response;
         response.mutable_statuses()->Add(statuses.begin(), statuses.end());
+        if (request.omits_lists()) std::ranges::for_each(*response.mutable_statuses(), clear_lists);
         co_return response;
       });
 }

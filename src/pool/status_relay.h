@@ -8,11 +8,16 @@
 
 namespace fedpool::pool {
 
+struct StatusOptions {
+  bool requests_confirmation = false;
+  // Permits statuses without members, standbys, voters and volumes, which are most of their bytes.
+  bool omits_lists = false;
+};
+
 // Returns the status of each of `pools`, in order. A pool whose voters are all silent is unavailable, with the values
 // of its PoolRef. A long list is sent in batches to servers, which share the cost of connecting to every manager.
 Task<std::vector<proto::PoolStatus>> fetch_pool_statuses(Runtime& runtime, rpc::Endpoint& endpoint,
-                                                         std::vector<proto::PoolRef> pools,
-                                                         bool requests_confirmation = false);
+                                                         std::vector<proto::PoolRef> pools, StatusOptions options = {});
 
 [[nodiscard]] rpc::Registration serve_status_relay(Runtime& runtime, rpc::Endpoint& endpoint);
 

@@ -25,16 +25,12 @@ constexpr uint64_t kMaxRoutineTickCount = 4;
 constexpr uint64_t kLargeFleetRoutineTickCount = 20;
 // A burst of heartbeats delays block I/O, so more peers than this are divided into groups that get theirs in turn.
 constexpr size_t kMaxRoutineGroupSize = 16;
-// Added to the timeout of all but leaders in a large fleet: a member that returns makes all its shards synchronize.
-constexpr uint32_t kRelaxedTickCount = 9;
 // In the cold start of a large fleet, connections are slow before any round trip has shown it.
 constexpr Duration kInitialPeakRoundTrip = 250ms;
 constexpr size_t kMaxReportedSilenceCount = 8;
 // A silence that another server noticed longer before this one has a different cause, such as a partition.
 constexpr Duration kMaxDetectionSkew = 3s;
 constexpr Duration kHeartbeatTimeout = 2s;
-constexpr Duration kMaxLocateInterval = 8s;
-constexpr Duration kMaxLargeFleetLocateInterval = 32s;
 
 class Watch final : public PeerWatch, public ListHook {
  public:
@@ -200,8 +196,9 @@ class HeartbeatMonitor final : public PeerMonitor {
         }
       }
       peer.missed_tick_count = std::exchange(peer.has_recent_heartbeat, false) ? 0 : peer.missed_tick_count + 1;
-      const bool is_relaxed = membership_.is_large_fleet() && !peer.is_suspected_leader && !peer.is_urgent();
-      peer.is_silent |= peer.missed_tick_count >= get_missed_tick_limit() + (is_relaxed ? kRelaxedTickCount : 0);
+      const bool is_leader = peer.is_suspected_leader || peer.is_urgent();
+      const Duration allowance = is_leader ? 0s : membership_.get_policy().member_silence_allowance;
+      peer.is_silent |= peer.missed_tick_count >= get_missed_tick_limit() + allowance / kTickInterval;
       if (peer.missed_tick_count == 1) notify_subscribers(peer);
       update_liveness(peer);
       if (peer.is_silent && peer.missed_tick_count <= kLongSilenceTickCount &&
@@ -308,12 +305,11 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   Task<> locate_peer(Peer& peer) {
-    // In a large fleet each attempt takes a new connection, and most silences are short.
-    const bool is_large_fleet = membership_.is_large_fleet();
-    const Duration max_interval = is_large_fleet ? kMaxLargeFleetLocateInterval : kMaxLocateInterval;
-    Duration interval = is_large_fleet ? kMaxLocateInterval : 1s;
-    if (is_large_fleet) co_await sleep_for(runtime_, runtime_.get_random().add_jitter(interval));
-    for (; peer.is_silent && !peer.state.is_removed; interval = std::min(2 * interval, max_interval)) {
+    const membership::FleetPolicy& policy = membership_.get_policy();
+    if (policy.first_locate_delay > 0s)
+      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(policy.first_locate_delay));
+    for (Duration interval = policy.min_locate_interval; peer.is_silent && !peer.state.is_removed;
+         interval = std::min(2 * interval, policy.max_locate_interval)) {
       const auto record = co_await membership_.locate_server(peer.state.server);
       if (record.ok() && record->server().address() != peer.state.server.address()) {
         start_heartbeat(peer, record->server().address());

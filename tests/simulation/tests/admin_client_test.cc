@@ -45,6 +45,14 @@ TEST(AdminClient, RelayedListingIsCompleteWithinTwoSimulatedSecondsOfARackFailur
     EXPECT_EQ((*pools)[index].name(), fmt::format("pool-{:03}", index));
     EXPECT_GE((*pools)[index].members_size(), 3);
   }
+
+  const auto summaries = cluster.run_task(cluster.get_admin().list_pools(admin::PoolDetail::kSummary));
+  ASSERT_OK(summaries.status());
+  ASSERT_EQ(summaries->size(), kPoolCount);
+  for (const proto::PoolStatus& summary : *summaries) {
+    EXPECT_GT(summary.granted_bytes(), 0);
+    EXPECT_EQ(summary.members_size(), 0);
+  }
 }
 
 class SilentVoters : public testing::TestWithParam<uint64_t> {};

@@ -191,7 +191,7 @@ TEST_F(Reconciler, MoveIsRedirectedIfItsDestinationStartsToDrain) {
   run_until_stable();
   EXPECT_FALSE(replication::ShardQuorum(get_config()).find_member(GrantId{5}));
   for (int sync_count = 0; sync_count < 2; ++sync_count) {
-    report_sync({1, 2, 3, 6});
+    report_sync({2, 3, 6});
     run_until_stable();
   }
   EXPECT_THAT(get_member(1).grants, IsEmpty());

@@ -149,7 +149,7 @@ Command make_gateway_run_command() {
                       .type = ValueType::kDuration,
                       .help = "Poll for this long after each request of a client that sends one at a time, at "
                               "intervals below half of this; 0 saves CPU time",
-                      .default_value = "1ms",
+                      .default_value = "2ms",
                       .allows_zero = true},
                      // Polling saves two wake-ups per request for clients with concurrent requests too. It is off
                      // because it takes a core per busy volume from the tenants' host; turn it on if that host has

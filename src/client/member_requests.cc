@@ -13,6 +13,7 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
       first_request_id_(ownership.get_state().gateway.router.add_receiver(*this)) {
   header_.blocks = blocks;
   if (options.is_above_budget) header_.flags |= replication::RequestHeader::kAboveBudget;
+  if (ownership.get_runtime().is_polling_requested()) header_.flags |= replication::RequestHeader::kPolled;
 }
 
 MemberRequests::~MemberRequests() { ownership_.get_state().gateway.router.remove_receiver(first_request_id_); }

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/serial_client_detector.h"
 #include "base/task_scope.h"
 #include "nbd/command_executor.h"
-#include "nbd/serial_client_detector.h"
 #include "nbd/server.h"
 
 namespace fedpool::nbd {

@@ -135,6 +135,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     if (!request || request->header.type == FrameType::kReleaseRequest) {
       return log_debug("discarded a malformed data frame with header_bytes={}", header.size());
     }
+    if ((request->header.flags & RequestHeader::kPolled) != 0) context_.runtime.record_polled_request();
     const bool is_ping = request->header.type == FrameType::kPing;
     if (MemberPtr member = is_ping ? nullptr : find_member(request->header.grant_id)) {
       return tasks_.spawn(serve_frame(std::move(member), link, *std::move(request)));

@@ -41,6 +41,7 @@ struct RequestHeader {
   static constexpr uint8_t kReplicaSkipped = 2;  // To a standby: a replica will not receive this write.
   static constexpr uint8_t kQuorumMissed = 4;    // In a probe: a write is readable without a write quorum.
   static constexpr uint8_t kFailover = 8;        // To a standby: a replica is unreachable, so the write depends on it.
+  static constexpr uint8_t kPolled = 16;         // A hint: the gateway polls for the reply.
 
   FrameType type{};
   uint8_t flags = 0;

@@ -46,6 +46,10 @@ class Scheduler {
   [[nodiscard]] virtual TimePoint get_time() const = 0;
   // Asks the event loop not to sleep before `deadline`, because input is imminent. Only a hint.
   virtual void poll_until(TimePoint /*deadline*/) {}
+  // Whether the deadline of poll_until() lies ahead.
+  [[nodiscard]] virtual bool is_polling_requested() const { return false; }
+  // Records a request whose sender polls for the reply. The event loop may poll too while such requests are frequent.
+  virtual void record_polled_request() {}
 
  protected:
   // Runs posted and expired timers until none remains.

@@ -62,6 +62,8 @@ class EventLoop : public LinuxRuntime {
 
   [[nodiscard]] TimePoint get_time() const final { return std::chrono::steady_clock::now(); }
   void poll_until(TimePoint deadline) final { polling_policy_.request_polling(deadline); }
+  [[nodiscard]] bool is_polling_requested() const final { return polling_policy_.is_requested(get_time()); }
+  void record_polled_request() final { polling_policy_.record_polled_request(get_time()); }
   void run(Task<> task) final;
   Task<> wait_until_readable(int descriptor) final { return wait_until_ready(descriptor, EPOLLIN); }
   Task<> wait_until_ready(int descriptor, uint32_t events);

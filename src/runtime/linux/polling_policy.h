@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/serial_client_detector.h"
 #include "base/token_bucket.h"
 #include "base/units.h"
 
@@ -19,10 +20,15 @@ class PollingPolicy {
     if (!wait_start_time_) wait_start_time_ = now;
     const bool is_dense =
         !is_device_busy_ && mean_wait_ < max_duration_ / kMeanWaitDivisor && now - *wait_start_time_ < max_duration_;
-    return (is_dense || now < requested_deadline_) && preemption_seconds_.get_balance(now) > 0;
+    return (is_dense || is_requested(now)) && preemption_seconds_.get_balance(now) > 0;
   }
 
   void request_polling(TimePoint deadline) { requested_deadline_ = deadline; }
+  [[nodiscard]] bool is_requested(TimePoint now) const { return now < requested_deadline_; }
+  // The members of a large pool each get few of a serial client's requests, so only a bounded number of servers poll.
+  void record_polled_request(TimePoint now) {
+    if (max_duration_ > 0s && polled_requests_.record_request(now, false)) request_polling(now + kSerialPollDuration);
+  }
   // While a device has operations in flight, it sets the pace, and polling would only take CPU time.
   void set_device_busy(bool is_busy) { is_device_busy_ = is_busy; }
 
@@ -42,6 +48,7 @@ class PollingPolicy {
   static constexpr int kAveragedWaitCount = 64;
   static constexpr int kMeanWaitDivisor = 6;
   static constexpr int kMaxWaitFactor = 8;
+  static constexpr Duration kSerialPollDuration = 2ms;
   static constexpr Duration kMinPreemptionTime = 500us;
   static constexpr Duration kMaxPreemptionTime = 20ms;
   static constexpr double kMaxPreemptedFraction = 0.005;
@@ -50,6 +57,7 @@ class PollingPolicy {
   Duration mean_wait_ = kMaxWaitFactor * max_duration_;
   std::optional<TimePoint> wait_start_time_;
   TimePoint requested_deadline_ = TimePoint::min();
+  SerialClientDetector polled_requests_{kSerialPollDuration / 2};
   bool is_device_busy_ = false;
   TokenBucket preemption_seconds_{kMaxPreemptedFraction, to_seconds(10ms)};
 };

@@ -41,6 +41,18 @@ TEST_F(PollingPolicyTest, PollsOnRequestUntilTheDeadline) {
   EXPECT_FALSE(policy.should_poll(now += 1us));
 }
 
+TEST_F(PollingPolicyTest, PollsForFrequentPolledRequestsUnlessDisabled) {
+  for (const Duration max_duration : {0us, 300us}) {
+    policy = PollingPolicy(max_duration);
+    policy.set_device_busy(true);
+    for (const Duration interval : {800us, 1200us}) {
+      for (int count = 0; count < 100; ++count) policy.record_polled_request(now += interval);
+      EXPECT_EQ(policy.should_poll(now + interval), max_duration > 0us && interval == 800us);
+      EXPECT_FALSE(policy.should_poll(now + 2ms));
+    }
+  }
+}
+
 TEST_F(PollingPolicyTest, IgnoresARequestAfterALongYield) {
   policy.record_yield(now, now + 20ms);
   policy.request_polling(now + 21ms);

@@ -5,7 +5,7 @@
 
 #include "base/units.h"
 
-namespace fedpool::nbd {
+namespace fedpool {
 
 // Recognizes a client that sends one request at a time, in quick succession. Latency alone limits such a client.
 class SerialClientDetector {
@@ -30,4 +30,4 @@ class SerialClientDetector {
   TimePoint last_request_time_;
 };
 
-}  // namespace fedpool::nbd
+}  // namespace fedpool

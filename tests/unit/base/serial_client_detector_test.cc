@@ -1,8 +1,8 @@
-#include "nbd/serial_client_detector.h"
+#include "base/serial_client_detector.h"
 
 #include <gtest/gtest.h>
 
-namespace fedpool::nbd {
+namespace fedpool {
 namespace {
 
 class SerialClientDetectorTest : public testing::Test {
@@ -36,4 +36,4 @@ TEST_F(SerialClientDetectorTest, IsDisabledByAZeroInterval) {
 }
 
 }  // namespace
-}  // namespace fedpool::nbd
+}  // namespace fedpool

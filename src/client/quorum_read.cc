@@ -44,7 +44,6 @@ QuorumRead::QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const
 
 Task<Result<BlockContents>> QuorumRead::read_contents() {
   HedgeTimer timer(ownership_.get_runtime(), ownership_.get_hedge_policy(), route_, options_);
-  const uint32_t shard_index = route_.get_config().shard_index();
   while (!ownership_.has_ended()) {
     const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members();
     if (required_.empty()) maybe_resolve_versions(timer.get_elapsed_time());
@@ -57,13 +56,14 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
       excluded_ |= missing_holders_;
       required_.clear();
       if (route_.is_majority(~excluded_)) continue;
-      co_return absl::DataLossError(
-          fmt::format("shard {} has no intact copy of a block in [{}, {})", shard_index, blocks_.begin, blocks_.end));
+      co_return absl::DataLossError(fmt::format("shard {} has no intact copy of a block in [{}, {})",
+                                                route_.get_config().shard_index(), blocks_.begin, blocks_.end));
     }
     if (required_.empty()) request_versions(late);
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (timer.is_past_deadline()) {
-      co_return absl::DeadlineExceededError(fmt::format("shard {} has no read quorum", shard_index));
+      co_return absl::DeadlineExceededError(
+          fmt::format("shard {} has no read quorum", route_.get_config().shard_index()));
     }
     retry_members(timer);
   }

@@ -20,12 +20,15 @@ class ShardRoute : public replication::ShardQuorum {
  public:
   ShardRoute(FrameRouter& router, proto::ShardConfig config)
       : ShardQuorum(std::move(config)), scheduler_(router.get_scheduler()) {
-    for (const size_t index : MemberIndices(get_all())) channels_.push_back(router.get_channel(get_address(index)));
+    for (const size_t index : MemberIndices(get_all())) {
+      channels_.push_back(router.get_channel(get_address(index)));
+      grant_ids_.push_back(GrantId{get_members()[index]->grant_id()});
+    }
   }
 
   [[nodiscard]] PeerChannel& get_channel(size_t index) const { return *channels_[index]; }
   [[nodiscard]] const Address& get_address(size_t index) const { return get_members()[index]->server().address(); }
-  [[nodiscard]] GrantId get_grant_id(size_t index) const { return GrantId{get_members()[index]->grant_id()}; }
+  [[nodiscard]] GrantId get_grant_id(size_t index) const { return grant_ids_[index]; }
 
   [[nodiscard]] MemberSet find_unresponsive(Duration timeout) const {
     const TimePoint now = scheduler_.get_time();
@@ -55,6 +58,7 @@ class ShardRoute : public replication::ShardQuorum {
  private:
   const Scheduler& scheduler_;
   absl::InlinedVector<std::shared_ptr<PeerChannel>, 4> channels_;
+  absl::InlinedVector<GrantId, 4> grant_ids_;  // Saves two cache misses per frame.
 };
 
 using RoutePtr = std::shared_ptr<const ShardRoute>;

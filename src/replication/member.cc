@@ -59,6 +59,12 @@ void Member::apply_config(const proto::ShardConfig& config) {
   quorum_ = std::move(quorum);
   index_ = index;
   if (index && Incarnation{quorum_->get_members()[*index]->incarnation()} != context_.incarnation) index_.reset();
+  config_number_ = config.number();
+  converged_number_ = config.converged_number();
+  if (index) {
+    is_standby_ = quorum_->get_standbys()[*index];
+    joined_number_ = quorum_->get_members()[*index]->joined_number();
+  }
   // A catch-up is short and frees a standby. A move that retains one replica is one failure away from data loss.
   shaped_store_.set_repair_urgent(config.next_replicas().empty() ||
                                   (quorum_->get_replicas() & quorum_->get_next_replicas()).count() <= 1);
@@ -78,8 +84,7 @@ void Member::deactivate() {
 bool Member::is_current() const {
   if (!is_active()) return false;
   if (FEDPOOL_PLANTED_BUG("no_restart_merge") && quorum_->get_replicas()[*index_]) return true;
-  return std::max(get_config().converged_number(), recovered_number_) >=
-         quorum_->get_members()[*index_]->joined_number();
+  return std::max(converged_number_, recovered_number_) >= joined_number_;
 }
 
 void Member::mark_recovered() {

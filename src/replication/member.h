@@ -56,11 +56,13 @@ class Member {
   void deactivate();
   // Whether the latest config names this member and incarnation. The accessors of the config require it.
   [[nodiscard]] bool is_active() const { return index_.has_value(); }
-  [[nodiscard]] bool has_config(uint64_t number) const { return is_active() && get_config().number() == number; }
+  [[nodiscard]] bool has_config(uint64_t number) const { return is_active() && config_number_ == number; }
+  // Zero before the first config.
+  [[nodiscard]] uint64_t get_config_number() const { return config_number_; }
   [[nodiscard]] const std::shared_ptr<const ShardQuorum>& get_quorum() const { return quorum_; }
   [[nodiscard]] const proto::ShardConfig& get_config() const { return quorum_->get_config(); }
   [[nodiscard]] size_t get_index() const { return *index_; }
-  [[nodiscard]] bool is_standby() const { return is_active() && quorum_->get_standbys()[*index_]; }
+  [[nodiscard]] bool is_standby() const { return is_active() && is_standby_; }
   [[nodiscard]] bool is_voting_standby() const {
     return is_standby() && get_config().is_standby_voter() && get_config().replicas_size() % 2 == 0;
   }
@@ -140,6 +142,11 @@ class Member {
   std::shared_ptr<const ShardQuorum> quorum_;
   std::optional<size_t> index_;
   bool is_deactivated_ = false;
+  // Copied from the config, because every request needs them and the config is rarely in the processor's cache.
+  bool is_standby_ = false;
+  uint64_t config_number_ = 0;
+  uint64_t converged_number_ = 0;
+  uint64_t joined_number_ = 0;
   uint64_t recovered_number_ = 0;
   uint64_t skipped_number_ = 0;
   uint64_t required_converged_number_ = 0;

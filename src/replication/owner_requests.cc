@@ -17,7 +17,7 @@ TimePoint get_wait_deadline(const Member& member, uint32_t wait_ms) {
 }
 
 ReplyStatus check_epoch(Member& member, VolumeId volume_id, uint64_t epoch) {
-  if (member.get_quorum() && get_config_number(epoch) < member.get_config().number()) return ReplyStatus::kSuperseded;
+  if (get_config_number(epoch) < member.get_config_number()) return ReplyStatus::kSuperseded;
   if (!member.has_config(get_config_number(epoch))) return ReplyStatus::kUnavailable;
   if (member.is_deleted(volume_id)) return ReplyStatus::kVolumeDeleted;
   return epoch < member.get_volume_state(volume_id).epoch ? ReplyStatus::kSuperseded : ReplyStatus::kOk;

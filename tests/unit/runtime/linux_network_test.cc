@@ -104,6 +104,38 @@ TEST_F(LinuxNetworkTest, ReportsARefusedConnection) {
   EXPECT_THAT(connect_client(address), has_error(StatusCode::kUnavailable, "refused"));
 }
 
+// The kernel records the user of a Unix socket when it listens or connects.
+struct AbstractSocketTest : LinuxNetworkTest {
+  static bool try_run_as_other_user(const std::function<void()>& function) {
+    constexpr uid_t kOtherUserId = 65534;
+    if (geteuid() != 0 || seteuid(kOtherUserId) != 0) return false;
+    function();
+    EXPECT_EQ(seteuid(0), 0);
+    return true;
+  }
+
+  Address address = "abstract:" + socket_path;
+};
+
+TEST_F(AbstractSocketTest, ClientRefusesAListenerOfAnotherUser) {
+  if (!try_run_as_other_user([&] { EXPECT_OK(start_listening(address)); })) GTEST_SKIP() << "requires root";
+  EXPECT_THAT(connect_client(address), has_error(StatusCode::kUnavailable, "Permission denied"));
+}
+
+TEST_F(AbstractSocketTest, ListenerAcceptsOnlyItsOwnUser) {
+  ASSERT_OK(start_listening(address));
+  const SocketAddress destination = parse_numeric_address(address)->front();
+  const FileDescriptor other_socket(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0));
+  const auto connect_socket = [&] {
+    EXPECT_EQ(connect(other_socket.get(), destination.get_pointer(), destination.length), 0);
+  };
+  if (!try_run_as_other_user(connect_socket)) GTEST_SKIP() << "requires root";
+  char byte = 0;
+  wait_until([&] { return server.stream != nullptr || recv(other_socket.get(), &byte, 1, 0) == 0; });
+  EXPECT_EQ(server.stream, nullptr);
+  EXPECT_OK(connect_client(address));
+}
+
 TEST_F(LinuxNetworkTest, RefusesMalformedAddresses) {
   for (const char* address : {"", "127.0.0.1", "127.0.0.1:65536", "127.0.0.1:http", ":1", "unix:"}) {
     EXPECT_THAT(start_listening(address), has_error(StatusCode::kInvalidArgument)) << address;

@@ -165,6 +165,7 @@ void MeteredDevice::finish_period(TimePoint now) {
   update_slow_state(now);
   period_start_ = now;
   period_service_time_ = {};
+  period_excess_time_ = {};
   period_min_slowdown_ = kMaxSlowdown;
 }
 

@@ -170,6 +170,16 @@ TEST(Shaper, ReleasesWritesTogetherOnlyOnABusyDevice) {
   }
 }
 
+TEST(Shaper, LateOperationsMakeADeviceBusyOnlyForAShortTime) {
+  ShapedDevice device;
+  device.start_open_loop(kStrictPool, 20);
+  for (const bool is_late : {true, false}) {
+    device.backing.get_options().min_latency = device.backing.get_options().max_latency = is_late ? 50ms : 0ms;
+    device.simulation.advance_time(3s);
+    EXPECT_EQ(device.shaper->is_device_busy(), is_late);
+  }
+}
+
 TEST(Shaper, DetectsAStallAndItsEnd) {
   ShapedDevice device;
   device.start_open_loop(kStrictPool, 10);

@@ -10,6 +10,10 @@
 
 namespace fedpool {
 
+struct Buffer::ExternalStorage : Storage, CacheAllocated {
+  absl::AnyInvocable<void()> release;
+};
+
 Buffer Buffer::allocate(size_t size) {
   Buffer buffer;
   if (size == 0) return buffer;
@@ -34,6 +38,14 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
   return buffer;
 }
 
+Buffer Buffer::wrap_memory(std::span<uint8_t> bytes, absl::AnyInvocable<void()> release) {
+  Buffer buffer;
+  buffer.storage_ = new ExternalStorage{{}, {}, std::move(release)};
+  buffer.data_ = bytes.data();
+  buffer.size_ = bytes.size();
+  return buffer;
+}
+
 Buffer Buffer::get_slice(size_t offset, size_t size) const {
   FEDPOOL_CHECK(offset <= size_ && size <= size_ - offset, "offset={} size={} buffer_size={}", offset, size, size_);
   Buffer slice = *this;
@@ -54,6 +66,9 @@ bool Buffer::try_append(const Buffer& next) {
   return true;
 }
 
-void Buffer::free_storage(Storage* storage) { free_cached(storage, storage->allocated_bytes); }
+void Buffer::free_storage(Storage* storage) {
+  if (storage->allocated_bytes > 0) return free_cached(storage, storage->allocated_bytes);
+  std::unique_ptr<ExternalStorage>(static_cast<ExternalStorage*>(storage))->release();
+}
 
 }  // namespace fedpool

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <cstdint>
 #include <span>
@@ -30,6 +32,8 @@ class Buffer {
   static Buffer allocate(size_t size);
   static Buffer allocate_zeroed(size_t size);
   static Buffer copy_from(ByteSpan bytes);
+  // Refers to memory that the caller owns. Calls `release` when the last reference is destroyed.
+  static Buffer wrap_memory(std::span<uint8_t> bytes, absl::AnyInvocable<void()> release);
 
   [[nodiscard]] uint8_t* data() { return data_; }
   [[nodiscard]] const uint8_t* data() const { return data_; }
@@ -48,9 +52,11 @@ class Buffer {
 
  private:
   struct Storage {
-    size_t allocated_bytes;
+    size_t allocated_bytes;  // Zero in an ExternalStorage.
     size_t reference_count = 0;
   };
+
+  struct ExternalStorage;
 
   friend void intrusive_ptr_add_ref(Storage* storage) { ++storage->reference_count; }
   friend void intrusive_ptr_release(Storage* storage) {

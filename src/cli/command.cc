@@ -94,6 +94,7 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
     case ValueType::kChoice:
       return parse_choice(parameter, stripped);
     case ValueType::kCount:
+      if (parameter.allows_zero && parse_count(stripped).value_or(1) == 0) return Value{.text = stripped};
       return make_positive_value(stripped, parse_count(stripped), parameter.max_count);
     case ValueType::kSize:
       return make_positive_value(stripped, parse_size(stripped));

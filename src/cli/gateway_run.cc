@@ -76,15 +76,12 @@ Task<Status> serve_transferred_connections(Session session, const PoolLimits& li
   co_return absl::OkStatus();
 }
 
-size_t get_thread_count(const Arguments& arguments) {
-  if (arguments.contains("--threads")) return arguments.get_number("--threads");
-  return std::clamp(std::thread::hardware_concurrency() / 4, 1U, 4U);
-}
-
 Task<Status> serve_volumes(Session session) {
   const Arguments& arguments = session.arguments;
   Task<> termination = session.runtime.wait_for_termination_signal();
-  std::vector<Mailbox> mailboxes(get_thread_count(arguments) - 1);
+  std::vector<Mailbox> mailboxes(arguments.get_number("--threads") - 1);
+  if (!std::ranges::all_of(mailboxes, &Mailbox::is_open))
+    co_return absl::ErrnoToStatus(errno, "cannot create an eventfd");
   std::vector<nbd::TransferFunction> destinations;
   destinations.reserve(mailboxes.size() + 1);
   for (Mailbox& mailbox : mailboxes) destinations.emplace_back(std::bind_front(&Mailbox::send_message, &mailbox));
@@ -113,11 +110,15 @@ Task<Status> serve_volumes(Session session) {
   co_return status;
 }
 
-Status run_gateway(const Arguments& arguments) {
+Status run_gateway(const Arguments& given_arguments) {
+  Arguments arguments = given_arguments;
   if (!arguments.contains("--nbd-socket") && !arguments.contains("--nbd-listen") &&
       !arguments.contains("--http-listen")) {
     return absl::InvalidArgumentError("missing --nbd-socket, --nbd-listen or --http-listen");
   }
+  const unsigned default_thread_count = std::min(std::thread::hardware_concurrency() / 4, 4U);
+  arguments.set_default("--threads", {.number = std::max(default_thread_count, 1U)});
+  arguments.set_default("--io-threads", {.number = default_thread_count});
   return run_session(arguments, serve_volumes);
 }
 
@@ -145,6 +146,12 @@ Command make_gateway_run_command() {
                       .type = ValueType::kCount,
                       .help = "Threads for NBD; each volume is served by one [default: a quarter of the cores, 1 to 4]",
                       .max_count = 256},
+                     {.name = "--io-threads",
+                      .type = ValueType::kCount,
+                      .help = "Further threads that send, receive and encrypt for each of those while large requests "
+                              "saturate it [default: a quarter of the cores, up to 4]",
+                      .max_count = 16,
+                      .allows_zero = true},
                      {.name = "--serial-poll",
                       .type = ValueType::kDuration,
                       .help = "Poll for this long after each request of a client that sends one at a time, at "

@@ -8,7 +8,8 @@ Status run_session(const Arguments& arguments, const std::function<Task<Status>(
   FEDPOOL_RETURN_IF_ERROR(require_join_addresses(arguments));
   const Result<rpc::EndpointOptions> options = load_endpoint_options(arguments);
   if (!options.ok()) return options.status();
-  const Result<std::unique_ptr<LinuxRuntime>> runtime = LinuxRuntime::create(arguments.get_duration("--busy-poll"));
+  const Result<std::unique_ptr<LinuxRuntime>> runtime =
+      LinuxRuntime::create(arguments.get_duration("--busy-poll"), arguments.get_number("--io-threads"));
   if (!runtime.ok()) return runtime.status();
   const Result<std::unique_ptr<rpc::Endpoint>> endpoint = rpc::create_endpoint(**runtime, *options);
   if (!endpoint.ok()) return endpoint.status();

@@ -20,6 +20,12 @@ std::unique_ptr<Stream> Channel::detach_stream() {
   return std::move(stream_);
 }
 
+void Channel::allow_offload(Runtime& runtime) {
+  stream_ = runtime.allow_offload(std::move(stream_));
+  stream_->set_handler(*this);
+  if (is_paused_) stream_->set_reading(false);
+}
+
 void Channel::set_deadline(TimePoint deadline) {
   deadline_ = deadline;
   progress_.notify_all();

@@ -5,7 +5,7 @@
 
 #include "base/byte_queue.h"
 #include "runtime/condition.h"
-#include "runtime/network.h"
+#include "runtime/runtime.h"
 
 namespace fedpool::nbd {
 
@@ -18,6 +18,8 @@ class Channel final : private StreamHandler {
   void attach_stream(std::unique_ptr<Stream> stream);
   // Discards buffered input. The caller must replace the stream's handler at once.
   std::unique_ptr<Stream> detach_stream();
+  // See Runtime::allow_offload().
+  void allow_offload(Runtime& runtime);
   Stream& get_stream() { return *stream_; }
 
   void set_deadline(TimePoint deadline);

@@ -9,19 +9,19 @@ namespace fedpool::nbd {
 
 Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
                        std::function<void()> destroy)
-    : context_(context), channel_(context.scheduler), destroy_timer_(context.scheduler, std::move(destroy)) {
+    : context_(context), channel_(context.runtime), destroy_timer_(context.runtime, std::move(destroy)) {
   if (requires_tls) context_.unauthenticated.push_back(*this);
   channel_.attach_stream(std::move(stream));
-  channel_.set_deadline(context_.scheduler.get_time() + context_.options.handshake_timeout);
+  channel_.set_deadline(context_.runtime.get_time() + context_.options.handshake_timeout);
   tasks_.spawn(run_connection(requires_tls));
 }
 
 Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream, TransferredConnection transferred,
                        std::function<void()> destroy)
     : context_(context),
-      channel_(context.scheduler),
+      channel_(context.runtime),
       credential_(std::move(transferred.credential)),
-      destroy_timer_(context.scheduler, std::move(destroy)) {
+      destroy_timer_(context.runtime, std::move(destroy)) {
   channel_.attach_stream(std::move(stream));
   channel_.get_input().push_copy(to_bytes(transferred.unread_input));
   if (credential_) tasks_.spawn(watch_credential(credential_->identity, credential_->key));
@@ -60,7 +60,7 @@ Task<> Connection::run_adopted_connection(Attachment attachment) {
   if (volume.ok()) {
     attachment.volume = *std::move(volume);
     co_await run_transmission(std::move(attachment));
-  } else if (context_.refusal_log.try_acquire(context_.scheduler.get_time())) {
+  } else if (context_.refusal_log.try_acquire(context_.runtime.get_time())) {
     log_warning("closing an NBD connection to export={}: {}", attachment.export_name, get_message(volume.status()));
   }
   close_now();
@@ -68,7 +68,8 @@ Task<> Connection::run_adopted_connection(Attachment attachment) {
 
 Task<> Connection::run_transmission(Attachment attachment) {
   if (!pool_) pool_.emplace(context_, attachment.pool_name);
-  transmission_.emplace(context_.scheduler, channel_, std::move(attachment), context_.options,
+  channel_.allow_offload(context_.runtime);
+  transmission_.emplace(context_.runtime, channel_, std::move(attachment), context_.options,
                         pool_->get_usage().in_flight_bytes);
   co_await transmission_->serve_requests();
 }
@@ -83,7 +84,7 @@ Task<> Connection::transfer_connection(Attachment attachment, TransferFunction t
 }
 
 Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
-  Negotiation negotiation(context_.scheduler, channel_, context_.catalog);
+  Negotiation negotiation(context_.runtime, channel_, context_.catalog);
   if (!co_await negotiation.exchange_greeting()) co_return std::nullopt;
   if (!requires_tls) co_return co_await negotiation.negotiate_export(std::nullopt);
 
@@ -91,7 +92,7 @@ Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
   const Address peer_address = channel_.get_stream().get_peer_address();
   const Result<std::string> pool_name = co_await authenticate_client();
   if (!pool_name.ok()) {
-    if (context_.refusal_log.try_acquire(context_.scheduler.get_time())) {
+    if (context_.refusal_log.try_acquire(context_.runtime.get_time())) {
       log_warning("refused NBD client at address={}: {}", peer_address, get_message(pool_name.status()));
     }
     co_return std::nullopt;
@@ -115,8 +116,8 @@ Task<Result<std::string>> Connection::authenticate_client() {
     co_return key;
   };
   const TlsServerOptions options = {
-      .find_key = find_key, .timeout = channel_.get_deadline() - context_.scheduler.get_time(), .allows_tls_1_2 = true};
-  Result<AcceptedTlsStream> accepted = co_await accept_tls(context_.scheduler, channel_.detach_stream(), options);
+      .find_key = find_key, .timeout = channel_.get_deadline() - context_.runtime.get_time(), .allows_tls_1_2 = true};
+  Result<AcceptedTlsStream> accepted = co_await accept_tls(context_.runtime, channel_.detach_stream(), options);
   FEDPOOL_CO_RETURN_IF_ERROR(accepted.status());
   FEDPOOL_CO_RETURN_IF_ERROR(key.status());
   channel_.attach_stream(std::move(accepted->stream));
@@ -129,7 +130,7 @@ Task<Result<std::string>> Connection::authenticate_client() {
 Task<> Connection::watch_credential(std::string identity, std::string key) {
   Result<std::string> current_key = key;
   while (current_key.ok() ? *current_key == key : !absl::IsNotFound(current_key.status())) {
-    co_await sleep_for(context_.scheduler, context_.options.credential_check_interval);
+    co_await sleep_for(context_.runtime, context_.options.credential_check_interval);
     current_key = co_await context_.catalog.get_credential_key(get_identity_pool_name(identity), identity);
   }
   log_info("closing an NBD connection: credential={} was revoked", identity);

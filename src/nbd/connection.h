@@ -8,7 +8,7 @@ class Connection;
 
 // What the connections of one server share.
 struct ServerContext {
-  Scheduler& scheduler;
+  Runtime& runtime;
   client::VolumeCatalog& catalog;
   ServerOptions options;
   IntrusiveList<Connection> unauthenticated;  // The oldest first.

@@ -10,22 +10,20 @@ namespace {
 class ListeningServer final : public Server {
  public:
   ListeningServer(Runtime& runtime, client::VolumeCatalog& catalog, const ServerOptions& options)
-      : runtime_(runtime),
-        context_{.scheduler = runtime, .catalog = catalog, .options = options},
-        connection_closed_(runtime) {}
+      : context_{.runtime = runtime, .catalog = catalog, .options = options}, connection_closed_(runtime) {}
 
   Result<Address> listen(const Address& address) override {
     const bool requires_tls = !address.starts_with("unix:");
-    auto listener = runtime_.get_network().listen(address, [this, requires_tls](std::unique_ptr<Stream> stream) {
-      add_connection(std::move(stream), requires_tls);
-    });
+    auto listener = context_.runtime.get_network().listen(
+        address,
+        [this, requires_tls](std::unique_ptr<Stream> stream) { add_connection(std::move(stream), requires_tls); });
     FEDPOOL_RETURN_IF_ERROR(listener.status());
     return listeners_.emplace_back(*std::move(listener))->get_address();
   }
 
   void adopt_connection(TransferredConnection connection) override {
     const uint64_t number = ++accepted_count_;
-    std::unique_ptr<Stream> stream = connection.stream(runtime_);
+    std::unique_ptr<Stream> stream = connection.stream(context_.runtime);
     connections_.try_emplace(number, context_, std::move(stream), std::move(connection),
                              [this, number] { erase_connection(number); });
   }
@@ -33,7 +31,7 @@ class ListeningServer final : public Server {
   Task<> shut_down(Duration timeout) override {
     listeners_.clear();
     for (auto& [number, connection] : connections_) connection.close_when_idle();
-    const TimePoint deadline = runtime_.get_time() + timeout;
+    const TimePoint deadline = context_.runtime.get_time() + timeout;
     while (!connections_.empty()) {
       if (!co_await connection_closed_.wait_until(deadline)) connections_.clear();
     }
@@ -56,7 +54,6 @@ class ListeningServer final : public Server {
     connection_closed_.notify_all();
   }
 
-  Runtime& runtime_;
   ServerContext context_;
   Condition connection_closed_;
   uint64_t accepted_count_ = 0;

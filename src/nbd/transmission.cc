@@ -148,6 +148,7 @@ Task<> Transmission::read_requests() {
       executor_.send_completion(request, error);
       continue;
     }
+    channel_.get_stream().record_received_payload(payload_bytes);
     request_bytes_ += buffer_bytes;
     update_charge();
     std::optional<Buffer> payload =

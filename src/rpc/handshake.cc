@@ -166,7 +166,10 @@ class Handshake final : private StreamHandler {
 Task<Result<AuthenticatedStream>> authenticate_stream(Runtime& runtime, const EndpointOptions& options,
                                                       HandshakeRole role, std::unique_ptr<Stream> stream) {
   Handshake handshake(runtime, options, std::move(stream));
-  co_return co_await (role == HandshakeRole::kClient ? handshake.run_client() : handshake.run_server());
+  Result<AuthenticatedStream> result =
+      co_await (role == HandshakeRole::kClient ? handshake.run_client() : handshake.run_server());
+  if (result.ok()) result->stream = runtime.allow_offload(std::move(result->stream));
+  co_return result;
 }
 
 }  // namespace fedpool::rpc

@@ -120,6 +120,7 @@ void PeerLink::handle_data(Buffer data) {
     Result<std::optional<Frame>> frame = take_frame(input_);
     if (!frame.ok()) return close(absl::StatusCode::kUnavailable, get_message(frame.status()));
     if (!*frame) return report_progress();
+    stream_->record_received_payload((*frame)->payload.size());
     dispatch_frame(self, **std::move(frame));
   }
 }

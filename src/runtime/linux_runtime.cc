@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "runtime/linux/file_device.h"
 #include "runtime/linux/socket_network.h"
+#include "runtime/linux/stream_offloader.h"
 #include "runtime/prezeroing_device.h"
 
 namespace fedpool {
@@ -28,12 +29,18 @@ void raise_descriptor_limit() {
 
 class SystemRuntime final : public EventLoop {
  public:
-  SystemRuntime(FileDescriptor epoll, Duration busy_poll_duration)
-      : EventLoop(std::move(epoll), busy_poll_duration), network_(*this), random_(draw_seed()) {}
+  SystemRuntime(FileDescriptor epoll, Duration busy_poll_duration, size_t io_thread_count)
+      : EventLoop(std::move(epoll), busy_poll_duration),
+        network_(*this),
+        random_(draw_seed()),
+        offloader_(*this, io_thread_count) {}
 
   Network& get_network() override { return network_; }
   Random& get_random() override { return random_; }
   [[nodiscard]] WallTime get_wall_time() const override { return std::chrono::system_clock::now(); }
+  std::unique_ptr<Stream> allow_offload(std::unique_ptr<Stream> stream) override {
+    return offloader_.wrap_stream(std::move(stream));
+  }
 
   void fill_secure_random(std::span<uint8_t> output) override {
     while (!output.empty()) {
@@ -73,16 +80,17 @@ class SystemRuntime final : public EventLoop {
 
   SocketNetwork network_;
   Random random_;
+  StreamOffloader offloader_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<LinuxRuntime>> LinuxRuntime::create(Duration busy_poll_duration) {
+Result<std::unique_ptr<LinuxRuntime>> LinuxRuntime::create(Duration busy_poll_duration, size_t io_thread_count) {
   FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   if (!epoll.is_open()) return absl::ErrnoToStatus(errno, "cannot create an event loop");
   raise_descriptor_limit();
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
-  return std::make_unique<SystemRuntime>(std::move(epoll), busy_poll_duration);
+  return std::make_unique<SystemRuntime>(std::move(epoll), busy_poll_duration, io_thread_count);
 }
 
 }  // namespace fedpool

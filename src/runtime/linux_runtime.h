@@ -28,7 +28,9 @@ struct FileDeviceOptions {
 class LinuxRuntime : public Runtime {
  public:
   // A busy loop polls for up to `busy_poll_duration` before it sleeps, which saves the wake-up of a CPU per message.
-  static Result<std::unique_ptr<LinuxRuntime>> create(Duration busy_poll_duration = Duration::zero());
+  // allow_offload() uses up to `io_thread_count` further threads.
+  static Result<std::unique_ptr<LinuxRuntime>> create(Duration busy_poll_duration = Duration::zero(),
+                                                      size_t io_thread_count = 0);
 
   // Opens and exclusively locks a device; blocks the thread meanwhile. Fails with kFailedPrecondition if it is in use.
   virtual Result<std::unique_ptr<Device>> open_device(const FileDeviceOptions& options) = 0;

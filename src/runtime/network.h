@@ -53,6 +53,10 @@ class Stream {
   // Takes the connection out of this stream, which must have no pending writes and must be destroyed next.
   // Returns null if that is not possible.
   virtual DetachedStream detach_connection() { return nullptr; }
+  // Returns the socket, or -1 if there is none.
+  [[nodiscard]] virtual int get_descriptor() const { return -1; }
+  // Reports the payload size of a received message, for Runtime::allow_offload().
+  virtual void record_received_payload(size_t /*byte_count*/) {}
 };
 
 // Accepts connections until it is destroyed.

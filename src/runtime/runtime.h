@@ -17,6 +17,9 @@ class Runtime : public Scheduler {
   virtual void fill_secure_random(std::span<uint8_t> output) = 0;
   // For display only: it may jump in either direction.
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
+  // Returns an equivalent stream whose system calls and encryption may run on another thread while its large payloads
+  // saturate this one. The caller must set its handler before returning to the event loop.
+  virtual std::unique_ptr<Stream> allow_offload(std::unique_ptr<Stream> stream) { return stream; }
 
   // Returns the deadline for work that repeats every `period`: a multiple of it, 0.5 to 1.5 periods from now. All
   // periods count from one random origin, so their timers share wake-ups, which are most of the cost of an idle

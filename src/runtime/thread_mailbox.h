@@ -2,11 +2,9 @@
 
 #include <sys/eventfd.h>
 
-#include <cstring>
 #include <mutex>
 #include <vector>
 
-#include "base/check.h"
 #include "base/file_descriptor.h"
 #include "runtime/linux_runtime.h"
 
@@ -16,7 +14,8 @@ namespace fedpool {
 template <typename Message>
 class ThreadMailbox {
  public:
-  ThreadMailbox() { FEDPOOL_CHECK(event_.is_open(), "eventfd: {}", std::strerror(errno)); }
+  // False if the process has reached its limit of descriptors. The other methods require true.
+  [[nodiscard]] bool is_open() const { return event_.is_open(); }
 
   void send_message(Message message) {
     const std::scoped_lock lock(mutex_);

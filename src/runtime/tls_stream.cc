@@ -83,6 +83,7 @@ class TlsStream final : public Stream, private StreamHandler {
   [[nodiscard]] bool is_peer_closed() const override { return close_status_ || transport_->is_peer_closed(); }
   [[nodiscard]] bool is_local() const override { return transport_->is_local(); }
   [[nodiscard]] Address get_peer_address() const override { return transport_->get_peer_address(); }
+  [[nodiscard]] int get_descriptor() const override { return transport_->get_descriptor(); }
 
   DetachedStream detach_connection() override {
     const DetachedStream transport = transport_->detach_connection();

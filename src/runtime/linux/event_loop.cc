@@ -32,7 +32,7 @@ void DescriptorWatch::set_events(uint32_t events) {
 }
 
 BatchedFlush::BatchedFlush(EventLoop& loop, Phase phase, std::function<void()> callback)
-    : queue_(phase == Phase::kDevice ? loop.device_flushes_ : loop.network_flushes_), callback_(std::move(callback)) {}
+    : queue_(loop.flushes_by_phase_[to_number(phase)]), callback_(std::move(callback)) {}
 
 void EventLoop::run(Task<> task) {
   TaskScope scope;
@@ -56,7 +56,7 @@ Task<> EventLoop::wait_until_ready(int descriptor, uint32_t events) {
 
 TimePoint EventLoop::wait_for_events() {
   const TimePoint now = get_time();
-  const bool has_flushes = !device_flushes_.empty() || !network_flushes_.empty();
+  const bool has_flushes = !std::ranges::all_of(flushes_by_phase_, &IntrusiveList<BatchedFlush>::empty);
   TimePoint deadline = has_flushes ? now : std::max(now, get_next_deadline().value_or(now + 1h));
   if (deadline < now + kMinSleepTime) deadline = now;
   if (deadline > now && polling_policy_.should_poll(now)) {
@@ -83,14 +83,15 @@ void EventLoop::dispatch_events() {
 
 void EventLoop::finish_iteration(TimePoint timer_cutoff) {
   run_timers_due_by(timer_cutoff);
-  run_flushes(device_flushes_);
+  run_flushes(BatchedFlush::Phase::kDevice);
   run_timers_due_by(timer_cutoff);
-  run_flushes(network_flushes_);
+  run_flushes(BatchedFlush::Phase::kNetwork);
+  run_flushes(BatchedFlush::Phase::kLast);
 }
 
-void EventLoop::run_flushes(IntrusiveList<BatchedFlush>& queue) {
+void EventLoop::run_flushes(BatchedFlush::Phase phase) {
   IntrusiveList<BatchedFlush> batch;
-  batch.swap(queue);
+  batch.swap(flushes_by_phase_[to_number(phase)]);
   while (!batch.empty()) {
     BatchedFlush& flush = batch.front();
     flush.unlink();

@@ -38,7 +38,7 @@ class DescriptorWatch {
 // Runs `callback` once at the end of the loop iteration, so that one system call serves all of its requests.
 class BatchedFlush : public ListHook {
  public:
-  enum class Phase { kDevice, kNetwork };
+  enum class Phase { kDevice, kNetwork, kLast };
 
   BatchedFlush(EventLoop& loop, Phase phase, std::function<void()> callback);
 
@@ -69,6 +69,8 @@ class EventLoop : public LinuxRuntime {
   Task<> wait_until_ready(int descriptor, uint32_t events);
   ReceiveArena& get_receive_arena() { return receive_arena_; }
   PollingPolicy& get_polling_policy() { return polling_policy_; }
+  // Returns how long the loop has slept or polled without input.
+  [[nodiscard]] Duration get_total_wait_time() const { return polling_policy_.get_total_wait_time(get_time()); }
 
  private:
   friend class BatchedFlush;
@@ -78,14 +80,13 @@ class EventLoop : public LinuxRuntime {
   TimePoint wait_for_events();
   void dispatch_events();
   void finish_iteration(TimePoint timer_cutoff);
-  static void run_flushes(IntrusiveList<BatchedFlush>& queue);
+  void run_flushes(BatchedFlush::Phase phase);
 
   FileDescriptor epoll_;
   PollingPolicy polling_policy_;
   std::array<epoll_event, 256> event_storage_{};
   std::span<epoll_event> ready_events_;
-  IntrusiveList<BatchedFlush> device_flushes_;
-  IntrusiveList<BatchedFlush> network_flushes_;
+  std::array<IntrusiveList<BatchedFlush>, to_number(BatchedFlush::Phase::kLast) + 1> flushes_by_phase_;
   ReceiveArena receive_arena_;
 };
 

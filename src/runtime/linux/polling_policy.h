@@ -35,7 +35,12 @@ class PollingPolicy {
   void record_input(TimePoint now) {
     if (!wait_start_time_) return;
     mean_wait_ += (std::min(now - *wait_start_time_, kMaxWaitFactor * max_duration_) - mean_wait_) / kAveragedWaitCount;
+    total_wait_time_ = get_total_wait_time(now);
     wait_start_time_.reset();
+  }
+
+  [[nodiscard]] Duration get_total_wait_time(TimePoint now) const {
+    return total_wait_time_ + (now - wait_start_time_.value_or(now));
   }
 
   // Input wakes a sleeping thread at once, but a thread that has yielded waits until another's time slice ends.
@@ -56,6 +61,7 @@ class PollingPolicy {
   Duration max_duration_;
   Duration mean_wait_ = kMaxWaitFactor * max_duration_;
   std::optional<TimePoint> wait_start_time_;
+  Duration total_wait_time_{};  // Of the finished waits.
   TimePoint requested_deadline_ = TimePoint::min();
   SerialClientDetector polled_requests_{kSerialPollDuration / 2};
   bool is_device_busy_ = false;

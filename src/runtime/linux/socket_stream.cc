@@ -60,8 +60,8 @@ void SocketStream::write_copy(ByteSpan data) {
   if (!is_send_blocked_) flush_.schedule();
 }
 
-bool SocketStream::is_peer_closed() const {
-  pollfd request{.fd = socket_.get(), .events = POLLRDHUP};
+bool is_socket_peer_closed(int socket) {
+  pollfd request{.fd = socket, .events = POLLRDHUP};
   return TEMP_FAILURE_RETRY(poll(&request, 1, 0)) > 0;
 }
 

@@ -6,6 +6,9 @@
 
 namespace fedpool {
 
+// As Stream::is_peer_closed(). May be called on any thread.
+bool is_socket_peer_closed(int socket);
+
 // A connected, non-blocking TCP or Unix socket.
 class SocketStream final : public Stream {
  public:
@@ -16,11 +19,12 @@ class SocketStream final : public Stream {
   void write(Buffer data) override;
   void write_copy(ByteSpan data) override;
   [[nodiscard]] size_t get_pending_write_bytes() const override { return output_.size(); }
-  [[nodiscard]] bool is_peer_closed() const override;
+  [[nodiscard]] bool is_peer_closed() const override { return is_socket_peer_closed(socket_.get()); }
   [[nodiscard]] bool is_local() const override;
   [[nodiscard]] Address get_peer_address() const override { return peer_address_.to_string(); }
   [[nodiscard]] std::string get_channel_binding() const override;
   DetachedStream detach_connection() override;
+  [[nodiscard]] int get_descriptor() const override { return socket_.get(); }
 
  private:
   void update_watch();

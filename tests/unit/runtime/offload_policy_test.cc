@@ -1,0 +1,43 @@
+#include "runtime/linux/offload_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace fedpool {
+namespace {
+
+struct OffloadPolicyTest : testing::Test {
+  // Runs a workload with the given rates in MiB/s for `duration`, and returns the offloaded fraction of that time.
+  double run_workload(Duration duration, uint64_t local_rate, uint64_t offloaded_rate, double wait_fraction = 0) {
+    constexpr Duration kInterval = 20ms;
+    Duration offloaded_time{};
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      if (policy.should_offload()) offloaded_time += kInterval;
+      policy.record_interval({now += kInterval, kInterval, from_seconds(wait_fraction * to_seconds(kInterval)),
+                              (policy.should_offload() ? offloaded_rate : local_rate) * kMiB / (1s / kInterval)});
+    }
+    return to_seconds(offloaded_time) / to_seconds(duration);
+  }
+
+  OffloadPolicy policy;
+  TimePoint now;
+};
+
+TEST_F(OffloadPolicyTest, RequiresALoopThatPayloadsSaturate) {
+  EXPECT_EQ(run_workload(10s, 1000, 2000, 0.5), 0);
+  EXPECT_EQ(run_workload(10s, 100, 2000), 0);
+  EXPECT_GT(run_workload(10s, 1000, 2000), 0.99);
+}
+
+TEST_F(OffloadPolicyTest, StopsWhenTheLoadFalls) {
+  run_workload(1s, 1000, 2000);
+  run_workload(400ms, 500, 500, 0.5);
+  EXPECT_FALSE(policy.should_offload());
+}
+
+TEST_F(OffloadPolicyTest, RetriesRarelyWithoutAGain) {
+  EXPECT_LT(run_workload(60s, 1000, 1100), 0.07);
+  EXPECT_GT(run_workload(10s, 1000, 2000), 0.65);
+}
+
+}  // namespace
+}  // namespace fedpool

@@ -115,14 +115,14 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     return entry == members_by_grant_.end() ? nullptr : entry->second;
   }
 
-  template <typename Request, typename Handler>
-  void serve_method(Handler handler) {
-    using Response = typename Request::Response;
+  // `Link` is empty or rpc::LinkPtr.
+  template <typename Request, typename Response, typename... Link>
+  void serve_method(Task<Result<Response>> (*handler)(Member&, Request, Link...)) {
     registrations_.push_back(
         context_.endpoint.serve<Request>([this, handler](Request request, rpc::LinkPtr link) -> Task<Result<Response>> {
           const MemberPtr member = find_member(get_grant_id(request));
           if (!member) co_return make_inactive_error(get_grant_id(request));
-          if constexpr (std::is_invocable_v<Handler, Member&, Request>) {
+          if constexpr (sizeof...(Link) == 0) {
             co_return co_await handler(*member, std::move(request));
           } else {
             co_return co_await handler(*member, std::move(request), std::move(link));

@@ -87,8 +87,8 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Membe
   co_return response;
 }
 
-Task<Result<proto::FetchBlocksRequest::Response>> serve_fetch_blocks(Member& member,
-                                                                     proto::FetchBlocksRequest request) {
+Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_fetch_blocks(
+    Member& member, proto::FetchBlocksRequest request) {
   const proto::SyncRange& range = request.range();
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks));
   const Result<store::BlockData> data = co_await member.read_blocks(
@@ -98,8 +98,7 @@ Task<Result<proto::FetchBlocksRequest::Response>> serve_fetch_blocks(Member& mem
   proto::FetchBlocksRequest::Response response;
   response.set_extents(encode_extents(data->extents));
   *response.mutable_checksums() = to_text(get_array_bytes(data->checksums));
-  *response.mutable_data() = to_text(data->data);
-  co_return response;
+  co_return rpc::WithAttachedData{std::move(response), data->data};
 }
 
 const Address& PeerMembers::get_address(size_t member_index) const {
@@ -149,11 +148,11 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> PeerMembers::confirm_extent
 Task<Result<store::BlockData>> PeerMembers::fetch_blocks(size_t member_index, VolumeId volume_id, BlockRange blocks) {
   proto::FetchBlocksRequest request;
   *request.mutable_range() = make_range(member_index, volume_id, blocks);
-  const auto response = co_await endpoint_.call(get_address(member_index), request, kFetchTimeout);
+  const auto response = co_await endpoint_.call_for_data(get_address(member_index), request, kFetchTimeout);
   if (!response.ok()) co_return response.status();
-  const std::optional<ExtentList> extents = decode_extents(to_bytes(response->extents()));
-  store::BlockData data{extents.value_or(ExtentList()), Buffer::copy_from(to_bytes(response->data())),
-                        decode_array<BlockChecksums>(to_bytes(response->checksums()))};
+  const std::optional<ExtentList> extents = decode_extents(to_bytes(response->message.extents()));
+  store::BlockData data{extents.value_or(ExtentList()), response->attached_data,
+                        decode_array<BlockChecksums>(to_bytes(response->message.checksums()))};
   if (!extents || !is_intact(data, blocks)) {
     co_return absl::InternalError("blocks were damaged in transit from " + get_address(member_index));
   }

@@ -11,7 +11,8 @@ Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member,
 Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& member, proto::ListExtentsRequest request);
 Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Member& member,
                                                                            proto::ConfirmExtentsRequest request);
-Task<Result<proto::FetchBlocksRequest::Response>> serve_fetch_blocks(Member& member, proto::FetchBlocksRequest request);
+Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_fetch_blocks(
+    Member& member, proto::FetchBlocksRequest request);
 
 struct ExtentListing {
   bool is_equal = false;

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "rpc/attached_data.h"
 #include "rpc/round_trip_estimator.h"
 
 namespace fedpool::rpc {
@@ -74,8 +75,20 @@ class Endpoint {
         call_method(address, get_method_id<Request>(), request.SerializeAsString(), timeout));
   }
 
-  // `handler(Request)` or `handler(Request, LinkPtr)` returns Task<Result<Request::Response>>. Handlers run
-  // concurrently, and to completion even if the caller disconnects.
+  // As call(), but does not copy the response's field `data`.
+  template <typename Request, typename Response = Request::Response>
+  Task<Result<WithAttachedData<Response>>> call_for_data(Address address, Request request, Duration timeout) {
+    Result<Buffer> body =
+        co_await call_method(std::move(address), get_method_id<Request>(), request.SerializeAsString(), timeout);
+    if (!body.ok()) co_return body.status();
+    Buffer data = take_last_bytes_field(*body, Response::kDataFieldNumber);
+    Result<Response> response = parse_message<Response>(*std::move(body));
+    if (!response.ok()) co_return response.status();
+    co_return WithAttachedData<Response>{*std::move(response), std::move(data)};
+  }
+
+  // `handler(Request)` or `handler(Request, LinkPtr)` returns a Task<Result<>> of Request::Response, or of
+  // WithAttachedData<Request::Response>. Handlers run concurrently, and to completion even if the caller disconnects.
   template <typename Request, typename Handler>
   [[nodiscard]] Registration serve(Handler handler) {
     return register_method(get_method_id<Request>(), [handler = std::move(handler)](Buffer body, LinkPtr link) {
@@ -84,7 +97,7 @@ class Endpoint {
   }
 
  protected:
-  using MethodHandler = std::function<Task<Result<std::string>>(Buffer body, LinkPtr link)>;
+  using MethodHandler = std::function<Task<Result<SerializedMessage>>(Buffer body, LinkPtr link)>;
 
   virtual Task<Result<Buffer>> call_method(Address address, uint32_t method_id, std::string body, Duration timeout) = 0;
   virtual Registration register_method(uint32_t method_id, MethodHandler handler) = 0;
@@ -113,17 +126,21 @@ class Endpoint {
   }
 
   template <typename Request, typename Handler>
-  static Task<Result<std::string>> run_handler(const Handler& handler, Buffer body, LinkPtr link) {
+  static auto invoke_handler(const Handler& handler, Request& request, LinkPtr& link) {
+    if constexpr (std::is_invocable_v<Handler, Request, LinkPtr>) {
+      return handler(std::move(request), std::move(link));
+    } else {
+      return handler(std::move(request));
+    }
+  }
+
+  template <typename Request, typename Handler>
+  static Task<Result<SerializedMessage>> run_handler(const Handler& handler, Buffer body, LinkPtr link) {
     Result<Request> request = parse_message<Request>(std::move(body));
     if (!request.ok()) co_return request.status();
-    Result<typename Request::Response> response;
-    if constexpr (std::is_invocable_v<Handler, Request, LinkPtr>) {
-      response = co_await handler(*std::move(request), std::move(link));
-    } else {
-      response = co_await handler(*std::move(request));
-    }
+    const auto response = co_await invoke_handler(handler, *request, link);
     if (!response.ok()) co_return response.status();
-    co_return response->SerializeAsString();
+    co_return serialize_message(*response);
   }
 };
 

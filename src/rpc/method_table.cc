@@ -24,7 +24,7 @@ class MethodTable::Method final : public MethodRegistration {
 
  private:
   Task<> run_handler(PeerLinkPtr link, uint64_t call_id, Buffer body) {
-    std::optional<Result<std::string>> response;
+    std::optional<Result<SerializedMessage>> response;
     ++running_count_;
     const absl::Cleanup send_response = [&] {
       --running_count_;

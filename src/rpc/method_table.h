@@ -9,7 +9,7 @@ namespace fedpool::rpc {
 // Runs the handlers of incoming requests. Every request gets one response, also if its handler is cancelled.
 class MethodTable {
  public:
-  using Handler = std::function<Task<Result<std::string>>(Buffer body, LinkPtr link)>;
+  using Handler = std::function<Task<Result<SerializedMessage>>(Buffer body, LinkPtr link)>;
 
   // Further requests for the method fail with kUnavailable.
   static constexpr size_t kMaxRunningHandlersPerMethod = 65536;

@@ -57,26 +57,29 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
 void PeerLink::send_frame(ByteSpan header, Buffer payload) {
   FEDPOOL_CHECK(header.size() <= kMaxFrameHeaderBytes && payload.size() <= kMaxFramePayloadBytes,
                 "header_bytes={} payload_bytes={}", header.size(), payload.size());
-  write_frame(FrameType::kData, header, std::move(payload));
+  write_frame(FrameType::kData, header, {}, std::move(payload));
 }
 
 size_t PeerLink::get_pending_write_bytes() const {
   return stream_ ? stream_->get_pending_write_bytes() : queued_output_.size();
 }
 
-void PeerLink::write_frame(FrameType type, ByteSpan header, Buffer payload) {
+void PeerLink::write_frame(FrameType type, ByteSpan header, ByteSpan payload_prefix, Buffer payload_suffix) {
   if (get_pending_write_bytes() > kMaxPendingWriteBytes)
     close(absl::StatusCode::kUnavailable, "the send queue is full");
   if (is_closed()) return;
-  const FramePrefix prefix{type, static_cast<uint32_t>(header.size()), static_cast<uint32_t>(payload.size())};
+  const FramePrefix prefix{type, static_cast<uint32_t>(header.size()),
+                           static_cast<uint32_t>(payload_prefix.size() + payload_suffix.size())};
   if (stream_) {
     stream_->write_copy(get_object_bytes(prefix));
     if (!header.empty()) stream_->write_copy(header);
-    if (!payload.empty()) stream_->write(std::move(payload));
+    if (!payload_prefix.empty()) stream_->write_copy(payload_prefix);
+    if (!payload_suffix.empty()) stream_->write(std::move(payload_suffix));
   } else {
     queued_output_.push_copy(get_object_bytes(prefix));
     queued_output_.push_copy(header);
-    queued_output_.push(std::move(payload));
+    queued_output_.push_copy(payload_prefix);
+    queued_output_.push(std::move(payload_suffix));
   }
   is_answer_expected_ = true;
   if (std::exchange(is_idle_, false)) schedule_liveness_check();
@@ -85,7 +88,7 @@ void PeerLink::write_frame(FrameType type, ByteSpan header, Buffer payload) {
 Task<Result<Buffer>> PeerLink::call(uint32_t method_id, std::string body, Duration timeout) {
   if (body.size() > kMaxFramePayloadBytes) co_return make_message_size_error(body.size());
   const CallHeader header{.call_id = ++last_call_id_, .method_id = method_id};
-  write_frame(FrameType::kRequest, get_object_bytes(header), Buffer::copy_from(to_bytes(body)));
+  write_frame(FrameType::kRequest, get_object_bytes(header), to_bytes(body));
 
   PendingCall call{Condition(scheduler_)};
   pending_calls_.emplace(header.call_id, &call);
@@ -101,13 +104,13 @@ Task<Result<Buffer>> PeerLink::call(uint32_t method_id, std::string body, Durati
   co_return absl::DeadlineExceededError(fmt::format("{}: no response within {} ms", peer_address_, timeout / 1ms));
 }
 
-void PeerLink::send_response(uint64_t call_id, const Result<std::string>& response) {
-  if (response.ok() && response->size() > kMaxFramePayloadBytes) {
-    return send_response(call_id, make_message_size_error(response->size()));
-  }
+void PeerLink::send_response(uint64_t call_id, const Result<SerializedMessage>& response) {
   const CallHeader header{.call_id = call_id, .status_code = static_cast<uint32_t>(response.status().code())};
-  write_frame(FrameType::kResponse, get_object_bytes(header),
-              Buffer::copy_from(response.ok() ? to_bytes(*response) : to_bytes(get_message(response.status()))));
+  if (!response.ok())
+    return write_frame(FrameType::kResponse, get_object_bytes(header), to_bytes(get_message(response.status())));
+  const size_t byte_count = response->prefix.size() + response->attached_data.size();
+  if (byte_count > kMaxFramePayloadBytes) return send_response(call_id, make_message_size_error(byte_count));
+  write_frame(FrameType::kResponse, get_object_bytes(header), to_bytes(response->prefix), response->attached_data);
 }
 
 void PeerLink::handle_data(Buffer data) {
@@ -138,7 +141,7 @@ void PeerLink::dispatch_frame(const LinkPtr& self, Frame frame) {
     case FrameType::kResponse:
       return complete_call(std::move(frame));
     case FrameType::kPing:
-      return write_frame(FrameType::kPong, {}, {});
+      return write_frame(FrameType::kPong);
     case FrameType::kPong:
       return;
   }
@@ -161,7 +164,7 @@ void PeerLink::complete_call(Frame frame) {
 void PeerLink::report_progress() {
   if (role_ == HandshakeRole::kClient || last_input_time_ < next_progress_report_time_) return;
   next_progress_report_time_ = last_input_time_ + kPingInterval;
-  write_frame(FrameType::kPong, {}, {});
+  write_frame(FrameType::kPong);
 }
 
 void PeerLink::schedule_liveness_check() {
@@ -184,7 +187,7 @@ void PeerLink::check_liveness() {
       return close(absl::StatusCode::kUnavailable, "the peer does not respond");
     }
     // A further ping cannot be answered sooner than the first.
-    if (silent_check_count_ == 1) write_frame(FrameType::kPing, {}, {});
+    if (silent_check_count_ == 1) write_frame(FrameType::kPing);
   }
   schedule_liveness_check();
 }

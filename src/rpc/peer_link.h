@@ -47,7 +47,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
 
   // The caller must hold a reference to the link until the task ends.
   Task<Result<Buffer>> call(uint32_t method_id, std::string body, Duration timeout);
-  void send_response(uint64_t call_id, const Result<std::string>& response);
+  void send_response(uint64_t call_id, const Result<SerializedMessage>& response);
 
   [[nodiscard]] uint64_t get_link_id() const { return link_id_; }
   [[nodiscard]] const Address& get_peer_address() const { return peer_address_; }
@@ -61,7 +61,8 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   };
 
   Task<> establish(Duration delay, Task<Result<AuthenticatedStream>> connection);
-  void write_frame(FrameType type, ByteSpan header, Buffer payload);
+  // The payload is a copy of `payload_prefix`, followed by `payload_suffix`.
+  void write_frame(FrameType type, ByteSpan header = {}, ByteSpan payload_prefix = {}, Buffer payload_suffix = {});
   void handle_data(Buffer data) override;
   void handle_close(Status status) override;
   void dispatch_frame(const LinkPtr& self, Frame frame);

@@ -122,7 +122,8 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
     if (plan.block_count == blocks.size()) result.data = Buffer::allocate(to_byte_count(blocks.size()));
     if (result.data.empty()) result.data = Buffer::allocate_zeroed(to_byte_count(blocks.size()));
     for (size_t index = 0; index < contents->size(); ++index) {
-      std::ranges::copy((*contents)[index], result.data.data() + to_byte_count(plan.first_blocks[index]));
+      const Buffer& run_data = (*contents)[index];
+      std::copy(run_data.begin(), run_data.end(), result.data.data() + to_byte_count(plan.first_blocks[index]));
     }
   }
   if (const std::optional<uint32_t> index = verify_blocks(index_, plan, result)) {

@@ -53,11 +53,11 @@ Task<Result<Buffer>> Fleet::DirectEndpoint::call_method(Address address, uint32_
   Server& server = *fleet_.servers_.at(address);
   co_await sleep_for(runtime, server.is_failed ? timeout : runtime.get_random().add_jitter(1ms));
   if (server.is_failed) co_return absl::DeadlineExceededError("no reply from " + address);
-  const Result<std::string> response =
+  const Result<rpc::SerializedMessage> response =
       co_await server.endpoint.handlers_.at(method_id)(Buffer::copy_from(to_bytes(body)), nullptr);
   co_await sleep_for(runtime, runtime.get_random().add_jitter(1ms));
   if (!response.ok()) co_return response.status();
-  co_return Buffer::copy_from(to_bytes(*response));
+  co_return Buffer::copy_from(to_bytes(response->prefix));
 }
 
 class Fleet::OfferSnapshot final : public membership::Membership {

@@ -26,9 +26,8 @@ void StripedVolume::grow_map(VolumeMap map) {
 template <typename Operation>
 auto StripedVolume::call_session(uint32_t shard_index, TimePoint deadline, Operation operation)
     -> std::invoke_result_t<Operation, ShardSession&> {
-  const auto session = sessions_by_shard_.find(shard_index);
-  if (session == sessions_by_shard_.end()) return call_new_session(shard_index, deadline, operation);
-  return operation(*session->second);
+  if (shard_index < sessions_.size() && sessions_[shard_index]) return operation(*sessions_[shard_index]);
+  return call_new_session(shard_index, deadline, operation);
 }
 
 template <typename Operation>
@@ -36,9 +35,10 @@ auto StripedVolume::call_new_session(uint32_t shard_index, TimePoint deadline, O
     -> std::invoke_result_t<Operation, ShardSession&> {
   const Result<ShardLocator*> locator = co_await pool_->wait_for_locator(shard_index, deadline);
   if (!locator.ok()) co_return locator.status();
-  ShardSession& session = sessions_.try_emplace(shard_index, **locator, volume_id_).first->second;
-  sessions_by_shard_[shard_index] = &session;
-  co_return co_await operation(session);
+  sessions_.resize(std::max(sessions_.size(), size_t{shard_index} + 1));
+  std::unique_ptr<ShardSession>& session = sessions_[shard_index];
+  if (!session) session = std::make_unique<ShardSession>(**locator, volume_id_);
+  co_return co_await operation(*session);
 }
 
 Task<Result<BlockContents>> StripedVolume::read_shard(ShardRange range, QuorumRead::Mode mode, RequestOptions options) {

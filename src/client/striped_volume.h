@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <vector>
 
@@ -65,11 +63,9 @@ class StripedVolume final : public Volume {
   VolumeId volume_id_;
   VolumeMap map_;
   Duration request_timeout_;
-  std::map<uint32_t, ShardSession> sessions_;
+  std::vector<std::unique_ptr<ShardSession>> sessions_;  // By shard index; null until its first request.
   UnwrittenShardFinder unwritten_shard_finder_{pool_->get_runtime(), map_,
                                                std::bind_front(&StripedVolume::is_unwritten, this)};
-  // An index of sessions_ with fewer cache misses per request. Never iterated, because its order differs between runs.
-  absl::flat_hash_map<uint32_t, ShardSession*> sessions_by_shard_;
 };
 
 }  // namespace fedpool::client

@@ -44,11 +44,11 @@ void add_mapping(Pool& pool) {
   std::align(kHugePageBytes, kHugePageBytes, pool.current->free_start, pool.current->free_bytes);
 }
 
-// Keeps the pages that the block shares with others, which exist if the page size exceeds kBlockBytes.
-void discard_pages(void* memory, size_t byte_count) {
+// Skips the pages that the block shares with others.
+void advise_pages(void* memory, size_t byte_count, int advice) {
   const size_t page_bytes = sysconf(_SC_PAGESIZE);
   if (std::align(page_bytes, page_bytes, memory, byte_count) == nullptr) return;
-  madvise(memory, byte_count / page_bytes * page_bytes, MADV_DONTNEED);
+  madvise(memory, byte_count / page_bytes * page_bytes, advice);
 }
 
 }  // namespace
@@ -69,7 +69,7 @@ bool try_free_to_huge_pages(void* memory, size_t byte_count) {
   const auto entry = pool.mappings_by_end.upper_bound(static_cast<std::byte*>(memory));
   if (entry == pool.mappings_by_end.end() || memory < entry->first - kMappingBytes) return false;
   if (--entry->second.block_count > 0) {
-    discard_pages(memory, byte_count);
+    advise_pages(memory, byte_count, MADV_DONTNEED);
     return true;
   }
   if (pool.current == &entry->second) pool.current = nullptr;
@@ -77,5 +77,7 @@ bool try_free_to_huge_pages(void* memory, size_t byte_count) {
   pool.mappings_by_end.erase(entry);
   return true;
 }
+
+void advise_huge_pages(void* memory, size_t byte_count) { advise_pages(memory, byte_count, MADV_HUGEPAGE); }
 
 }  // namespace fedpool

@@ -15,5 +15,7 @@ inline constexpr size_t kHugePageBytes = 2 * kMiB;
 void* allocate_from_huge_pages(size_t byte_count);
 // Returns the block's memory to the kernel. Returns false, and does nothing, for a block of another allocator.
 bool try_free_to_huge_pages(void* memory, size_t byte_count);
+// Requests huge pages for a block of the heap, which then takes one page fault per kHugePageBytes.
+void advise_huge_pages(void* memory, size_t byte_count);
 
 }  // namespace fedpool

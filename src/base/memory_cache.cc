@@ -55,6 +55,12 @@ void* allocate_block(size_t byte_count) {
   return ::operator new(byte_count);
 }
 
+void* allocate_uncached_block(size_t byte_count) {
+  void* memory = ::operator new(byte_count);
+  if (byte_count > kHugePageBytes) advise_huge_pages(memory, byte_count);
+  return memory;
+}
+
 void free_block(void* memory, size_t byte_count) {
   if (!is_huge_page_size(byte_count) || !try_free_to_huge_pages(memory, byte_count)) ::operator delete(memory);
 }
@@ -72,7 +78,7 @@ void free_cached_blocks() {
 }  // namespace
 
 void* allocate_cached(size_t byte_count) {
-  if (byte_count > kMaxBlockBytes) return ::operator new(byte_count);
+  if (byte_count > kMaxBlockBytes) return allocate_uncached_block(byte_count);
   const SizeClass size_class = get_size_class(byte_count);
   FreeBlock*& first = free_lists[size_class.index];
   if (first == nullptr) return allocate_block(size_class.byte_count);

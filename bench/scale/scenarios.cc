@@ -139,9 +139,9 @@ ModelServer& draw_active_server(Fleet& fleet) {
   }
 }
 
-void measure_idle_costs(Fleet& fleet, const std::string& prefix, Report& report) {
+void measure_idle_costs(Fleet& fleet, const std::string& prefix, Duration duration, Report& report) {
   const CostMeter meter(fleet);
-  fleet.get_simulation().advance_time(kIdleDuration);
+  fleet.get_simulation().advance_time(duration);
   meter.report_costs(prefix, report);
 }
 
@@ -181,10 +181,10 @@ void run_setup(Fleet& fleet, Duration idle_delay, Report& report) {
 
   report_placement(fleet, wait_until_settled(fleet, report), report);
   fleet.get_simulation().advance_time(kEarlyIdleDelay);
-  measure_idle_costs(fleet, "early_idle", report);
-  if (idle_delay >= kEarlyIdleDelay + kIdleDuration) {
-    fleet.get_simulation().advance_time(idle_delay - kEarlyIdleDelay - kIdleDuration);
-    measure_idle_costs(fleet, "idle", report);
+  measure_idle_costs(fleet, "early_idle", kIdleDuration, report);
+  if (idle_delay > kEarlyIdleDelay + kIdleDuration) {
+    measure_idle_costs(fleet, "settling", idle_delay - kEarlyIdleDelay - kIdleDuration, report);
+    measure_idle_costs(fleet, "idle", kIdleDuration, report);
   }
   measure_cluster_status(fleet, "idle", report);
 }

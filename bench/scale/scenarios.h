@@ -6,8 +6,8 @@
 
 namespace fedpool::scale {
 
-// Starts the servers, creates the pools, and measures the idle fleet for 30 s: 10 s later, and again `idle_delay`
-// after the creation unless that time has passed.
+// Starts the servers, creates the pools, and measures the idle fleet from 10 to 40 s later. With a longer `idle_delay`,
+// it also measures until then, and for the next 30 s.
 void run_setup(Fleet& fleet, Duration idle_delay, Report& report);
 
 // Cuts the power of the last rack for good.

@@ -176,8 +176,10 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   }
   const bool is_prompt = context_.roster.members_size() <= context_.observations.policy.max_prompt_roster_size &&
                          !context_.is_overloaded();
-  const bool may_send_roster =
-      delivery.roster_version == 0 || is_prompt || context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
+  const bool is_due =
+      delivery.roster_version == 0 || context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
+  // The members and voters of a new pool change until it is placed.
+  const bool may_send_roster = is_prompt || (is_due && state.get_phase() != proto::PoolHeader::CREATING);
   if (may_send_roster && std::exchange(delivery.roster_version, context_.roster_version) != context_.roster_version) {
     delivery.roster_time = context_.get_time();
     *request.mutable_changes()->mutable_roster() = context_.roster;

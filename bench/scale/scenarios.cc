@@ -265,6 +265,7 @@ void run_manager_pause(Fleet& fleet, Report& report) {
   fleet.set_copy_speedup(1);
 
   ModelServer& manager = *fleet.inspect_pools().at(name).manager;
+  const uint64_t paused_replica_count = sum_holdings(fleet, {manager.get_index()}, pool_id).replica_count;
   const TimePoint pause_time = fleet.get_modelled_time();
   manager.set_state(Node::State::kPaused);
   FEDPOOL_CHECK(fleet.wait_until([&] { return fleet.inspect_pools().contains(name); }, 1min, 100ms),
@@ -275,9 +276,13 @@ void run_manager_pause(Fleet& fleet, Report& report) {
 
   const PoolViews after = wait_until_settled(
       fleet, report, [&](const PoolViews&) { return sum_holdings(fleet, drained).replica_count == 0; });
-  const uint64_t moved_bytes = after.at(name).status.counters().moved_bytes() - largest.status.counters().moved_bytes();
+  const proto::PoolCounters counters = subtract_counters({*after.find(name)}, before);
   report.add_figure("pause_move_tb", divide_counts(move_bytes, kTB));
-  report.add_target("pause_moved_per_drained_byte", divide_counts(moved_bytes, move_bytes), 1);
+  report.add_target("pause_moved_per_drained_byte", divide_counts(counters.moved_bytes(), move_bytes), 1);
+  // The pause may outlast the grace period of these replicas. Their repair then counts as moved bytes too.
+  report.add_figure("pause_replicas_on_manager", static_cast<double>(paused_replica_count));
+  report.add_figure("pause_cancelled_moves",
+                    static_cast<double>(counters.started_move_count() - counters.completed_move_count()));
   // Of all pools. A move may choose one of these servers before its drain starts.
   report.add_figure("pause_copied_to_drained_servers_gb",
                     (sum_written_bytes(fleet, drained) - earlier_written_bytes) / 1e9);

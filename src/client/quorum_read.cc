@@ -80,7 +80,7 @@ void QuorumRead::observe_reply(FrameType request_type, size_t member_index, repl
   if (status != ReplyStatus::kOk) return;
   for (const Extent& extent : reply.blocks.extents) {
     // A member that missed a later owner's fence can have that owner's writes from a peer.
-    if (extent.version.epoch > ownership_.get_epoch()) ownership_.end_epoch();
+    if (extent.version.epoch > ownership_.get_epoch() && !FEDPOOL_PLANTED_BUG("unowned_read")) ownership_.end_epoch();
   }
   if (!has_data && with_data_[member_index] && current_[member_index]) return;
   replies_[member_index] = std::move(reply.blocks);

@@ -124,6 +124,7 @@ Task<bool> wait_for_handover(Member& member, const VolumeState& state, const pro
   uint64_t asked_epoch = 0;
   while (can_grant_epoch(member, request)) {
     if (!has_other_owner(state, request.owner_id())) co_return true;
+    if (FEDPOOL_PLANTED_BUG("unowned_read")) co_return true;
     if (std::exchange(asked_epoch, state.epoch) != state.epoch) {
       send_request(*state.owner_link, {.type = FrameType::kReleaseRequest,
                                        .volume_id = VolumeId{request.volume_id()},
@@ -153,6 +154,13 @@ void serve_release(Member& member, const RequestHeader& header) {
 Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   const RequestHeader& header = request.header;
   if (header.type == FrameType::kRelease) co_return serve_release(*member, header);
+  if (FEDPOOL_PLANTED_BUG("unowned_read") && header.type != FrameType::kWrite &&
+      !member->is_deleted(header.volume_id)) {
+    const VolumeState& state = member->get_volume_state(header.volume_id);
+    if (header.version.epoch < state.epoch) {
+      std::tie(request.header.version.epoch, request.header.owner_id) = std::tie(state.epoch, state.owner_id);
+    }
+  }
   store::BlockData blocks;
   ReplyStatus status = check_epoch(*member, header);
   if (status == ReplyStatus::kOk) {

@@ -53,7 +53,7 @@ else()
       consensus.skip_search count_leaving_replica discard_unconfirmed_hedges pool.ignore_digests pool.release_early
       market.award_skips_admission no_restamp_on_read no_restart_merge no_seal pool.complete_before_sync
       probe_only_read_quorum read_uncommitted_write restamp_after_fence restart_merge_from_one
-      single_reply_read unconditional_renewal)
+      single_reply_read unconditional_renewal unowned_read)
   add_test(NAME planted_bugs COMMAND fedpool_simulate --seed-count 20000 --find-planted-bugs ${planted_bugs})
   add_test(NAME planted_fence_bug COMMAND fedpool_simulate --seed-count 20000 --focus slow_takeovers
                                           --find-planted-bugs fence_ignores_running_writes)

@@ -45,9 +45,8 @@ class Handshake final : private StreamHandler {
     stream_->write_copy(get_object_bytes(client_hello_));
     FEDPOOL_CO_RETURN_IF_ERROR(co_await read_hello(server_hello_));
     if (client_hello_.uses_encryption != 0 || server_hello_.uses_encryption != 0) {
-      co_return finish_tls(
-          co_await connect_tls(runtime_, std::move(stream_),
-                               {"peer", compute_tls_key(), deadline_ - runtime_.get_time(), {.uses_own_layer = true}}));
+      co_return finish_tls(co_await connect_tls(runtime_, std::move(stream_),
+                                                {"peer", compute_tls_key(), deadline_ - runtime_.get_time()}));
     }
     FEDPOOL_CO_RETURN_IF_ERROR(co_await verify_proof("server proof"));
     stream_->write_copy(compute_transcript_mac("client proof"));
@@ -114,9 +113,7 @@ class Handshake final : private StreamHandler {
 
   Task<Result<std::unique_ptr<Stream>>> accept_encrypted_stream() {
     const auto find_key = [this](std::string) -> Task<Result<std::string>> { co_return compute_tls_key(); };
-    auto accepted = co_await accept_tls(
-        runtime_, std::move(stream_),
-        {.find_key = find_key, .timeout = deadline_ - runtime_.get_time(), .records = {.uses_own_layer = true}});
+    auto accepted = co_await accept_tls(runtime_, std::move(stream_), {find_key, deadline_ - runtime_.get_time()});
     if (!accepted.ok()) co_return accepted.status();
     co_return std::move(accepted->stream);
   }

@@ -1,6 +1,5 @@
 #include "runtime/tls_stream.h"
 
-#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -48,14 +47,14 @@ class TlsStream final : public Stream, private StreamHandler {
     identity_ = options.identity;
     key_ = options.key;
     SSL_set_connect_state(session_.get());
-    return run_handshake(options.records);
+    return run_handshake();
   }
 
   Task<Status> accept(const TlsServerOptions& options) {
     find_key_ = options.find_key;
     if (options.allows_tls_1_2) SSL_set_min_proto_version(session_.get(), TLS1_2_VERSION);
     SSL_set_accept_state(session_.get());
-    return run_handshake(options.records);
+    return run_handshake();
   }
 
   [[nodiscard]] const std::string& get_identity() const { return *identity_; }
@@ -89,10 +88,9 @@ class TlsStream final : public Stream, private StreamHandler {
     const DetachedStream transport = transport_->detach_connection();
     if (!transport) return nullptr;
     const std::string input(to_text(ciphertext_input_.take_bytes(ciphertext_input_.size())));
-    return [transport, input, session = session_, record_layer = record_layer_](Runtime& runtime) {
+    return [transport, input, session = session_](Runtime& runtime) {
       auto stream = std::make_unique<TlsStream>(runtime, transport(runtime), Duration::zero(), session);
       stream->ciphertext_input_.push_copy(to_bytes(input));
-      stream->record_layer_ = record_layer;
       return stream;
     };
   }
@@ -115,7 +113,6 @@ class TlsStream final : public Stream, private StreamHandler {
     SSL_CTX_set_client_hello_cb(context, inspect_client_hello, nullptr);
     SSL_CTX_set_psk_server_callback(context, provide_server_key);
     SSL_CTX_set_psk_client_callback(context, provide_client_key);
-    SSL_CTX_set_keylog_callback(context, store_traffic_secret);
     return context;
   }
 
@@ -155,9 +152,7 @@ class TlsStream final : public Stream, private StreamHandler {
     return session;
   }
 
-  static TlsStream& get_stream(const SSL* session) {
-    return *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(session)));
-  }
+  static TlsStream& get_stream(SSL* session) { return *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(session))); }
 
   // Suspends the handshake once the identity of a TLS 1.3 client is known.
   static int inspect_client_hello(SSL* session, int* /*alert*/, void* /*argument*/) {
@@ -184,23 +179,13 @@ class TlsStream final : public Stream, private StreamHandler {
     return stream.copy_key({key, key_capacity});
   }
 
-  // `line` has a label, the client's random value and a secret in hexadecimal.
-  static void store_traffic_secret(const SSL* session, const char* line) {
-    const std::string_view text = line;
-    const bool is_server_secret = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
-    if (!is_server_secret && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
-    TlsStream& stream = get_stream(session);
-    (is_server_secret == (SSL_is_server(session) != 0) ? stream.send_secret_ : stream.receive_secret_) =
-        absl::HexStringToBytes(line + text.rfind(' ') + 1);
-  }
-
   unsigned copy_key(std::span<uint8_t> output) {
     if (!key_ || key_->empty() || key_->size() > output.size()) return 0;
     std::ranges::copy(*key_, output.begin());
     return key_->size();
   }
 
-  Task<Status> run_handshake(TlsRecordOptions record_options) {
+  Task<Status> run_handshake() {
     while (true) {
       if (identity_ && !key_) FEDPOOL_CO_RETURN_IF_ERROR(co_await load_key());
       ERR_clear_error();
@@ -213,12 +198,6 @@ class TlsStream final : public Stream, private StreamHandler {
     // A TLS 1.3 server may ignore the key and present a certificate, which proves nothing here.
     if (SSL_is_server(session_.get()) == 0 && SSL_session_reused(session_.get()) == 0) {
       co_return absl::UnauthenticatedError("TLS handshake failed: the server did not use the pre-shared key");
-    }
-    if (record_options.uses_own_layer &&
-        SSL_CIPHER_get_id(SSL_get_current_cipher(session_.get())) == TLS1_3_CK_AES_128_GCM_SHA256) {
-      FEDPOOL_CHECK(!send_secret_.empty() && !receive_secret_.empty(), "OpenSSL did not report the traffic secrets");
-      record_layer_ =
-          TlsRecordLayer::create(to_bytes(send_secret_), to_bytes(receive_secret_), record_options.records_per_key);
     }
     co_return absl::OkStatus();
   }
@@ -302,17 +281,6 @@ class TlsStream final : public Stream, private StreamHandler {
 
   Buffer decrypt_input() {
     if (ciphertext_input_.empty()) return {};
-    if (!record_layer_) return decrypt_with_openssl();
-    Buffer plaintext = record_layer_->decrypt_records(ciphertext_input_);
-    if (const Status& status = record_layer_->get_input_status(); !status.ok()) fail_decryption(get_message(status));
-    return plaintext;
-  }
-
-  void fail_decryption(std::string_view reason) {
-    handle_close(absl::UnavailableError("cannot decrypt a TLS record: " + std::string(reason)));
-  }
-
-  Buffer decrypt_with_openssl() {
     // The session may hold the first part of one record.
     Buffer plaintext = Buffer::allocate(ciphertext_input_.size() + SSL3_RT_MAX_PACKET_SIZE);
     readable_bytes_ = ciphertext_input_.size();
@@ -326,17 +294,13 @@ class TlsStream final : public Stream, private StreamHandler {
     if (error == SSL_ERROR_ZERO_RETURN) {
       handle_close(absl::OkStatus());
     } else if (error != SSL_ERROR_WANT_READ) {
-      fail_decryption(take_openssl_error());
+      handle_close(absl::UnavailableError("cannot decrypt a TLS record: " + take_openssl_error()));
     }
     return plaintext.get_slice(0, size);
   }
 
   void encrypt_output() {
     while (!plaintext_output_.empty()) {
-      if (record_layer_) {
-        transport_->write(record_layer_->encrypt_records(plaintext_output_));
-        continue;
-      }
       const Buffer record = plaintext_output_.take_bytes(std::min(plaintext_output_.size(), kMaxRecordBytes));
       if (SSL_write(session_.get(), record.data(), static_cast<int>(record.size())) <= 0) {
         plaintext_output_.clear();
@@ -347,7 +311,6 @@ class TlsStream final : public Stream, private StreamHandler {
 
   std::unique_ptr<Stream> transport_;
   Session session_;
-  std::shared_ptr<TlsRecordLayer> record_layer_;  // If null, session_ handles the records.
   ByteQueue ciphertext_input_;
   size_t readable_bytes_ = 0;  // How much of it OpenSSL may read: one record at a time during the handshake.
   ByteQueue plaintext_output_;
@@ -357,8 +320,6 @@ class TlsStream final : public Stream, private StreamHandler {
   std::optional<std::string> identity_;
   std::optional<std::string> key_;  // An empty string if find_key_ failed with key_status_.
   Status key_status_;
-  std::string send_secret_;
-  std::string receive_secret_;
 
   StreamHandler* handler_ = nullptr;
   bool is_reading_ = true;

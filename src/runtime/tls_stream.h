@@ -6,7 +6,6 @@
 
 #include "runtime/network.h"
 #include "runtime/scheduler.h"
-#include "runtime/tls_record_layer.h"
 
 // TLS with pre-shared keys over any Stream. Both handshake functions replace the handler of `transport` and enable
 // reading when they are awaited, and close `transport` if they fail. The resulting stream delivers no data until
@@ -15,26 +14,18 @@
 
 namespace fedpool {
 
-struct TlsRecordOptions {
-  // Lets TlsRecordLayer replace OpenSSL after the handshake. Set it only if the peer is a fedpool process.
-  bool uses_own_layer = false;
-  uint64_t records_per_key = TlsRecordLayer::kMaxRecordsPerKey;
-};
-
 struct TlsServerOptions {
   // Returns the raw key of `identity`, which is not yet authenticated. Called at most once per handshake.
   std::function<Task<Result<std::string>>(std::string identity)> find_key;
   // Covers the whole handshake, including find_key.
   Duration timeout = 10s;
   bool allows_tls_1_2 = false;
-  TlsRecordOptions records;
 };
 
 struct TlsClientOptions {
   std::string identity;
   std::string key;  // Raw bytes, at most 64.
   Duration timeout = 10s;
-  TlsRecordOptions records;
 };
 
 struct AcceptedTlsStream {

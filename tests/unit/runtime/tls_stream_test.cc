@@ -32,8 +32,7 @@ struct TlsStreamTest : testing::Test {
     server_relay.attach_stream(std::move(server_relay_end));
     tasks.spawn(run_relays());
     tasks.spawn(run_server(std::move(server_end)));
-    auto stream = simulation.run_task(
-        connect_tls(simulation, std::move(client_end), {.identity = identity, .key = key, .records = client_records}));
+    auto stream = simulation.run_task(connect_tls(simulation, std::move(client_end), {identity, key}));
     client_status = stream.status();
     if (stream.ok()) client.attach_stream(*std::move(stream));
     simulation.advance_time(1s);
@@ -48,10 +47,8 @@ struct TlsStreamTest : testing::Test {
   }
 
   Task<> run_server(std::unique_ptr<Stream> transport) {
-    auto accepted =
-        co_await accept_tls(simulation, std::move(transport),
-                            {.find_key = [this](std::string identity) { return find_key(std::move(identity)); },
-                             .records = server_records});
+    auto accepted = co_await accept_tls(simulation, std::move(transport),
+                                        {[this](std::string identity) { return find_key(std::move(identity)); }});
     server_status = accepted.status();
     if (!accepted.ok()) co_return;
     EXPECT_EQ(accepted->identity, "tenant");
@@ -66,41 +63,13 @@ struct TlsStreamTest : testing::Test {
 
   simulation::Simulation simulation;
   Duration lookup_delay = 100ms;
-  TlsRecordOptions client_records, server_records;
   StreamRecorder client, server;
   Relay client_relay, server_relay;
   Status client_status, server_status;
   TaskScope tasks;
 };
 
-// The parameters select TlsRecordLayer instead of OpenSSL in the client and in the server.
-struct TlsRecordTest : TlsStreamTest, testing::WithParamInterface<std::tuple<bool, bool>> {
-  TlsRecordTest() {
-    client_records = {.uses_own_layer = std::get<0>(GetParam()), .records_per_key = 3};
-    server_records = {.uses_own_layer = std::get<1>(GetParam()), .records_per_key = 300};
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(, TlsRecordTest, testing::Combine(testing::Bool(), testing::Bool()));
-
-TEST_P(TlsRecordTest, TransfersPiecesOfAnySizeAcrossKeyUpdates) {
-  run_handshake("tenant", "the correct key");
-  const Buffer data = make_random_buffer(2'000'000);
-  std::minstd_rand random;
-  for (Buffer rest = data; !rest.empty();) {
-    const size_t max_bytes = size_t{1} << random() % 16;
-    const Buffer piece = Buffer::copy_from(ByteSpan(rest).first(std::min(rest.size(), 1 + random() % max_bytes)));
-    rest.remove_prefix(piece.size());
-    client.stream->write(piece);
-    server.stream->write(piece);
-    if (random() % 2 == 0) simulation.advance_time(1ms);
-  }
-  simulation.advance_time(5s);
-  EXPECT_TRUE(server.input == to_text(data));
-  EXPECT_TRUE(client.input == to_text(data));
-}
-
-TEST_P(TlsRecordTest, TransfersEncryptedDataInBothDirections) {
+TEST_F(TlsStreamTest, TransfersEncryptedDataInBothDirections) {
   run_handshake("tenant", "the correct key");
   ASSERT_OK(client_status);
   ASSERT_OK(server_status);
@@ -114,7 +83,7 @@ TEST_P(TlsRecordTest, TransfersEncryptedDataInBothDirections) {
   EXPECT_GT(client.drain_count, 0);
 }
 
-TEST_P(TlsRecordTest, DeliversNothingWhileReadingIsPaused) {
+TEST_F(TlsStreamTest, DeliversNothingWhileReadingIsPaused) {
   run_handshake("tenant", "the correct key");
   server.stream->set_reading(false);
   client.stream->write_copy(to_bytes("request"));
@@ -125,7 +94,7 @@ TEST_P(TlsRecordTest, DeliversNothingWhileReadingIsPaused) {
   EXPECT_EQ(server.input, "request");
 }
 
-TEST_P(TlsRecordTest, ClosesOnAModifiedRecord) {
+TEST_F(TlsStreamTest, ClosesOnAModifiedRecord) {
   run_handshake("tenant", "the correct key");
   client.stream->write_copy(to_bytes("request"));
   ASSERT_TRUE(simulation.wait_until([&] { return client_relay.input.size() > client_relay.forwarded_bytes; }, 1s));

@@ -68,6 +68,9 @@ struct Peer {
   TaskScope calls;
 
   [[nodiscard]] bool is_urgent() const { return std::ranges::any_of(watches, &Watch::is_urgent); }
+  [[nodiscard]] bool has_subscribers() const {
+    return std::ranges::any_of(watches, [](const Watch& watch) { return !watch.get_subscribers().empty(); });
+  }
   [[nodiscard]] bool needs_every_tick() const {
     return !has_recent_heartbeat || !is_reachable || is_call_pending || is_urgent();
   }
@@ -205,8 +208,9 @@ class HeartbeatMonitor final : public PeerMonitor {
           recently_silent_ids_.size() < kMaxReportedSilenceCount) {
         recently_silent_ids_.push_back(server_id);
       }
-      const bool is_slow =
-          std::exchange(peer.has_recent_request, false) || peer.missed_tick_count > kLongSilenceTickCount;
+      // Subscribers would be told of a skipped heartbeat as of a missed one.
+      const bool is_redundant = std::exchange(peer.has_recent_request, false) && !peer.has_subscribers();
+      const bool is_slow = is_redundant || peer.missed_tick_count > kLongSilenceTickCount;
       if (!peer.is_call_pending && (is_slow_tick || !is_slow)) start_heartbeat(peer, peer.state.server.address());
       if (peer.is_silent && !peer.state.is_removed && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
     }

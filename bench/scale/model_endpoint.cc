@@ -58,8 +58,11 @@ class ModelEndpoint final : public rpc::Endpoint {
     co_return Buffer::copy_from(to_bytes(**call.response));
   }
 
-  Task<> answer_call(Task<Result<std::string>> handler, size_t caller_index, uint64_t call_id) {
-    Result<std::string> response = co_await handler;
+  Task<> answer_call(Task<Result<rpc::SerializedMessage>> handler, size_t caller_index, uint64_t call_id) {
+    Result<rpc::SerializedMessage> message = co_await handler;
+    Result<std::string> response =
+        message.ok() ? Result<std::string>(std::move(message->prefix.append(to_text(message->attached_data))))
+                     : message.status();
     const size_t byte_count = response.ok() ? response->size() : response.status().message().size();
     send_to_endpoint(caller_index, MessageKind::kStream, byte_count,
                      [call_id, response = std::move(response)](ModelEndpoint& caller) mutable {

@@ -163,7 +163,12 @@ class ScenarioRun {
     }
   }
 
+  proto::PoolStatus fetch_pool(const std::string& pool_name) {
+    return cluster_.run_task(cluster_.get_admin().get_pool(pool_name)).value();
+  }
+
   std::vector<SimulatedServer*> select_servers(const json& selector) {
+    FEDPOOL_CHECK(!selector.contains("label"), "selection by label is not simulated");
     std::vector<SimulatedServer*> servers;
     for (SimulatedServer& server : cluster_.get_servers()) {
       const bool is_in_rack = !selector.contains("rack_index") ||
@@ -171,10 +176,14 @@ class ScenarioRun {
       if (is_in_rack && !impaired_servers_.contains(server.get_name())) servers.push_back(&server);
     }
     if (selector.contains("member_of")) {
-      const proto::PoolStatus pool = cluster_.run_task(cluster_.get_admin().get_pool(selector.at("member_of"))).value();
+      const proto::PoolStatus pool = fetch_pool(selector.at("member_of"));
       std::erase_if(servers, [&](const SimulatedServer* server) {
         return std::ranges::count(pool.members(), server->get_name()) == 0;
       });
+    }
+    if (selector.contains("manager_of")) {
+      const proto::PoolStatus pool = fetch_pool(selector.at("manager_of"));
+      std::erase_if(servers, [&](const SimulatedServer* server) { return server->get_name() != pool.manager(); });
     }
     std::ranges::shuffle(servers, cluster_.get_simulation().get_random());
     servers.resize(std::min(servers.size(), selector.value("random", selector.value("count", servers.size()))));

@@ -17,6 +17,11 @@ struct ObjectId {
   VolumeId volume_id{};
 
   auto operator<=>(const ObjectId&) const = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, const ObjectId& id) {  // NOLINT(readability-identifier-naming)
+    return State::combine(std::move(state), id.grant_id, id.volume_id);
+  }
 };
 
 // Limit for a read and for a write with data. A write of zeros may have any length.

@@ -191,9 +191,10 @@ void WriteBackCache::drop_entries(std::vector<BlockRun>& freed_runs) {
 
 void WriteBackCache::visit_blocks(ObjectId object_id, BlockRange blocks,
                                   absl::FunctionRef<void(uint64_t, ByteSpan)> visitor) const {
-  for (auto position = entries_.lower_bound({object_id, blocks.begin});
-       position != entries_.end() && position->first < Key(object_id, blocks.end); ++position) {
-    if (is_current(position->second)) visitor(position->first.second, position->second.data);
+  if (entries_.empty()) return;
+  for (uint64_t block_index = blocks.begin; block_index < blocks.end; ++block_index) {
+    const auto position = entries_.find({object_id, block_index});
+    if (position != entries_.end() && is_current(position->second)) visitor(block_index, position->second.data);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <absl/container/node_hash_map.h>
 
 #include "base/intrusive_list.h"
 #include "store/block_index.h"
@@ -117,7 +117,8 @@ class WriteBackCache {
   const BlockIndex& index_;
   std::array<IntrusiveList<Entry>, kStateCount> queues_;
   std::array<size_t, kStateCount> counts_{};
-  std::map<Key, Entry> entries_;
+  // Never iterated, because its order differs between runs.
+  absl::node_hash_map<Key, Entry> entries_;
 };
 
 }  // namespace fedpool::store

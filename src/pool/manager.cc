@@ -24,7 +24,7 @@ constexpr Duration kReportWaitTime = 300ms;
 Manager::Manager(const ServerContext& server, consensus::Group& group, const ReplicatedState& state)
     : context_{server, group, state} {
   context_.observations.restart_time = server.restart_time;
-  if (state.get_header().has_missed_p99()) inherited_miss_end_time_ = context_.get_time() + kLatencyWindow;
+  inherit_latency_miss();
   handle_state_change();
   tasks_.spawn(run_reconciler());
   tasks_.spawn(poll_members());

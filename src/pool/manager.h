@@ -55,6 +55,8 @@ class Manager {
   void update_roster();
   void update_preferred_voters();
   Task<> poll_members();
+  void inherit_latency_miss();
+  [[nodiscard]] proto::PoolCommand make_latency_command() const;
   Task<> record_latency_state();
   [[nodiscard]] bool has_inherited_latency_miss() const;
   Task<> shift_grants();

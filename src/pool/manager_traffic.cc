@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kBlockingReportLifetime = 3s;
 constexpr Duration kLatencyCheckInterval = 3s;
+constexpr Duration kMissEndTolerance = 500ms;
 
 constexpr Duration kSkewSamplingPeriod = 30s;
 constexpr Duration kShiftAwardTime = 3s;
@@ -18,20 +19,51 @@ constexpr Duration kShiftAwardTime = 3s;
 constexpr double kMinSkewLoadFraction = 0.2;
 constexpr double kMinSkewUnitsPerShard = 50;
 
+uint64_t get_unix_time_ms(const ManagerContext& context) {
+  return context.server.runtime.get_wall_time().time_since_epoch() / 1ms;
+}
+
+// The wall clocks of two managers may differ, so the result is limited to one window from now.
+TimePoint get_recorded_miss_end_time(const ManagerContext& context) {
+  const uint64_t end_ms = context.state.get_header().p99_miss_end_unix_ms();
+  const uint64_t remaining_ms = end_ms == 0 ? UINT64_MAX : end_ms - std::min(end_ms, get_unix_time_ms(context));
+  return context.get_time() + std::chrono::milliseconds(std::min<uint64_t>(remaining_ms, kLatencyWindow / 1ms));
+}
+
 }  // namespace
 
 bool Manager::has_inherited_latency_miss() const { return context_.get_time() < inherited_miss_end_time_; }
 
-Task<> Manager::record_latency_state() {
-  const auto make_command = [&] {
-    proto::PoolCommand command;
-    const bool is_missed = has_inherited_latency_miss() || traffic_.get_summary(context_.get_time()).has_missed_p99();
-    if (is_missed == context_.state.get_header().has_missed_p99() || context_.needs_recovery()) return command;
-    *command.mutable_header() = context_.state.get_header();
-    command.mutable_header()->set_has_missed_p99(is_missed);
+void Manager::inherit_latency_miss() {
+  if (context_.state.get_header().has_missed_p99()) inherited_miss_end_time_ = get_recorded_miss_end_time(context_);
+}
+
+// The end of a miss is recorded only once it has stopped advancing, so a lasting miss causes no further commits.
+proto::PoolCommand Manager::make_latency_command() const {
+  proto::PoolCommand command;
+  if (context_.needs_recovery()) return command;
+  const proto::PoolHeader& header = context_.state.get_header();
+  const TimePoint now = context_.get_time();
+  const bool is_missed = has_inherited_latency_miss() || traffic_.get_summary(now).has_missed_p99();
+  const TimePoint end_time = std::max(inherited_miss_end_time_, traffic_.get_miss_end_time());
+  uint64_t end_unix_ms = 0;
+  if (is_missed && end_time < now + kLatencyWindow - kLatencyCheckInterval) {
+    const bool is_recorded =
+        header.p99_miss_end_unix_ms() != 0 && end_time < get_recorded_miss_end_time(context_) + kMissEndTolerance;
+    end_unix_ms = is_recorded ? header.p99_miss_end_unix_ms() : get_unix_time_ms(context_) + (end_time - now) / 1ms;
+  }
+  if (is_missed == header.has_missed_p99() && end_unix_ms == header.p99_miss_end_unix_ms()) return command;
+  *command.mutable_header() = header;
+  command.mutable_header()->set_has_missed_p99(is_missed);
+  command.mutable_header()->set_p99_miss_end_unix_ms(end_unix_ms);
+  if (is_missed != header.has_missed_p99()) {
     add_event(command, is_missed ? "p99_missed" : "p99_met", is_missed ? "the p99 is missed" : "the p99 is met again");
-    return command;
-  };
+  }
+  return command;
+}
+
+Task<> Manager::record_latency_state() {
+  const auto make_command = [this] { return make_latency_command(); };
   while (true) {
     co_await sleep_until(context_.server.runtime, context_.server.runtime.get_next_tick(kLatencyCheckInterval));
     (co_await context_.log.commit_command(make_command)).IgnoreError();

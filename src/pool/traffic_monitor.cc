@@ -63,6 +63,16 @@ TrafficSummary TrafficMonitor::get_summary(TimePoint now) const {
   return summary;
 }
 
+TimePoint TrafficMonitor::get_miss_end_time() const {
+  TrafficSummary remainder;
+  for (auto sample = counts_by_second_.rbegin(); sample != counts_by_second_.rend(); ++sample) {
+    remainder.within_budget_count += sample->traffic.within_budget_count;
+    remainder.late_count += sample->traffic.late_count;
+    if (remainder.has_missed_p99()) return sample->time + kLatencyWindow;
+  }
+  return TimePoint::min();
+}
+
 std::optional<std::vector<double>> TrafficMonitor::take_lasting_distribution(double min_units) {
   std::vector<double> earlier = std::exchange(previous_shard_units_, std::exchange(shard_units_, {}));
   const std::vector<double>& later = previous_shard_units_;

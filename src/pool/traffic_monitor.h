@@ -30,6 +30,8 @@ class TrafficMonitor {
  public:
   void add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count);
   [[nodiscard]] TrafficSummary get_summary(TimePoint now) const;
+  // Returns until when the summary can show a missed p99 if no further request is late, or TimePoint::min().
+  [[nodiscard]] TimePoint get_miss_end_time() const;
 
   // Ends a sampling period. Returns the I/O units by shard_index if this period and the previous one both had at least
   // `min_units`, and had a similar distribution.

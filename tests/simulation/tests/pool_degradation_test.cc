@@ -60,6 +60,19 @@ TEST(Degradation, MissedP99LastsThirtySecondsEvenUnderANewManager) {
   EXPECT_OK(cluster.verify_final_state(10s));
 }
 
+TEST(Degradation, NewManagerInheritsOnlyTheRemainderOfAMissedP99) {
+  LoadedCluster cluster;
+  const PoolId pool_id = cluster.create_loaded_pool();
+  cluster.get_network().get_conditions() = {.min_latency = 8ms, .max_latency = 8ms};
+  cluster.advance_time(10s);
+  cluster.get_network().get_conditions() = {};
+  cluster.advance_time(15s);
+  restart_server(*cluster.find_manager(pool_id));
+  const auto is_converged = [&] { return cluster.is_pool_converged(pool_id); };
+  EXPECT_FALSE(cluster.wait_until(is_converged, 13s));
+  EXPECT_TRUE(cluster.wait_until(is_converged, 5s));
+}
+
 TEST(Degradation, SlowDiskIsEvacuated) {
   LoadedCluster cluster({.hardware = kSlowHardware});
   const PoolId pool_id = cluster.create_loaded_pool(kLaxPool);

@@ -159,7 +159,7 @@ void Manager::refresh_observations() {
     up_count += rack.up_count();
     observations.rack_count += rack.up_count() > 0 ? 1 : 0;
   }
-  if (up_count <= std::exchange(up_server_count_, up_count)) return;
+  if (up_count <= std::exchange(observations.server_count, up_count)) return;
   for (ShardProgress& progress : observations.shards) {
     progress.replica_auctions.retry_time = progress.standby_auctions.retry_time = now;
   }

@@ -69,7 +69,6 @@ class Manager {
   TimePoint inherited_miss_end_time_ = TimePoint::min();
   bool has_unpolled_writes_ = false;
   Throttle fleet_check_throttle_{kFleetCheckInterval};
-  uint32_t up_server_count_ = 0;
   std::vector<ServerId> preferred_voter_ids_;
   std::map<ServerId, MemberSession> sessions_;
   AuctionRunner auctions_{context_};

@@ -69,8 +69,8 @@ replication::MemberSet Observations::select_current(const replication::ShardQuor
 }
 
 Duration compute_grace_period(uint64_t stored_bytes, uint32_t outage_count) {
-  const double size_factor = std::sqrt(1 + static_cast<double>(stored_bytes) / kGiB);
-  const Duration period = from_seconds(to_seconds(kMinGracePeriod) * size_factor);
+  // The factor is an integer, so that the size does not decide which of two similar pools bids first.
+  const Duration period = kMinGracePeriod * static_cast<int64_t>(std::sqrt(1 + stored_bytes / kGiB));
   return std::min(kMaxGracePeriod, outage_count > 0 ? kOutageGraceFactor * period : period);
 }
 

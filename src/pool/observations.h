@@ -74,7 +74,8 @@ struct Observations {
   TimePoint restart_time = TimePoint::min();  // See ServerContext.
   bool is_fleet_starting = false;             // See ServerContext.
   membership::FleetPolicy policy;
-  size_t rack_count = 0;                    // Racks with a server that is up, by gossip.
+  uint32_t server_count = 0;                // Those that are up, by gossip.
+  size_t rack_count = 0;                    // Racks with such a server.
   uint64_t max_command_bytes = UINT64_MAX;  // See consensus::Group.
   // Has every server with a grant record.
   std::map<ServerId, MemberView> members;

@@ -20,6 +20,21 @@ constexpr int kShardsPerVoluntaryMove = 8;
 constexpr Duration kStartupGracePeriod = 20s;
 // Servers of one rack that fall silent within this time have failed together. A new manager notices some of them late.
 constexpr Duration kRackFailureWindow = 3s;
+constexpr Duration kEmptyPoolBiddingDelay = 250ms;
+constexpr Duration kBiddingSpreadPerServer = 6ms;
+constexpr Duration kMaxBiddingSpread = 1500ms;
+
+// Orders the pools whose grace periods end together. The last ones find room only on slow disks, so those should have
+// the least data per granted byte. The spread lets most pools see the awards of the others in their bids.
+Duration compute_bidding_delay(const ReplicatedState& state, const Observations& observations) {
+  double used_bytes = 0;
+  for (const proto::ShardRecord& shard : state.get_shards())
+    used_bytes += static_cast<double>(observations.estimate_used_bytes(shard));
+  const double used_fraction = std::min(1.0, used_bytes / static_cast<double>(state.get_target().capacity_bytes() + 1));
+  const Duration spread = std::min(kMaxBiddingSpread, kBiddingSpreadPerServer * (observations.server_count + 1));
+  return from_seconds(to_seconds(kEmptyPoolBiddingDelay) * (1 - used_fraction)) +
+         Duration(to_number(state.get_pool_id()) % spread.count());
+}
 
 std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, const Observations& observations) {
   std::map<ServerId, uint64_t> stored_bytes;
@@ -40,13 +55,14 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
       if (entry != stored_bytes.end()) entry->second += observations.estimate_used_bytes(shard);
     }
   }
+  const Duration bidding_delay = compute_bidding_delay(state, observations);
   std::map<ServerId, Silence> silences;
   for (const auto& [server_id, bytes] : stored_bytes) {
     const MemberView& member = observations.members.at(server_id);
     const Duration rack_silence = rack_silences.at(member.peer.server.rack());
     silences[server_id] = {
         .duration = rack_silence < get_silence(member) + kRackFailureWindow ? rack_silence : get_silence(member),
-        .grace_period = compute_grace_period(bytes, member.outage_count),
+        .grace_period = compute_grace_period(bytes, member.outage_count) + bidding_delay,
         .may_be_starting =
             observations.is_fleet_starting || (member.peer.incarnation == Incarnation{} &&
                                                observations.now < observations.restart_time + kStartupGracePeriod)};

@@ -154,6 +154,16 @@ TEST_F(Reconciler, GracePeriodGrowsWithTheData) {
   EXPECT_THAT(run_pass().demands, SizeIs(1));
 }
 
+TEST_F(Reconciler, FullerPoolBidsFirst) {
+  proto::PoolCommand command;
+  (*command.mutable_header() = state_.get_header()).mutable_target()->set_capacity_bytes(kGiB);
+  apply_command(command);
+  set_silent(1, 1s);
+  const TimePoint empty_end_time = run_pass().grace_end_time;
+  get_report(2).set_used_bytes(kGiB);
+  EXPECT_LT(run_pass().grace_end_time, empty_end_time);
+}
+
 TEST_F(Reconciler, ShardWithoutAWriteQuorumGetsNoGracePeriod) {
   set_silent(1, 0s);
   set_silent(4, 0s);

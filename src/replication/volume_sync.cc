@@ -155,10 +155,12 @@ Task<Status> VolumeSync::copy_batch(MergedExtents batch, SyncSources sources) {
   std::vector<size_t> holders;
   for (const size_t index : MemberIndices(get_common_holders(batch))) holders.push_back(index);
   std::ranges::shuffle(holders, member_.get_context().runtime.get_random());
-  // A source that answers sooner than its weight suggests has fewer pending fetches.
+  // A source that answers sooner than its weight suggests has fewer pending fetches. The square spares
+  // slow devices, which need their time as destinations of the same repair.
   const bool has_weights = std::ranges::all_of(holders, [&](size_t index) { return sources.fetch_weights[index] > 0; });
   std::ranges::sort(holders, {}, [&](size_t index) {
-    return (pending_fetch_counts_[index] + 1.0) / (has_weights ? sources.fetch_weights[index] : 1);
+    const double weight = has_weights ? sources.fetch_weights[index] : 1;
+    return (pending_fetch_counts_[index] + 1.0) / (weight * weight);
   });
   for (const size_t index : holders) {
     ++pending_fetch_counts_[index];

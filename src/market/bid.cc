@@ -105,7 +105,7 @@ double get_capacity_utilization(const proto::Bid& bid, const proto::Grant& repli
 }
 
 double get_iops_utilization(const proto::Bid& bid, const proto::Grant& replica) {
-  return (bid.granted_iops() + replica.iops()) / bid.sellable_iops();
+  return (bid.granted_iops() + bid.overhead_iops() + replica.iops()) / bid.sellable_iops();
 }
 
 // Returns the fraction of the ungranted IOPS or capacity that the worst failure of one covered rack would use.
@@ -190,12 +190,13 @@ Status validate_grant(const proto::Grant& grant) {
 }
 
 bool is_valid_bid(const proto::Bid& bid) {
-  double load_sum = bid.granted_iops() + bid.device_iops() + bid.provisional().iops() + bid.shiftable_iops();
+  double load_sum =
+      bid.granted_iops() + bid.device_iops() + bid.provisional().iops() + bid.shiftable_iops() + bid.overhead_iops();
   for (const auto& load : bid.latency_classes()) load_sum += load.iops() + load.write_iops();
   for (const auto& load : bid.standby_loads()) load_sum += load.write_iops();
-  return std::isfinite(load_sum) && bid.sellable_bytes() > 0 && bid.granted_bytes() <= kMaxCapacityBytes &&
-         bid.sellable_iops() > 0 && bid.sellable_iops() <= bid.device_iops() &&
-         bid.device_latency_us() <= kMaxP99Microseconds;
+  return std::isfinite(load_sum) && bid.overhead_iops() >= 0 && bid.sellable_bytes() > 0 &&
+         bid.granted_bytes() <= kMaxCapacityBytes && bid.sellable_iops() > 0 &&
+         bid.sellable_iops() <= bid.device_iops() && bid.device_latency_us() <= kMaxP99Microseconds;
 }
 
 void add_grant(proto::Bid& bid, const proto::Grant& grant) { apply_grant(bid, grant, 1); }
@@ -211,6 +212,10 @@ uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity) {
 
 double get_repair_iops(const proto::Bid& bid) { return std::max(0.0, get_iops_limit(bid) - bid.granted_iops()); }
 
+double get_unsold_iops(const proto::Bid& bid) {
+  return std::max(0.0, bid.sellable_iops() - bid.granted_iops() - bid.overhead_iops());
+}
+
 Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority) {
   const bool is_repair = priority == proto::GRANT_PRIORITY_REPAIR;
   if (bid.is_closed() || (bid.is_slow() && !is_repair)) return Rejection::kClosed;
@@ -219,8 +224,7 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
   if (bid.granted_bytes() + grant.capacity_bytes() > get_capacity_limit(bid, is_repair && grant.may_borrow_capacity()))
     return Rejection::kCapacity;
 
-  if (grant.iops() >
-      (is_repair ? get_repair_iops(bid) : std::max(0.0, bid.sellable_iops() - bid.granted_iops())) + kIopsTolerance) {
+  if (grant.iops() > (is_repair ? get_repair_iops(bid) : get_unsold_iops(bid)) + kIopsTolerance) {
     return Rejection::kIops;
   }
   if (is_repair) return Rejection::kNone;

@@ -32,6 +32,8 @@ double get_iops_limit(const proto::Bid& bid);
 uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity);
 // Returns the IOPS that a repair can still get.
 double get_repair_iops(const proto::Bid& bid);
+// Returns those that growth can.
+double get_unsold_iops(const proto::Bid& bid);
 Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority);
 
 // Returns the p99 latency that a tenant with a target of `p99_us` would get from this server after it admits `grant`;

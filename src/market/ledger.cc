@@ -41,6 +41,8 @@ Rejection check_resize(const proto::Bid& bid, const proto::Grant& held, proto::G
   proto::Bid without_capacity = bid;
   without_capacity.clear_granted_bytes();
   grant.clear_capacity_bytes();
+  // A repair may depend on a share of the reads, and reads add no overhead.
+  if (grant.write_iops() <= held.write_iops()) without_capacity.clear_overhead_iops();
   return check_admission(without_capacity, grant, priority);
 }
 

@@ -119,7 +119,12 @@ std::vector<uint64_t> Manager::find_unknown_grants(const proto::MemberReport& re
 ResponseTask<proto::MoveGrantRequest> Manager::handle_request(proto::MoveGrantRequest request) {
   MoveRequest move{.expiry_time = context_.get_time() + kMoveRequestLifetime,
                    .may_borrow_capacity = request.may_borrow_capacity()};
-  if (request.has_destination()) move.destination = request.destination();
+  if (request.has_destination()) {
+    move.cause = proto::MOVE_CAUSE_REBALANCE;
+    move.destination = request.destination();
+  } else if (request.is_overloaded()) {
+    move.cause = proto::MOVE_CAUSE_OVERLOAD;
+  }
   context_.observations.move_requests[GrantId{request.grant_id()}] = std::move(move);
   context_.notify_change();
   co_return proto::MoveGrantRequest::Response();

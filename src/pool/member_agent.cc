@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace fedpool::pool {
 
 MemberAgent::MemberAgent(const ServerContext& server, market::Ledger& ledger, replication::ReplicaHost& replica_host,
@@ -54,9 +56,37 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   return absl::OkStatus();
 }
 
-void MemberAgent::check_device() {
+void MemberAgent::check_device(double used_fraction) {
   const bool is_slow = context_.shaper.get_device_health().is_slow;
   if (std::exchange(is_device_slow_, is_slow) != is_slow) schedule_reports();
+
+  const TimePoint now = context_.server.runtime.get_time();
+  overhead_.add_sample({now, context_.shaper.get_device_counters().io_units, context_.shaper.get_delivered_units()},
+                       used_fraction);
+  const double excess_iops = overhead_.get_excess_iops(context_.ledger.get_totals());
+  if (excess_iops > 0 && load_shedding_throttle_.try_acquire(now)) shed_load(excess_iops);
+}
+
+// The choice is random because only a replica's manager finds out whether it fits elsewhere.
+void MemberAgent::shed_load(double excess_iops) {
+  log_warning("writes overload the nearly full disk; asking managers to move {:.0f} of the granted IOPS", excess_iops);
+  std::vector<proto::Grant> candidates;
+  for (const proto::Grant& grant : context_.ledger.list_movable_grants()) {
+    const std::optional<proto::MovableGrant> listing = context_.ledger.describe_grant(grant);
+    if (!listing) continue;
+    if (listing->is_leaving()) {
+      excess_iops -= grant.iops();
+    } else {
+      candidates.push_back(grant);
+    }
+  }
+  std::ranges::shuffle(candidates, context_.server.runtime.get_random());
+  proto::MoveGrantRequest request;
+  request.set_is_overloaded(true);
+  for (; excess_iops > 0 && !candidates.empty(); candidates.pop_back()) {
+    excess_iops -= candidates.back().iops();
+    request_move(candidates.back(), request);
+  }
 }
 
 Task<> MemberAgent::announce_stop() {
@@ -138,6 +168,7 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
   }
   bid.set_backfill_bytes(backfill_bytes);
   bid.set_shiftable_iops(shiftable_iops);
+  bid.set_overhead_iops(overhead_.get_peak_iops());
   proto::Resources& provisional = *bid.mutable_provisional() = {};
   for (const auto& [pool_id, pool] : pools_) {
     provisional.set_capacity_bytes(provisional.capacity_bytes() + pool.get_provisional().capacity_bytes());

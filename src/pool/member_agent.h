@@ -4,6 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/throttle.h"
+#include "market/overhead_meter.h"
 #include "pool/pool_member.h"
 #include "pool/read_shift_selector.h"
 #include "pool/rebalancer.h"
@@ -21,8 +23,8 @@ class MemberAgent {
 
   // Loads the ledger, and announces the restart to the managers. `handle_ledger_change` runs after each later change.
   Status start(bool is_newly_formatted, std::function<void()> handle_ledger_change);
-  // Call about once a second. Tells the managers if the device has become slow or has recovered.
-  void check_device();
+  // Call about once a second. Tells the managers if the device has become slow, has recovered or is overloaded.
+  void check_device(double used_fraction);
   // Tells the managers that a restart is likely. Returns within a second.
   Task<> announce_stop();
 
@@ -37,12 +39,16 @@ class MemberAgent {
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id) const { return layout_store_.load_part(pool_id); }
 
  private:
+  // Longer than a manager keeps a MoveGrantRequest.
+  static constexpr Duration kLoadSheddingInterval = 5s;
+
   void admit_grant(const proto::Grant& grant);
   Task<> release_grant(proto::Grant grant);
   bool describe_grant(proto::MovableGrant& listing) const;
   void prune_pools();
   void complete_bid(proto::Bid& bid) const;
   void reclaim_resources(const proto::ReclaimRequest& reclaim);
+  void shed_load(double excess_iops);
   void schedule_reports();
   void request_move(const proto::Grant& grant, proto::MoveGrantRequest request);
   [[nodiscard]] Status check_server_id(uint64_t server_id) const;
@@ -56,6 +62,8 @@ class MemberAgent {
   LayoutStore layout_store_;
   MemberContext context_;
   bool is_device_slow_ = false;
+  market::OverheadMeter overhead_;
+  Throttle load_shedding_throttle_{kLoadSheddingInterval};
   std::map<PoolId, PoolMember> pools_;
   ReadShiftSelector read_shifts_;
   Timer prune_timer_;

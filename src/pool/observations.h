@@ -64,6 +64,7 @@ struct ShardProgress {
 
 // A member's request to move one of its replicas.
 struct MoveRequest {
+  proto::MoveCause cause = proto::MOVE_CAUSE_EVICTION;
   std::optional<proto::ServerRef> destination;  // Set for rebalancing.
   TimePoint expiry_time;
   bool may_borrow_capacity = false;

@@ -273,7 +273,7 @@ void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
   if (!traffic.has_missed_p99()) return;
   add_reason(status, proto::POOL_STATE_DEGRADED,
              fmt::format("the p99 is missed: {} of {} requests within the budget took over {} in the last {}; look for "
-                         "a slow disk, network or gateway host, or raise --p99",
+                         "a slow or nearly full disk, a slow network or gateway host, or raise --p99",
                          format_count(traffic.late_count), format_count(traffic.within_budget_count),
                          format_duration(status.target().p99_us() * 1us), window));
 }

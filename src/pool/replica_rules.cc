@@ -170,9 +170,9 @@ proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::Gr
   if (request == observations.move_requests.end()) return proto::MOVE_CAUSE_NONE;
   const replication::ShardQuorum quorum(editor.get_config());
   if ((quorum.get_replicas() & ~observations.select_current(quorum)).any()) return proto::MOVE_CAUSE_NONE;
-  if (!request->second.destination) return proto::MOVE_CAUSE_EVICTION;
+  const proto::MoveCause cause = request->second.cause;
   const bool has_moved_lately = observations.now < editor.get_progress().move_time + kRebalanceCooldown;
-  return has_moved_lately ? proto::MOVE_CAUSE_NONE : proto::MOVE_CAUSE_REBALANCE;
+  return has_moved_lately && cause != proto::MOVE_CAUSE_EVICTION ? proto::MOVE_CAUSE_NONE : cause;
 }
 
 // Completing a move to a draining server would copy the data twice. A repair accepts that, to restore the copy sooner.

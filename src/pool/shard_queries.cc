@@ -111,6 +111,8 @@ std::string_view describe_cause(proto::MoveCause cause) {
       return "a repair needs the server's resources";
     case proto::MOVE_CAUSE_REBALANCE:
       return "a new server is less loaded";
+    case proto::MOVE_CAUSE_OVERLOAD:
+      return "writes overload the nearly full disk";
     case proto::MOVE_CAUSE_COPY_COUNT:
       return "the copy count has changed";
     default:

@@ -117,6 +117,7 @@ void RepairTimeline::poll_servers() {
 
 std::string RepairTimeline::format_servers() const {
   std::string text;
+  if (failed_servers_.empty()) return text;
   for (const auto& [name, progress] : survivors_) {
     const SimulatedServer& server = cluster_.get_server(name);
     if (server.get_instance() == nullptr) continue;

@@ -81,6 +81,19 @@ TEST_F(LedgerTest, AdmitsOnlyWhatFitsAndNamesTheResource) {
               ElementsAre("", "short of capacity", "short of IOPS", ""));
 }
 
+TEST_F(LedgerTest, OverheadIsSoldOnlyForRepairsAndReads) {
+  ledger->set_hooks({.complete_bid = [](proto::Bid& bid) { bid.set_overhead_iops(300); }});
+  EXPECT_THAT(get_rejections(make_award({make_grant(1, 1, 650), make_grant(2, 1, 1)})),
+              ElementsAre("", "short of IOPS"));
+  proto::Grant raised = make_grant(1, 1, 700);
+  EXPECT_THAT(get_rejections(make_award({raised})), ElementsAre("short of IOPS"));
+  raised.set_write_iops(650);
+  EXPECT_THAT(get_rejections(make_award({raised})), ElementsAre(""));
+  proto::AwardRequest repair = make_award({make_grant(3, 1, 250)});
+  repair.set_priority(proto::GRANT_PRIORITY_REPAIR);
+  EXPECT_THAT(get_rejections(repair), ElementsAre(""));
+}
+
 TEST_F(LedgerTest, ConcurrentAwardsDoNotOvercommit) {
   for (uint64_t grant_id = 1; grant_id <= 50; ++grant_id) {
     tasks.spawn([this, grant_id]() -> Task<> {

@@ -28,6 +28,7 @@ bool try_damage_disk(RunContext& context, SimulatedServer& server) {
 void erase_disk(RunContext& context, SimulatedServer& server) {
   server.crash(CrashKind::kPowerLoss);
   server.get_device().restore_image({});
+  context.durability.record_replacement(server.get_name(), false);
   context.erased_server_names.insert(server.get_name());
   context.has_latent_corruption = false;
 }
@@ -69,6 +70,7 @@ template <BlockDamage kDamage>
 Task<> corrupt_disk(Fault fault) {
   if (!try_damage_disk(fault.context, fault.server)) co_return;
   FEDPOOL_COVER("disk.corrupted");
+  fault.context.durability.record_corruption(fault.server.get_name());
   fault.context.has_latent_corruption = true;
   fault.context.corrupted_server_names.insert(fault.server.get_name());
   Random& random = fault.context.random;
@@ -186,6 +188,8 @@ bool DiskSnapshot::try_restore() {
   if (may_be_unformatted_) context_.erased_server_names.insert(server_.get_name());
   server_.crash(CrashKind::kPowerLoss);
   server_.get_device().restore_image(std::move(image_));
+  context_.durability.record_replacement(server_.get_name(),
+                                         context_.corrupted_server_names.contains(server_.get_name()));
   return true;
 }
 

@@ -1,5 +1,6 @@
 #include "simulation/seeded/durability_monitor.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "base/log.h"
@@ -35,8 +36,9 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
 
   Task<Result<store::BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) override {
     Result<store::BlockData> data = co_await store_.read_blocks(object_id, blocks);
-    FEDPOOL_CHECK(disk_.is_damaged || !absl::IsDataLoss(data.status()), "corrupt block: on the intact disk of {}: {}",
-                  disk_.server_name, get_message(data.status()));
+    const bool has_failed_reads = absl::StrContains(data.status().message(), "simulated device");
+    FEDPOOL_CHECK(disk_.is_corrupt || has_failed_reads || !absl::IsDataLoss(data.status()),
+                  "corrupt block: on the intact disk of {}: {}", disk_.server_name, get_message(data.status()));
     co_return data;
   }
 
@@ -88,7 +90,7 @@ void DurabilityMonitor::attach_server(server::ServerOptions& options) {
   disk.server_name = options.name;
   options.factories.make_replica_host = [this, &disk](Runtime& runtime, rpc::Endpoint& endpoint,
                                                       store::BlockStore& store, auto&&... arguments) {
-    if (!disk.is_damaged) check_recovered_store(disk, store);
+    if (!disk.is_corrupt) check_recovered_store(disk, store);
     record_recovered_copies(disk, store);
     const Simulation& simulation = static_cast<SimulatedProcess&>(runtime).get_simulation();
     disk.recording_store = std::make_unique<RecordingStore>(simulation, *this, disk, store);
@@ -100,6 +102,12 @@ void DurabilityMonitor::record_disk_damage(const std::string& server_name) {
   Disk& disk = disks_.at(server_name);
   disk.is_damaged = true;
   for (const auto& [object_id, copies] : disk.copies) disk.damaged_objects.insert(object_id);
+}
+
+void DurabilityMonitor::record_replacement(const std::string& server_name, bool is_corrupt) {
+  Disk& disk = disks_.at(server_name);
+  disk.is_corrupt = is_corrupt;
+  disk.replaced_write_count = disk.writes.size();
 }
 
 // A write that a crash interrupted may be durable all the same.
@@ -114,7 +122,7 @@ void DurabilityMonitor::record_recovered_copies(Disk& disk, const store::BlockSt
 }
 
 void DurabilityMonitor::check_recovered_store(Disk& disk, const store::BlockStore& store) {
-  for (const StoredWrite& write : disk.writes) {
+  for (const StoredWrite& write : std::span(disk.writes).subspan(disk.replaced_write_count)) {
     if (write.version <= disk.discarded_versions[write.object_id]) continue;
     uint64_t block_count = 0;
     for (const Extent& extent : store.list_extents(write.object_id, write.blocks, {}, SIZE_MAX)) {

@@ -25,8 +25,8 @@ struct StoredCopy {
 };
 using StoredCopies = std::map<store::ObjectId, std::vector<StoredCopy>>;
 
-// Records what the replication layer of each server stores. Unless the server's disk was damaged, it checks that each
-// reopened store still has all of that, and that no read finds a corrupt block.
+// Records what the replication layer of each server stores. Unless the server's disk is corrupt, it checks that each
+// reopened store has all that it stored since its disk was last replaced, and that no read finds a corrupt block.
 class DurabilityMonitor {
  public:
   // Receives the copies that a server has just discarded, unless a fault had already damaged their object.
@@ -40,6 +40,9 @@ class DurabilityMonitor {
   void set_discard_observer(DiscardObserver observer) { discard_observer_ = std::move(observer); }
   // Call before the contents of the disk are replaced or corrupted.
   void record_disk_damage(const std::string& server_name);
+  void record_corruption(const std::string& server_name) { disks_.at(server_name).is_corrupt = true; }
+  // Call once the server has stopped.
+  void record_replacement(const std::string& server_name, bool is_corrupt);
 
   [[nodiscard]] bool is_disk_damaged(const std::string& server_name) const { return disks_.at(server_name).is_damaged; }
   // In the order of completion.
@@ -62,6 +65,8 @@ class DurabilityMonitor {
     StoredCopies copies;
     std::set<store::ObjectId> damaged_objects;
     bool is_damaged = false;
+    bool is_corrupt = false;
+    size_t replaced_write_count = 0;  // The first `writes` went to earlier images.
     std::unique_ptr<store::BlockStore> recording_store;
   };
 

@@ -118,9 +118,7 @@ class SeedRun {
     const auto run_request = [&](TenantRequest::Type type, BlockRange blocks) {
       cluster_.advance_time(1us);
       const TenantRequest request = TenantRequest::cover_blocks(type, blocks);
-      Status status = cluster_.run_task(volume.run_request(gateway, request));
-      // A deposed gateway may notice that only now. An NBD client then reconnects and sends the request again.
-      if (absl::IsAborted(status)) status = cluster_.run_task(volume.run_request(gateway, request));
+      const Status status = cluster_.run_task(volume.run_request(gateway, request));
       FEDPOOL_CHECK(status.ok(), "liveness: failed request in a healthy pool: {} on {}", status.ToString(),
                     gateway.get_process().get_name());
     };

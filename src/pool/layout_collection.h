@@ -14,6 +14,7 @@ struct CollectedLayout {
   uint64_t term = 0;                     // Of the newest roster.
   std::set<ServerId> members;            // The servers that store a part.
   std::set<std::string> silent_servers;  // Names of those that did not answer and are not removed.
+  std::set<uint32_t> unlocated_shards;   // Indices that a volume uses, and for which no part has a config.
   bool has_voter = false;                // A server that answered has a replica of the pool's group.
 
   // Whether `members` has a majority of any shard. Its roster then names the present members of all.
@@ -24,5 +25,10 @@ struct CollectedLayout {
 // Needs no manager. Returns once all have answered or failed, at the latest after `timeout`.
 Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLayout layout, proto::PoolRoster roster,
                                      Duration timeout);
+
+// As collect_layout(), but if a shard is unlocated it also asks every server of the fleet, because the rosters may
+// predate the shard's last move. The silent ones among these count only if a shard remains unlocated.
+Task<CollectedLayout> collect_complete_layout(const ServerContext& server, proto::PoolLayout layout,
+                                              proto::PoolRoster roster, Duration call_timeout);
 
 }  // namespace fedpool::pool

@@ -59,7 +59,7 @@ Task<> Lifecycle::start_managing() {
 Task<> Lifecycle::recover_state() {
   const ReplicatedState& state = context_.state;
   const CollectedLayout collected =
-      co_await collect_layout(context_.server, state.make_layout(), context_.roster, kRecoveryCallTimeout);
+      co_await collect_complete_layout(context_.server, state.make_layout(), context_.roster, kRecoveryCallTimeout);
   // A silent member may be the only one that has a shard's latest config.
   if (!collected.silent_servers.empty() && !is_in_phase(PoolHeader::DELETING)) {
     co_return co_await delay_recovery(fmt::format("restart or remove {}", fmt::join(collected.silent_servers, ", ")));

@@ -223,7 +223,7 @@ Task<Status> PoolMember::report_through_directory() {
   std::vector<Address> addresses;
   if (pool.ok()) add_addresses(addresses, pool->voters());
   const Status status = co_await send_report(std::move(addresses));
-  if (!status.ok()) co_await maybe_recreate_group(context_.server, context_.layout_store.load_part(pool_id_));
+  if (!status.ok()) co_await maybe_recreate_group(context_.server, context_.layout_store.load_part(pool_id_), pool);
   co_return status;
 }
 

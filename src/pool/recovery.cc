@@ -73,6 +73,22 @@ bool are_all_removed(const ServerContext& server, const ServerField& voters) {
   return !voters.empty() && count_removed(server, voters) == voters.size();
 }
 
+// The manager would place a shard without a config anew, and its blocks would read as zeros. A replica on a removed
+// server makes it report the loss instead. One of `voters` must be removed.
+void add_lost_shards(const ServerContext& server, const ServerField& voters, CollectedLayout& collected) {
+  proto::ShardMember replica;
+  *replica.mutable_server() = *std::ranges::find_if(
+      voters, [&](const proto::ServerRef& voter) { return server.membership.is_forgotten(get_server_id(voter)); });
+  auto& shards = *collected.layout.mutable_shards();
+  for (const proto::ShardConfig& config : shards) collected.unlocated_shards.erase(config.shard_index());
+  for (const uint32_t shard_index : collected.unlocated_shards) {
+    replica.set_grant_id(to_number(server.runtime.get_random().draw_id<GrantId>()));
+    shards.Add(replication::make_initial_config(PoolId{collected.layout.pool_id()}, shard_index, {replica}, {}));
+  }
+  std::sort(shards.pointer_begin(), shards.pointer_end(),
+            [](const auto* first, const auto* second) { return first->shard_index() < second->shard_index(); });
+}
+
 }  // namespace
 
 proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected) {
@@ -101,11 +117,11 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   return command;
 }
 
-Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part) {
-  // A roster may be a minute old, and name former voters that still run.
-  if (!part.has_catalog() || count_removed(server, part.roster().voters()) == 0) co_return;
+Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part, Result<proto::PoolRef> registered) {
+  // A roster may be a minute old, and name only former voters that still run.
+  const ServerField voters = registered.ok() ? registered->voters() : part.roster().voters();
+  if (!part.has_catalog() || count_removed(server, voters) == 0) co_return;
   const PoolId pool_id{part.catalog().pool_id()};
-  const Result<proto::PoolRef> registered = co_await server.directory.find_pool_by_id(pool_id);
   if (registered.ok()) {
     if (!is_majority_removed(server, registered->voters())) co_return;
     // The entry may lag behind the roster. Its other servers must then confirm that they are no voters.
@@ -113,7 +129,8 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part)
   } else if (!absl::IsFailedPrecondition(registered.status())) {
     co_return;
   }
-  const CollectedLayout collected = co_await collect_layout(server, part.catalog(), part.roster(), kCollectionTimeout);
+  CollectedLayout collected =
+      co_await collect_complete_layout(server, part.catalog(), part.roster(), kCollectionTimeout);
   if (!collected.silent_servers.empty() || collected.has_voter ||
       (!registered.ok() && !is_majority_removed(server, collected.layout.voters())) || collected.members.empty() ||
       *collected.members.begin() != get_server_id(server.get_local_server())) {
@@ -131,6 +148,7 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part)
   }
   if (!replicas.holders.empty()) co_return;
   FEDPOOL_COVER("pool.recreate_group");
+  add_lost_shards(server, voters, collected);
   ReplicatedState state;
   Status status = state.apply_command(make_recovery_command(state, collected.layout));
   if (status.ok()) {

@@ -14,8 +14,8 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
 
 // Creates the pool's group anew on this server if the operator has removed most of its last known voters, every other
 // member and voter answers, no server has a replica, and this server has the lowest identifier among the members.
-// `part` is this server's.
-Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part);
+// `part` is this server's, and `registered` is the result of DirectoryClient::find_pool_by_id().
+Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part, Result<proto::PoolRef> registered);
 
 // Frees the name. Surviving members release their grants when the directory tells them that the pool is deleted.
 ResponseTask<proto::DeleteVoterlessPoolRequest> delete_voterless_pool(const ServerContext& server,

@@ -1,8 +1,7 @@
 // Replicas whose config is outdated. LogMonitor aborts each of these tests if a group forks.
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/test_hooks.h"
+#include "replication/quorum.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -167,6 +166,64 @@ TEST(Rebuild, RecreatesAGroupInALargeFleetWhoseMembersListAFormerVoter) {
   }
   ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
   expect_one_group(cluster, get_group_id(pool_id));
+}
+
+// Destroys every voter, and all members that the first shard has initially.
+class RecreatedGroup : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.get_tenant(pool_id).stop_traffic();
+    cluster.advance_time(70s);
+    // A roster that is delivered now is not updated for a minute.
+    for (SimulatedServer& server : cluster.get_servers()) restart_server(server);
+    ASSERT_OK(cluster.wait_until_settled());
+    const replication::ShardQuorum quorum(cluster.get_pool_layout(pool_id).shards(0));
+    for (const proto::ShardMember* member : quorum.get_members()) lost_names.insert(member->server().name());
+  }
+
+  void destroy_servers() {
+    for (const SimulatedServer* voter : list_voters(cluster, pool_id)) lost_names.insert(voter->get_name());
+    for (const std::string& name : lost_names) cluster.get_server(name).crash();
+    ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({lost_names.begin(), lost_names.end()})));
+    expect_one_group(cluster, get_group_id(pool_id));
+    cluster.advance_time(1min);
+    cluster.refresh_join_addresses();
+    cluster.add_gateway();
+  }
+
+  LargeFleetMode large_fleet_mode;
+  LoadedCluster cluster{{.seed = 11, .rack_count = 8, .servers_per_rack = 7}};
+  PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = 40 * kMiB, .iops = 100});
+  std::set<std::string> lost_names;
+};
+
+TEST_F(RecreatedGroup, FindsAReplicaThatNoRosterNames) {
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  std::set<const SimulatedServer*> known_servers;
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    if (!server.get_instance()->get_ledger().get_grants().empty()) known_servers.insert(&server);
+  }
+  const auto get_replica = [&](int index) {
+    return &cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(index).server().name());
+  };
+  while (known_servers.contains(get_replica(2))) {
+    const SimulatedServer* replica = get_replica(2);
+    ASSERT_OK(set_drain(cluster, *get_replica(0)));
+    ASSERT_TRUE(cluster.wait_until([&] { return get_replica(2) != replica; }, 20s));
+    cluster.advance_time(2s);
+    for (const SimulatedServer* voter : list_voters(cluster, pool_id)) known_servers.insert(voter);
+  }
+  for (const int index : {0, 1}) lost_names.insert(get_replica(index)->get_name());
+  destroy_servers();
+  const Result<Block> block = cluster.read_block(pool_id, 0, 1);
+  ASSERT_OK(block);
+  EXPECT_EQ(*block, make_block(7));
+}
+
+TEST_F(RecreatedGroup, DoesNotReplaceALostShardWithZeros) {
+  destroy_servers();
+  EXPECT_FALSE(cluster.read_block(pool_id, 0, 1).ok());
+  EXPECT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_UNAVAILABLE);
 }
 
 TEST(Rebuild, WaitsForASilentServerAndNamesIt) {

@@ -97,7 +97,9 @@ int main(int argument_count, char** arguments) {
                                                                {"two_copies", kTwoCopies},
                                                                {"stale_layouts", kStaleLayouts},
                                                                {"slow_takeovers", kSlowTakeovers},
-                                                               {"damaged_blocks", kDamagedBlocks}};
+                                                               {"damaged_blocks", kDamagedBlocks},
+                                                               {"removals", kRemovals},
+                                                               {"silence_in_moves", kSilenceInMoves}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));
   app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));

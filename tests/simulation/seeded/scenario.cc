@@ -113,9 +113,20 @@ void apply_focus(Scenario& scenario, Focus focus) {
       break;
     case Focus::kDamagedBlocks:
       limit_copy_counts(scenario, 2, 5);
-      scenario.min_device_bytes = kGiB;
+      scenario.min_device_bytes = cluster.seed % 4 == 0 ? kGiB : 0;
+      scenario.focused_faults = {"corruption", "unreadable_blocks", "repeated_crashes", "cluster_power_loss",
+                                 "gateway_crash_while_writing"};
+      break;
+    case Focus::kRemovals:
       scenario.overlap = FaultOverlap::kAny;
-      scenario.focused_faults = {"corruption", "unreadable_blocks", "repeated_crashes", "cluster_power_loss"};
+      scenario.is_large_fleet = cluster.seed % 2 == 1;
+      scenario.removal_probability = 1;
+      break;
+    case Focus::kSilenceInMoves:
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.is_large_fleet = cluster.seed % 2 == 1;
+      scenario.fault_phase_duration = 2s;
+      scenario.silences_during_move = true;
       break;
     case Focus::kSlowTakeovers:
       cluster.gateway_count = 3;

@@ -16,18 +16,20 @@ enum class FaultOverlap {
 // Narrows the scenarios to a combination that is rare among all seeds.
 enum class Focus {
   kNone,
-  kSmallGroups,    // Three voters that crash, lose their disks and are replaced, also while a pool is created.
-  kSmallMetadata,  // Pools that outgrow the metadata map of the smallest disks, and then lose servers.
-  kContention,     // Three gateways on one volume, with a stalled or slow disk.
-  kIdentities,     // New addresses, empty disks and changes of the copy count.
-  kLostVoters,     // Every voter of a pool is destroyed and removed.
-  kFormerVoters,   // Old disks of founders, and of voters whose fellow voters have been replaced.
-  kLargeFleet,     // Every process behaves as in a large fleet.
-  kSkew,           // Lasting traffic to few shards, which shifts grants.
-  kTwoCopies,      // Two copies that move, with unacknowledged writes, corruption and restarts.
-  kStaleLayouts,   // Few copies that move or change their address while gateways are cut off, in a large fleet.
-  kSlowTakeovers,  // Gateways that depose each other while their writes are running on slow disks.
-  kDamagedBlocks,  // Restarts with corrupt or unreadable blocks, on disks that keep two copies of the journal.
+  kSmallGroups,     // Three voters that crash, lose their disks and are replaced, also while a pool is created.
+  kSmallMetadata,   // Pools that outgrow the metadata map of the smallest disks, and then lose servers.
+  kContention,      // Three gateways on one volume, with a stalled or slow disk.
+  kIdentities,      // New addresses, empty disks and changes of the copy count.
+  kLostVoters,      // Every voter of a pool is destroyed and removed.
+  kFormerVoters,    // Old disks of founders, and of voters whose fellow voters have been replaced.
+  kLargeFleet,      // Every process behaves as in a large fleet.
+  kSkew,            // Lasting traffic to few shards, which shifts grants.
+  kTwoCopies,       // Two copies that move, with unacknowledged writes, corruption and restarts.
+  kStaleLayouts,    // Few copies that move or change their address while gateways are cut off, in a large fleet.
+  kSlowTakeovers,   // Gateways that depose each other while their writes are running on slow disks.
+  kDamagedBlocks,   // Restarts with corrupt or unreadable blocks, also on disks with a mirrored journal.
+  kRemovals,        // Servers are destroyed and removed soon after other faults.
+  kSilenceInMoves,  // The lasting faults start at the commit of a config of a move.
 };
 
 // The parameters that a seed draws before its run starts.
@@ -45,6 +47,7 @@ struct Scenario {
   // Of servers being destroyed and removed after overlapping faults.
   double removal_probability = 0.2;
   bool removes_all_voters = false;
+  bool silences_during_move = false;
   // Of a voter returning with an old disk after its fellow voters have been replaced.
   double former_voter_probability = 0.02;
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.

@@ -34,7 +34,10 @@ class SeedRun {
     for (Workload& workload : workloads_) workload.get_volume().check_history();
     cluster_.refresh_join_addresses();
     log_info("the fault phase is over");
-    if (!context_.scenario.is_single_failure() && context_.random.draw_bool(0.6)) {
+    if (context_.scenario.silences_during_move) {
+      stop_within_move();
+      check_majority_reads(context_, workloads_);
+    } else if (!context_.scenario.is_single_failure() && context_.random.draw_bool(0.6)) {
       cluster_.advance_time(draw_log_uniform(context_.random, 10ms, 5s));
       check_majority_reads(context_, workloads_);
     }
@@ -57,6 +60,18 @@ class SeedRun {
  private:
   void stop_tenants() {
     for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.get_tasks().cancel_all();
+  }
+
+  // Drains a replica of a shard with hot blocks, and returns at one of that shard's next configs.
+  void stop_within_move() {
+    Workload& workload = workloads_.front();
+    const uint32_t shard_index = workload.get_volume().map_block(workload.get_hot_ranges().front().begin).shard_index;
+    const auto get_config = [&]() -> const proto::ShardConfig& {
+      return context_.control_plane.get_latest_config(workload.get_volume().get_pool_id(), shard_index).get_config();
+    };
+    const uint64_t last_number = get_config().number() + draw_between(context_.random, 1, 4);
+    cluster_.run_task(cluster_.get_admin().set_drain(get_config().replicas(0).server().name(), true)).IgnoreError();
+    std::ignore = cluster_.wait_until([&] { return get_config().number() >= last_number; }, 5s, 0s);
   }
 
   void wait_for_final_state() {

@@ -18,7 +18,6 @@ constexpr double kAllReplicasSlowPrice = 50;
 constexpr double kContentionPrice = 3;
 // A repair ends when the destination with the most data to copy has finished.
 constexpr double kCopyTimePrice = 300;
-constexpr double kLargeFleetCopyTimePrice = 150;
 // Choosing by time strands IOPS. That lasts if no reads can be shifted.
 constexpr double kUnshiftableCopyTimePrice = 30;
 // An evicted grant must not take the room that another eviction has made.
@@ -45,9 +44,8 @@ Pricing::Pricing(const PlacementRequest& request, const BidList& bids)
   for (const auto& response : bids) {
     mean_iops_ += response.bid().sellable_iops() / bid_count;
     mean_bytes_ += static_cast<double>(response.bid().sellable_bytes()) / bid_count;
-    if (response.bid().shiftable_iops() > 0) copy_time_price_ = kCopyTimePrice;
+    if (response.bid().shiftable_iops() > 0 || request.is_large_fleet) copy_time_price_ = kCopyTimePrice;
   }
-  if (request.is_large_fleet) copy_time_price_ = kLargeFleetCopyTimePrice;
 }
 
 double Pricing::compute_server_price(const proto::Bid& bid, const proto::Grant& grant) const {

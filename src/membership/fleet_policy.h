@@ -34,6 +34,9 @@ struct FleetPolicy {
   // Members
   Duration first_report_retry_delay = 50ms;
   double directory_lookups_per_second = 100;  // Of the whole fleet.
+  // Shortens the repair of a rack by a sixth in a large fleet (journal/repair-spread.md). Not measured in a small one,
+  // where a repair may start before gossip reports the rack.
+  bool bids_source_load = false;
 
   // Managers
   Duration min_grace_period = 0s;
@@ -60,6 +63,7 @@ inline constexpr FleetPolicy kLargeFleetPolicy = {
     .max_locate_interval = 32s,
     .first_report_retry_delay = 2s,
     .directory_lookups_per_second = 15,
+    .bids_source_load = true,
     .min_grace_period = 15s,  // An auction opens dozens of connections.
     .grace_period_spread = 20s,
     .pass_batch_delay = 100ms,

@@ -37,7 +37,7 @@ class PeerChannel {
   bool is_unresponsive(Duration timeout, TimePoint now);
   // Whether further requests would only accumulate in the link.
   [[nodiscard]] bool is_blocked() const;
-  // Whether frames wait for the end of this loop iteration. False for a backlog, which would delay a further frame.
+  // Whether frames wait for the next send of the event loop. False for a backlog, which would delay a further frame.
   [[nodiscard]] bool has_unsent_frames() const;
   // Sends a ping unless one was sent recently. A server answers it even if its device is busy.
   void maybe_ping();

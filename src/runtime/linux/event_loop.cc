@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kIdleTime = 10ms;
 // The loop polls until a nearer deadline, because stopping and waking the CPU would take longer than that.
 constexpr Duration kMinSleepTime = 20us;
+// A send takes as long as handling several requests. So an iteration sends only on the streams that have waited
+// longest, and the input that arrives meanwhile adds its frames to the messages of the others.
+constexpr size_t kMinSendCount = 2;
+constexpr size_t kSendCountDivisor = 3;
 
 }  // namespace
 
@@ -45,6 +49,7 @@ void EventLoop::run(Task<> task) {
     dispatch_events();
     finish_iteration(timer_cutoff);
   }
+  run_flushes(BatchedFlush::Phase::kNetwork);
 }
 
 Task<> EventLoop::wait_until_ready(int descriptor, uint32_t events) {
@@ -85,18 +90,21 @@ void EventLoop::finish_iteration(TimePoint timer_cutoff) {
   run_timers_due_by(timer_cutoff);
   run_flushes(BatchedFlush::Phase::kDevice);
   run_timers_due_by(timer_cutoff);
-  run_flushes(BatchedFlush::Phase::kNetwork);
+  const size_t stream_count = flushes_by_phase_[to_number(BatchedFlush::Phase::kNetwork)].size();
+  run_flushes(BatchedFlush::Phase::kNetwork, std::max(kMinSendCount, stream_count / kSendCountDivisor));
   run_flushes(BatchedFlush::Phase::kLast);
 }
 
-void EventLoop::run_flushes(BatchedFlush::Phase phase) {
+void EventLoop::run_flushes(BatchedFlush::Phase phase, size_t max_count) {
+  IntrusiveList<BatchedFlush>& queue = flushes_by_phase_[to_number(phase)];
   IntrusiveList<BatchedFlush> batch;
-  batch.swap(flushes_by_phase_[to_number(phase)]);
-  while (!batch.empty()) {
+  batch.swap(queue);
+  for (size_t count = 0; count < max_count && !batch.empty(); ++count) {
     BatchedFlush& flush = batch.front();
     flush.unlink();
     flush.callback_();
   }
+  queue.splice(queue.begin(), batch);
 }
 
 }  // namespace fedpool

@@ -36,6 +36,7 @@ class DescriptorWatch {
 };
 
 // Runs `callback` once at the end of the loop iteration, so that one system call serves all of its requests.
+// Those of kNetwork run in order, and may take several iterations, but the loop does not sleep before they have run.
 class BatchedFlush : public ListHook {
  public:
   enum class Phase { kDevice, kNetwork, kLast };
@@ -80,7 +81,7 @@ class EventLoop : public LinuxRuntime {
   TimePoint wait_for_events();
   void dispatch_events();
   void finish_iteration(TimePoint timer_cutoff);
-  void run_flushes(BatchedFlush::Phase phase);
+  void run_flushes(BatchedFlush::Phase phase, size_t max_count = SIZE_MAX);
 
   FileDescriptor epoll_;
   PollingPolicy polling_policy_;

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "pool/observations.h"
+#include "pool/grace_period.h"
 
 namespace fedpool::scale {
 namespace {

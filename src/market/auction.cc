@@ -112,6 +112,13 @@ bool is_first_repair(const PlacementRequest& request) {
          request.shards.front().replica_count > 0;
 }
 
+bool may_improve_with_more_bids(const PlacementRequest& request, const Plan& plan) {
+    const double acceptable_utilization = is_first_repair(request) ? 1 : kAcceptableUtilization;
+    // In a large fleet the first sample is representative, and a second one would triple the new connections.
+    const bool fills_server = plan.max_utilization > acceptable_utilization && !request.is_large_fleet;
+    return fills_server || plan.is_standby_missing;
+}
+
 // Awaits `function(server, indices)` once per server, with the indices of its assignments.
 template <typename Entry, typename Function>
 Task<> run_per_server(Scheduler& scheduler, const std::vector<Entry>& assignments, Function function) {
@@ -228,10 +235,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
   for (uint32_t round = 0; round == 0 || collector.has_candidates(); ++round) {
     co_await collector.collect_bids();
     plan = make_plan(request, collector.get_bids(), random);
-    const double acceptable_utilization = is_first_repair(request) ? 1 : kAcceptableUtilization;
-    // In a large fleet the first sample is representative, and a second one would triple the new connections.
-    const bool is_tight = plan.max_utilization > acceptable_utilization && !request.is_large_fleet;
-    const bool may_improve = round == 0 && (is_tight || plan.is_standby_missing);
+    const bool may_improve = round == 0 && may_improve_with_more_bids(request, plan);
     const bool may_widen = round + 1 < kMaxRoundCount || sample_size < std::min(grant_count, kMaxSampleSize);
     if ((plan.placement.shortfall.empty() && !may_improve) || !may_widen || request.destination) break;
     if (request.is_large_fleet && round > 0 && collector.are_most_bids_missing()) break;  // Probably an overload.

@@ -21,7 +21,7 @@ proto::BidRequest make_bid_request(const PlacementRequest& request) {
   return bid_request;
 }
 
-bool may_have_room(const proto::ServerOffer& offer, const proto::Grant& grant) {
+bool may_admit(const proto::ServerOffer& offer, const proto::Grant& grant) {
   return static_cast<double>(offer.granted_capacity_bytes() + grant.capacity_bytes()) <=
              (1 - kCapacityReserve) * static_cast<double>(offer.advertised_capacity_bytes()) &&
          static_cast<double>(offer.granted_iops()) + grant.iops() <= static_cast<double>(offer.advertised_iops());
@@ -47,7 +47,7 @@ void BidCollector::add_sample(membership::Membership& membership, membership::Ca
                               const proto::Grant* required_grant) {
   query.is_server_permitted = [&](const proto::ServerRecord& record) {
     return !known_servers_.contains(ServerId{record.server().server_id()}) &&
-           (required_grant == nullptr || may_have_room(record.offer(), *required_grant));
+           (required_grant == nullptr || may_admit(record.offer(), *required_grant));
   };
   for (const proto::ServerRecord& record : membership.sample_candidates(query)) add_candidate(record.server());
 }

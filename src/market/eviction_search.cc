@@ -106,7 +106,7 @@ class EvictionSearch {
     }
   }
 
-  void make_room(const ShardDemand& shard) {
+  void plan_for_shard(const ShardDemand& shard) {
     if (comparison_count_ >= kMaxComparisonCount) return;
     const std::vector<Target> targets = list_targets(shard);
     if (search_chain(shard, targets)) return;
@@ -310,7 +310,7 @@ std::vector<Eviction> plan_evictions(const PlacementRequest& request, std::vecto
   if (request.evictions.empty()) std::ranges::shuffle(shards, random);
   shards.resize(std::min(shards.size(), kMaxSearchCount));
   for (const ShardDemand* shard : shards) {
-    search.make_room(*shard);
+    search.plan_for_shard(*shard);
   }
   return std::move(search).take_evictions();
 }

@@ -14,7 +14,7 @@ constexpr Duration kPeakDecayTime = 10min;
 // Fractions of the device's IOPS.
 constexpr double kMinExcessiveOverhead = 0.1;
 constexpr double kSaturatedLoad = 0.92;
-constexpr double kRelievedLoad = 0.85;
+constexpr double kTargetLoad = 0.85;
 
 }  // namespace
 
@@ -45,7 +45,7 @@ double OverheadMeter::get_excess_iops(const proto::Bid& bid) const {
     return 0;
   }
   const double unit_cost = 1 + overhead_iops_ / tenant_iops_;
-  return std::max(0.0, bid.granted_iops() - kRelievedLoad * bid.device_iops() / unit_cost);
+  return std::max(0.0, bid.granted_iops() - kTargetLoad * bid.device_iops() / unit_cost);
 }
 
 }  // namespace fedpool::market

@@ -193,12 +193,12 @@ class Planner {
     Bidder* holder = find_bidder(replica.server);
     if (holder == nullptr || holder->bid.granted_bytes() < replica.grant.capacity_bytes()) return false;
     remove_grant(holder->bid, replica.grant);
-    const bool has_room =
+    const bool is_admissible =
         check_admission(holder->bid, shard_->grant, get_priority(request_.purpose)) == Rejection::kNone;
-    add_grant(holder->bid, has_room ? shard_->grant : replica.grant);
+    add_grant(holder->bid, is_admissible ? shard_->grant : replica.grant);
     update_price(*holder);
-    if (has_room) plan_.placement.resizable_replicas.push_back(replica);
-    return has_room;
+    if (is_admissible) plan_.placement.resizable_replicas.push_back(replica);
+    return is_admissible;
   }
 
   bool place_replica() {
@@ -223,7 +223,7 @@ class Planner {
     if (request_.purpose == Purpose::kRebalance) return false;
     if (!shortfall_.has_cause()) record_shortage_cause(missing_count);
     Bidder* reclaimer = plan_reclaim();
-    const bool expects_room = reclaimer != nullptr && request_.miss_count < kMaxMissesWithReclaims;
+    const bool expects_reclaim = reclaimer != nullptr && request_.miss_count < kMaxMissesWithReclaims;
     bool is_assigned = false;
     if (request_.purpose == Purpose::kRepair && reclaimer != nullptr && reclaimer->rejection == Rejection::kIops) {
       reclaims_.subtract_assigned(reclaimer->bid, assign_reduced_replica(*reclaimer));
@@ -231,7 +231,7 @@ class Planner {
     } else if (request_.purpose == Purpose::kRepair && should_reduce_iops()) {
       is_assigned = place_reduced_replica();
     }
-    if (!is_assigned && !expects_room) short_shards_.push_back(shard_);
+    if (!is_assigned && !expects_reclaim) short_shards_.push_back(shard_);
     shortfall_.add_replicas(shard_->grant, is_assigned ? 1 : missing_count);
     return is_assigned;
   }

@@ -88,10 +88,10 @@ double Pricing::get_membership_price(const Bidder& bidder, size_t rack_count) co
 bool Pricing::is_clear_gain(const Bidder& source, const Bidder& destination, const proto::Grant& grant) const {
   const double utilization = get_utilization(source.bid);
   if (utilization < kMinRebalanceUtilization || source.bid.granted_bytes() < grant.capacity_bytes()) return false;
-  proto::Bid relieved = source.bid;
-  remove_grant(relieved, grant);
+  proto::Bid without_grant = source.bid;
+  remove_grant(without_grant, grant);
   return get_utilization(destination.bid, grant) + kRebalanceMargin < utilization &&
-         destination.price < compute_server_price(relieved, grant);
+         destination.price < compute_server_price(without_grant, grant);
 }
 
 // Returns the price of the time that the bidder and the shard's winners would need as sources of a later repair.

@@ -93,7 +93,7 @@ void award_missing_grant(ShardEditor& editor, const proto::GrantRecord& record) 
 
 }  // namespace
 
-void settle_intents(ShardEditor& editor) {
+void prune_grant_records(ShardEditor& editor) {
   const Observations& observations = editor.get_observations();
   const proto::ShardRecord& committed = editor.get_shard();
   for (const proto::GrantRecord& record : committed.grants()) {
@@ -135,7 +135,7 @@ void update_ledgers(ShardEditor& editor) {
   }
 }
 
-void settle_target(PoolContext& context) {
+void update_provisional_amounts(PoolContext& context) {
   const ReplicatedState& state = context.state;
   if (!state.get_header().has_previous_target()) return;
   const bool is_met = std::ranges::all_of(state.get_shards(), [&](const proto::ShardRecord& shard) {

@@ -84,8 +84,8 @@ Task<> Lifecycle::recover_state() {
   } while (!shards.empty());
 }
 
-Task<> Lifecycle::delay_recovery(std::string obstacle) {
-  recovery_obstacle_ = ": " + obstacle;
+Task<> Lifecycle::delay_recovery(std::string blocked_reason) {
+  recovery_blocked_reason_ = ": " + blocked_reason;
   co_await sleep_for(context_.server.runtime, kRetryDelay);
 }
 
@@ -258,7 +258,7 @@ Task<Status> Lifecycle::delete_pool() {
 void Lifecycle::add_health(proto::PoolStatus& status) const {
   if (context_.needs_recovery()) {
     add_reason(status, proto::POOL_STATE_DEGRADED,
-               "the pool's group was rebuilt, and waits for the layout from every member" + recovery_obstacle_);
+               "the pool's group was rebuilt, and waits for the layout from every member" + recovery_blocked_reason_);
   }
   if (!registration_status_.ok()) {
     status.add_warnings("the directory entry is not current: " + get_message(registration_status_));

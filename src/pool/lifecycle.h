@@ -31,7 +31,7 @@ class Lifecycle {
   using Registration = std::pair<std::string, uint64_t>;
 
   Task<> recover_state();
-  Task<> delay_recovery(std::string obstacle);
+  Task<> delay_recovery(std::string blocked_reason);
   Task<> run_phases();
   Task<Status> wait_for_placement();
   Task<> finish_creation(Status outcome);
@@ -45,7 +45,7 @@ class Lifecycle {
   [[nodiscard]] bool is_in_phase(proto::PoolHeader::Phase phase) const { return context_.state.get_phase() == phase; }
 
   ManagerContext& context_;
-  std::string recovery_obstacle_;
+  std::string recovery_blocked_reason_;
   Status registration_status_;
   Registration registered_;
   bool is_deleted_ = false;

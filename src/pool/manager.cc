@@ -152,7 +152,12 @@ void Manager::refresh_observations() {
     }
   }
 
-  if (!fleet_check_throttle_.try_acquire(now)) return;
+  if (fleet_check_throttle_.try_acquire(now)) refresh_fleet_size();
+}
+
+// A further server ends the backoff of all auctions.
+void Manager::refresh_fleet_size() {
+  Observations& observations = context_.observations;
   uint32_t up_count = 0;
   observations.rack_count = 0;
   for (const proto::RackSummary& rack : context_.server.membership.get_rack_summaries()) {
@@ -161,7 +166,7 @@ void Manager::refresh_observations() {
   }
   if (up_count <= std::exchange(observations.server_count, up_count)) return;
   for (ShardProgress& progress : observations.shards) {
-    progress.replica_auctions.retry_time = progress.standby_auctions.retry_time = now;
+    progress.replica_auctions.retry_time = progress.standby_auctions.retry_time = observations.now;
   }
 }
 
@@ -183,7 +188,7 @@ void Manager::start_steps(Steps steps, const std::vector<uint32_t>& reconfigured
   for (const auto& [server_id, member] : observations.members) {
     sessions_.at(server_id).set_provisional(steps.provisional[server_id]);
     sessions_.at(server_id).set_blocked_reason(
-        member.is_draining ? find_evacuation_obstacle(context_.state, observations, member.peer.server) : "");
+        member.is_draining ? get_evacuation_blocked_reason(context_.state, observations, member.peer.server) : "");
   }
 }
 

@@ -49,6 +49,7 @@ class Manager {
   Task<> run_reconciler();
   void record_stall(Duration lateness);
   void refresh_observations();
+  void refresh_fleet_size();
   void start_steps(Steps steps, const std::vector<uint32_t>& reconfigured_shards);
   [[nodiscard]] TimePoint get_next_check_time() const;
   void update_sessions();

@@ -23,6 +23,24 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   context_.replica_host.set_status_listener([this](PoolId pool_id, GrantId) {
     if (const auto pool = pools_.find(pool_id); pool != pools_.end()) pool->second.schedule_report();
   });
+  context_.ledger.set_hooks(make_ledger_hooks(std::move(handle_ledger_change)));
+  FEDPOOL_RETURN_IF_ERROR(context_.ledger.load());
+
+  for (const PoolId pool_id : layout_store_.list_pools()) {
+    if (!pools_.contains(pool_id)) layout_store_.erase_pool(pool_id);
+  }
+  context_.server.monitor.set_draining(context_.ledger.is_draining());
+  schedule_reports();
+  rebalancer_.check_reserve();
+  if (is_newly_formatted) rebalancer_.handle_arrival();
+  registrations_ =
+      rpc::serve_methods<proto::UpdateMemberRequest, proto::GetLayoutPartRequest, proto::OfferCapacityRequest,
+                         proto::SetDrainRequest, proto::GetDrainStatusRequest>(
+          context_.server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
+  return absl::OkStatus();
+}
+
+market::LedgerHooks MemberAgent::make_ledger_hooks(std::function<void()> handle_ledger_change) {
   market::LedgerHooks hooks;
   hooks.on_admit = [this](const proto::Grant& grant) { admit_grant(grant); };
   hooks.on_release = [this](proto::Grant grant) { return release_grant(std::move(grant)); };
@@ -39,21 +57,7 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
     rebalancer_.check_reserve();
     handle_ledger_change();
   };
-  context_.ledger.set_hooks(std::move(hooks));
-  FEDPOOL_RETURN_IF_ERROR(context_.ledger.load());
-
-  for (const PoolId pool_id : layout_store_.list_pools()) {
-    if (!pools_.contains(pool_id)) layout_store_.erase_pool(pool_id);
-  }
-  context_.server.monitor.set_draining(context_.ledger.is_draining());
-  schedule_reports();
-  rebalancer_.check_reserve();
-  if (is_newly_formatted) rebalancer_.handle_arrival();
-  registrations_ =
-      rpc::serve_methods<proto::UpdateMemberRequest, proto::GetLayoutPartRequest, proto::OfferCapacityRequest,
-                         proto::SetDrainRequest, proto::GetDrainStatusRequest>(
-          context_.server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
-  return absl::OkStatus();
+return hooks;
 }
 
 void MemberAgent::check_device(double used_fraction) {

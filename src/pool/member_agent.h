@@ -42,6 +42,7 @@ class MemberAgent {
   // Longer than a manager keeps a MoveGrantRequest.
   static constexpr Duration kLoadSheddingInterval = 5s;
 
+  market::LedgerHooks make_ledger_hooks(std::function<void()> handle_ledger_change);
   void admit_grant(const proto::Grant& grant);
   Task<> release_grant(proto::Grant grant);
   bool describe_grant(proto::MovableGrant& listing) const;

@@ -44,6 +44,8 @@ class MemberSession {
   void count_outage(Duration silence);
   Task<> run_calls();
   [[nodiscard]] proto::UpdateMemberRequest make_update(Delivery& delivery) const;
+  void add_catalog(proto::UpdateMemberRequest& request, Delivery& delivery) const;
+  void add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const;
   Task<bool> send_update(const proto::UpdateMemberRequest& request, Delivery delivery);
   Task<bool> run_ledger_steps(LedgerSteps steps);
   Task<bool> award_grants(market::Purpose purpose, const std::vector<proto::Grant>& grants);

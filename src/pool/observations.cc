@@ -1,17 +1,11 @@
 #include "pool/observations.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/backoff.h"
 
 namespace fedpool::pool {
 namespace {
-
-// Longer than the restart of a server process.
-constexpr Duration kMinGracePeriod = 5s;
-constexpr Duration kMaxGracePeriod = 10min;
-constexpr int kOutageGraceFactor = 3;
 
 const proto::GrantReport* find_member_report(const Observations& observations, const proto::ShardMember& member) {
   const Incarnation incarnation = observations.members.at(get_server_id(member.server())).peer.incarnation;
@@ -66,12 +60,6 @@ replication::MemberSet Observations::select_current(const replication::ShardQuor
     const proto::GrantReport* report = find_member_report(*this, member);
     return report != nullptr && report->is_current();
   });
-}
-
-Duration compute_grace_period(uint64_t stored_bytes, uint32_t outage_count) {
-  // The factor is an integer, so that the size does not decide which of two similar pools bids first.
-  const Duration period = kMinGracePeriod * static_cast<int64_t>(std::sqrt(1 + stored_bytes / kGiB));
-  return std::min(kMaxGracePeriod, outage_count > 0 ? kOutageGraceFactor * period : period);
 }
 
 }  // namespace fedpool::pool

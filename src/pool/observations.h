@@ -110,7 +110,4 @@ struct Observations {
   [[nodiscard]] replication::MemberSet select_current(const replication::ShardQuorum& quorum) const;
 };
 
-// Returns how long to wait for a silent server before `stored_bytes` of its data are copied elsewhere.
-Duration compute_grace_period(uint64_t stored_bytes, uint32_t outage_count);
-
 }  // namespace fedpool::pool

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kReportInterval = 30s;
 // A grant without a config may come from a late award that the manager has since given up.
-constexpr Duration kDoubtedGrantReportInterval = 3s;
+constexpr Duration kUnconfiguredGrantReportInterval = 3s;
 // In a large fleet, a member without a manager waits this long for its call. A search costs a connection to every
 // voter.
 constexpr Duration kManagerCallTimeout = 30s;
@@ -143,11 +143,11 @@ proto::DrainingPool PoolMember::get_drain_status() const {
 
 Task<> PoolMember::run_reports() {
   Runtime& runtime = context_.server.runtime;
-  const auto is_doubted = [&](GrantId grant_id) {
+  const auto lacks_config = [&](GrantId grant_id) {
     return context_.replica_host.get_status(grant_id).value_or(replication::ReplicaStatus()).config_number == 0;
   };
   // In a cold start, the managers' calls fetch the first reports without further connections.
-  Duration interval = context_.server.is_fleet_starting() ? kColdStartDuration : kDoubtedGrantReportInterval;
+  Duration interval = context_.server.is_fleet_starting() ? kColdStartDuration : kUnconfiguredGrantReportInterval;
   for (uint32_t failure_count = 0;;) {
     if (failure_count > 0 || !is_report_due_) {
       co_await report_scheduled_.wait_for(runtime.get_random().add_jitter(interval));
@@ -171,7 +171,7 @@ Task<> PoolMember::run_reports() {
     }
     if (status.ok()) {
       failure_count = 0;
-      interval = std::ranges::any_of(grant_ids_, is_doubted) ? kDoubtedGrantReportInterval : kReportInterval;
+      interval = std::ranges::any_of(grant_ids_, lacks_config) ? kUnconfiguredGrantReportInterval : kReportInterval;
     } else {
       is_report_due_ = true;
       interval = compute_backoff(context_.server.membership.get_policy().first_report_retry_delay, kMaxRetryDelay,

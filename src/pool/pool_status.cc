@@ -166,14 +166,14 @@ bool depends_on_one_rack(const proto::ShardRecord& shard, const Observations& ob
   });
 }
 
-void add_warnings(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
+void add_member_problems(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
   for (const auto& [server_id, member] : observations.members) {
     if (!member.is_reachable()) continue;
     const std::string& name = member.peer.server.name();
     if (member.is_draining || member.is_slow) {
-      const std::string obstacle = find_evacuation_obstacle(state, observations, member.peer.server);
+      const std::string blocked_reason = get_evacuation_blocked_reason(state, observations, member.peer.server);
       const std::string_view condition = member.is_draining ? "draining" : "slow";
-      if (!obstacle.empty()) status.add_warnings(fmt::format("cannot leave the {} {}: {}", condition, name, obstacle));
+      if (!blocked_reason.empty()) status.add_warnings(fmt::format("cannot leave the {} {}: {}", condition, name, blocked_reason));
     }
     uint64_t corrupt_count = 0;
     for (const auto& [grant_id, report] : member.grants) corrupt_count += report.corrupt_block_count();
@@ -183,6 +183,9 @@ void add_warnings(proto::PoolStatus& status, const ReplicatedState& state, const
                              corrupt_count, name));
     }
   }
+}
+
+void add_standby_warnings(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
   const auto& shards = state.get_shards();
   const size_t unprotected_count = std::count_if(shards.begin(), shards.end(), [&](const proto::ShardRecord& shard) {
     return shard.config().copies() > 1 && observations.count_usable(list_standbys(shard)) == 0;
@@ -260,7 +263,8 @@ void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, c
   status.set_min_copy_count(problems.by_copy_count.empty() ? state.get_target().copies()
                                                            : problems.by_copy_count.begin()->first);
   add_problems(status, problems);
-  add_warnings(status, state, observations);
+  add_member_problems(status, state, observations);
+  add_standby_warnings(status, state, observations);
 }
 
 void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
@@ -278,7 +282,7 @@ void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
                          format_duration(status.target().p99_us() * 1us), window));
 }
 
-std::string find_evacuation_obstacle(const ReplicatedState& state, const Observations& observations,
+std::string get_evacuation_blocked_reason(const ReplicatedState& state, const Observations& observations,
                                      const proto::ServerRef& server) {
   for (const proto::ShardRecord& shard : state.get_shards()) {
     if (!has_server(list_replicas(shard), server) && !has_server(list_standbys(shard), server)) continue;

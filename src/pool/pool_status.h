@@ -19,7 +19,7 @@ void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, c
 void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic);
 
 // Returns why the grants on a server cannot be moved off it now, or an empty string.
-std::string find_evacuation_obstacle(const ReplicatedState& state, const Observations& observations,
+std::string get_evacuation_blocked_reason(const ReplicatedState& state, const Observations& observations,
                                      const proto::ServerRef& server);
 
 }  // namespace fedpool::pool

@@ -16,59 +16,6 @@ constexpr uint64_t kMaxCommandBytesPerShard = 8 * kKiB;
 constexpr int kCommandsPerPool = 8;
 constexpr int kMinVoluntaryMoveLimit = 16;
 constexpr int kShardsPerVoluntaryMove = 8;
-// After a power loss of the whole cluster, the servers do not all start at once.
-constexpr Duration kStartupGracePeriod = 20s;
-// Servers of one rack that fall silent within this time have failed together. A new manager notices some of them late.
-constexpr Duration kRackFailureWindow = 3s;
-constexpr Duration kEmptyPoolBiddingDelay = 250ms;
-constexpr Duration kBiddingSpreadPerServer = 6ms;
-constexpr Duration kMaxBiddingSpread = 1500ms;
-
-// Orders the pools whose grace periods end together. The last ones find room only on slow disks, so those should have
-// the least data per granted byte. The spread lets most pools see the awards of the others in their bids.
-Duration compute_bidding_delay(const ReplicatedState& state, const Observations& observations) {
-  double used_bytes = 0;
-  for (const proto::ShardRecord& shard : state.get_shards())
-    used_bytes += static_cast<double>(observations.estimate_used_bytes(shard));
-  const double used_fraction = std::min(1.0, used_bytes / static_cast<double>(state.get_target().capacity_bytes() + 1));
-  const Duration spread = std::min(kMaxBiddingSpread, kBiddingSpreadPerServer * (observations.server_count + 1));
-  return from_seconds(to_seconds(kEmptyPoolBiddingDelay) * (1 - used_fraction)) +
-         Duration(to_number(state.get_pool_id()) % spread.count());
-}
-
-std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, const Observations& observations) {
-  std::map<ServerId, uint64_t> stored_bytes;
-  std::map<std::string_view, Duration> rack_silences;
-  const auto get_silence = [&](const MemberView& member) {
-    return observations.now - member.peer.silent_since - member.unobserved_time;
-  };
-  for (const auto& [server_id, member] : observations.members) {
-    if (!member.is_silent()) continue;
-    stored_bytes[server_id] = 0;
-    Duration& rack_silence = rack_silences[member.peer.server.rack()];
-    rack_silence = std::max(rack_silence, get_silence(member));
-  }
-  if (stored_bytes.empty()) return {};
-  for (const proto::ShardRecord& shard : state.get_shards()) {
-    for (const proto::ShardMember& replica : shard.config().replicas()) {
-      const auto entry = stored_bytes.find(get_server_id(replica.server()));
-      if (entry != stored_bytes.end()) entry->second += observations.estimate_used_bytes(shard);
-    }
-  }
-  const Duration bidding_delay = compute_bidding_delay(state, observations);
-  std::map<ServerId, Silence> silences;
-  for (const auto& [server_id, bytes] : stored_bytes) {
-    const MemberView& member = observations.members.at(server_id);
-    const Duration rack_silence = rack_silences.at(member.peer.server.rack());
-    silences[server_id] = {
-        .duration = rack_silence < get_silence(member) + kRackFailureWindow ? rack_silence : get_silence(member),
-        .grace_period = compute_grace_period(bytes, member.outage_count) + bidding_delay,
-        .may_be_starting =
-            observations.is_fleet_starting || (member.peer.incarnation == Incarnation{} &&
-                                               observations.now < observations.restart_time + kStartupGracePeriod)};
-  }
-  return silences;
-}
 
 PoolContext make_context(const ReplicatedState& state, const Observations& observations) {
   PoolContext context{state, observations, find_silent_servers(state, observations)};
@@ -104,7 +51,7 @@ Steps release_all_grants(const ReplicatedState& state, const Observations& obser
 }
 
 void reconcile_shard(ShardEditor& editor) {
-  settle_intents(editor);
+  prune_grant_records(editor);
   if (editor.get_shard().has_config()) {
     admit_members(editor);
     finish_move(editor);
@@ -128,7 +75,7 @@ Steps reconcile_pool(const ReplicatedState& state, const Observations& observati
     reconcile_shard(editor);
     std::move(editor).add_to_command();
   }
-  settle_target(context);
+  update_provisional_amounts(context);
   std::ranges::sort(context.steps.demands, {}, [](const Demand& demand) { return demand.shard.replicas.size(); });
   return std::move(context.steps);
 }

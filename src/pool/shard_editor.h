@@ -3,16 +3,11 @@
 #include <map>
 #include <optional>
 
+#include "pool/grace_period.h"
 #include "pool/reconciler.h"
 #include "replication/config_transitions.h"
 
 namespace fedpool::pool {
-
-struct Silence {
-  Duration duration{};
-  Duration grace_period{};
-  bool may_be_starting = false;  // This server has just restarted, and has not heard from the other since.
-};
 
 // The inputs and the output of one call of reconcile_pool().
 struct PoolContext {

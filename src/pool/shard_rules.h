@@ -7,7 +7,7 @@
 namespace fedpool::pool {
 
 // Drops the intents that a ledger rejected or whose server fell silent, and the records of finished releases.
-void settle_intents(ShardEditor& editor);
+void prune_grant_records(ShardEditor& editor);
 // For a shard without a config: demands its first grants, and makes its first config once they are held.
 void place_shard(ShardEditor& editor);
 // Rejoins restarted servers, drops removed ones that block the others, and starts a sync after a silence.
@@ -27,6 +27,6 @@ void update_ledgers(ShardEditor& editor);
 const proto::GrantRecord* find_read_share_receiver(const ShardEditor& editor);
 
 // After all shards: drops the previous target once the present one is met, and until then sums the provisional amounts.
-void settle_target(PoolContext& context);
+void update_provisional_amounts(PoolContext& context);
 
 }  // namespace fedpool::pool

@@ -59,6 +59,15 @@ bool needs_standby(const ShardEditor& editor, const RecordList& selected, const 
   });
 }
 
+// Whether `standby` has to leave even though the shard is short of standbys.
+bool must_leave(const ShardEditor& editor, const proto::GrantRecord& standby, const RecordList& selected) {
+    const MemberView& member = editor.get_observations().get_member(standby);
+    return member.is_gone() || !standby.grant().is_standby() || list_standbys(editor.get_shard()).size() == kMaxStandbyCount ||
+                            has_rack(selected, standby.server()) ||
+                            ((member.is_draining || has_server(list_final_replicas(editor.get_shard()), standby.server())) &&
+                             editor.get_progress().standby_auctions.failure_count > 0);
+}
+
 // Makes the first of `selected` the second of `next`, if it should take over from the first standby of two replicas.
 bool order_for_hand_over(const proto::ShardConfig& config, const RecordList& selected, RecordList& next) {
   if (config.replicas_size() != 2 || config.has_lost_majority() || config.standbys().empty() || selected.empty())
@@ -92,12 +101,7 @@ void update_standbys(ShardEditor& editor) {
   bool needs_demotion = false;
   // A standby that is silent or slow is better than none. One that has to go waits until an auction has had its turn.
   RecordList next = filter_records(present, [&](const proto::GrantRecord& standby) {
-    const MemberView& member = observations.get_member(standby);
-    const bool must_leave = member.is_gone() || !standby.grant().is_standby() || present.size() == kMaxStandbyCount ||
-                            has_rack(selected, standby.server()) ||
-                            ((member.is_draining || has_server(replicas, standby.server())) &&
-                             editor.get_progress().standby_auctions.failure_count > 0);
-    if (has_record(selected, get_grant_id(standby)) || (is_short && !must_leave) ||
+    if (has_record(selected, get_grant_id(standby)) || (is_short && !must_leave(editor, standby, selected)) ||
         !can_drop_standby(editor, standby)) {
       return true;
     }

@@ -36,7 +36,7 @@ const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
 }
 
 // Each config makes the replicas synchronize again, so in a cold start all members of a shard rejoin in one.
-bool is_report_imminent(const ShardEditor& editor) {
+bool is_first_report_pending(const ShardEditor& editor) {
   const Observations& observations = editor.get_observations();
   return observations.is_fleet_starting && std::ranges::any_of(editor.get_shard().grants(), [&](const auto& record) {
            const MemberView& member = observations.get_member(record);
@@ -190,10 +190,10 @@ std::string_view find_cancel_reason(const ShardEditor& editor) {
     return has_better_choice ? "a retained replica has failed" : "";
   }
   // Otherwise the failed replica is replaced within the move, and the other new replicas keep their data.
-  const bool is_useless =
+  const bool should_cancel =
       std::ranges::all_of(new_replicas, has_failed) ||
       (std::ranges::any_of(new_replicas, has_failed) && observations.are_usable(list_replicas(shard)));
-  return is_useless ? "the destination has failed" : "";
+  return should_cancel ? "the destination has failed" : "";
 }
 
 }  // namespace
@@ -202,7 +202,7 @@ void admit_members(ShardEditor& editor) {
   const uint64_t committed_number = editor.get_config().number();
   // Uses the reports of the incarnations that the committed config names, and so comes before the rejoins.
   drop_removed_servers(editor);
-  if (is_report_imminent(editor)) return;
+  if (is_first_report_pending(editor)) return;
   while (const proto::ShardMember* member = find_restarted_member(editor)) {
     FEDPOOL_COVER("pool.rejoin");
     const consensus::PeerState& peer = editor.get_observations().members.at(get_server_id(member->server())).peer;

@@ -8,6 +8,8 @@ namespace fedpool {
 namespace {
 
 constexpr size_t kMinLargePayloadBytes = 32 * kKiB;
+// A payload is counted at one instant, so one whose transfer takes several intervals would distort the rate.
+constexpr size_t kMaxCountedPayloadBytes = kMiB;
 constexpr Duration kMeasurementInterval = 20ms;
 // A stream moves back this long after its last large payload.
 constexpr Duration kMoveBackDelay = 400ms;
@@ -51,7 +53,7 @@ void StreamOffloader::record_payload(MeteredStream& stream, size_t byte_count) {
   if (byte_count < kMinLargePayloadBytes) return;
   if (active_streams_.empty()) start_interval();
   if (!std::exchange(stream.last_payload_time, interval_start_time_)) active_streams_.push_back(&stream);
-  stream.interval_bytes += byte_count;
+  stream.interval_bytes += std::min(byte_count, kMaxCountedPayloadBytes);
 }
 
 void StreamOffloader::start_interval() {

@@ -122,6 +122,8 @@ def measure_single_volume(cluster: FedpoolCluster) -> None:
         fio.Job("block-append", "rw=write bs=4k", 32),
         fio.Job("64k-write", "rw=randwrite bs=64k", 16),
         fio.Job("64k-read", "rw=randread bs=64k", 16),
+        fio.SEQUENTIAL_WRITE,
+        fio.SEQUENTIAL_READ,
         fio.Job("32m-write", "rw=write bs=32m", 2),
         fio.Job("32m-read", "rw=read bs=32m", 2),
     ):
@@ -134,6 +136,15 @@ def measure_partial_blocks(cluster: FedpoolCluster) -> None:
     fio.fill_volumes(system)
     for job in (fio.RANDOM_WRITE, fio.SECTOR_WRITE, fio.UNALIGNED_WRITE, fio.SECTOR_APPEND):
         print_job_result("4 volumes", system, job)
+
+
+def measure_fragmented_read(cluster: FedpoolCluster) -> None:
+    system = cluster.describe_volumes(start_volumes(cluster, fio.VOLUME_COUNT, fio.VOLUME_MIB, "2GiB", "zeroed"))
+    fio.fill_volumes(system)
+    print_job_result("4 volumes, written sequentially", system, fio.SEQUENTIAL_READ)
+    overwrite_options = f"rw=randwrite bs=4k iodepth=32 io_size={fio.VOLUME_MIB // 5}m"
+    fio.fill_volumes(fio.System([f"{volume} {overwrite_options}" for volume in system.volume_options]))
+    print_job_result("4 volumes, a fifth overwritten in 4 KiB blocks", system, fio.SEQUENTIAL_READ)
 
 
 def measure_many_volumes(cluster: FedpoolCluster) -> None:
@@ -175,6 +186,7 @@ WORKLOADS = {
     "single-volume": (measure_single_volume, fio.SERVER_COUNT),
     "image-conversion": (measure_image_conversion, fio.SERVER_COUNT),
     "partial-blocks": (measure_partial_blocks, fio.SERVER_COUNT),
+    "fragmented-read": (measure_fragmented_read, fio.SERVER_COUNT),
     "many-volumes": (measure_many_volumes, fio.SERVER_COUNT),
     "two-gateways": (measure_two_gateways, fio.SERVER_COUNT),
     "repair": (measure_repair, fio.SERVER_COUNT),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/backoff.h"
 #include "base/units.h"
@@ -8,58 +9,87 @@
 namespace fedpool {
 
 // Decides whether an event loop uses I/O threads. It starts when large payloads saturate the loop, and continues while
-// the threads raise their rate. They do not if the load falls, or if the limit is the host's cores or memory.
+// the threads raise the payload rate of the whole process. They do not if the load falls, or if they only take cores or
+// memory bandwidth from the other loops.
 class OffloadPolicy {
  public:
   struct Interval {
     TimePoint end_time;
     Duration duration;
-    Duration wait_time;  // For which the loop had no work.
-    uint64_t payload_bytes;
+    Duration wait_time;      // For which the loop had no work.
+    uint64_t loop_bytes;     // Of large payloads.
+    uint64_t process_bytes;  // The same for all loops.
   };
 
   [[nodiscard]] bool should_offload() const { return required_rate_.has_value(); }
 
   void record_interval(const Interval& interval) {
-    period_duration_ += interval.duration;
-    period_bytes_ += interval.payload_bytes;
-    const double rate = static_cast<double>(period_bytes_) / to_seconds(period_duration_);
-    if (should_offload()) {
-      if (period_duration_ < kOffloadPeriod) return;
-      finish_offload_period(rate, interval.end_time);
-    } else if (interval.wait_time <= kMaxSaturatedWaitFraction * interval.duration && rate >= kMinSaturatedRate) {
-      const bool may_start = interval.end_time >= retry_time_;
-      if (period_duration_ < (may_start ? kMinSaturatedPeriod : kOffloadPeriod)) return;
-      if (may_start) required_rate_ = kMinGainFactor * rate;
-    }
-    period_duration_ = {};
-    period_bytes_ = 0;
+    should_offload() ? record_offloaded_interval(interval) : record_local_interval(interval);
   }
 
  private:
+  struct Period {
+    Duration duration;
+    uint64_t process_bytes;
+  };
+
   static constexpr double kMaxSaturatedWaitFraction = 0.25;
   // Below this many bytes per second, large payloads are not the cause of the saturation.
   static constexpr double kMinSaturatedRate = 256 * kMiB;
-  static constexpr Duration kMinSaturatedPeriod = 40ms;
-  static constexpr Duration kOffloadPeriod = 160ms;
+  static constexpr Duration kLocalPeriod = 40ms;
+  static constexpr Duration kOffloadedPeriod = 160ms;
   static constexpr double kMinGainFactor = 1.2;
-  static constexpr Duration kMinRetryDelay = 100ms;
-  static constexpr Duration kMaxRetryDelay = 3s;
+  static constexpr Duration kMinSwitchDelay = 300ms;
+  static constexpr Duration kMaxSwitchDelay = 5s;
 
-  void finish_offload_period(double rate, TimePoint now) {
-    if (rate >= *required_rate_) {
-      failure_count_ = 0;
-      return;
-    }
-    required_rate_.reset();
-    retry_time_ = now + compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count_++);
+  static double compute_rate(uint64_t byte_count, Duration duration) {
+    return static_cast<double>(byte_count) / to_seconds(duration);
   }
 
-  Duration period_duration_{};
-  uint64_t period_bytes_ = 0;
+  void record_local_interval(const Interval& interval) {
+    if (interval.wait_time > kMaxSaturatedWaitFraction * interval.duration ||
+        compute_rate(interval.loop_bytes, interval.duration) < kMinSaturatedRate) {
+      period_.reset();
+      return;
+    }
+    // The first saturated interval is not measured, because it includes the start of the load or the end of an offload.
+    if (!period_ || interval.end_time < switch_time_) {
+      period_ = Period{};
+    } else if (const std::optional<double> rate = extend_period(interval, kLocalPeriod)) {
+      required_rate_ = kMinGainFactor * *rate;
+      switch_time_ = interval.end_time + compute_backoff(kMinSwitchDelay, kMaxSwitchDelay, success_count_ + 1);
+    }
+  }
+
+  void record_offloaded_interval(const Interval& interval) {
+    const std::optional<double> rate = extend_period(interval, kOffloadedPeriod);
+    if (!rate || (*rate >= *required_rate_ && interval.end_time < switch_time_)) return;
+    if (*rate >= *required_rate_) {
+      ++success_count_;
+      failure_count_ = 0;
+    } else {
+      success_count_ = 0;
+      switch_time_ = interval.end_time + compute_backoff(kMinSwitchDelay, kMaxSwitchDelay, failure_count_++);
+    }
+    required_rate_.reset();
+    period_.reset();
+  }
+
+  // Once the period has `min_duration`, returns its rate and starts the next one.
+  std::optional<double> extend_period(const Interval& interval, Duration min_duration) {
+    period_->duration += interval.duration;
+    period_->process_bytes += interval.process_bytes;
+    if (period_->duration < min_duration) return std::nullopt;
+    const Period finished = std::exchange(*period_, {});
+    return compute_rate(finished.process_bytes, finished.duration);
+  }
+
+  std::optional<Period> period_;         // Null while the loop is not saturated.
   std::optional<double> required_rate_;  // In bytes per second.
+  uint32_t success_count_ = 0;
   uint32_t failure_count_ = 0;
-  TimePoint retry_time_ = TimePoint::min();
+  // When the next offload may start, or when the present one ends so that the loop alone is measured again.
+  TimePoint switch_time_ = TimePoint::min();
 };
 
 }  // namespace fedpool

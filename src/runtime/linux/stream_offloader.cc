@@ -1,6 +1,7 @@
 #include "runtime/linux/stream_offloader.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "runtime/linux/movable_stream.h"
 
@@ -13,6 +14,8 @@ constexpr size_t kMaxCountedPayloadBytes = kMiB;
 constexpr Duration kMeasurementInterval = 20ms;
 // A stream moves back this long after its last large payload.
 constexpr Duration kMoveBackDelay = 400ms;
+
+std::atomic<uint64_t> process_payload_bytes = 0;
 
 }  // namespace
 
@@ -53,12 +56,15 @@ void StreamOffloader::record_payload(MeteredStream& stream, size_t byte_count) {
   if (byte_count < kMinLargePayloadBytes) return;
   if (active_streams_.empty()) start_interval();
   if (!std::exchange(stream.last_payload_time, interval_start_time_)) active_streams_.push_back(&stream);
-  stream.interval_bytes += std::min(byte_count, kMaxCountedPayloadBytes);
+  byte_count = std::min(byte_count, kMaxCountedPayloadBytes);
+  stream.interval_bytes += byte_count;
+  process_payload_bytes += byte_count;
 }
 
 void StreamOffloader::start_interval() {
   interval_start_time_ = loop_.get_time();
   interval_start_wait_time_ = loop_.get_total_wait_time();
+  interval_start_process_bytes_ = process_payload_bytes;
   interval_timer_.start_after(kMeasurementInterval);
 }
 
@@ -66,8 +72,8 @@ void StreamOffloader::finish_interval() {
   uint64_t byte_count = 0;
   for (const MeteredStream* stream : active_streams_) byte_count += stream->interval_bytes;
   const TimePoint now = loop_.get_time();
-  policy_.record_interval(
-      {now, now - interval_start_time_, loop_.get_total_wait_time() - interval_start_wait_time_, byte_count});
+  policy_.record_interval({now, now - interval_start_time_, loop_.get_total_wait_time() - interval_start_wait_time_,
+                           byte_count, process_payload_bytes - interval_start_process_bytes_});
   std::ranges::sort(active_streams_, std::greater(), &MeteredStream::interval_bytes);
   for (MeteredStream* stream : active_streams_) {
     if (stream->last_payload_time < interval_start_time_ - kMoveBackDelay) stream->last_payload_time.reset();

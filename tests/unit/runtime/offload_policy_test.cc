@@ -12,20 +12,23 @@ struct OffloadPolicyTest : testing::Test {
     Duration offloaded_time{};
     for (const TimePoint end_time = now + duration; now < end_time;) {
       if (policy.should_offload()) offloaded_time += kInterval;
+      const uint64_t loop_rate = policy.should_offload() ? offloaded_rate : local_rate;
       policy.record_interval({now += kInterval, kInterval, from_seconds(wait_fraction * to_seconds(kInterval)),
-                              (policy.should_offload() ? offloaded_rate : local_rate) * kMiB / (1s / kInterval)});
+                              loop_rate * kMiB / (1s / kInterval),
+                              process_rate.value_or(loop_rate) * kMiB / (1s / kInterval)});
     }
     return to_seconds(offloaded_time) / to_seconds(duration);
   }
 
   OffloadPolicy policy;
   TimePoint now;
+  std::optional<uint64_t> process_rate;  // Null if there is no other loop.
 };
 
 TEST_F(OffloadPolicyTest, RequiresALoopThatPayloadsSaturate) {
   EXPECT_EQ(run_workload(10s, 1000, 2000, 0.5), 0);
   EXPECT_EQ(run_workload(10s, 100, 2000), 0);
-  EXPECT_GT(run_workload(10s, 1000, 2000), 0.99);
+  EXPECT_GT(run_workload(60s, 1000, 2000), 0.97);
 }
 
 TEST_F(OffloadPolicyTest, StopsWhenTheLoadFalls) {
@@ -34,9 +37,20 @@ TEST_F(OffloadPolicyTest, StopsWhenTheLoadFalls) {
   EXPECT_FALSE(policy.should_offload());
 }
 
+TEST_F(OffloadPolicyTest, CorrectsAnUnderestimateOfTheLoop) {
+  run_workload(100ms, 500, 1000);
+  EXPECT_TRUE(policy.should_offload());
+  EXPECT_LT(run_workload(60s, 1000, 1000), 0.07);
+}
+
 TEST_F(OffloadPolicyTest, RetriesRarelyWithoutAGain) {
   EXPECT_LT(run_workload(60s, 1000, 1100), 0.07);
-  EXPECT_GT(run_workload(10s, 1000, 2000), 0.65);
+  EXPECT_GT(run_workload(60s, 1000, 2000), 0.85);
+}
+
+TEST_F(OffloadPolicyTest, IgnoresAGainThatOtherLoopsLose) {
+  process_rate = 4000;
+  EXPECT_LT(run_workload(60s, 1000, 2000), 0.07);
 }
 
 }  // namespace

@@ -51,7 +51,6 @@ bool should_use_huge_pages(size_t byte_count) {
 
 void* allocate_block(size_t byte_count) {
   if (should_use_huge_pages(byte_count)) return allocate_from_huge_pages(byte_count);
-  if (getenv("XH")) are_huge_pages_enabled = true;
   if (are_huge_pages_enabled && is_huge_page_size(byte_count)) large_allocation_bytes += byte_count;
   return ::operator new(byte_count);
 }

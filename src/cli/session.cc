@@ -9,7 +9,7 @@ Status run_session(const Arguments& arguments, const std::function<Task<Status>(
   const Result<rpc::EndpointOptions> options = load_endpoint_options(arguments);
   if (!options.ok()) return options.status();
   const Result<std::unique_ptr<LinuxRuntime>> runtime =
-      LinuxRuntime::create(arguments.get_duration("--busy-poll"), getenv("XG") ? atoi(getenv("XG")) : arguments.get_number("--io-threads"));
+      LinuxRuntime::create(arguments.get_duration("--busy-poll"), arguments.get_number("--io-threads"));
   if (!runtime.ok()) return runtime.status();
   const Result<std::unique_ptr<rpc::Endpoint>> endpoint = rpc::create_endpoint(**runtime, *options);
   if (!endpoint.ok()) return endpoint.status();

@@ -6,7 +6,7 @@ namespace fedpool {
 namespace {
 
 // The relay stops reading while the handler has not received this much of its input.
-const size_t kInputWindowBytes = (getenv("XW") ? atoi(getenv("XW")) : 2048) * kKiB;
+constexpr size_t kInputWindowBytes = 2 * kMiB;
 // The interval between checks of the relay's pending output doubles while the peer reads nothing.
 constexpr Duration kMinProgressInterval = 5ms;
 constexpr Duration kMaxProgressInterval = 100ms;

@@ -26,7 +26,7 @@ class ReceiveArena {
   }
 
  private:
-  const size_t kArenaBlockBytes = (getenv("XA") ? atoi(getenv("XA")) : 256) * kKiB;
+  static constexpr size_t kArenaBlockBytes = 256 * kKiB;
   static constexpr size_t kMinReceiveBytes = 32 * kKiB;
 
   Buffer block_;

@@ -3,10 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
-#include <fcntl.h>
-#include <sys/ioctl.h>
 
-#include <csignal>
 #include <cstring>
 
 namespace fedpool {
@@ -103,34 +100,6 @@ void SocketStream::receive_input() {
   if (errno != EAGAIN) report_close(errno);
 }
 
-ssize_t SocketStream::send_message(msghdr& message) {
-  static const int mode = getenv("XZ") ? atoi(getenv("XZ")) : 0;
-  const bool is_unix = peer_address_.get_family() == AF_UNIX;
-  if (pipe_bytes_ == 0) {
-    if (mode < (is_unix ? 1 : 2) || output_.size() < 64 * kKiB) return sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-    if (pipe_[0] < 0) {
-      signal(SIGPIPE, SIG_IGN);
-      if (pipe2(pipe_, O_NONBLOCK) != 0) abort();
-      fcntl(pipe_[0], F_SETPIPE_SZ, 1 << 20);
-    }
-    pipe_bytes_ = vmsplice(pipe_[1], message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
-  }
-  const ssize_t byte_count = splice(pipe_[0], nullptr, socket_.get(), nullptr, pipe_bytes_, SPLICE_F_NONBLOCK);
-  if (byte_count < 0) return byte_count;
-  pipe_bytes_ -= byte_count;
-  size_t rest = byte_count;
-  for (const Buffer& buffer : output_.get_buffers()) {
-    if (rest == 0) break;
-    spliced_.push(buffer.get_slice(0, std::min(rest, buffer.size())));
-    rest -= std::min(rest, buffer.size());
-  }
-  int queued_bytes = 0;
-  ioctl(socket_.get(), TIOCOUTQ, &queued_bytes);
-  const size_t retained_bytes = queued_bytes + (is_unix ? 256 * kKiB : 2 * kMiB);
-  if (spliced_.size() > retained_bytes) spliced_.drop_bytes(spliced_.size() - retained_bytes);
-  return byte_count;
-}
-
 void SocketStream::send_output() {
   is_send_blocked_ = false;
   while (!output_.empty() && !is_send_blocked_ && send_error_ == 0) {
@@ -140,7 +109,7 @@ void SocketStream::send_output() {
       vectors[message.msg_iovlen++] = {const_cast<uint8_t*>(buffer.data()), buffer.size()};
       if (message.msg_iovlen == vectors.size()) break;
     }
-    if (const ssize_t byte_count = send_message(message); byte_count >= 0) {
+    if (const ssize_t byte_count = sendmsg(socket_.get(), &message, MSG_NOSIGNAL); byte_count >= 0) {
       output_.drop_bytes(byte_count);
     } else if (errno == EAGAIN) {
       is_send_blocked_ = true;

@@ -38,11 +38,6 @@ class SocketStream final : public Stream {
   SocketAddress peer_address_;
   StreamHandler* handler_ = nullptr;  // Null before set_handler() and after handle_close().
   ByteQueue output_;
-  // Trial: unsafe after a close, and for TCP, because the kernel may still refer to released pages.
-  ByteQueue spliced_;
-  int pipe_[2] = {-1, -1};
-  size_t pipe_bytes_ = 0;
-  ssize_t send_message(msghdr& message);
   bool is_reading_ = true;
   bool is_send_blocked_ = false;
   int send_error_ = 0;

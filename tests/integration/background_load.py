@@ -3,7 +3,7 @@
 import itertools
 import subprocess
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -30,20 +30,28 @@ def run_fio_pass(uri: str, seed: int) -> None:
 
 
 @contextmanager
-def run_background_load(uri: str) -> Iterator[None]:
-    """Repeat fio passes with distinct data. One completes before the block, and one starts after it."""
+def repeat_in_background(action: Callable[[], None], interval_s: float = 0) -> Iterator[None]:
+    """Call `action` repeatedly in a thread during the `with` block, and raise its exception afterwards."""
     stop_requested = threading.Event()
 
-    def run_passes() -> None:
-        for seed in itertools.takewhile(lambda _: not stop_requested.is_set(), itertools.count(3)):
-            run_fio_pass(uri, seed)
+    def repeat_action() -> None:
+        while not stop_requested.wait(interval_s):
+            action()
 
-    run_fio_pass(uri, 1)
     with ThreadPoolExecutor(1) as executor:
-        passes = executor.submit(run_passes)
+        future = executor.submit(repeat_action)
         try:
             yield
         finally:
             stop_requested.set()
-        passes.result()
+        future.result()
+
+
+@contextmanager
+def run_background_load(uri: str) -> Iterator[None]:
+    """Repeat fio passes with distinct data. One completes before the block, and one starts after it."""
+    seeds = itertools.count(3)
+    run_fio_pass(uri, 1)
+    with repeat_in_background(lambda: run_fio_pass(uri, next(seeds))):
+        yield
     run_fio_pass(uri, 2)

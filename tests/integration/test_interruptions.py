@@ -7,7 +7,6 @@ import functools
 import os
 import random
 import signal
-import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -15,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+from background_load import repeat_in_background
 from harness.cli import JsonObject
 from harness.local_cluster import LocalCluster
 from harness.stop_points import DIRECTORY_VARIABLE, StopPoints
@@ -88,22 +88,15 @@ def run_verified_writes(uri: str) -> Iterator[None]:
     """Fill the volume, overwrite random blocks during the `with` block, and compare every read with a model."""
     connection, model = connect_volume(uri), bytearray(os.urandom(VOLUME_BYTES))
     connection.pwrite(model, 0)
-    stop_requested = threading.Event()
 
-    def overwrite_blocks() -> None:
-        while not stop_requested.wait(0.02):
-            offset = random.randrange(0, VOLUME_BYTES, BLOCK_BYTES)
-            assert connection.pread(BLOCK_BYTES, offset) == model[offset : offset + BLOCK_BYTES]
-            model[offset : offset + BLOCK_BYTES] = block = os.urandom(BLOCK_BYTES)
-            connection.pwrite(block, offset)
+    def overwrite_block() -> None:
+        offset = random.randrange(0, VOLUME_BYTES, BLOCK_BYTES)
+        assert connection.pread(BLOCK_BYTES, offset) == model[offset : offset + BLOCK_BYTES]
+        model[offset : offset + BLOCK_BYTES] = block = os.urandom(BLOCK_BYTES)
+        connection.pwrite(block, offset)
 
-    with ThreadPoolExecutor(1) as executor:
-        writes = executor.submit(overwrite_blocks)
-        try:
-            yield
-        finally:
-            stop_requested.set()
-        writes.result()
+    with repeat_in_background(overwrite_block, interval_s=0.02):
+        yield
     assert connection.pread(VOLUME_BYTES, 0) == model
 
 

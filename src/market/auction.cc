@@ -113,10 +113,10 @@ bool is_first_repair(const PlacementRequest& request) {
 }
 
 bool may_improve_with_more_bids(const PlacementRequest& request, const Plan& plan) {
-    const double acceptable_utilization = is_first_repair(request) ? 1 : kAcceptableUtilization;
-    // In a large fleet the first sample is representative, and a second one would triple the new connections.
-    const bool fills_server = plan.max_utilization > acceptable_utilization && !request.is_large_fleet;
-    return fills_server || plan.is_standby_missing;
+  const double acceptable_utilization = is_first_repair(request) ? 1 : kAcceptableUtilization;
+  // In a large fleet the first sample is representative, and a second one would triple the new connections.
+  const bool fills_server = plan.max_utilization > acceptable_utilization && !request.is_large_fleet;
+  return fills_server || plan.is_standby_missing;
 }
 
 // Awaits `function(server, indices)` once per server, with the indices of its assignments.

@@ -57,7 +57,7 @@ market::LedgerHooks MemberAgent::make_ledger_hooks(std::function<void()> handle_
     rebalancer_.check_reserve();
     handle_ledger_change();
   };
-return hooks;
+  return hooks;
 }
 
 void MemberAgent::check_device(double used_fraction) {

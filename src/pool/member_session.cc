@@ -163,9 +163,9 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   if (delivery.reported_catalog_revision == 0) delivery.config_revision = delivery.roster_version = 0;
 
   if (delivery.reported_catalog_revision < state.get_snapshot().catalog_revision()) {
-add_catalog(request, delivery);
+    add_catalog(request, delivery);
   }
-add_roster(request, delivery);
+  add_roster(request, delivery);
   if (delivery.config_revision == state.get_snapshot().revision()) return request;
   for (const proto::ShardRecord& shard : state.get_shards()) {
     if (shard.config_revision() > delivery.config_revision && has_active_grant(shard, view_.peer.server)) {
@@ -177,27 +177,29 @@ add_roster(request, delivery);
 }
 
 void MemberSession::add_catalog(proto::UpdateMemberRequest& request, Delivery& delivery) const {
-    const bool is_incremental = delivery.reported_catalog_revision == delivery.catalog_revision;
-    if (is_incremental) request.set_base_catalog_revision(delivery.catalog_revision);
-    auto previous_sizes = std::exchange(delivery.volume_sizes, {});
-    proto::PoolLayout& catalog = *request.mutable_changes()->mutable_catalog() = context_.state.make_catalog();
-    for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
-      const uint32_t volume_id = volume.volume_id();
-      delivery.volume_sizes[volume_id] = volume.size_bytes();
-      if (!is_incremental || previous_sizes[volume_id] != volume.size_bytes()) continue;
-      volume.Clear();
-      volume.set_volume_id(volume_id);
-    }
-    delivery.catalog_revision = catalog.revision();
+  const bool is_incremental = delivery.reported_catalog_revision == delivery.catalog_revision;
+  if (is_incremental) request.set_base_catalog_revision(delivery.catalog_revision);
+  auto previous_sizes = std::exchange(delivery.volume_sizes, {});
+  proto::PoolLayout& catalog = *request.mutable_changes()->mutable_catalog() = context_.state.make_catalog();
+  for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
+    const uint32_t volume_id = volume.volume_id();
+    delivery.volume_sizes[volume_id] = volume.size_bytes();
+    if (!is_incremental || previous_sizes[volume_id] != volume.size_bytes()) continue;
+    volume.Clear();
+    volume.set_volume_id(volume_id);
+  }
+  delivery.catalog_revision = catalog.revision();
 }
 
 void MemberSession::add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const {
-  const bool sends_every_change = context_.roster.members_size() <= context_.observations.policy.max_prompt_roster_size &&
-                         !context_.is_overloaded();
+  const bool sends_every_change =
+      context_.roster.members_size() <= context_.observations.policy.max_prompt_roster_size &&
+      !context_.is_overloaded();
   const bool is_due =
       delivery.roster_version == 0 || context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
   // The members and voters of a new pool change until it is placed.
-  const bool may_send_roster = sends_every_change || (is_due && context_.state.get_phase() != proto::PoolHeader::CREATING);
+  const bool may_send_roster =
+      sends_every_change || (is_due && context_.state.get_phase() != proto::PoolHeader::CREATING);
   if (may_send_roster && std::exchange(delivery.roster_version, context_.roster_version) != context_.roster_version) {
     delivery.roster_time = context_.get_time();
     *request.mutable_changes()->mutable_roster() = context_.roster;

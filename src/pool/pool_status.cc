@@ -173,7 +173,8 @@ void add_member_problems(proto::PoolStatus& status, const ReplicatedState& state
     if (member.is_draining || member.is_slow) {
       const std::string blocked_reason = get_evacuation_blocked_reason(state, observations, member.peer.server);
       const std::string_view condition = member.is_draining ? "draining" : "slow";
-      if (!blocked_reason.empty()) status.add_warnings(fmt::format("cannot leave the {} {}: {}", condition, name, blocked_reason));
+      if (!blocked_reason.empty())
+        status.add_warnings(fmt::format("cannot leave the {} {}: {}", condition, name, blocked_reason));
     }
     uint64_t corrupt_count = 0;
     for (const auto& [grant_id, report] : member.grants) corrupt_count += report.corrupt_block_count();
@@ -283,7 +284,7 @@ void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
 }
 
 std::string get_evacuation_blocked_reason(const ReplicatedState& state, const Observations& observations,
-                                     const proto::ServerRef& server) {
+                                          const proto::ServerRef& server) {
   for (const proto::ShardRecord& shard : state.get_shards()) {
     if (!has_server(list_replicas(shard), server) && !has_server(list_standbys(shard), server)) continue;
     Problem problem;

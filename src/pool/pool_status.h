@@ -20,6 +20,6 @@ void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic);
 
 // Returns why the grants on a server cannot be moved off it now, or an empty string.
 std::string get_evacuation_blocked_reason(const ReplicatedState& state, const Observations& observations,
-                                     const proto::ServerRef& server);
+                                          const proto::ServerRef& server);
 
 }  // namespace fedpool::pool

@@ -211,7 +211,8 @@ bool may_borrow_capacity(const ShardEditor& editor, const Vacancy& vacancy, size
   if (is_repair(vacancy.cause)) {
     return progress.repair_time && miss_count >= (retained_count == 1 ? 1 : market::kMissesUntilBorrowing);
   }
-  return (vacancy.cause == proto::MOVE_CAUSE_REDUCED_REPAIR || vacancy.cause == proto::MOVE_CAUSE_DRAIN) && miss_count >= market::kMissesUntilBorrowing;
+  return (vacancy.cause == proto::MOVE_CAUSE_REDUCED_REPAIR || vacancy.cause == proto::MOVE_CAUSE_DRAIN) &&
+         miss_count >= market::kMissesUntilBorrowing;
 }
 
 void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies) {

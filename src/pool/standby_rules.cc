@@ -61,11 +61,11 @@ bool needs_standby(const ShardEditor& editor, const RecordList& selected, const 
 
 // Whether `standby` has to leave even though the shard is short of standbys.
 bool must_leave(const ShardEditor& editor, const proto::GrantRecord& standby, const RecordList& selected) {
-    const MemberView& member = editor.get_observations().get_member(standby);
-    return member.is_gone() || !standby.grant().is_standby() || list_standbys(editor.get_shard()).size() == kMaxStandbyCount ||
-                            has_rack(selected, standby.server()) ||
-                            ((member.is_draining || has_server(list_final_replicas(editor.get_shard()), standby.server())) &&
-                             editor.get_progress().standby_auctions.failure_count > 0);
+  const MemberView& member = editor.get_observations().get_member(standby);
+  return member.is_gone() || !standby.grant().is_standby() ||
+         list_standbys(editor.get_shard()).size() == kMaxStandbyCount || has_rack(selected, standby.server()) ||
+         ((member.is_draining || has_server(list_final_replicas(editor.get_shard()), standby.server())) &&
+          editor.get_progress().standby_auctions.failure_count > 0);
 }
 
 // Makes the first of `selected` the second of `next`, if it should take over from the first standby of two replicas.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "pool/repair_load.h"
 
 namespace fedpool::pool {
 
@@ -170,7 +171,7 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
       backfill_bytes += total_bytes - std::min(total_bytes, status->used_bytes);
     }
   }
-  bid.set_backfill_bytes(backfill_bytes);
+  bid.set_backfill_bytes(backfill_bytes + estimate_source_bytes(context_));
   bid.set_shiftable_iops(shiftable_iops);
   bid.set_overhead_iops(overhead_.get_peak_iops());
   proto::Resources& provisional = *bid.mutable_provisional() = {};

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "replication/shaped_store.h"
+#include "runtime/parallel.h"
 
 namespace fedpool::client {
 namespace {
@@ -22,6 +23,7 @@ constexpr Duration kMaxVoidWaitGap = 5s;
 constexpr Duration kMinVoidWait = 100ms;
 // A member with a stalled disk reports its versions from memory, but never their data.
 constexpr Duration kHolderTimeout = 500ms;
+constexpr size_t kMaxConcurrentBlockReads = 16;
 // A frame that joins others to the same server saves a message and a wake-up each way. That concentrates a burst on
 // fewer devices, so only small data requests do it, and only if the device's latency is this many times below the hedge
 // delay.
@@ -47,6 +49,11 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
   while (!ownership_.has_ended()) {
     const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members();
     if (required_.empty()) maybe_resolve_versions(timer.get_elapsed_time());
+    // One bad block fails a member's read of the whole range, which must not expose void versions of the others.
+    if (has_failed_read_ && blocks_.size() > 1 &&
+        (needs_all_versions_ || std::ranges::any_of(required_, is_void_required))) {
+      co_return co_await read_single_blocks();
+    }
     if (!required_.empty()) {
       if (std::optional<BlockContents> contents = assemble_contents()) co_return *std::move(contents);
     }
@@ -70,12 +77,30 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
   co_return make_epoch_ended_error();
 }
 
+Task<Result<BlockContents>> QuorumRead::read_single_blocks() {
+  FEDPOOL_COVER("client.corrupt_range_split");
+  BlockContents contents{ExtentList(blocks_.size()), Buffer::allocate_zeroed(blocks_.size() * kBlockBytes)};
+  const auto read_block = [&](size_t index) -> Task<Status> {
+    const BlockRange block{blocks_.begin + index, blocks_.begin + index + 1};
+    const Result<BlockContents> part = co_await QuorumRead(ownership_, block, mode_, options_).read_contents();
+    FEDPOOL_CO_RETURN_IF_ERROR(part.status());
+    contents.extents[index] = part->extents.front();
+    replication::copy_blocks(part->data, contents.data, index);
+    co_return absl::OkStatus();
+  };
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await run_until_failure(ownership_.get_runtime(), blocks_.size(), kMaxConcurrentBlockReads, read_block));
+  if (std::ranges::all_of(contents.extents, &Extent::is_zero)) contents.data = {};
+  co_return contents;
+}
+
 void QuorumRead::observe_reply(FrameType request_type, size_t member_index, replication::Reply& reply) {
   const bool has_data = request_type == FrameType::kRead;
   ReplyStatus& status = reply.header.status;
   if (status == ReplyStatus::kOk && has_data && !replication::is_intact(reply.blocks, blocks_)) {
     status = ReplyStatus::kFailed;
   }
+  has_failed_read_ |= has_data && (status == ReplyStatus::kCorrupt || status == ReplyStatus::kFailed);
   if (status == ReplyStatus::kCorrupt) corrupt_.set(member_index);
   if (status != ReplyStatus::kOk) return;
   for (const Extent& extent : reply.blocks.extents) {

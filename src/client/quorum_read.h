@@ -28,6 +28,7 @@ class QuorumRead : private ReplyObserver {
 
  private:
   void observe_reply(replication::FrameType request_type, size_t member_index, replication::Reply& reply) override;
+  Task<Result<BlockContents>> read_single_blocks();
   void maybe_resolve_versions(Duration elapsed_time);
   // Returns false once the read may accept a void version without the missing members.
   bool extend_void_wait(Duration elapsed_time);
@@ -54,6 +55,7 @@ class QuorumRead : private ReplyObserver {
   replication::MergedExtents required_;  // Empty until a read quorum has reported.
   MemberSet missing_holders_;
   bool needs_all_versions_ = false;
+  bool has_failed_read_ = false;
   Ownership::Wakeup wakeup_;
   MemberRequests data_requests_;
   MemberRequests probes_;

@@ -78,6 +78,28 @@ TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileAReplicaAndTheStandbyKnowTheOld
   EXPECT_EQ(read_block(second, 0), 1);
 }
 
+TEST_F(Takeover, AbandonedWriteDoesNotAppearBesideACorruptBlock) {
+  create_shard(2, 1);
+  Gateway& crashed = add_gateway();
+  ASSERT_OK(write_blocks(crashed, 1, 1));
+  ASSERT_OK(write_blocks(crashed, 2, 1));
+  cut_links(crashed, {0, 2});
+  crashed.tasks.spawn([&]() -> Task<> {
+    (co_await crashed.volume.write(0, Buffer::copy_from(std::vector<uint8_t>(2 * kBlockBytes, 2)), crashed))
+        .IgnoreError();
+  });
+  simulation.advance_time(2ms);
+  crashed.process.crash(simulation::CrashKind::kPowerLoss);
+  servers[1].process.pause();
+  Gateway& owner = add_gateway();
+  ASSERT_EQ(read_block(owner, 0), 0);
+  for (const uint64_t block : servers[0].device.get_image().list_nonzero_blocks()) {
+    servers[0].device.corrupt_bytes(block * kBlockBytes, 1);
+  }
+  servers[1].process.resume();
+  EXPECT_EQ(read_block(add_gateway(), 0), 0);
+}
+
 TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileHealthyMembersAreBrieflySilent) {
   hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
   servers[2].process.resume();

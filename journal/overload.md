@@ -105,3 +105,41 @@ The cold start of 18,000 servers then opened about 7,900 connections per host in
 
 Not tried: heartbeats to members every 16 s. They are now most of an idle fleet's packets, but a silent member would
 be noticed 8 s later.
+
+## One estimator
+
+Each round above had added its own measure of overload. There were four statistics in three files: a mean of handshakes and
+pings for links, a mean or a peak of heartbeats for silence, and a median for hedged calls. A gateway that served one pool fed
+the median only with its manager's answers, so one slow manager delayed its fences on healthy servers.
+
+| Option, compared on paper | Assessment |
+|---|---|
+| The peak for everything | One resumed server would stretch a small fleet's 1.2 s timeout to 17 s |
+| The median for everything | It needs 12 late samples to saturate. Run 1 above collapsed with a mean that slow |
+| The median of the latest sample of each peer | A returning rack supplies most recent samples of a gateway at once |
+| One stream of samples, with a median and a peak | Chosen. Only the heartbeats of a large fleet use the peak |
+
+The median rises only if a late sample comes from another peer than the last one that raised it. Two slow managers of a gateway
+with two pools still raise it. Pings are no samples any more: they go only to peers that are already silent. Link timeouts keep
+their upper limits, but reach them after 12 slow handshakes instead of 4. This has not been run on overloaded real hosts.
+
+The 20 values that depend on the fleet's size are now one table, `membership/fleet_policy.h`. Deriving them continuously from the
+size was rejected, because only the two ends have been measured. Branches remain where a large fleet does something else, not
+the same thing more slowly: placement, leader heartbeats, and the searches for a manager or a pool.
+
+## The load of the full run
+
+`full_fleet.json` became lighter each time the hosts were saturated. Its limits were never loosened.
+
+| Commit | Requests a second | Data | Other changes |
+|---|---|---|---|
+| b1b0cfa | 137,600 | 38 GiB | |
+| 5769164 | 137,600 | 10.5 GiB | |
+| aa4212e | 45,900 | 10.5 GiB | |
+| 51ec899 | 34,400 | 10.5 GiB | 20% sold |
+| c69dee7 | 17,200 | 10.5 GiB | 80% sold again, with pools of several shapes. A partition replaces the pause of the rack |
+| 430442c | 17,200 | 6.2 GiB | 130 s, from 150 s at first |
+| 1be9913 | 8,600 | 6.2 GiB | |
+
+So a comparison of two runs across these commits does not show a gain of the product alone. In the last run, the runner also
+repeated failed commands for 120 s, and did not count them. It no longer repeats any.

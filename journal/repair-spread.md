@@ -65,3 +65,26 @@ server's work as a source, which alone gave 2.3 to 4.4.
 The guess had been prices. But gossip holds 16 servers of each other rack and all of the own rack, so a large pool put many
 replicas on the same 16. A new pool now asks each of its racks for candidates; nothing else was adopted. No variant reached
 1.5: one replica occupies the slowest disk for 1.5 times the bound.
+
+## Destinations that are also sources
+
+With enough candidates, the time per server showed two groups at the end of a repair: the slowest disks, reading throughout,
+and fast disks with about 800 s of reads and 500 s of writes. The fast ones had won their auctions before most pools had begun to
+read from them. Now a bid counts what the server will supply for the racks that gossip reports silent.
+
+Simulated with 3,000 servers, one seed and one rack. The first row gave 2.20 on a slightly earlier build, so differences below
+0.2 mean little.
+
+| Variant | 99% repaired | Copy time / bound |
+|---|---|---|
+| Before | 1,296 s | 2.37 |
+| Bids count the source load | 1,046 s | 2.04 |
+| That, and three times the price of the copy time | 1,071 s | 1.96 |
+| Both, and twice the limit of candidates, fetched from the racks | 1,046 s | 1.84 |
+| Both, and at creation eight times the price on slow pairs | 1,116 s | 2.05 |
+| Both, and at creation three times the price on exposure (11% more members) | 1,016 s | 1.93 |
+| Both, and both prices at creation | 1,026 s | 2.13 |
+
+The source load was adopted, with twice the price: that is the price of a small fleet, so a special case went away. More
+candidates cost the connections that overloaded real hosts. The last servers are now the slowest disks as sources, and the second
+slowest with two new replicas. Not tried: a source that serves first the shards whose other source is slow.

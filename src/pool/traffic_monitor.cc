@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 namespace fedpool::pool {
 namespace {
@@ -65,10 +66,10 @@ TrafficSummary TrafficMonitor::get_summary(TimePoint now) const {
 
 TimePoint TrafficMonitor::get_miss_end_time() const {
   TrafficSummary remainder;
-  for (auto sample = counts_by_second_.rbegin(); sample != counts_by_second_.rend(); ++sample) {
-    remainder.within_budget_count += sample->traffic.within_budget_count;
-    remainder.late_count += sample->traffic.late_count;
-    if (remainder.has_missed_p99()) return sample->time + kLatencyWindow;
+  for (const Sample& sample : std::views::reverse(counts_by_second_)) {
+    remainder.within_budget_count += sample.traffic.within_budget_count;
+    remainder.late_count += sample.traffic.late_count;
+    if (remainder.has_missed_p99()) return sample.time + kLatencyWindow;
   }
   return TimePoint::min();
 }

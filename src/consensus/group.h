@@ -33,6 +33,8 @@ class StateMachine {
   virtual void handle_voter_change() {}
   // Returns the voters according to a source outside the group. See RaftNode::needs_search.
   virtual Task<std::vector<proto::ServerRef>> find_published_voters() { co_return std::vector<proto::ServerRef>(); }
+  // Whether find_published_voters() returns every completed publication. Gossip does not.
+  [[nodiscard]] virtual bool has_durable_publication() const { return false; }
 };
 
 // One server's replica of a Raft group. It outlives its state machine, but may be deleted at any suspension point of

@@ -313,6 +313,7 @@ void GroupReplica::apply_entry(const proto::RaftEntry& entry) {
 Task<> GroupReplica::search_moved_group() {
   for (int complete_round_count = 0;;) {
     ReplicaQuery query{.group_id = group_id_, .ignored_servers = list_voters(node_.get_log().get_config())};
+    query.trusts_published_voters = query.ignored_servers.size() > 1 && state_machine_->has_durable_publication();
     query.ignored_servers.push_back(context_.monitor.get_local_state().server);
     query.published_voters = co_await state_machine_->find_published_voters();
     ReplicaSearchResult result =

@@ -22,7 +22,7 @@ class ReplicaSearch {
 
   // The servers that are likely to hold up the search come first, so that a repeated search stays cheap.
   Task<ReplicaSearchResult> run_search() {
-    const bool is_large_fleet = membership_.is_large_fleet();
+    const bool allows_silence = query_.trusts_published_voters && membership_.is_large_fleet();
     ServersByName first_servers;
     ServersByName other_servers;
     for (const proto::ServerRef& voter : query_.published_voters) {
@@ -31,13 +31,13 @@ class ReplicaSearch {
     const std::vector<proto::ServerRecord> records = membership_.list_known_servers();
     for (const proto::ServerRecord& record : records) {
       const std::string& name = record.server().name();
-      const bool is_first = first_servers.contains(name) || (!is_large_fleet && !membership::is_alive(record));
+      const bool is_first = first_servers.contains(name) || (!allows_silence && !membership::is_alive(record));
       (is_first ? first_servers : other_servers)[name] = record.server();
     }
     co_await query_servers(std::move(first_servers));
     if (result_.silent_servers.empty()) {
       co_await query_servers(std::move(other_servers));
-      if (is_large_fleet && 2 * result_.silent_servers.size() < records.size()) result_.silent_servers.clear();
+      if (allows_silence && 2 * result_.silent_servers.size() < records.size()) result_.silent_servers.clear();
     }
     co_return std::move(result_);
   }

@@ -15,6 +15,8 @@ struct ReplicaQuery {
   std::vector<proto::ServerRef> published_voters;
   // These are in neither list of the result.
   std::vector<proto::ServerRef> ignored_servers;
+  // In a large fleet, a minority of the servers outside `published_voters` may then be silent.
+  bool trusts_published_voters = false;
 };
 
 struct ReplicaSearchResult {
@@ -23,8 +25,8 @@ struct ReplicaSearchResult {
   std::set<std::string> silent_servers;
 };
 
-// Asks the published voters and every known server whether they store the group, and merges their cluster records. In a
-// large fleet, where the known servers are a sample, a minority of that sample may be silent.
+// Asks the published voters and every known server whether they store the group, and merges their cluster records.
+// In a large fleet the known servers are a sample.
 Task<ReplicaSearchResult> search_replicas(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership,
                                           ReplicaQuery query);
 

@@ -140,7 +140,8 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
   const consensus::ReplicaSearchResult replicas = co_await consensus::search_replicas(
       server.runtime, server.endpoint, server.membership,
       {.group_id = get_group_id(pool_id),
-       .published_voters = {collected.layout.voters().begin(), collected.layout.voters().end()}});
+       .published_voters = {collected.layout.voters().begin(), collected.layout.voters().end()},
+       .trusts_published_voters = true});
   if (!replicas.silent_servers.empty()) {
     log_warning("pool {}: a silent server may hold its group; restart or remove {}", collected.layout.name(),
                 fmt::join(replicas.silent_servers, ", "));

@@ -56,6 +56,19 @@ TEST(Founder, OfTheDirectoryDoesNotLeadAloneWithItsFirstDiskImage) {
   expect_one_group(cluster, cluster.get_directory_group_id());
 }
 
+TEST(Founder, OfTheDirectoryOfALargeFleetDoesNotLeadAmongNewServers) {
+  const LargeFleetMode large_fleet_mode;
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const SimulatedServer& founder = restore_founder(cluster, cluster.get_directory_group_id());
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (&server != &founder) server.pause();
+  }
+  add_servers(cluster, 4);
+  EXPECT_FALSE(founder.find_group(cluster.get_directory_group_id())->is_leader());
+  for (SimulatedServer& server : cluster.get_servers()) server.resume();
+  expect_one_group(cluster, cluster.get_directory_group_id());
+}
+
 TEST(Founder, OfAPoolWithOneCopyDoesNotLeadAloneWithItsFirstDiskImage) {
   LoadedCluster cluster;
   const GroupId group_id = get_group_id(cluster.create_pool({.copy_count = 1}));

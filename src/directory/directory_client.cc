@@ -170,7 +170,7 @@ class DirectoryClient::Implementation {
     if (!pool.ok()) co_return pool;
     if (answer && answer->layout().pool_id() != pool->pool_id()) answer.reset();
     LayoutAnswer other = co_await finder_.query_voters(*pool, confirmation);
-    if (!answer || (other && other->layout().revision() >= answer->layout().revision())) answer = std::move(other);
+    answer = merge_answers(std::move(other), std::move(answer));
     co_return pool;
   }
 

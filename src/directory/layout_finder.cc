@@ -15,6 +15,10 @@ constexpr rpc::HedgeOptions kSearchOptions = {.delay = 5ms, .timeout = 1s};
 constexpr size_t kSearchBatchSize = 512;
 constexpr size_t kMaxKnownMemberCount = 3;
 
+auto get_rank(const proto::GetPoolLayoutRequest::Response& response) {
+  return std::tuple(response.is_from_manager(), response.layout().revision(), !response.is_from_restarted_server());
+}
+
 proto::GetPoolLayoutRequest make_request(uint64_t pool_id, Confirmation confirmation) {
   proto::GetPoolLayoutRequest request;
   request.set_pool_id(pool_id);
@@ -23,6 +27,21 @@ proto::GetPoolLayoutRequest make_request(uint64_t pool_id, Confirmation confirma
 }
 
 }  // namespace
+
+LayoutAnswer merge_answers(LayoutAnswer first, LayoutAnswer second) {
+  if (!first || (second && get_rank(*second) > get_rank(*first))) std::swap(first, second);
+  if (!second || first->is_from_manager()) return first;
+  std::map<uint32_t, proto::ShardConfig> configs;
+  for (const proto::PoolLayout* layout : {&first->layout(), &second->layout()}) {
+    for (const proto::ShardConfig& config : layout->shards()) {
+      if (config.number() > configs[config.shard_index()].number()) configs[config.shard_index()] = config;
+    }
+  }
+  first->mutable_layout()->clear_shards();
+  for (auto& [shard_index, config] : configs) *first->mutable_layout()->add_shards() = std::move(config);
+  first->set_lacks_majority(first->lacks_majority() && second->lacks_majority());
+  return first;
+}
 
 Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name, Confirmation confirmation) {
   const auto entry = locations_by_name_.find(pool_name);
@@ -68,8 +87,7 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
     if (!response.ok() || !response->has_layout()) continue;
     cache_location(pool.name(), response->layout(), {});
     LayoutAnswer answer = co_await query_known_servers(pool.name(), confirmation);
-    if (answer && answer->layout().revision() >= response->layout().revision()) co_return answer;
-    co_return *std::move(response);
+    co_return merge_answers(std::move(answer), *std::move(response));
   }
   co_return std::nullopt;
 }
@@ -79,13 +97,13 @@ Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location l
   auto result =
       co_await rpc::gather_responses(runtime_, endpoint_, std::move(location.addresses), request, kQueryOptions,
                                      [](const auto& response) { return response.is_from_manager(); });
-  const auto best = std::ranges::max_element(result.responses, {}, [](const auto& entry) {
-    return std::tuple(entry.second.is_from_manager(), entry.second.layout().revision(),
-                      !entry.second.is_from_restarted_server());
-  });
+  const auto best =
+      std::ranges::max_element(result.responses, {}, [](const auto& entry) { return get_rank(entry.second); });
   if (best == result.responses.end() || !best->second.has_layout()) co_return std::nullopt;
   cache_location(pool_name, best->second.layout(), best->first);
-  co_return std::move(best->second);
+  LayoutAnswer answer;
+  for (auto& [address, response] : result.responses) answer = merge_answers(std::move(answer), std::move(response));
+  co_return answer;
 }
 
 void LayoutFinder::cache_location(const std::string& pool_name, const proto::PoolLayout& layout,

@@ -16,8 +16,12 @@ using LayoutAnswer = std::optional<proto::GetPoolLayoutRequest::Response>;
 // Whether an answer counts as the manager's only after a majority of the voters has confirmed it.
 enum class Confirmation { kOptional, kRequired };
 
+// Merges two answers about one pool. The manager's answer, or else the higher revision, supplies all but the configs.
+// A revision does not order these, because a member reports only that of its catalog.
+LayoutAnswer merge_answers(LayoutAnswer first, LayoutAnswer second);
+
 // Asks servers for a pool's layout without the directory, and remembers the voters and members of each pool found.
-// Each query returns the manager's answer if it is prompt, otherwise the highest revision, or nullopt.
+// Each query returns the manager's answer if it is prompt, otherwise the merged answers, or nullopt.
 class LayoutFinder {
  public:
   LayoutFinder(Runtime& runtime, rpc::Endpoint& endpoint) : runtime_(runtime), endpoint_(endpoint) {}

@@ -194,6 +194,18 @@ TEST_F(DirectoryTest, SearchesBeyondALayoutThatNoMajorityConfirms) {
   EXPECT_EQ(simulation.run_task(client.fetch_layout("db")).value().revision(), 8);
 }
 
+TEST_F(DirectoryTest, TakesTheNewerConfigFromAnAnswerWithALowerRevision) {
+  run_init();
+  ASSERT_OK(simulation.run_task(register_pool(1, "db", {9, 10})));
+  for (const auto [server_index, revision, config_number] : {std::array{9, 8, 2}, std::array{10, 3, 5}}) {
+    store_layout(servers[server_index], 1, revision);
+    answers_by_server[servers[server_index].reference.name()].mutable_layout()->add_shards()->set_number(config_number);
+  }
+  const proto::PoolLayout layout = simulation.run_task(client.fetch_layout("db")).value();
+  EXPECT_EQ(layout.revision(), 8);
+  EXPECT_EQ(layout.shards(0).number(), 5);
+}
+
 TEST_F(DirectoryTest, RecreatedPoolHidesLayoutOfDeletedPool) {
   run_init();
   ASSERT_OK(simulation.run_task(register_pool(1, "db", {9})));

@@ -1,6 +1,8 @@
 #include <cstdio>
+#include <cstdlib>
 
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "cli/command_line.h"
 #include "cli/output.h"
 
@@ -16,6 +18,9 @@ int report_error(const Status& status, int exit_code) {
 }
 
 int run_program(std::vector<std::string> words) {
+#ifdef FEDPOOL_TEST_HOOKS
+  if (const char* name = std::getenv("TEST_SWITCH_NAME")) test_hooks::get_switches().at(name) = true;
+#endif
   const Result<Invocation> invocation = parse_command_line(std::move(words));
   if (!invocation.ok()) return report_error(invocation.status(), kExitUsage);
   print_text(invocation->help);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/test_hooks.h"
 #include "runtime/linux/movable_stream.h"
 
 namespace fedpool {
@@ -53,7 +54,7 @@ std::unique_ptr<Stream> StreamOffloader::wrap_stream(std::unique_ptr<Stream> str
 }
 
 void StreamOffloader::record_payload(MeteredStream& stream, size_t byte_count) {
-  if (byte_count < kMinLargePayloadBytes) return;
+  if (byte_count < kMinLargePayloadBytes && !FEDPOOL_TEST_SWITCH("random_offload")) return;
   if (active_streams_.empty()) start_interval();
   if (!std::exchange(stream.last_payload_time, interval_start_time_)) active_streams_.push_back(&stream);
   byte_count = std::min(byte_count, kMaxCountedPayloadBytes);
@@ -74,10 +75,12 @@ void StreamOffloader::finish_interval() {
   const TimePoint now = loop_.get_time();
   policy_.record_interval({now, now - interval_start_time_, loop_.get_total_wait_time() - interval_start_wait_time_,
                            byte_count, process_payload_bytes - interval_start_process_bytes_});
+  const bool should_offload =
+      FEDPOOL_TEST_SWITCH("random_offload") ? loop_.get_random().draw_bool(0.7) : policy_.should_offload();
   std::ranges::sort(active_streams_, std::greater(), &MeteredStream::interval_bytes);
   for (MeteredStream* stream : active_streams_) {
     if (stream->last_payload_time < interval_start_time_ - kMoveBackDelay) stream->last_payload_time.reset();
-    if (!policy_.should_offload() || !stream->last_payload_time) {
+    if (!should_offload || !stream->last_payload_time) {
       stream->move_back();
     } else if (stream->get_channel() == nullptr && stream->interval_bytes > 0) {
       move_to_least_loaded_thread(*stream);

@@ -119,6 +119,20 @@ TEST_F(StoreReadErrorTest, RefusesTwoUnreadableBlocksOfOneGroupAndWritesNothing)
   }
 }
 
+TEST_F(StoreReadErrorTest, OutageOfTheWholeDeviceCountsAsDataLossOnlyAfterAMinute) {
+  ASSERT_OK(restart_from(confirmed_image, {}));
+  for (int outage_index = 0; outage_index < 2; ++outage_index) {
+    device.get_options().fails_reads = true;
+    for (Duration elapsed_time = 0s; elapsed_time < 90s; elapsed_time += 7s) {
+      EXPECT_THAT(read({0, 1}), has_error(elapsed_time < 1min ? StatusCode::kInternal : StatusCode::kDataLoss));
+      simulation.advance_time(7s);
+    }
+    device.get_options().fails_reads = false;
+    EXPECT_EQ(count_failing_reads(kBlockCount), 0);
+    simulation.advance_time(2min);
+  }
+}
+
 TEST_F(StoreReadErrorTest, OutageDuringRecoveryLosesNoAcknowledgedWrite) {
   ASSERT_OK(restart_from(unconfirmed_image, {}));
   const uint64_t read_count = faults.read_count;

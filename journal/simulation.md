@@ -145,7 +145,7 @@ acknowledged write whenever a store discards it. [consensus.md](consensus.md#out
 | 9 | `c995ca8` | 103,600 | 73,600 | 4, in which a new check reported what a fault had destroyed |
 | 10 | `080d9e2` | 180,000 | 53,000 | 8: bugs 40 and 41 |
 | 11 | `41c6aee` | 1,029,000 | | 2: bug 42 |
-| 12 | `844b85b` | 1,005,000 | | 2 of other kinds, listed in [testing.md](../docs/testing.md#results) |
+| 12 | `844b85b` | 1,005,000 | | 2: bugs 44 and 45 |
 
 Runs 11 and 12 each missed what the other found, so further liveness bugs of that rarity are likely. The fix for 42 made
 the failing seed of 43 pass by changing its schedule, and only 200 further focused seeds showed the bug again.
@@ -172,6 +172,57 @@ Halving the cost of a seed failed. The profile is still flat, with no function a
 | That, profile-guided optimization, ThinLTO and static protobuf | 0.129 s instead of 0.165 s, for two further builds of 3 minutes |
 
 With an hour-old profile the second was only 5% ahead of the first, which the large runs therefore use.
+
+## After version 0.2.0
+
+| | Found by | Cause | Fix |
+|---|---|---|---|
+| 44 | Seed 61416432 | A drain had moved one of two replicas to the server of the voting standby, so one disk held a majority. It corrupted an unacknowledged write, which the restarted replica could neither copy nor skip. | Such a standby does not vote. |
+| 45 | Seed 62425022 | In a large fleet a gateway followed no new address, believed an outdated voter for good, and searched only after the request's timeout. | Every 8 s of an outage it runs the lookup of a small fleet, and asks the racks for addresses. |
+| 46 | New fault `unreadable_blocks`, 3 of 880 focused seeds | A read error of one data block counted as transient. Scrub did not repair it, and a synchronization retried it forever. | It counts as corruption if the superblock is readable, or after 60 s. |
+| 47 | `lost_voters`, 2 of 1,500 | **A shard read as zeros.** A recreated group knew only a roster from before the shard's last move, found no config, and placed the shard anew. | It asks the whole fleet, and otherwise reports the loss. |
+| 48 | `damaged_blocks`, 1 of 12,000 | **A failed write took effect late.** One bad block failed a replica's read of a range, which exposed the void versions of its other blocks. | The gateway then reads each block by itself. |
+| 49 | Seed 80020287 | **A forked directory** in the large-fleet mode, within the documented exception. Its founder, with an old disk, reached only new servers, and these were most of its sample. | The directory, and any only voter, waits for the whole sample. |
+| 50 | Seed 81007082 | Without a manager, a gateway preferred the configs of a voter with an old disk. It compared revisions, but a member reports only that of its catalog. | It merges the configs of all answers. |
+
+For 44, requiring two servers only for the write-back of a read would have kept reads available through a failure of the
+other replica. It was rejected, because seals and lost majorities would still have depended on that one disk.
+
+For 45, a search after 8 s in every fleet would have passed the seed. But 4,000 gateways that each call 18,000 servers
+would prolong an overload, and such a search cannot end within a request's timeout. The delay is now proportional to the
+fleet's size, so the simulator's small fleets do not show the wait that a large one keeps.
+
+Wrong guesses:
+
+- The first fix for 48 passed its directed test but not the seed. It handled corrupt replies, and the seed had failed ones.
+- Four directed tests for 44, 45 and 47 first passed without their fix. In those for 45 a directory voter still answered.
+- The simulated device failed with another status code than the real one, which review found. In production the fix for
+  46 would have treated every outage as corruption at once.
+
+Two excuses were removed from the checks: a disk that had once been erased, rolled back or unreadable was exempt from the
+restart check for the rest of its run, and a final request could be repeated. The excuse for an undelivered config had
+never been used in two million seeds, but `silence_in_moves` needs it for 127 reads in 8,000 seeds.
+
+`fence_ignores_running_writes` fails 12 of 660 `slow_takeovers` seeds. The model's rule against reads without ownership
+had no planted bug. Serving the reads of a deposed gateway was not enough to fail one of 600 seeds, because a gateway
+normally hands over first.
+
+### Cost of a seed
+
+Measured on a shared host. The same binary took from 0.08 s to 0.14 s as the load on the other cores changed, so only
+the figures within a row are comparable. The traces are equal in each row.
+
+| Change | CPU per seed before | After |
+|---|---|---|
+| 20 seeds per process | 0.157 s | 0.121 s |
+| Then tcmalloc, or mimalloc (not kept) | 0.121 s | 0.114 s, 0.112 s |
+| Free lists for small objects, instead of tcmalloc | 0.143 s | 0.127 s |
+| Profile-guided optimization, ThinLTO, `-march=native`, static Protobuf | 0.163 s | 0.148 s |
+| BOLT (not in the build script) | 0.148 s | 0.137 s |
+| Huge pages for the code (BOLT's `-hugify`) | 0.137 s | 0.136 s |
+
+The optimized build takes 0.080 s on a half-idle host and 0.11 s on a full one. No function has more than 5% of the
+profile.
 
 ## Directed tests
 

@@ -30,7 +30,7 @@ class Program:
         self.integer_variables: set[Hashable] = set()
 
     def solve_lower_bound(self) -> float | None:
-        """Return None if the program is infeasible."""
+        """Return None if the solver finds no solution."""
         variables = dict.fromkeys(variable for row in self.rows.values() for variable in row)
         columns = {variable: index for index, variable in enumerate(variables)}
         matrix = dok_array((len(self.rows), len(columns)))
@@ -81,7 +81,7 @@ def main() -> None:
     parser.add_argument("fleet_states", type=Path, nargs="+")
     for path in parser.parse_args().fleet_states:
         time_s = make_program(json.loads(path.read_text())).solve_lower_bound()
-        print(path, "no placement found without evictions" if time_s is None else f"placement_bound_s={time_s:.2f}")
+        print(path, "infeasible, or the solver timed out" if time_s is None else f"placement_bound_s={time_s:.2f}")
 
 
 if __name__ == "__main__":

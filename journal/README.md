@@ -9,6 +9,7 @@ are in [docs/](../docs).
 | | [store-layout](store-layout.md) | Four disk layouts and their device cost |
 | | [store-background-work](store-background-work.md) | Pacing, caching, backfill on full disks, defragmentation |
 | | [store-write-cost](store-write-cost.md) | Where the extra units go; packed blocks; the overload by mixed writes |
+| | [write-overhead](write-overhead.md) | Keeping the promise when a write costs more than its grant |
 | | [store-cpu](store-cpu.md) | Profile of the store in a server, large transfers, restart time |
 | | [store-on-files](store-on-files.md) | Host cost of durable writes, large writes, metadata redundancy |
 | | [shaper](shaper.md) | Scheduling, hedging and latency admission |
@@ -20,7 +21,7 @@ are in [docs/](../docs).
 | | [pool-manager](pool-manager.md) | Repair, moves and bidding storms |
 | | [full-fleet-repair](full-fleet-repair.md) | Making room at 90% sold |
 | | [read-shares](read-shares.md) | Freeing IOPS and capacity for a repair without moving data |
-| | [repair-time](repair-time.md) | Slow-disk detection, and the choice of sources and destinations |
+| | [repair-time](repair-time.md) | Slow-disk detection, the choice of sources and destinations, the order of bidders, and the optimum |
 | | [starved-storm](starved-storm.md) | A repair storm on a host that is short of CPU |
 | | [consensus](consensus.md) | Raft on disks that may be old or cloned |
 | | [membership](membership.md) | Gossip within and between racks |

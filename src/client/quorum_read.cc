@@ -47,10 +47,11 @@ QuorumRead::QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const
 Task<Result<BlockContents>> QuorumRead::read_contents() {
   HedgeTimer timer(ownership_.get_runtime(), ownership_.get_hedge_policy(), route_, options_);
   while (!ownership_.has_ended()) {
-    const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members();
+    // A retry avoids a member that reports versions whose data it cannot supply.
+    const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members() | unreadable_;
     if (required_.empty()) maybe_resolve_versions(timer.get_elapsed_time());
     // One bad block fails a member's read of the whole range, which must not expose void versions of the others.
-    if (has_failed_read_ && blocks_.size() > 1 &&
+    if (unreadable_.any() && blocks_.size() > 1 &&
         (needs_all_versions_ || std::ranges::any_of(required_, is_void_required))) {
       co_return co_await read_single_blocks();
     }
@@ -100,7 +101,7 @@ void QuorumRead::observe_reply(FrameType request_type, size_t member_index, repl
   if (status == ReplyStatus::kOk && has_data && !replication::is_intact(reply.blocks, blocks_)) {
     status = ReplyStatus::kFailed;
   }
-  has_failed_read_ |= has_data && (status == ReplyStatus::kCorrupt || status == ReplyStatus::kFailed);
+  if (has_data && (status == ReplyStatus::kCorrupt || status == ReplyStatus::kFailed)) unreadable_.set(member_index);
   if (status == ReplyStatus::kCorrupt) corrupt_.set(member_index);
   if (status != ReplyStatus::kOk) return;
   for (const Extent& extent : reply.blocks.extents) {

@@ -51,11 +51,11 @@ class QuorumRead : private ReplyObserver {
   MemberSet current_;                                 // Was current when it sent that entry.
   MemberSet with_data_;                               // That entry answers a data request.
   MemberSet corrupt_;
-  MemberSet excluded_;  // Holds the only copies of a version, all corrupt; so the quorum must form without it.
+  MemberSet unreadable_;  // Its disk has failed a request of this read, in any attempt.
+  MemberSet excluded_;    // Holds the only copies of a version, all corrupt; so the quorum must form without it.
   replication::MergedExtents required_;  // Empty until a read quorum has reported.
   MemberSet missing_holders_;
   bool needs_all_versions_ = false;
-  bool has_failed_read_ = false;
   Ownership::Wakeup wakeup_;
   MemberRequests data_requests_;
   MemberRequests probes_;

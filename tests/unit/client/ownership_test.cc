@@ -100,6 +100,22 @@ TEST_F(Takeover, AbandonedWriteDoesNotAppearBesideACorruptBlock) {
   EXPECT_EQ(read_block(add_gateway(), 0), 0);
 }
 
+TEST_F(Takeover, AbandonedWriteOnADiskThatFailsReadsDelaysNoRead) {
+  create_shard(3, 1);
+  Gateway& crashed = add_gateway();
+  ASSERT_OK(write_blocks(crashed, 0, 1));
+  cut_links(crashed, {1, 2, 3});
+  start_write(crashed, 0, 2);
+  simulation.advance_time(2ms);
+  crashed.process.crash(simulation::CrashKind::kPowerLoss);
+  servers[0].device.get_options().fails_reads = true;
+  // Only the new replica can complete a quorum without server 0.
+  commit_config(replication::begin_move(config, make_members({0, 1, 4})));
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_EQ(read_block(add_gateway(), 0), 1);
+  EXPECT_LT(simulation.get_time() - start_time, 2s);
+}
+
 TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileHealthyMembersAreBrieflySilent) {
   hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
   servers[2].process.resume();

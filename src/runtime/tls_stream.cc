@@ -9,6 +9,7 @@
 #include "base/byte_queue.h"
 #include "base/check.h"
 #include "base/task_scope.h"
+#include "runtime/batching_stream.h"
 #include "runtime/condition.h"
 #include "runtime/runtime.h"
 #include "runtime/tls_identity.h"
@@ -69,12 +70,12 @@ class TlsStream final : public Stream, private StreamHandler {
     read_timer_.post();
   }
   void write(Buffer data) override {
+    if (plaintext_output_.empty()) schedule_encryption();
     plaintext_output_.push(std::move(data));
-    write_timer_.post();
   }
   void write_copy(ByteSpan data) override {
+    if (plaintext_output_.empty()) schedule_encryption();
     plaintext_output_.push_copy(data);
-    write_timer_.post();
   }
   [[nodiscard]] size_t get_pending_write_bytes() const override {
     return plaintext_output_.size() + transport_->get_pending_write_bytes();
@@ -299,6 +300,13 @@ class TlsStream final : public Stream, private StreamHandler {
     return plaintext.get_slice(0, size);
   }
 
+  // Encrypting as late as possible needs the fewest records, and sends them while they are in the processor's cache.
+  void schedule_encryption() {
+    if (batching_transport_ == nullptr || !batching_transport_->try_call_before_send([this] { encrypt_output(); })) {
+      write_timer_.post();
+    }
+  }
+
   void encrypt_output() {
     while (!plaintext_output_.empty()) {
       const Buffer record = plaintext_output_.take_bytes(std::min(plaintext_output_.size(), kMaxRecordBytes));
@@ -310,6 +318,7 @@ class TlsStream final : public Stream, private StreamHandler {
   }
 
   std::unique_ptr<Stream> transport_;
+  BatchingStream* batching_transport_ = dynamic_cast<BatchingStream*>(transport_.get());
   Session session_;
   ByteQueue ciphertext_input_;
   size_t readable_bytes_ = 0;  // How much of it OpenSSL may read: one record at a time during the handshake.

@@ -65,6 +65,13 @@ bool is_socket_peer_closed(int socket) {
   return TEMP_FAILURE_RETRY(poll(&request, 1, 0)) > 0;
 }
 
+bool SocketStream::try_call_before_send(std::function<void()> produce_output) {
+  if (is_send_blocked_) return false;
+  produce_output_ = std::move(produce_output);
+  flush_.schedule();
+  return true;
+}
+
 bool SocketStream::is_local() const {
   return peer_address_.is_loopback() ||
          peer_address_.get_host() == SocketAddress::get_local_address(socket_.get()).get_host();
@@ -101,6 +108,10 @@ void SocketStream::receive_input() {
 }
 
 void SocketStream::send_output() {
+  if (produce_output_) {
+    std::exchange(produce_output_, nullptr)();
+    flush_.unlink();  // Its writes have scheduled another send.
+  }
   is_send_blocked_ = false;
   while (!output_.empty() && !is_send_blocked_ && send_error_ == 0) {
     std::array<iovec, kMaxBuffersPerSend> vectors;

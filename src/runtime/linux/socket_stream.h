@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/byte_queue.h"
+#include "runtime/batching_stream.h"
 #include "runtime/linux/event_loop.h"
 #include "runtime/linux/socket_address.h"
 
@@ -10,7 +11,7 @@ namespace fedpool {
 bool is_socket_peer_closed(int socket);
 
 // A connected, non-blocking TCP or Unix socket.
-class SocketStream final : public Stream {
+class SocketStream final : public BatchingStream {
  public:
   SocketStream(EventLoop& loop, FileDescriptor socket, const SocketAddress& peer_address);
 
@@ -18,6 +19,7 @@ class SocketStream final : public Stream {
   void set_reading(bool is_enabled) override;
   void write(Buffer data) override;
   void write_copy(ByteSpan data) override;
+  bool try_call_before_send(std::function<void()> produce_output) override;
   [[nodiscard]] size_t get_pending_write_bytes() const override { return output_.size(); }
   [[nodiscard]] bool is_peer_closed() const override { return is_socket_peer_closed(socket_.get()); }
   [[nodiscard]] bool is_local() const override;
@@ -38,6 +40,7 @@ class SocketStream final : public Stream {
   SocketAddress peer_address_;
   StreamHandler* handler_ = nullptr;  // Null before set_handler() and after handle_close().
   ByteQueue output_;
+  std::function<void()> produce_output_;
   bool is_reading_ = true;
   bool is_send_blocked_ = false;
   int send_error_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/task_scope.h"
+#include "runtime/batching_stream.h"
 #include "runtime/condition.h"
 #include "runtime/linux/socket_address.h"
 #include "runtime/thread_mailbox.h"
@@ -35,6 +36,22 @@ TEST_F(LinuxNetworkTest, PausedReaderCausesBackpressureWithoutLoss) {
   wait_until([&] { return server.close_status.has_value(); });
   EXPECT_OK(*server.close_status);
   EXPECT_TRUE(server.input == std::string(to_text(data)) + "end");
+}
+
+TEST_F(LinuxNetworkTest, ProducesOutputJustBeforeASendUnlessBlocked) {
+  ASSERT_OK(start_listening("127.0.0.1:0"));
+  ASSERT_OK(connect_client(get_listen_address()));
+  auto& stream = dynamic_cast<BatchingStream&>(*client.stream);
+  std::string text = "first";
+  ASSERT_TRUE(stream.try_call_before_send([&] { stream.write_copy(to_bytes(text)); }));
+  text += " second";
+  wait_until([&] { return server.input == "first second"; });
+  EXPECT_EQ(client.drain_count, 1);
+
+  server.stream->set_reading(false);
+  stream.write(Buffer::allocate_zeroed(32 * kMiB));
+  wait_until([&] { return stream.get_pending_write_bytes() < 32 * kMiB; });
+  EXPECT_FALSE(stream.try_call_before_send([] {}));
 }
 
 TEST_F(LinuxNetworkTest, DetectsAClosedPeerBehindUnreadData) {

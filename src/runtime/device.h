@@ -27,6 +27,7 @@ struct DeviceProfile {
 
 // A file or block device. Offsets, lengths and buffer addresses are multiples of kBlockBytes.
 // Concurrent operations complete in any order. An operation whose task is cancelled may still take effect.
+// A failed operation returns kInternal: only the caller can tell whether data is lost.
 // A power loss keeps an arbitrary subset of the 512-byte sectors that are written but not yet durable.
 class Device {
  public:

@@ -187,7 +187,7 @@ class FileDevice final : public Device {
     if (result < 0) {
       static constexpr std::array kVerbs{"read", "write", "sync"};
       operation->status =
-          absl::DataLossError(fmt::format("cannot {} {} at offset {}: {}", kVerbs[static_cast<int>(operation->type)],
+          absl::InternalError(fmt::format("cannot {} {} at offset {}: {}", kVerbs[static_cast<int>(operation->type)],
                                           file_.path, operation->offset, std::strerror(static_cast<int>(-result))));
     } else {
       operation->offset += result;

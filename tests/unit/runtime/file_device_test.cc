@@ -72,7 +72,7 @@ TEST_P(FileDeviceTest, RefusesASecondUser) {
 
 TEST_P(FileDeviceTest, ReportsATruncatedFile) {
   std::filesystem::resize_file(options.path, kBlockBytes);
-  EXPECT_THAT(runtime->run(device->read(0, 2 * kBlockBytes)), has_error(StatusCode::kDataLoss, "offset 4096"));
+  EXPECT_THAT(runtime->run(device->read(0, 2 * kBlockBytes)), has_error(StatusCode::kInternal, "offset 4096"));
 }
 
 TEST_P(FileDeviceTest, RefusesUnusablePaths) {

@@ -33,7 +33,8 @@ class OffloadPolicy {
     uint64_t process_bytes;
   };
 
-  static constexpr double kMaxSaturatedWaitFraction = 0.25;
+  // Includes a client that sends one large request at a time, whose loop also waits for the servers.
+  static constexpr double kMaxSaturatedWaitFraction = 0.4;
   // Below this many bytes per second, large payloads are not the cause of the saturation.
   static constexpr double kMinSaturatedRate = 256 * kMiB;
   static constexpr Duration kLocalPeriod = 40ms;
@@ -47,6 +48,7 @@ class OffloadPolicy {
   }
 
   void record_local_interval(const Interval& interval) {
+    if (interval.loop_bytes == 0) *this = {};  // The next load may differ from the one that has ended.
     if (interval.wait_time > kMaxSaturatedWaitFraction * interval.duration ||
         compute_rate(interval.loop_bytes, interval.duration) < kMinSaturatedRate) {
       period_.reset();

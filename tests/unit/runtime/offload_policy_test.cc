@@ -48,6 +48,12 @@ TEST_F(OffloadPolicyTest, RetriesRarelyWithoutAGain) {
   EXPECT_GT(run_workload(60s, 1000, 2000), 0.85);
 }
 
+TEST_F(OffloadPolicyTest, RetriesAtOnceForANewLoad) {
+  run_workload(60s, 1000, 1000);
+  run_workload(400ms, 0, 0, 1);
+  EXPECT_GT(run_workload(500ms, 1000, 2000), 0.8);
+}
+
 TEST_F(OffloadPolicyTest, IgnoresAGainThatOtherLoopsLose) {
   process_rate = 4000;
   EXPECT_LT(run_workload(60s, 1000, 2000), 0.07);

@@ -37,6 +37,9 @@ class OffloadPolicy {
   static constexpr double kMaxSaturatedWaitFraction = 0.4;
   // Below this many bytes per second, large payloads are not the cause of the saturation.
   static constexpr double kMinSaturatedRate = 256 * kMiB;
+  // A loop with a smaller share of the process's rate rarely achieves kMinGainFactor, and each attempt costs
+  // throughput.
+  static constexpr double kMinLoopShare = 0.4;
   static constexpr Duration kLocalPeriod = 40ms;
   static constexpr Duration kOffloadedPeriod = 160ms;
   static constexpr double kMinGainFactor = 1.2;
@@ -47,10 +50,15 @@ class OffloadPolicy {
     return static_cast<double>(byte_count) / to_seconds(duration);
   }
 
+  static bool may_gain(const Interval& interval) {
+    const double loop_rate = compute_rate(interval.loop_bytes, interval.duration);
+    return interval.wait_time <= kMaxSaturatedWaitFraction * interval.duration && loop_rate >= kMinSaturatedRate &&
+           loop_rate >= kMinLoopShare * compute_rate(interval.process_bytes, interval.duration);
+  }
+
   void record_local_interval(const Interval& interval) {
     if (interval.loop_bytes == 0) *this = {};  // The next load may differ from the one that has ended.
-    if (interval.wait_time > kMaxSaturatedWaitFraction * interval.duration ||
-        compute_rate(interval.loop_bytes, interval.duration) < kMinSaturatedRate) {
+    if (!may_gain(interval)) {
       period_.reset();
       return;
     }
@@ -86,7 +94,7 @@ class OffloadPolicy {
     return compute_rate(finished.process_bytes, finished.duration);
   }
 
-  std::optional<Period> period_;         // Null while the loop is not saturated.
+  std::optional<Period> period_;         // Null while may_gain() is false.
   std::optional<double> required_rate_;  // In bytes per second.
   uint32_t success_count_ = 0;
   uint32_t failure_count_ = 0;

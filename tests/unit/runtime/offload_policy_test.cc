@@ -54,8 +54,13 @@ TEST_F(OffloadPolicyTest, RetriesAtOnceForANewLoad) {
   EXPECT_GT(run_workload(500ms, 1000, 2000), 0.8);
 }
 
-TEST_F(OffloadPolicyTest, IgnoresAGainThatOtherLoopsLose) {
+TEST_F(OffloadPolicyTest, RequiresALargeShareOfTheProcessRate) {
   process_rate = 4000;
+  EXPECT_EQ(run_workload(10s, 1000, 2000), 0);
+}
+
+TEST_F(OffloadPolicyTest, IgnoresAGainThatOtherLoopsLose) {
+  process_rate = 2000;
   EXPECT_LT(run_workload(60s, 1000, 2000), 0.07);
 }
 

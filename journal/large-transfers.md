@@ -51,7 +51,11 @@ So the threads must be used only where they help:
 | Stop unless the loop's rate rises by 20%, and back off | Four volumes still kept their threads: 3,330 µs per MiB against 1,590, for equal throughput. |
 | Count at most 1 MiB per payload | A 32 MiB request had inflated the first measurement, so those never kept their threads. |
 | Compare the rate of the whole process, and skip the first interval | Four volumes, loaded: 1,690 µs against 1,530. One volume's reads kept their threads without a gain. |
-| Measure the loop alone again after 0.6 s, then at doubling intervals | Kept. |
+| Measure the loop alone again after 0.6 s, then at doubling intervals | In a series of 1 s jobs, 1 MiB writes gained nothing (644-694 MiB/s): the backoff of the preceding reads still applied. |
+| Forget the backoff when the load ends; start at 60% utilization instead of 75% | Writes 1,168-1,396 MiB/s against 660-927. `qemu-img convert`, for which the lower threshold was meant, gained nothing. Four volumes read 4,304-4,532 against 4,511-5,460. |
+| Start only in a loop with 40% of the process's bytes | Kept, to end those attempts with four volumes. Only a unit test covers it. |
+
+Reads of up to 1 MiB on unencrypted links gained nothing in the last run, and those of 64 KiB lost 15%, within the noise.
 
 The costs: one volume takes 60 to 80% more gateway CPU time per MiB. A second volume on the same gateway thread shares the
 links, whose queues grow with the doubled rate. Its QD1 reads took 1.6, 2.3 and 2.4 ms instead of 0.7, 0.8 and 1.5 (loaded).
@@ -83,4 +87,5 @@ Commit ca3f9d4 holds the first three.
 - **Sequential reads from a disk** depend on fragmentation: 2,520 MiB/s after sequential writes, and 1,060 after random writes
   had replaced a fifth of the blocks (loaded, one run). The comparison with peers reads after its random writes, and
   before the defragmenter has had idle time.
-- **Sequential 4 KiB writes** were not slower than random ones on the loaded host: 47 and 49 kIOPS against 37 and 36.
+- **Sequential 4 KiB writes** were not slower than random ones this time: 41-45 kIOPS against 31-34 with 0.2.0, idle.
+- **Repair** takes 0.90-1.20 s per 2 GiB against 1.12-1.16 with 0.2.0, idle. The servers' threads are nearly saturated, 63% in the kernel.

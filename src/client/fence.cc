@@ -31,7 +31,8 @@ class FenceRound {
     const TimePoint start_time = runtime.get_time();
     replication::MemberCalls calls(runtime, route_.get_all(), [this](size_t index) { return fence_member(index); });
     const auto has_quorum = [&] { return route_.is_read_quorum(result_.granted, current_); };
-    co_await calls.wait_until([&] { return ownership_.has_ended() || has_quorum(); }, start_time + options_.timeout);
+    const auto is_decided = [&] { return ownership_.has_ended() || has_quorum() || !route_.is_majority(~taken_); };
+    co_await calls.wait_until(is_decided, start_time + options_.timeout);
     if (has_quorum()) {
       // With an answer from every member, no seal is necessary.
       const Duration delay =
@@ -59,7 +60,7 @@ class FenceRound {
       if (absl::IsNotFound(response.status())) state_.is_volume_deleted = true;
       if (!response.ok()) co_return ownership_.set_current(index, false);
       route_.get_channel(index).record_reply();
-      if (!response->is_granted()) co_return handle_refusal(*response);
+      if (!response->is_granted()) co_return handle_refusal(index, *response);
       const std::optional<ExtentList> page = replication::decode_extents(to_bytes(response->tail()));
       if (!page) co_return;
       state_.commit_state.merge(response->commit_state());
@@ -73,12 +74,13 @@ class FenceRound {
     result_.tails[index] = std::move(tail);
   }
 
-  void handle_refusal(const proto::FenceRequest::Response& response) {
+  void handle_refusal(size_t index, const proto::FenceRequest::Response& response) {
     if (response.has_newer_config()) return state_.locator.apply_config(response.newer_config());
     FEDPOOL_COVER("client.fence_refused");
     state_.highest_epoch = std::max(state_.highest_epoch, response.epoch());
     if (response.epoch() > ownership_.get_epoch()) ownership_.end_epoch();
     if (response.epoch() < ownership_.get_epoch()) result_.is_blocked = true;
+    taken_[index] = response.epoch() == ownership_.get_epoch();
   }
 
   Ownership& ownership_;
@@ -87,6 +89,7 @@ class FenceRound {
   FenceOptions options_;
   proto::FenceRequest request_;
   MemberSet current_;
+  MemberSet taken_;  // Has granted the same epoch to another gateway.
   FenceResult result_;
 };
 

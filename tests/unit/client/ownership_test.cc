@@ -116,6 +116,16 @@ TEST_F(Takeover, AbandonedWriteOnADiskThatFailsReadsDelaysNoRead) {
   EXPECT_LT(simulation.get_time() - start_time, 2s);
 }
 
+TEST_F(Takeover, FenceWithTheEpochOfAnotherGatewayDoesNotWaitForASilentMember) {
+  create_shard(3, 1);
+  ASSERT_OK(write_blocks(add_gateway(), 0, 1));
+  servers[2].process.pause();
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_EQ(read_block(add_gateway(), 0), 1);
+  // The timeout of the first fence.
+  EXPECT_LT(simulation.get_time() - start_time, 100ms);
+}
+
 TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileHealthyMembersAreBrieflySilent) {
   hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
   servers[2].process.resume();

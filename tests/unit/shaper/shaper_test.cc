@@ -114,6 +114,22 @@ TEST(Shaper, QueuedTenantRequestsFinishBeforeTheTimeoutWhileGrantsSaturateTheDev
   }
 }
 
+TEST(Shaper, RepairSlowsDownOnlyWhileTheProcessWaitsForAProcessor) {
+  ShapedDevice device;
+  const Latencies& latencies = device.start_closed_loop(kOtherPool, IoClass::kRepair, 16);
+  for (Duration time = 0s; time < kRunTime; time += 1100us) {
+    device.process.pause();
+    device.simulation.advance_time(1ms);
+    device.process.resume();
+    device.simulation.advance_time(100us);
+  }
+  const double contended_iops = get_iops(latencies);
+  EXPECT_GT(contended_iops, 150);
+  EXPECT_LT(contended_iops, 300);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_GT(get_iops(latencies) - contended_iops, 950);
+}
+
 TEST(Shaper, UrgentRepairGetsMostOfTheRepairTime) {
   ShapedDevice device;
   device.urgent_pool_id = kOtherPool;

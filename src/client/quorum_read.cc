@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/knobs.h"
 #include "base/test_hooks.h"
 #include "replication/shaped_store.h"
 #include "runtime/parallel.h"
@@ -29,15 +28,6 @@ constexpr size_t kMaxConcurrentBlockReads = 16;
 // fewer devices, so only small data requests do it, and only if the device's latency is this many times below the hedge
 // delay.
 constexpr int kSharingDivisor = 32;
-
-MemberSet select_first(const ShardRoute& route, MemberSet members, char knob) {
-  if (!get_knob(knob) || members.none()) return members;
-  size_t best = *MemberIndices(members);
-  for (const size_t index : MemberIndices(members)) {
-    if (absl::HashOf(&route.get_channel(index)) < absl::HashOf(&route.get_channel(best))) best = index;
-  }
-  return MemberSet().set(best);
-}
 
 bool is_void_required(const MergedExtent& extent) { return (extent.holders & extent.void_holders).any(); }
 
@@ -77,7 +67,7 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
       co_return absl::DataLossError(fmt::format("shard {} has no intact copy of a block in [{}, {})",
                                                 route_.get_config().shard_index(), blocks_.begin, blocks_.end));
     }
-    if (required_.empty() && !get_knob('U')) request_versions(late);
+    if (required_.empty()) request_versions(late);
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (timer.is_past_deadline()) {
       co_return absl::DeadlineExceededError(
@@ -127,7 +117,7 @@ void QuorumRead::observe_reply(FrameType request_type, size_t member_index, repl
 
 void QuorumRead::maybe_resolve_versions(Duration elapsed_time) {
   const MemberSet members = reported_ & ~excluded_;
-  const bool is_single_reply_enough = get_knob('U') && (members & with_data_).any();
+  const bool is_single_reply_enough = FEDPOOL_PLANTED_BUG("single_reply_read") && (members & with_data_).any();
   if (!route_.is_read_quorum(members, current_) && !is_single_reply_enough) return;
   replication::VersionReports reports;
   BlockRange covered = blocks_;
@@ -225,7 +215,7 @@ void QuorumRead::request_versions(MemberSet late) {
   const MemberSet current = (ownership_.get_current_members() & ~reported_) | current_;
   const auto get_expected = [&] { return (reported_ | (get_pending() & ~late)) & ~excluded_; };
   const MemberSet sharing = route_.find_with_unsent_frames(current & ~late & route_.get_replicas());
-  for (const MemberSet candidates : {select_first(route_, sharing & ~get_expected(), 'K'), select_first(route_, current & ~late & route_.get_replicas() & ~get_expected(), 'K'), current & ~late, ~late, late}) {
+  for (const MemberSet candidates : {sharing, current & ~late, ~late, late}) {
     for (const size_t index : MemberIndices(candidates & probes_.get_unsent() & ~excluded_)) {
       if (!needs_all_versions_ && route_.is_read_quorum(get_expected(), current)) return;
       if (needs_all_versions_ ? !reported_[index] : !get_expected()[index]) probes_.send_request(index);

@@ -8,7 +8,6 @@
 
 #include "base/byte_queue.h"
 #include "base/check.h"
-#include "base/knobs.h"
 #include "base/task_scope.h"
 #include "runtime/batching_stream.h"
 #include "runtime/condition.h"
@@ -284,13 +283,12 @@ class TlsStream final : public Stream, private StreamHandler {
   Buffer decrypt_input() {
     if (ciphertext_input_.empty()) return {};
     // The session may hold the first part of one record.
-    Buffer plaintext = Buffer::allocate(get_knob('W') ? std::bit_ceil(ciphertext_input_.size() + SSL3_RT_MAX_PACKET_SIZE) : ciphertext_input_.size() + SSL3_RT_MAX_PACKET_SIZE);
+    Buffer plaintext = Buffer::allocate(ciphertext_input_.size() + SSL3_RT_MAX_PACKET_SIZE);
     readable_bytes_ = ciphertext_input_.size();
     size_t size = 0;
     size_t read_bytes = 0;
     while (SSL_read_ex(session_.get(), plaintext.data() + size, plaintext.size() - size, &read_bytes) == 1) {
       size += read_bytes;
-      if (get_knob('O') && readable_bytes_ == 0) return plaintext.get_slice(0, size);
     }
     const int error = SSL_get_error(session_.get(), 0);
     ciphertext_input_.drop_bytes(std::exchange(readable_bytes_, 0));  // What follows an error.
@@ -304,13 +302,12 @@ class TlsStream final : public Stream, private StreamHandler {
 
   // Encrypting as late as possible needs the fewest records, and sends them while they are in the processor's cache.
   void schedule_encryption() {
-    if (get_knob('E') || batching_transport_ == nullptr || !batching_transport_->try_call_before_send([this] { encrypt_output(); })) {
+    if (batching_transport_ == nullptr || !batching_transport_->try_call_before_send([this] { encrypt_output(); })) {
       write_timer_.post();
     }
   }
 
   void encrypt_output() {
-    get_knob('R') ? SSL_clear_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS) : SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);
     while (!plaintext_output_.empty()) {
       const Buffer record = plaintext_output_.take_bytes(std::min(plaintext_output_.size(), kMaxRecordBytes));
       if (SSL_write(session_.get(), record.data(), static_cast<int>(record.size())) <= 0) {

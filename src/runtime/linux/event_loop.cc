@@ -45,8 +45,7 @@ void EventLoop::run(Task<> task) {
   while (!scope.is_empty()) {
     // A timeout fires only after the input that preceded it, even if the process was stopped meanwhile.
     const TimePoint timer_cutoff = wait_for_events();
-    update_time();
-    if (!ready_events_.empty()) polling_policy_.record_input(input_time_ = time_);
+    if (!ready_events_.empty()) polling_policy_.record_input(get_time());
     dispatch_events();
     finish_iteration(timer_cutoff);
   }
@@ -61,19 +60,14 @@ Task<> EventLoop::wait_until_ready(int descriptor, uint32_t events) {
 }
 
 TimePoint EventLoop::wait_for_events() {
-  TimePoint now = update_time();
-  if (const TimePoint end = input_time_ + get_knob(polling_policy_.is_server() ? 'S' : 'G') * 1us;
-      end > now + kMinSleepTime && std::ranges::all_of(flushes_by_phase_, &IntrusiveList<BatchedFlush>::empty)) {
-    std::this_thread::sleep_for(end - now);
-    now = update_time();
-  }
+  const TimePoint now = get_time();
   const bool has_flushes = !std::ranges::all_of(flushes_by_phase_, &IntrusiveList<BatchedFlush>::empty);
   TimePoint deadline = has_flushes ? now : std::max(now, get_next_deadline().value_or(now + 1h));
   if (deadline < now + kMinSleepTime) deadline = now;
   if (deadline > now && polling_policy_.should_poll(now)) {
     // The kernel often wakes the receiver of a message on the sender's CPU, expecting the sender to sleep.
     std::this_thread::yield();
-    polling_policy_.record_yield(now, update_time());
+    polling_policy_.record_yield(now, get_time());
     deadline = now;
   }
   const timespec timeout{.tv_sec = (deadline - now) / 1s, .tv_nsec = ((deadline - now) % 1s).count()};
@@ -97,7 +91,7 @@ void EventLoop::finish_iteration(TimePoint timer_cutoff) {
   run_flushes(BatchedFlush::Phase::kDevice);
   run_timers_due_by(timer_cutoff);
   const size_t stream_count = flushes_by_phase_[to_number(BatchedFlush::Phase::kNetwork)].size();
-  run_flushes(BatchedFlush::Phase::kNetwork, std::max(get_knob('L') ? get_knob('L') : kMinSendCount, stream_count / kSendCountDivisor));
+  run_flushes(BatchedFlush::Phase::kNetwork, std::max(kMinSendCount, stream_count / kSendCountDivisor));
   run_flushes(BatchedFlush::Phase::kLast);
 }
 

@@ -61,10 +61,7 @@ class EventLoop : public LinuxRuntime {
       : epoll_(std::move(epoll)), polling_policy_(busy_poll_duration) {}
   ~EventLoop() override { release_memory_cache(); }
 
-  [[nodiscard]] TimePoint get_time() const final { return get_knob('C') ? time_ : std::chrono::steady_clock::now(); }
-  TimePoint update_time() { return time_ = std::chrono::steady_clock::now(); }
-  TimePoint time_ = std::chrono::steady_clock::now();
-  TimePoint input_time_;
+  [[nodiscard]] TimePoint get_time() const final { return std::chrono::steady_clock::now(); }
   void poll_until(TimePoint deadline) final { polling_policy_.request_polling(deadline); }
   [[nodiscard]] bool is_polling_requested() const final { return polling_policy_.is_requested(get_time()); }
   void record_polled_request() final { polling_policy_.record_polled_request(get_time()); }

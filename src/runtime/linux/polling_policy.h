@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/serial_client_detector.h"
-#include "base/knobs.h"
 #include "base/token_bucket.h"
 #include "base/units.h"
 
@@ -19,13 +18,11 @@ class PollingPolicy {
   // Call whenever the loop could sleep. The first call after record_input() starts a wait.
   bool should_poll(TimePoint now) {
     if (!wait_start_time_) wait_start_time_ = now;
-    if (max_duration_ > 0s && get_knob('P') * 1us > now - *wait_start_time_) return true;
-    const bool is_dense = !get_knob('N') &&
-        (!is_device_busy_ || get_knob('B')) && mean_wait_ < max_duration_ / (get_knob('T') ? get_knob('T') : kMeanWaitDivisor) && now - *wait_start_time_ < max_duration_;
-    return (is_dense || is_requested(now)) && (get_knob('I') || preemption_seconds_.get_balance(now) > 0);
+    const bool is_dense =
+        !is_device_busy_ && mean_wait_ < max_duration_ / kMeanWaitDivisor && now - *wait_start_time_ < max_duration_;
+    return (is_dense || is_requested(now)) && preemption_seconds_.get_balance(now) > 0;
   }
 
-  bool is_server() const { return max_duration_ > 0s; }
   void request_polling(TimePoint deadline) { requested_deadline_ = deadline; }
   [[nodiscard]] bool is_requested(TimePoint now) const { return now < requested_deadline_; }
   // The members of a large pool each get few of a serial client's requests, so only a bounded number of servers poll.

@@ -1,8 +1,6 @@
 #include "runtime/linux/socket_network.h"
 
 #include <fmt/core.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/stat.h>
 
 #include <cstring>
@@ -20,7 +18,6 @@ FileDescriptor open_socket(const SocketAddress& address, int type) {
   FileDescriptor result(socket(address.get_family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // Outgoing connections need it too, or their ephemeral ports would be unavailable to a server that starts later.
   if (result.is_open() && type == SOCK_STREAM) set_socket_option(result.get(), SOL_SOCKET, SO_REUSEADDR, 1);
-  if (const char* name = getenv("CC")) setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, name, strlen(name));
   return result;
 }
 

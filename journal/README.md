@@ -14,6 +14,8 @@ are in [docs/](../docs).
 | | [store-on-files](store-on-files.md) | Host cost of durable writes, large writes, metadata redundancy |
 | | [shaper](shaper.md) | Scheduling, hedging and latency admission |
 | | [busy-repair](busy-repair.md) | Hedges, standby space and repair time on a full fleet |
+| | [repair-start](repair-start.md) | Why real hosts missed windows that the simulation met |
+| | [standby-space](standby-space.md) | Writes of 2-copy pools that waited for a repair |
 | | [random-scenarios](random-scenarios.md) | Starvation, admission and hot reads in generated scenarios |
 | | [hot-blocks](hot-blocks.md) | Writes that wait for the same block |
 | | [nbd-server](nbd-server.md) | The NBD front end |

@@ -44,7 +44,7 @@ if(FEDPOOL_SANITIZERS)
 else()
   add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 2000)
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
-                two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves)
+                two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   # The bugs that a few hundred seeds catch; the search for each ends at its first failure.

@@ -99,7 +99,8 @@ int main(int argument_count, char** arguments) {
                                                                {"slow_takeovers", kSlowTakeovers},
                                                                {"damaged_blocks", kDamagedBlocks},
                                                                {"removals", kRemovals},
-                                                               {"silence_in_moves", kSilenceInMoves}};
+                                                               {"silence_in_moves", kSilenceInMoves},
+                                                               {"single_failures", kSingleFailures}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));
   app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));

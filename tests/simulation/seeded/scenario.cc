@@ -51,12 +51,14 @@ void apply_focus(Scenario& scenario, Focus focus) {
       scenario.focused_faults = {"resource_change", "copy_count_change"};
       break;
     case Focus::kContention:
+      scenario.focused_faults = {"stalled_disk", "slow_disk"};
+      [[fallthrough]];
+    case Focus::kSingleFailures:
       cluster.rack_count = 5;
       cluster.gateway_count = 3;
       limit_copy_counts(scenario, 3, 4);
       scenario.overlap = std::min(scenario.overlap, FaultOverlap::kOneServer);
       scenario.max_fault_duration = 40s;
-      scenario.focused_faults = {"stalled_disk", "slow_disk"};
       break;
     case Focus::kIdentities:
       cluster.servers_per_rack = 1;

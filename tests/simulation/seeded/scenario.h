@@ -30,6 +30,7 @@ enum class Focus {
   kDamagedBlocks,   // Restarts with corrupt or unreadable blocks, also on disks with a mirrored journal.
   kRemovals,        // Servers are destroyed and removed soon after other faults.
   kSilenceInMoves,  // The lasting faults start at the commit of a config of a move.
+  kSingleFailures,  // Long faults of one server, under which three gateways must serve every request.
 };
 
 // The parameters that a seed draws before its run starts.

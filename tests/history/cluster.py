@@ -19,7 +19,8 @@ from scenario.spec import Generation, Load, Pool, Scenario
 
 BASE_PORT = 21000
 NBD_PORT = 21999
-GATEWAY_COUNT = 3
+# Of each gateway. In a test build, connections move to these threads and back many times a second.
+IO_THREAD_COUNTS = [2, 1, 0]
 SERVERS_PER_RACK = 2
 SINGLE_RUNNER = HostGroup(["127.0.0.1"], 0, BASE_PORT)
 
@@ -44,6 +45,7 @@ class Gateway:
     name: str
     host: str
     socket_path: Path
+    io_thread_count: int
     process: subprocess.Popen[bytes] | None = None
 
     def make_uri(self, pool_name: str, volume_name: str = "disk") -> str:
@@ -58,8 +60,11 @@ class NetworkedFleet(Fleet):
         Cli(binary).run("secret", "create", directory / "secret")
         super().__init__(scenario, SINGLE_RUNNER, binary, directory / "secret", directory, BASE_PORT)
         cleanup.callback(self.kill_processes)
-        names = [f"gateway-{index}" for index in range(GATEWAY_COUNT)]
-        self.gateways = [Gateway(name, self.network.add_host(), self._run_directory / f"{name}.sock") for name in names]
+        self.cli.environment["TEST_SWITCH_NAME"] = "random_offload"
+        self.gateways = [
+            Gateway(f"gateway-{index}", self.network.add_host(), self._run_directory / f"gateway-{index}.sock", count)
+            for index, count in enumerate(IO_THREAD_COUNTS)
+        ]
 
     def define_server(self, generation: Generation, rack_index: int) -> Server:
         server = super().define_server(generation, rack_index)
@@ -77,7 +82,11 @@ class NetworkedFleet(Fleet):
             super().start_server(server, data_directory)
 
     def start_gateway(self, gateway: Gateway) -> None:
-        flags = [f"--nbd-socket={gateway.socket_path}", f"--nbd-listen={gateway.host}:{NBD_PORT}"]
+        flags = [
+            f"--nbd-socket={gateway.socket_path}",
+            f"--nbd-listen={gateway.host}:{NBD_PORT}",
+            f"--io-threads={gateway.io_thread_count}",
+        ]
         gateway.socket_path.unlink(missing_ok=True)
         with self.network.enter_host(gateway.host):
             gateway.process = self._start_process(gateway.name, "gateway", "run", *flags)

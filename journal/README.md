@@ -34,6 +34,7 @@ are in [docs/](../docs).
 | | [event-loop](event-loop.md) | The event loop and peer links |
 | | [data-path-speed](data-path-speed.md) | The roofline, and each optimization by itself |
 | | [polling](polling.md) | When an event loop polls, on fast and on slow devices |
+| | [small-requests](small-requests.md) | Batching, polling in servers at queue depth 1, encryption and huge pages |
 | | [large-transfers](large-transfers.md) | I/O threads in the gateway, page faults, and why there is no `vmsplice` |
 | | [wide-workloads](wide-workloads.md) | Image copies, trims and block status |
 | Operation | [command-line](command-line.md) | Command line, configuration and HTTP |

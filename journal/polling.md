@@ -74,3 +74,5 @@ A gateway now polls for a client whose requests do not overlap and follow within
 to 237 µs and reads from 242 to 173 µs. The CPU time of a read rose by 6% in that trial, and by 30% against 0.1.0 in the final run.
 We first polled for any peer that answers quickly, with the same gain. But a deep queue on a disk has quick answers too, and would
 have paid for nothing.
+
+[small-requests.md](small-requests.md#queue-depth-1) extends this to the servers of such a client.

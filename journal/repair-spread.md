@@ -86,5 +86,7 @@ Simulated with 3,000 servers, one seed and one rack. The first row gave 2.20 on 
 | Both, and both prices at creation | 1,026 s | 2.13 |
 
 The source load was adopted, with twice the price: that is the price of a small fleet, so a special case went away. More
-candidates cost the connections that overloaded real hosts. The last servers are now the slowest disks as sources, and the second
+candidates cost the connections that overloaded real hosts. At 1,000 servers the time fell from 1.88 to 1.76 times
+the bound, but at 6,000 it **rose** from 2.0 to 2.2, with one destination busy for 1,365 s: the change speeds up most replicas, but
+not reliably the last. The last servers are now the slowest disks as sources, and the second
 slowest with two new replicas. Not tried: a source that serves first the shards whose other source is slow.

@@ -88,5 +88,43 @@ All figures are simulated.
   several large pools. One join address chose every manager from its gossip samples, which hold about 1,000 servers in any
   fleet. It now asks the sampled rack for a random server: 405 at 18,000. The run of 50,000 was not repeated.
 - **The manager pause at 18,000 servers first moved one replica too many** (1.018 per drained byte). The guess is that it went
-  to a server whose drain started a moment later. The benchmark now starts the drains together, and the next run gave 1.000,
-  but it also had another placement.
+  to a server whose drain started a moment later. The drains were then started together, which only hid the fault: see below.
+
+## Drains that start one after another
+
+With the staggered drains restored, a new figure counts what is copied onto the drained servers. Three seeds of 200 servers gave 129,
+420 and 0 GB (simulated). A move chose a server a second before its drain, and a moving shard accepted no further voluntary move. So
+the copy was completed and then repeated. That fits the 1.018, which is one replica, though that run itself was not repeated.
+
+Such a move now gets a new destination at once; a repair does not, because its copy is needed. The 420 GB fell to 177 GB. The
+rest was the model's: its sources, unlike real ones, still served a replica that had left the config. Corrected, it is 15 GB. The
+pool's `moved_bytes` omits what a replaced destination has copied, so the benchmark prints both figures.
+
+That seed still misses the limit of 1, with 1.0008. Its events show why: the paused manager also holds replicas, their grace
+period ends within the pause, and the repair is cancelled on its return. That is intended, but the limit was left as it is.
+
+## What was slow to settle
+
+The idle measurement had been moved to 100 s after the creation. Counting calls by method showed that members got the pool's roster
+during the placement, and again a minute later, because the placement had changed it. For a pool on 800 servers that is tens of
+megabytes. A large roster now waits until the pool is placed, and at 1,000 servers no update follows. At 3,000, the busiest
+server's traffic after 10 to 40 s fell from 52 to 22 KB/s. The mean stays higher at first although the calls do not, so the rest is
+gossip, probably of the changed offers. The benchmark now measures from 10 s on without a gap.
+
+The counts also showed 18 false alarms a second among 1,000 idle servers. A follower skipped a heartbeat because the leader's had
+just arrived, and reported that tick as a miss.
+
+## The busiest server
+
+Its messages equal a third of its peers at every size, and its peers are the servers of the pools that it manages. Drawing the
+benchmark's pool sizes and a random manager for each gives these maxima (calculated, 10th to 90th percentile of 20 draws):
+
+| Servers | Calculated peers | Simulated |
+|---|---|---|
+| 3,000 | 820 to 1,350 | 830 |
+| 6,000 | 820 to 1,110 | 901 |
+| 18,000 | 880 to 1,250 | 1,200 |
+| 50,000 | 1,050 to 1,490 | Not run: it needs 63 GiB |
+
+Not adopted: a cap on a manager's heartbeat rate. At 32 a second, a restarted member of a 40 TB pool would wait up to 27 s instead
+of 8 s to be noticed.

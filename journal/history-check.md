@@ -106,3 +106,33 @@ racks. The read had waited 4 s for the previous contents, so this is the documen
 server for good with a probability of 22% at each start. All 1,260,861 requests under 84 faults were linearizable. Ten
 writes returned `EIO` while a pool of three copies had two racks for 31 s. The fault lasted that long because the probes
 took up to 17 s, at a load average of 95 to 114.
+
+## Fourth review
+
+A model that had written none of the changes read those of version 0.3.0, and repeated the checks.
+
+**No test of real processes reached the gateway's I/O threads.** They start above 256 MiB/s, and the recorders send a few
+MiB/s. A faster recorder would make histories too large to check, so the test switch `random_offload` decides at random
+every 20 ms instead. ThreadSanitizer covered `base`, `runtime`, `rpc`, `client` and `nbd` of the gateways.
+
+| Run | Commit | Result |
+|---|---|---|
+| `test_io_threads.py`, plain and encrypted, under ThreadSanitizer | 28bf97d | No report |
+| The plain one, with `borrow_buffer` changed to share reference counts | 28bf97d | Over 60 reports; fails within 7 s |
+| Histories with the switch under ThreadSanitizer: seed 402, 24 faults | 28bf97d | 316,355 requests without a violation. All 71 reports name coverage counters, which a release lacks. |
+| fio with verification and the real policy: 64 KiB to 4 MiB, 17 GiB, 14 kills and pauses | ea2632e | No error; each of four threads worked for 4 to 8 s |
+
+| Finding, by reading | Outcome |
+|---|---|
+| A real device failed with `kDataLoss`, the simulated one with `kInternal`. So only simulated stores waited a minute before they treated an outage as corruption. | Both use `kInternal` (a2413a0). |
+| The simulator accepted data loss on an intact disk from the first failed read on. | It still does; a unit test checks the minute (83ca670). |
+| A former replica's outdated config stops a recreated group from searching for a shard. | Not reproduced; a known limit |
+| While repair is paced for lack of CPU time, requests above their budget wait behind it on an idle device. | Open; not measured |
+
+**Two runs failed because of how they were started.**
+
+- Seed 401 (8822c23) ran at a low priority on four cores with over 40 runnable threads. The guest's kernel did not boot
+  within 120 s. The histories were linearizable: 561,354 requests, of which 23 writes returned `EIO` after 25 s with fewer
+  racks than copies.
+- In one history of seed 402, a paused server died of SIGHUP when the shell that had started the run exited. A paused `sleep`
+  does the same. That history passed in the foreground. This may also explain the silent server under [Findings](#findings).

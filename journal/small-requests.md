@@ -72,7 +72,7 @@ The gateway's own threshold fell from 2,000 to 1,000 a second, to include writes
 | Read, disk | 279, 803, 583 | 272, 799, 623 | 182, 383, 1,295 |
 | Write, disk | 676, 1,450, 928 | 536, 1,311, 1,762 | 414, 885, 2,410 |
 
-This buys latency with idle cores: 1.8 to 2.6 times the CPU time. A server stops polling when another thread needs its core. In a pool of more
+The lower latency costs 1.8 to 2.6 times the CPU time. A server stops polling when another thread needs its core. In a pool of more
 than about 14 servers, each gets too few requests to start, which bounds the cost and also ends the gain.
 
 ## Encryption

@@ -49,3 +49,5 @@ Three alternating pairs of 20 s runs:
 The ranges overlap, and the peak fell only from 26-28 to 25-26 cores. The rule costs up to 2 s of repair time here, and at most a
 factor of five on a host that is always contended. We accepted that because attainment is the main number. An earlier comparison had
 up to 50% steal, and decided nothing.
+
+With both changes the whole scenario met every window in three runs. Version 0.2.0, alternating with it, had 0.9962, 1.0 and 1.0.

@@ -113,3 +113,6 @@ Huge pages would take up to 2 MiB of an idle server's 5 MiB, and gained nothing 
 
 What remains is the number of wake-ups. A gateway wakes for each reply although only the last completes a request; we estimate 6 to 10%
 for avoiding that.
+
+The cost of encryption seemed higher than in 0.2.0. Three interleaved runs of both with `--encrypt-local-links`, on 14 cores of a busy
+machine, gave overlapping ranges in all five jobs, so no regression is shown.

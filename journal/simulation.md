@@ -184,6 +184,11 @@ With an hour-old profile the second was only 5% ahead of the first, which the la
 | 48 | `damaged_blocks`, 1 of 12,000 | **A failed write took effect late.** One bad block failed a replica's read of a range, which exposed the void versions of its other blocks. | The gateway then reads each block by itself. |
 | 49 | Seed 80020287 | **A forked directory** in the large-fleet mode, within the documented exception. Its founder, with an old disk, reached only new servers, and these were most of its sample. | The directory, and any only voter, waits for the whole sample. |
 | 50 | Seed 81007082 | Without a manager, a gateway preferred the configs of a voter with an old disk. It compared revisions, but a member reports only that of its catalog. | It merges the configs of all answers. |
+| 51 | Seed 82046824 | During a move, a disk that failed all reads held the only copy of an unacknowledged write, and reads never avoided it. | A retry treats that member as late. |
+| 52 | Seed 82053642 | A fence waited for a silent member after a majority had granted the same epoch to another gateway. One request took 12 s. | The round ends at that point. |
+
+Bugs 49 to 52 appeared within about 280,000 unfocused seeds, where the previous million had two. We cannot explain the higher
+rate. Reading suggests that 0.2.0 has the same four faults, but we did not reproduce them there.
 
 For 44, requiring two servers only for the write-back of a read would have kept reads available through a failure of the
 other replica. It was rejected, because seals and lost majorities would still have depended on that one disk.

@@ -90,3 +90,9 @@ candidates cost the connections that overloaded real hosts. At 1,000 servers the
 the bound, but at 6,000 it **rose** from 2.0 to 2.2, with one destination busy for 1,365 s: the change speeds up most replicas, but
 not reliably the last. The last servers are now the slowest disks as sources, and the second
 slowest with two new replicas. Not tried: a source that serves first the shards whose other source is slow.
+
+## A regression at 18,000 servers
+
+In one simulated run of version 0.3.0, redundancy took 31.6 min instead of 27, which fails the benchmark's gate. The busiest
+destination worked for 1,678 s, against a mean of 251 s. The likely cause is the new price for source load together with the
+doubled copy-time price, since the run with 6,000 servers got worse too. We have not run it without them.

@@ -187,23 +187,8 @@ With an hour-old profile the second was only 5% ahead of the first, which the la
 | 51 | Seed 82046824 | During a move, a disk that failed all reads held the only copy of an unacknowledged write, and reads never avoided it. | A retry treats that member as late. |
 | 52 | Seed 82053642 | A fence waited for a silent member after a majority had granted the same epoch to another gateway. One request took 12 s. | The round ends at that point. |
 
-Bugs 49 to 52 appeared within about 280,000 unfocused seeds, where the previous million had two. We cannot explain the higher
+Bugs 49 to 52 appeared within about 230,000 unfocused seeds, where the previous million had two. We cannot explain the higher
 rate. Reading suggests that 0.2.0 has the same four faults, but we did not reproduce them there.
-| 51 | Seed 82046824 | During a move, every retry of a read probed a member whose disk failed all reads, and which alone held an unacknowledged version. | A retry avoids that member. |
-| 52 | Seed 82053642 | A request took 12 s. Its gateway lost the first epoch of each config, and then waited 2 s for a silent member, as long as a config lasted. | The fence ends once a majority has refused an equal epoch. |
-| 53 | Seed 85036793 | A move never ended. Its destination had lost its grant with an old disk, and got the config before the new award. | See [testing.md](../docs/testing.md#results). |
-
-| Run | Commit | Seeds without a focus | Failures |
-|---|---|---|---|
-| 13 | `8822c23` | About 37,000 | 1: bug 49 |
-| 14 | `7f34140` | About 31,000 | 1: bug 50 |
-| 15 | `6980141` | About 59,000 | 2: bugs 51 and 52 |
-| 16 | `fee5af6` | About 93,000 | 0 |
-| 17 | `eb2022a` | About 10,000 | 0 |
-| 18 | `ea2632e` | See [testing.md](../docs/testing.md#results) | Bug 53 |
-
-Runs 13 to 17 were stopped for a newer commit, and their sizes are estimated from CPU time. Five failures in half a million
-seeds are five times the rate of runs 11 and 12. The faulty rules predate those runs, and the difference is unexplained.
 
 For 44, requiring two servers only for the write-back of a read would have kept reads available through a failure of the
 other replica. It was rejected, because seals and lost majorities would still have depended on that one disk.

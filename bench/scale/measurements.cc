@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "pool/grace_period.h"
+#include "pool/reconciler/grace_period.h"
 
 namespace fedpool::scale {
 namespace {

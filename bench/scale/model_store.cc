@@ -6,7 +6,7 @@
 #include "base/shared_registry.h"
 #include "model_server.h"
 #include "runtime/condition.h"
-#include "store/geometry.h"
+#include "store/format/geometry.h"
 
 namespace fedpool::scale {
 namespace {

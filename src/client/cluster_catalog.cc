@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "client/striped_volume.h"
+#include "client/volume/striped_volume.h"
 
 namespace fedpool::client {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "client/pool_budget.h"
 #include "client/volume.h"
+#include "client/volume/pool_budget.h"
 #include "directory/directory_client.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"

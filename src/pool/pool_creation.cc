@@ -6,10 +6,10 @@
 #include "base/stop_point.h"
 #include "consensus/leader_client.h"
 #include "membership/rack_sampling.h"
-#include "pool/auction_runner.h"
-#include "pool/lifecycle.h"
-#include "pool/shard_plan.h"
-#include "pool/validation.h"
+#include "pool/manager/auction_runner.h"
+#include "pool/manager/lifecycle.h"
+#include "pool/state/shard_plan.h"
+#include "pool/state/validation.h"
 
 namespace fedpool::pool {
 namespace {

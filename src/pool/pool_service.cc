@@ -1,9 +1,9 @@
 #include "pool/pool_service.h"
 
 #include "base/test_hooks.h"
-#include "pool/layout_collection.h"
+#include "pool/manager/layout_collection.h"
+#include "pool/manager/recovery.h"
 #include "pool/pool_creation.h"
-#include "pool/recovery.h"
 #include "runtime/scoped_call.h"
 #include "runtime/timeout.h"
 

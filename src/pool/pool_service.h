@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
-#include "pool/member_agent.h"
-#include "pool/pool_voter.h"
+#include "pool/agent/member_agent.h"
+#include "pool/manager/pool_voter.h"
 
 namespace fedpool::pool {
 

@@ -5,7 +5,7 @@
 #include <bitset>
 
 #include "base/test_hooks.h"
-#include "store/packed_block.h"
+#include "store/format/packed_block.h"
 #include "store/recovery_device.h"
 
 namespace fedpool::store {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/block_reclaimer.h"
+#include "store/allocator/block_reclaimer.h"
 #include "store/write_back_cache.h"
 
 namespace fedpool::store {

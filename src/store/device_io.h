@@ -7,7 +7,7 @@
 
 #include "runtime/device.h"
 #include "runtime/scheduler.h"
-#include "store/geometry.h"
+#include "store/format/geometry.h"
 
 namespace fedpool::store {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "store/checkpoint_loader.h"
-#include "store/journal_recovery.h"
+#include "store/index/checkpoint_loader.h"
+#include "store/journal/journal_recovery.h"
 #include "store/recovery_device.h"
 
 namespace fedpool::store {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "runtime/scheduler.h"
-#include "store/free_space_map.h"
+#include "store/allocator/free_space_map.h"
+#include "store/format/superblock.h"
 #include "store/store_state.h"
-#include "store/superblock.h"
 
 namespace fedpool::store {
 

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "store/block_reader.h"
-#include "store/commit_pipeline.h"
+#include "store/journal/commit_pipeline.h"
 #include "store/state_recovery.h"
 
 namespace fedpool::store {

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "store/block_index.h"
+#include "store/index/block_index.h"
 
 namespace fedpool::store {
 

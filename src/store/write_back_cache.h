@@ -3,8 +3,8 @@
 #include <absl/container/node_hash_map.h>
 
 #include "base/intrusive_list.h"
-#include "store/block_index.h"
 #include "store/device_io.h"
+#include "store/index/block_index.h"
 
 namespace fedpool::store {
 

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "base/task_scope.h"
-#include "store/block_reclaimer.h"
+#include "store/allocator/block_reclaimer.h"
 #include "store/write_back_cache.h"
 
 namespace fedpool::store {

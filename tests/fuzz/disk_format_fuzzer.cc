@@ -1,9 +1,9 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "simulation/runtime/device.h"
-#include "store/checkpoint.h"
-#include "store/journal_page.h"
-#include "store/packed_block.h"
+#include "store/format/checkpoint.h"
+#include "store/format/journal_page.h"
+#include "store/format/packed_block.h"
 #include "store/store.h"
 
 // Patches a valid disk image, optionally repairs its checksums, and then opens and uses the store.

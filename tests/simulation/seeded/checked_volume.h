@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/volume_map.h"
+#include "client/volume/volume_map.h"
 #include "simulation/seeded/run_context.h"
 
 namespace fedpool::simulation {

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/log.h"
-#include "pool/pool_voter.h"
+#include "pool/manager/pool_voter.h"
 
 namespace fedpool::simulation {
 namespace {

@@ -4,7 +4,7 @@
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault.h"
 #include "simulation/seeded/random_choices.h"
-#include "store/geometry.h"
+#include "store/format/geometry.h"
 
 namespace fedpool::simulation {
 namespace {

@@ -1,7 +1,7 @@
 #include <set>
 
 #include "simulation/tests/pool_test_support.h"
-#include "store/geometry.h"
+#include "store/format/geometry.h"
 
 namespace fedpool::simulation {
 namespace {

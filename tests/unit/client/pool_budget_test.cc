@@ -1,4 +1,4 @@
-#include "client/pool_budget.h"
+#include "client/volume/pool_budget.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "client/striped_volume.h"
+#include "client/volume/striped_volume.h"
 #include "replication/config_transitions.h"
 #include "replication/replica_service.h"
 #include "simulation/runtime/device.h"

@@ -1,4 +1,4 @@
-#include "client/volume_map.h"
+#include "client/volume/volume_map.h"
 
 #include <gtest/gtest.h>
 

@@ -3,10 +3,10 @@
 #include <numeric>
 
 #include "base/random.h"
-#include "pool/catalog_commands.h"
-#include "pool/shard_plan.h"
-#include "pool/validation.h"
-#include "pool/volume_allocation.h"
+#include "pool/state/catalog_commands.h"
+#include "pool/state/shard_plan.h"
+#include "pool/state/validation.h"
+#include "pool/state/volume_allocation.h"
 #include "replication/config_transitions.h"
 #include "simulation/runtime/status_matchers.h"
 

@@ -1,9 +1,9 @@
-#include "pool/reconciler.h"
+#include "pool/reconciler/reconciler.h"
 
 #include <fmt/core.h>
 
-#include "pool/auction_runner.h"
-#include "pool/shard_plan.h"
+#include "pool/manager/auction_runner.h"
+#include "pool/state/shard_plan.h"
 #include "replication/config_transitions.h"
 #include "simulation/runtime/status_matchers.h"
 

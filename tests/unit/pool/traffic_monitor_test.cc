@@ -1,4 +1,4 @@
-#include "pool/traffic_monitor.h"
+#include "pool/manager/traffic_monitor.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "store/journal_writer.h"
+#include "store/journal/journal_writer.h"
 #include "unit/store/store_harness.h"
 
 namespace fedpool::store {

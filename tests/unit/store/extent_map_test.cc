@@ -1,4 +1,4 @@
-#include "store/extent_map.h"
+#include "store/index/extent_map.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 
 #include "runtime/condition.h"
 #include "runtime/device.h"
-#include "store/geometry.h"
+#include "store/format/geometry.h"
 
 namespace fedpool::store {
 

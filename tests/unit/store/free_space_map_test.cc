@@ -1,4 +1,4 @@
-#include "store/free_space_map.h"
+#include "store/allocator/free_space_map.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "store/packed_block.h"
+#include "store/format/packed_block.h"
 
 #include <lz4.h>
 #include <lz4hc.h>

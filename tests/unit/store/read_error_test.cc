@@ -1,4 +1,4 @@
-#include "store/journal_page.h"
+#include "store/format/journal_page.h"
 #include "unit/store/store_harness.h"
 
 namespace fedpool::store {

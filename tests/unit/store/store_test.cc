@@ -1,7 +1,7 @@
 #include <numeric>
 
 #include "runtime/parallel.h"
-#include "store/geometry.h"
+#include "store/format/geometry.h"
 #include "unit/store/store_harness.h"
 
 namespace fedpool::store {

@@ -1,0 +1,160 @@
+#include "client/ownership/epoch_controller.h"
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/log.h"
+#include "base/test_hooks.h"
+
+namespace fedpool::client {
+namespace {
+
+// An owner that has not handed over for this long is deposed.
+constexpr Duration kHandoverTimeout = 1s;
+constexpr Duration kMinFenceTimeout = 100ms;
+constexpr Duration kMaxFenceTimeout = 2s;
+constexpr int kFenceRoundTripCount = 8;
+constexpr Duration kMinRetryDelay = 250us;
+constexpr Duration kMaxRetryDelay = 100ms;
+constexpr Duration kMinSealCleanupDelay = 2s;
+constexpr Duration kMaxSealCleanupDelay = 60s;
+
+}  // namespace
+
+EpochController::EpochController(ShardLocator& locator, VolumeId volume_id)
+    : state_{locator, volume_id}, epoch_opened_(state_.gateway.runtime), requests_finished_(state_.gateway.runtime) {
+  state_.gateway.router.add_owner(state_.owner_id, [this](uint64_t epoch) { return handle_release_request(epoch); });
+  tasks_.spawn(run_epochs());
+}
+
+EpochController::~EpochController() { state_.gateway.router.remove_owner(state_.owner_id); }
+
+Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoint deadline) {
+  // An epoch serves the requests that waited for it even if another gateway waits too, so that both make progress.
+  const uint64_t arrival_epoch_count = served_epoch_count_;
+  while (!has_open_epoch() || (is_release_requested_ && served_epoch_count_ == arrival_epoch_count)) {
+    if (state_.is_volume_deleted) co_return absl::NotFoundError("the volume is deleted");
+    const ScopedIncrement waiting(waiting_count_);
+    state_.changed.notify_all();
+    if (!co_await epoch_opened_.wait_until(deadline)) {
+      co_return absl::DeadlineExceededError(
+          fmt::format("shard {} is unavailable: {}", state_.locator.get_route()->get_config().shard_index(),
+                      last_failure_.ok() ? "its fence is being renewed" : get_message(last_failure_)));
+    }
+  }
+  co_return Admission{ownership_, ScopedIncrement(active_count_, &requests_finished_)};
+}
+
+Task<> EpochController::run_epochs() {
+  Runtime& runtime = state_.gateway.runtime;
+  while (!state_.is_volume_deleted) {
+    if (waiting_count_ == 0 && !is_seal_cleanup_due_) {
+      if (is_release_requested_) release_epoch();
+      failure_count_ = 0;
+      force_time_ = TimePoint::max();
+      co_await state_.changed.wait();
+      continue;
+    }
+    is_seal_cleanup_due_ = false;
+    const RoutePtr route = state_.locator.get_route();
+    if (co_await acquire_epoch()) {
+      failure_count_ = 0;
+      co_await serve_epoch();
+    } else if (route == state_.locator.get_route() && failure_count_++ > 0) {
+      const Duration delay = compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count_ - 2);
+      co_await sleep_for(runtime, runtime.get_random().add_jitter(delay));
+    }
+  }
+  epoch_opened_.notify_all();
+}
+
+Task<bool> EpochController::acquire_epoch() {
+  ownership_ = std::make_shared<Ownership>(state_);
+  const bool is_forced = state_.gateway.runtime.get_time() >= force_time_;
+  const Duration timeout = state_.gateway.endpoint.get_round_trip().extend_delay(
+      compute_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), kFenceRoundTripCount);
+  const FenceResult fence = co_await fence_members(*ownership_, {timeout, is_forced});
+  update_force_time(fence);
+  if (!fence.has_quorum) {
+    last_failure_ = absl::UnavailableError(fmt::format(
+        "{} of {} members granted the fence, and they are no read quorum", fence.granted.count(), fence.tails.size()));
+    const bool is_contended = fence.is_blocked || state_.highest_epoch >= ownership_->get_epoch();
+    if (!is_contended && !ownership_->has_ended()) state_.locator.search_config();
+    // Two gateways that each hold a minority would otherwise wait for each other.
+    if (is_release_requested_ && !ownership_->has_ended()) release_epoch();
+    co_return false;
+  }
+  state_.highest_epoch = ownership_->get_epoch();
+  ++state_.gateway.fence_count;
+  last_failure_ = co_await settlement_.settle_epochs(ownership_, fence);
+  log_debug("epoch={:x} of shard_index={} volume_id={} granted={:b}: {}", ownership_->get_epoch(),
+            ownership_->get_route().get_config().shard_index(), to_number(state_.volume_id), fence.granted.to_ulong(),
+            last_failure_.ToString());
+  co_return last_failure_.ok();
+}
+
+// The timeout does not restart when the blocking owner changes: gateways that compete for the members which a dead
+// owner does not hold would otherwise never depose it.
+void EpochController::update_force_time(const FenceResult& fence) {
+  if (fence.has_quorum) {
+    force_time_ = TimePoint::max();
+  } else if (fence.is_blocked) {
+    force_time_ = std::min(force_time_, state_.gateway.runtime.get_time() + kHandoverTimeout);
+  }
+}
+
+Task<> EpochController::serve_epoch() {
+  Runtime& runtime = state_.gateway.runtime;
+  is_serving_ = true;
+  ++served_epoch_count_;
+  epoch_opened_.notify_all();
+  co_await sleep_for(runtime, 0s);  // The notified requests are admitted first.
+
+  // A fence that reaches every member overwrites the void versions and drops the seals.
+  const bool has_seals = !state_.commit_state.get_seals().empty();
+  if (!has_seals) seal_cleanup_delay_ = 0s;
+  const Duration cleanup_delay = std::clamp(seal_cleanup_delay_, kMinSealCleanupDelay, kMaxSealCleanupDelay);
+  TimePoint cleanup_time = has_seals ? runtime.get_time() + cleanup_delay : TimePoint::max();
+  while (!ownership_->has_ended() && !is_release_requested_ && !is_seal_cleanup_due_) {
+    if (co_await state_.changed.wait_until(cleanup_time)) continue;
+    is_seal_cleanup_due_ = ownership_->get_route().find_unresponsive(kHandoverTimeout).none();
+    if (is_seal_cleanup_due_) {
+      seal_cleanup_delay_ = 2 * cleanup_delay;
+    } else {
+      state_.locator.get_pool().request_layout();
+    }
+    cleanup_time = runtime.get_time() + cleanup_delay;
+  }
+  is_serving_ = false;
+  // After an interruption, this gateway completes its sent writes under another epoch before it hands over.
+  const bool should_release = is_release_requested_ && !ownership_->has_ended();
+  co_await wait_for_requests();
+  if (should_release) {
+    FEDPOOL_COVER("client.handover");
+    release_epoch();
+  } else if (has_seals && &ownership_->get_route() != state_.locator.get_route().get()) {
+    is_seal_cleanup_due_ = true;
+  }
+}
+
+Task<> EpochController::wait_for_requests() {
+  // Writes that wait for a write quorum must not keep new reads waiting; they continue under the next epoch.
+  Timer timeout(state_.gateway.runtime, [this] { ownership_->end_epoch(); });
+  timeout.start_after(kHandoverTimeout);
+  while (active_count_ > 0) co_await requests_finished_.wait();
+}
+
+void EpochController::release_epoch() {
+  is_release_requested_ = false;
+  released_epoch_ = ownership_->get_epoch();
+  std::exchange(ownership_, nullptr)->release_epoch();
+}
+
+bool EpochController::handle_release_request(uint64_t epoch) {
+  if (!ownership_ || (epoch <= released_epoch_ && epoch != ownership_->get_epoch())) return false;
+  is_release_requested_ = true;
+  state_.changed.notify_all();
+  return true;
+}
+
+}  // namespace fedpool::client

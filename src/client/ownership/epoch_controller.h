@@ -1,0 +1,54 @@
+#pragma once
+
+#include "client/ownership/settlement.h"
+#include "client/scoped_increment.h"
+
+namespace fedpool::client {
+
+// Acquires epochs for one volume within one shard while requests need them, and hands over to other gateways.
+class EpochController {
+ public:
+  // Keeps the epoch from being handed over or replaced.
+  struct Admission {
+    OwnershipPtr ownership;
+    ScopedIncrement active_count;
+  };
+
+  EpochController(ShardLocator& locator, VolumeId volume_id);
+  ~EpochController();
+
+  // Fails with kDeadlineExceeded, or with kNotFound if the volume is deleted.
+  Task<Result<Admission>> admit_request(TimePoint deadline);
+
+  Settlement& get_settlement() { return settlement_; }
+
+ private:
+  Task<> run_epochs();
+  Task<bool> acquire_epoch();
+  Task<> serve_epoch();
+  Task<> wait_for_requests();
+  void release_epoch();
+  bool handle_release_request(uint64_t epoch);
+  void update_force_time(const FenceResult& fence);
+  [[nodiscard]] bool has_open_epoch() const { return is_serving_ && !ownership_->has_ended(); }
+
+  OwnerState state_;
+  Settlement settlement_;
+  OwnershipPtr ownership_;  // The latest epoch, until it is released.
+  uint64_t released_epoch_ = 0;
+  bool is_serving_ = false;
+  bool is_release_requested_ = false;
+  bool is_seal_cleanup_due_ = false;
+  Duration seal_cleanup_delay_{};
+  uint64_t served_epoch_count_ = 0;
+  size_t waiting_count_ = 0;
+  size_t active_count_ = 0;
+  int failure_count_ = 0;
+  TimePoint force_time_ = TimePoint::max();  // From then on, a fence does not wait for a handover.
+  Status last_failure_;
+  Condition epoch_opened_;
+  Condition requests_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::client

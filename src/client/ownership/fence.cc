@@ -1,0 +1,120 @@
+#include "client/ownership/fence.h"
+
+#include <fmt/core.h>
+
+#include "base/test_hooks.h"
+#include "replication/epoch.h"
+#include "replication/member_calls.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr Duration kHandoverWait = 50ms;
+constexpr Duration kSealTimeout = 2s;
+
+class FenceRound {
+ public:
+  FenceRound(Ownership& ownership, FenceOptions options)
+      : ownership_(ownership), state_(ownership.get_state()), route_(ownership.get_route()), options_(options) {
+    *request_.mutable_config() = route_.get_config();
+    request_.set_volume_id(to_number(state_.volume_id));
+    request_.set_epoch(ownership.get_epoch());
+    request_.set_owner_id(state_.owner_id);
+    request_.set_wait_ms(ownership.get_runtime().get_random().add_jitter(kHandoverWait) / 1ms);
+    request_.set_is_forced(options.is_forced);
+    result_.tails.resize(route_.get_members().size());
+  }
+
+  Task<FenceResult> run_round() {
+    Runtime& runtime = ownership_.get_runtime();
+    const std::vector<VersionRange> sent_seals = state_.commit_state.get_seals();
+    const TimePoint start_time = runtime.get_time();
+    replication::MemberCalls calls(runtime, route_.get_all(), [this](size_t index) { return fence_member(index); });
+    const auto has_quorum = [&] { return route_.is_read_quorum(result_.granted, current_); };
+    const auto is_decided = [&] { return ownership_.has_ended() || has_quorum() || !route_.is_majority(~taken_); };
+    co_await calls.wait_until(is_decided, start_time + options_.timeout);
+    if (has_quorum()) {
+      // With an answer from every member, no seal is necessary.
+      const Duration delay =
+          state_.gateway.endpoint.get_round_trip().extend_delay(ownership_.get_hedge_policy().get_hedge_delay(), 2);
+      const MemberSet unresponsive = route_.find_unresponsive(delay);
+      co_await calls.wait_until([&] { return ownership_.has_ended() || (calls.get_pending() & ~unresponsive).none(); },
+                                runtime.get_time() + delay);
+    }
+    for (const size_t index : MemberIndices(calls.get_pending())) {
+      route_.get_channel(index).maybe_ping();
+      ownership_.set_stalled(index, true);
+    }
+    result_.has_quorum = has_quorum() && !ownership_.has_ended();
+    result_.has_all_void_versions = sent_seals == state_.commit_state.get_seals();
+    co_return std::move(result_);
+  }
+
+ private:
+  Task<> fence_member(size_t index) {
+    ExtentList tail;
+    proto::FenceRequest request = request_;
+    while (true) {
+      *request.mutable_commit_state() = state_.commit_state.to_message();
+      const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request, options_.timeout);
+      if (absl::IsNotFound(response.status())) state_.is_volume_deleted = true;
+      if (!response.ok()) co_return ownership_.set_current(index, false);
+      route_.get_channel(index).record_reply();
+      if (!response->is_granted()) co_return handle_refusal(index, *response);
+      const std::optional<ExtentList> page = replication::decode_extents(to_bytes(response->tail()));
+      if (!page) co_return;
+      state_.commit_state.merge(response->commit_state());
+      if (tail.empty()) current_[index] = response->is_current();
+      tail.insert(tail.end(), page->begin(), page->end());
+      if (page->size() < replication::kMaxListedExtents) break;
+      request.set_first_tail_block(tail.back().blocks.end);
+    }
+    ownership_.set_current(index, current_[index]);
+    result_.granted.set(index);
+    result_.tails[index] = std::move(tail);
+  }
+
+  void handle_refusal(size_t index, const proto::FenceRequest::Response& response) {
+    if (response.has_newer_config()) return state_.locator.apply_config(response.newer_config());
+    FEDPOOL_COVER("client.fence_refused");
+    state_.highest_epoch = std::max(state_.highest_epoch, response.epoch());
+    if (response.epoch() > ownership_.get_epoch()) ownership_.end_epoch();
+    if (response.epoch() < ownership_.get_epoch()) result_.is_blocked = true;
+    taken_[index] = response.epoch() == ownership_.get_epoch();
+  }
+
+  Ownership& ownership_;
+  OwnerState& state_;
+  const ShardRoute& route_;
+  FenceOptions options_;
+  proto::FenceRequest request_;
+  MemberSet current_;
+  MemberSet taken_;  // Has granted the same epoch to another gateway.
+  FenceResult result_;
+};
+
+}  // namespace
+
+Task<FenceResult> fence_members(Ownership& ownership, FenceOptions options) {
+  co_return co_await FenceRound(ownership, options).run_round();
+}
+
+Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state) {
+  const OwnerState& state = ownership.get_state();
+  const ShardRoute& route = ownership.get_route();
+  proto::SealRequest request;
+  request.set_volume_id(to_number(state.volume_id));
+  request.set_epoch(ownership.get_epoch());
+  *request.mutable_commit_state() = commit_state.to_message();
+  MemberSet sealed;
+  replication::MemberCalls calls(ownership.get_runtime(), route.get_all(), [&](size_t index) -> Task<> {
+    const Status status = (co_await route.call_member(state.gateway.endpoint, index, request, kSealTimeout)).status();
+    sealed[index] = status.ok();
+    if (absl::IsFailedPrecondition(status)) ownership.end_epoch();
+  });
+  co_await calls.wait_until([&] { return ownership.has_ended() || route.is_majority(sealed); });
+  if (route.is_majority(sealed)) co_return absl::OkStatus();
+  co_return absl::UnavailableError(fmt::format("only {} members stored the seal", sealed.count()));
+}
+
+}  // namespace fedpool::client

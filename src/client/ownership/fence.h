@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "client/ownership/ownership.h"
+
+namespace fedpool::client {
+
+struct FenceOptions {
+  Duration timeout;
+  bool is_forced = false;  // Depose a connected owner instead of waiting for its handover.
+};
+
+struct FenceResult {
+  bool has_quorum = false;
+  MemberSet granted;
+  std::vector<ExtentList> tails;  // By member index.
+  // Whether the tails list every void version, because each member knew every seal.
+  bool has_all_void_versions = false;
+  // A member waits for the owner of a lower epoch to hand over.
+  bool is_blocked = false;
+};
+
+// Asks every member once to grant the epoch of `ownership`, and merges their commit states into the owner's.
+Task<FenceResult> fence_members(Ownership& ownership, FenceOptions options);
+
+// Stores `commit_state` durably on a majority, and on the other members if they respond.
+Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state);
+
+}  // namespace fedpool::client

@@ -1,0 +1,80 @@
+#include "client/ownership/ownership.h"
+
+#include "base/test_hooks.h"
+#include "replication/epoch.h"
+
+namespace fedpool::client {
+
+Ownership::Ownership(OwnerState& state)
+    : state_(state),
+      route_(state.locator.get_route()),
+      epoch_(std::max(state.highest_epoch, replication::get_base_epoch(route_->get_config().number())) + 1),
+      current_members_(route_->select_members([this](const proto::ShardMember& member) {
+        return member.joined_number() <= route_->get_config().converged_number();
+      })) {
+  state.locator.add_listener(*this);
+}
+
+replication::RequestHeader Ownership::make_header(replication::FrameType type) const {
+  return {.type = type,
+          .volume_id = state_.volume_id,
+          .owner_id = state_.owner_id,
+          .version = replication::get_epoch_start(epoch_),
+          .watermark = state_.commit_state.get_watermark()};
+}
+
+void Ownership::end_epoch() {
+  if (std::exchange(has_ended_, true)) return;
+  for (Wakeup& wakeup : wakeups_) wakeup.notify_all();
+  state_.changed.notify_all();
+}
+
+void Ownership::release_epoch() {
+  if (is_settled_ && !has_ended_ && uncommitted_writes_.empty()) {
+    state_.commit_state.advance_watermark(replication::get_epoch_end(epoch_));
+  }
+  end_epoch();
+  replication::RequestHeader header = make_header(replication::FrameType::kRelease);
+  for (const size_t index : MemberIndices(route_->get_all())) {
+    header.grant_id = route_->get_grant_id(index);
+    replication::send_request(route_->get_channel(index).get_link(), header);
+  }
+}
+
+void Ownership::mark_settled() {
+  is_settled_ = true;
+  advance_watermark();
+}
+
+void Ownership::start_write(UncommittedWrite& write) {
+  write.version = {epoch_, ++last_sequence_};
+  uncommitted_writes_.push_back(write);
+  if (last_sequence_ == replication::kMaxSequence) end_epoch();
+}
+
+void Ownership::mark_readable(UncommittedWrite& write) {
+  if (!std::exchange(write.is_readable, true)) became_readable_.notify_all();
+}
+
+void Ownership::commit_write(UncommittedWrite& write) {
+  write.unlink();
+  mark_readable(write);
+  advance_watermark();
+}
+
+bool Ownership::is_readable(Version version) const {
+  if (FEDPOOL_PLANTED_BUG("read_uncommitted_write")) return true;
+  for (const UncommittedWrite& write : uncommitted_writes_) {
+    if (write.version >= version) return write.version > version || write.is_readable;
+  }
+  return true;
+}
+
+void Ownership::advance_watermark() {
+  // After the end of the epoch, abandoned writes are missing from the list.
+  if (!is_settled_ || has_ended_) return;
+  state_.commit_state.advance_watermark(
+      {epoch_, uncommitted_writes_.empty() ? last_sequence_ : uncommitted_writes_.front().version.sequence - 1});
+}
+
+}  // namespace fedpool::client

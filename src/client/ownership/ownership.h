@@ -1,0 +1,97 @@
+#pragma once
+
+#include <memory>
+
+#include "client/transport/shard_locator.h"
+#include "replication/commit_state.h"
+
+namespace fedpool::client {
+
+// What a gateway keeps about one volume within one shard, across its epochs.
+struct OwnerState {
+  ShardLocator& locator;
+  VolumeId volume_id;
+  GatewayContext& gateway = locator.get_pool().gateway;
+  uint64_t owner_id = gateway.runtime.get_random().draw_id<uint64_t>();
+  // The highest epoch that this or another owner is known to have used.
+  uint64_t highest_epoch = 0;
+  replication::CommitState commit_state;
+  bool is_volume_deleted = false;
+  // The period for which reads, of any epoch, have waited for a member before they accept a void version.
+  TimePoint void_wait_start_time = TimePoint::min();
+  TimePoint void_wait_end_time = TimePoint::min();
+  // Notified when an epoch ends.
+  Condition changed{gateway.runtime};
+};
+
+// A write that has a version and no write quorum yet.
+struct UncommittedWrite : ListHook {
+  Version version;
+  bool is_readable = false;  // A majority has it, and a write quorum is not expected soon.
+};
+
+// One epoch of a gateway, from the start of its fence. Once it has ended, its requests fail with kCancelled and must be
+// repeated under a later epoch.
+class Ownership : private RouteListener {
+ public:
+  // A condition that is also notified when the epoch ends.
+  struct Wakeup : ListHook, Condition {
+    explicit Wakeup(Ownership& ownership) : Condition(ownership.get_runtime()) { ownership.wakeups_.push_back(*this); }
+  };
+
+  // Proposes the next epoch under the latest config.
+  explicit Ownership(OwnerState& state);
+
+  [[nodiscard]] OwnerState& get_state() const { return state_; }
+  [[nodiscard]] Runtime& get_runtime() const { return state_.gateway.runtime; }
+  [[nodiscard]] HedgePolicy& get_hedge_policy() const { return state_.locator.get_pool().hedge_policy; }
+  [[nodiscard]] const ShardRoute& get_route() const { return *route_; }
+  [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
+  [[nodiscard]] replication::RequestHeader make_header(replication::FrameType type) const;
+
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+  void end_epoch();
+  // Tells the members that another gateway may fence, and ends the epoch.
+  void release_epoch();
+  // Records that no earlier epoch has an unresolved write. From now on, the watermark follows the committed writes.
+  void mark_settled();
+
+  // The members last known to count in read quorums.
+  [[nodiscard]] MemberSet get_current_members() const { return current_members_; }
+  void set_current(size_t member_index, bool is_current) { current_members_[member_index] = is_current; }
+
+  // The members that have answered neither the fence nor a later request. Such a member may still answer pings, while
+  // its disk is stalled.
+  [[nodiscard]] MemberSet get_stalled_members() const { return stalled_members_; }
+  void set_stalled(size_t member_index, bool is_stalled) { stalled_members_[member_index] = is_stalled; }
+
+  // Assigns the next version. The caller must either commit the write or end the epoch.
+  void start_write(UncommittedWrite& write);
+  void mark_readable(UncommittedWrite& write);
+  void commit_write(UncommittedWrite& write);
+  // Whether a read may return `version`, which is of this epoch or settled.
+  [[nodiscard]] bool is_readable(Version version) const;
+  Condition& get_readable_condition() { return became_readable_; }
+
+ private:
+  void handle_route_change() override { end_epoch(); }
+  void advance_watermark();
+
+  OwnerState& state_;
+  RoutePtr route_;
+  uint64_t epoch_;
+  MemberSet current_members_;
+  MemberSet stalled_members_;
+  bool has_ended_ = false;
+  bool is_settled_ = false;
+  uint64_t last_sequence_ = 0;
+  IntrusiveList<UncommittedWrite> uncommitted_writes_;
+  IntrusiveList<Wakeup> wakeups_;
+  Wakeup became_readable_{*this};
+};
+
+using OwnershipPtr = std::shared_ptr<Ownership>;
+
+inline Status make_epoch_ended_error() { return absl::CancelledError(); }
+
+}  // namespace fedpool::client

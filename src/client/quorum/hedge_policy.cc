@@ -1,0 +1,96 @@
+#include "client/quorum/hedge_policy.h"
+
+#include <algorithm>
+
+namespace fedpool::client {
+namespace {
+
+constexpr double kHedgeDelayShare = 0.5;  // Of the target p99.
+constexpr Duration kMinHedgeDelay = 1ms;
+constexpr Duration kMaxHedgeDelay = 50ms;
+constexpr Duration kMaxRetryInterval = 250ms;
+// Hedges need no credit from here on, since a stalled disk would otherwise block the request.
+// It is below the time after which another gateway deposes an owner that has unfinished requests.
+constexpr Duration kUnconditionalHedgeTime = 500ms;
+constexpr Duration kCertainSilence = 100ms;
+constexpr double kHedgesPerRequest = 0.05;
+constexpr double kMaxHedgeCredit = 100;
+// A request above the budget may wait in a queue, so it is hedged later.
+constexpr int kAboveBudgetDelayFactor = 8;
+// A hedge goes only to a member whose latency is below the hedge delay, or this many times below the wait so far.
+constexpr int kSaturationDivisor = 8;
+
+}  // namespace
+
+void HedgePolicy::set_target_latency(Duration p99) {
+  hedge_delay_ = std::clamp(from_seconds(to_seconds(p99) * kHedgeDelayShare), kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet members,
+                                         const RequestOptions& options) const {
+  const Duration delay = options.is_above_budget ? kAboveBudgetDelayFactor * hedge_delay_ : hedge_delay_;
+  MemberSet late = route.find_unresponsive(delay);
+  const size_t member_count = route.get_members().size();
+  Duration latency_sum{};
+  for (size_t index = 0; index < member_count; ++index) latency_sum += route.get_channel(index).get_expected_latency();
+  for (size_t index = 0; index < member_count && latency_sum > 2 * delay; ++index) {
+    const Duration latency = route.get_channel(index).get_expected_latency();
+    if (latency > 2 * delay && latency > latency_sum - latency) late.set(index);
+  }
+  // If most members seem late, the fleet or this gateway is overloaded, and duplicate requests would prolong that.
+  if (2 * late.count() > member_count) late = route.find_unresponsive(std::max(delay, kCertainSilence));
+  return members & late;
+}
+
+size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candidates, Random& random) {
+  size_t best_index = 0;
+  Duration best_latency = Duration::max();
+  for (const size_t index : MemberIndices(candidates)) {
+    // The jitter spreads the reads over similar replicas, whose reported latencies are always slightly stale.
+    const Duration latency = random.add_jitter(route.get_channel(index).get_expected_latency() + 100us);
+    if (latency < best_latency) std::tie(best_index, best_latency) = std::tie(index, latency);
+  }
+  return best_index;
+}
+
+void HedgePolicy::record_request() { hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgesPerRequest); }
+
+bool HedgePolicy::try_spend_hedge() {
+  if (hedge_credit_ < 1) return false;
+  hedge_credit_ -= 1;
+  return true;
+}
+
+HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRoute& route,
+                       const RequestOptions& options)
+    : scheduler_(scheduler),
+      policy_(policy),
+      route_(route),
+      options_(options),
+      start_time_(scheduler.get_time()),
+      next_time_(start_time_ + policy.get_hedge_delay()),
+      late_members_(policy.find_late_members(route, route.get_all(), options)) {
+  if (!options.is_above_budget) policy.record_request();
+}
+
+MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
+  MemberSet saturated;
+  if (pending.none() || (pending & route_.find_unresponsive(kCertainSilence)).any()) return saturated;
+  const Duration limit = std::max(policy_.get_hedge_delay(), get_elapsed_time() / kSaturationDivisor);
+  for (const size_t index : MemberIndices(route_.get_all()))
+    saturated[index] = route_.get_channel(index).is_saturated(limit);
+  return saturated;
+}
+
+void HedgeTimer::advance(MemberSet pending) {
+  const Duration elapsed_time = get_elapsed_time();
+  next_time_ = scheduler_.get_time() + std::clamp(elapsed_time, policy_.get_hedge_delay(), kMaxRetryInterval);
+  for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
+  late_members_ = (late_members_ & pending) | policy_.find_late_members(route_, route_.get_all(), options_);
+  if ((pending & ~late_members_).none()) return;
+  if (elapsed_time >= kUnconditionalHedgeTime || (!options_.is_above_budget && policy_.try_spend_hedge())) {
+    late_members_ |= pending;
+  }
+}
+
+}  // namespace fedpool::client

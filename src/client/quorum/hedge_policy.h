@@ -1,0 +1,61 @@
+#pragma once
+
+#include "base/random.h"
+#include "client/transport/shard_route.h"
+
+namespace fedpool::client {
+
+// How one tenant request is served.
+struct RequestOptions {
+  TimePoint deadline;
+  bool is_above_budget = false;
+};
+
+// Decides, for one pool, which replica serves a read and when a request is also sent to another member.
+class HedgePolicy {
+ public:
+  void set_target_latency(Duration p99);
+  // Returns how long a request waits for a member before it is hedged.
+  [[nodiscard]] Duration get_hedge_delay() const { return hedge_delay_; }
+
+  // Returns the members among `members` that are not expected to answer a new request in time.
+  [[nodiscard]] MemberSet find_late_members(const ShardRoute& route, MemberSet members,
+                                            const RequestOptions& options) const;
+  // Returns the member among the nonempty `candidates` that should supply the data of a read.
+  static size_t choose_data_source(const ShardRoute& route, MemberSet candidates, Random& random);
+
+  // Each request earns a fraction of a hedge, so that hedges cannot feed an overload.
+  void record_request();
+  bool try_spend_hedge();
+
+ private:
+  Duration hedge_delay_{};
+  double hedge_credit_ = 0;
+};
+
+// The times at which one request hedges and retries: after the hedge delay, and then at growing intervals.
+class HedgeTimer {
+ public:
+  HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRoute& route, const RequestOptions& options);
+
+  [[nodiscard]] TimePoint get_next_time() const { return std::min(next_time_, options_.deadline); }
+  [[nodiscard]] Duration get_elapsed_time() const { return scheduler_.get_time() - start_time_; }
+  [[nodiscard]] bool is_past_deadline() const { return scheduler_.get_time() >= options_.deadline; }
+  // The members on which the request should not count.
+  [[nodiscard]] MemberSet get_late_members() const { return late_members_; }
+  // Returns the members that should get no hedge for `pending`, because it would only lengthen their queues.
+  [[nodiscard]] MemberSet find_saturated_members(MemberSet pending) const;
+  // Call at get_next_time(), with the members that have not answered.
+  void advance(MemberSet pending);
+
+ private:
+  Scheduler& scheduler_;
+  HedgePolicy& policy_;
+  const ShardRoute& route_;
+  RequestOptions options_;
+  TimePoint start_time_;
+  TimePoint next_time_;
+  MemberSet late_members_;
+};
+
+}  // namespace fedpool::client

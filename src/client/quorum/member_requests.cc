@@ -1,0 +1,65 @@
+#include "client/quorum/member_requests.h"
+
+namespace fedpool::client {
+
+using replication::ReplyStatus;
+
+MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type, BlockRange blocks,
+                               const RequestOptions& options, Condition& wakeup, ReplyObserver* observer)
+    : ownership_(ownership),
+      wakeup_(wakeup),
+      observer_(observer),
+      header_(ownership.make_header(type)),
+      first_request_id_(ownership.get_state().gateway.router.add_receiver(*this)) {
+  header_.blocks = blocks;
+  if (options.is_above_budget) header_.flags |= replication::RequestHeader::kAboveBudget;
+  if (ownership.get_runtime().is_polling_requested()) header_.flags |= replication::RequestHeader::kPolled;
+}
+
+MemberRequests::~MemberRequests() { ownership_.get_state().gateway.router.remove_receiver(first_request_id_); }
+
+void MemberRequests::send_request(size_t member_index, const BlockChecksums& checksums, const Buffer& data) {
+  PeerChannel& channel = ownership_.get_route().get_channel(member_index);
+  rpc::Link& link = channel.start_request();
+  if (link.is_closed() || channel.is_blocked()) {
+    failed_.set(member_index);
+    return;
+  }
+  header_.request_id = first_request_id_ + member_index;
+  header_.grant_id = ownership_.get_route().get_grant_id(member_index);
+  replication::send_request(link, header_, checksums, data);
+  pending_.set(member_index);
+  ++unrefused_count_;
+}
+
+void MemberRequests::reset_members(MemberSet members) {
+  succeeded_ &= ~members;
+  failed_ &= ~members;
+}
+
+void MemberRequests::handle_reply(size_t member_index, replication::Reply reply) {
+  if (member_index >= pending_.size() || !pending_[member_index]) return;
+  ownership_.set_current(member_index, reply.header.is_current != 0);
+  ownership_.set_stalled(member_index, false);
+  if (observer_ != nullptr) observer_->observe_reply(header_.type, member_index, reply);
+  const ReplyStatus status = reply.header.status;
+  if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;
+  finish_request(member_index, status == ReplyStatus::kOk);
+  if (reply.header.is_standby_nearly_full != 0) ownership_.get_state().locator.report_silent_members();
+  if (status == ReplyStatus::kVolumeDeleted) ownership_.get_state().is_volume_deleted = true;
+  if (status == ReplyStatus::kVolumeDeleted || status == ReplyStatus::kSuperseded) ownership_.end_epoch();
+}
+
+void MemberRequests::handle_channel_close(const PeerChannel& channel) {
+  for (const size_t index : MemberIndices(pending_)) {
+    if (&ownership_.get_route().get_channel(index) == &channel) finish_request(index, false);
+  }
+}
+
+void MemberRequests::finish_request(size_t member_index, bool is_success) {
+  pending_.reset(member_index);
+  (is_success ? succeeded_ : failed_).set(member_index);
+  wakeup_.notify_all();
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "client/ownership/ownership.h"
+
+namespace fedpool::client {
+
+class ReplyObserver {
+ public:
+  virtual ~ReplyObserver() = default;
+
+  // May change reply.header.status to reject the reply.
+  virtual void observe_reply(replication::FrameType request_type, size_t member_index, replication::Reply& reply) = 0;
+};
+
+// One request frame, sent to any members of a shard, and the outcome per member.
+class MemberRequests : private ReplyReceiver {
+ public:
+  // Notifies `wakeup` after each outcome. The references must outlive this object.
+  MemberRequests(Ownership& ownership, replication::FrameType type, BlockRange blocks, const RequestOptions& options,
+                 Condition& wakeup, ReplyObserver* observer = nullptr);
+  MemberRequests(const MemberRequests&) = delete;
+  MemberRequests& operator=(const MemberRequests&) = delete;
+  ~MemberRequests() override;
+
+  replication::RequestHeader& get_header() { return header_; }
+  // The member must not be pending. It fails at once if its channel is closed or blocked.
+  void send_request(size_t member_index, const BlockChecksums& checksums = {}, const Buffer& data = {});
+
+  [[nodiscard]] MemberSet get_pending() const { return pending_; }
+  [[nodiscard]] MemberSet get_succeeded() const { return succeeded_; }
+  [[nodiscard]] MemberSet get_failed() const { return failed_; }
+  [[nodiscard]] MemberSet get_unsent() const {
+    return ownership_.get_route().get_all() & ~(pending_ | succeeded_ | failed_);
+  }
+  // Makes the finished ones among `members` unsent again.
+  void reset_members(MemberSet members);
+  // Whether every request that was sent is known to have been refused.
+  [[nodiscard]] bool is_refused_by_all() const { return unrefused_count_ == 0; }
+
+ private:
+  void handle_reply(size_t member_index, replication::Reply reply) override;
+  void handle_channel_close(const PeerChannel& channel) override;
+  void finish_request(size_t member_index, bool is_success);
+
+  Ownership& ownership_;
+  Condition& wakeup_;
+  ReplyObserver* observer_;
+  replication::RequestHeader header_;
+  uint64_t first_request_id_;
+  MemberSet pending_;
+  MemberSet succeeded_;
+  MemberSet failed_;
+  size_t unrefused_count_ = 0;
+};
+
+}  // namespace fedpool::client

@@ -1,0 +1,253 @@
+#include "client/quorum/quorum_read.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "replication/shaped_store.h"
+#include "runtime/parallel.h"
+
+namespace fedpool::client {
+namespace {
+
+using replication::find_extent;
+using replication::FrameType;
+using replication::MergedExtent;
+using replication::ReplyStatus;
+
+// Outlasts a reconnection or retransmission to a healthy member.
+constexpr Duration kVoidVersionTimeout = 3s;
+// Waits that follow each other within kMaxVoidWaitGap share that timeout, but each lasts at least kMinVoidWait.
+constexpr Duration kMaxVoidWaitGap = 5s;
+constexpr Duration kMinVoidWait = 100ms;
+// A member with a stalled disk reports its versions from memory, but never their data.
+constexpr Duration kHolderTimeout = 500ms;
+constexpr size_t kMaxConcurrentBlockReads = 16;
+// A frame that joins others to the same server saves a message and a wake-up each way. That concentrates a burst on
+// fewer devices, so only small data requests do it, and only if the device's latency is this many times below the hedge
+// delay.
+constexpr int kSharingDivisor = 32;
+
+bool is_void_required(const MergedExtent& extent) { return (extent.holders & extent.void_holders).any(); }
+
+}  // namespace
+
+QuorumRead::QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options)
+    : ownership_(ownership),
+      route_(ownership.get_route()),
+      blocks_(blocks),
+      mode_(mode),
+      options_(options),
+      replies_(route_.get_members().size()),
+      wakeup_(ownership),
+      data_requests_(ownership, FrameType::kRead, blocks, options, wakeup_, this),
+      probes_(ownership, FrameType::kProbe, blocks, options, wakeup_, this) {}
+
+Task<Result<BlockContents>> QuorumRead::read_contents() {
+  HedgeTimer timer(ownership_.get_runtime(), ownership_.get_hedge_policy(), route_, options_);
+  while (!ownership_.has_ended()) {
+    // A retry avoids a member that reports versions whose data it cannot supply.
+    const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members() | unreadable_;
+    if (required_.empty()) maybe_resolve_versions(timer.get_elapsed_time());
+    // One bad block fails a member's read of the whole range, which must not expose void versions of the others.
+    if (unreadable_.any() && blocks_.size() > 1 &&
+        (needs_all_versions_ || std::ranges::any_of(required_, is_void_required))) {
+      co_return co_await read_single_blocks();
+    }
+    if (!required_.empty()) {
+      if (std::optional<BlockContents> contents = assemble_contents()) co_return *std::move(contents);
+    }
+    if (mode_ == Mode::kData) request_data(timer, late);
+    if (should_exclude_corrupt_holders(late)) {
+      FEDPOOL_COVER("client.all_holders_corrupt");
+      excluded_ |= missing_holders_;
+      required_.clear();
+      if (route_.is_majority(~excluded_)) continue;
+      co_return absl::DataLossError(fmt::format("shard {} has no intact copy of a block in [{}, {})",
+                                                route_.get_config().shard_index(), blocks_.begin, blocks_.end));
+    }
+    if (required_.empty()) request_versions(late);
+    if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
+    if (timer.is_past_deadline()) {
+      co_return absl::DeadlineExceededError(
+          fmt::format("shard {} has no read quorum", route_.get_config().shard_index()));
+    }
+    retry_members(timer);
+  }
+  co_return make_epoch_ended_error();
+}
+
+Task<Result<BlockContents>> QuorumRead::read_single_blocks() {
+  FEDPOOL_COVER("client.corrupt_range_split");
+  BlockContents contents{ExtentList(blocks_.size()), Buffer::allocate_zeroed(blocks_.size() * kBlockBytes)};
+  const auto read_block = [&](size_t index) -> Task<Status> {
+    const BlockRange block{blocks_.begin + index, blocks_.begin + index + 1};
+    const Result<BlockContents> part = co_await QuorumRead(ownership_, block, mode_, options_).read_contents();
+    FEDPOOL_CO_RETURN_IF_ERROR(part.status());
+    contents.extents[index] = part->extents.front();
+    replication::copy_blocks(part->data, contents.data, index);
+    co_return absl::OkStatus();
+  };
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await run_until_failure(ownership_.get_runtime(), blocks_.size(), kMaxConcurrentBlockReads, read_block));
+  if (std::ranges::all_of(contents.extents, &Extent::is_zero)) contents.data = {};
+  co_return contents;
+}
+
+void QuorumRead::observe_reply(FrameType request_type, size_t member_index, replication::Reply& reply) {
+  const bool has_data = request_type == FrameType::kRead;
+  ReplyStatus& status = reply.header.status;
+  if (status == ReplyStatus::kOk && has_data && !replication::is_intact(reply.blocks, blocks_)) {
+    status = ReplyStatus::kFailed;
+  }
+  if (has_data && (status == ReplyStatus::kCorrupt || status == ReplyStatus::kFailed)) unreadable_.set(member_index);
+  if (status == ReplyStatus::kCorrupt) corrupt_.set(member_index);
+  if (status != ReplyStatus::kOk) return;
+  for (const Extent& extent : reply.blocks.extents) {
+    // A member that missed a later owner's fence can have that owner's writes from a peer.
+    if (extent.version.epoch > ownership_.get_epoch() && !FEDPOOL_PLANTED_BUG("unowned_read")) ownership_.end_epoch();
+  }
+  if (!has_data && with_data_[member_index] && current_[member_index]) return;
+  replies_[member_index] = std::move(reply.blocks);
+  reported_.set(member_index);
+  current_[member_index] = reply.header.is_current != 0;
+  with_data_[member_index] = has_data;
+}
+
+void QuorumRead::maybe_resolve_versions(Duration elapsed_time) {
+  const MemberSet members = reported_ & ~excluded_;
+  const bool is_single_reply_enough = FEDPOOL_PLANTED_BUG("single_reply_read") && (members & with_data_).any();
+  if (!route_.is_read_quorum(members, current_) && !is_single_reply_enough) return;
+  replication::VersionReports reports;
+  BlockRange covered = blocks_;
+  for (const size_t index : MemberIndices(members)) {
+    const ExtentList& extents = replies_[index].extents;
+    reports.add_report(index, extents);
+    if (extents.size() >= replication::kMaxListedExtents)
+      covered.end = std::min(covered.end, extents.back().blocks.end);
+  }
+  required_ = resolve_versions(covered, reports, ownership_.get_state().commit_state, route_, current_);
+  // A void version is accepted only if no further member can show what it has overwritten.
+  if (reported_ == route_.get_all()) {
+    ownership_.get_state().void_wait_end_time = TimePoint::min();
+  } else if (std::ranges::any_of(required_, is_void_required) && extend_void_wait(elapsed_time)) {
+    needs_all_versions_ = true;
+    required_.clear();
+  }
+}
+
+// The timeout outlasts an epoch, because a competing gateway ends each epoch after a second.
+bool QuorumRead::extend_void_wait(Duration elapsed_time) {
+  OwnerState& state = ownership_.get_state();
+  const TimePoint now = ownership_.get_runtime().get_time();
+  if (std::exchange(state.void_wait_end_time, now) + kMaxVoidWaitGap < now) state.void_wait_start_time = now;
+  return elapsed_time < (now < state.void_wait_start_time + kVoidVersionTimeout ? kVoidVersionTimeout : kMinVoidWait);
+}
+
+std::optional<size_t> QuorumRead::find_data_source(const MergedExtent& required, uint64_t block) const {
+  for (const size_t index : MemberIndices(with_data_)) {
+    const Version version = find_extent(replies_[index].extents, block).version;
+    if (version == required.version ||
+        (version > required.version && !ownership_.get_state().commit_state.is_void(version))) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<BlockContents> QuorumRead::assemble_contents() {
+  BlockContents contents;
+  absl::InlinedVector<std::pair<BlockRange, size_t>, 4> data_pieces;
+  for (const MergedExtent& required : required_) {
+    if (mode_ == Mode::kVersionsOnly || required.is_zero) {
+      contents.extents.push_back(required);
+      continue;
+    }
+    for (BlockRange rest = required.blocks; !rest.empty(); rest.begin = contents.extents.back().blocks.end) {
+      const std::optional<size_t> source = find_data_source(required, rest.begin);
+      if (!source) {
+        missing_holders_ = required.holders;
+        return std::nullopt;
+      }
+      Extent& extent = contents.extents.emplace_back(find_extent(replies_[*source].extents, rest.begin));
+      extent.blocks = extent.blocks.intersect(rest);
+      if (extent.is_zero) continue;
+      if (data_pieces.empty() || data_pieces.back().second != *source || data_pieces.back().first.end != rest.begin) {
+        data_pieces.emplace_back(extent.blocks, *source);
+      }
+      data_pieces.back().first.end = extent.blocks.end;
+    }
+  }
+  if (data_pieces.size() == 1 && data_pieces.front().first == blocks_) {
+    contents.data = std::move(replies_[data_pieces.front().second].data);
+  } else if (!data_pieces.empty()) {
+    contents.data = Buffer::allocate_zeroed(blocks_.size() * kBlockBytes);
+    for (const auto& [piece, source] : data_pieces) {
+      replication::copy_blocks(replication::slice_blocks(replies_[source].data, blocks_.begin, piece), contents.data,
+                               piece.begin - blocks_.begin);
+    }
+  }
+  return contents;
+}
+
+void QuorumRead::request_data(const HedgeTimer& timer, MemberSet late) {
+  while ((data_requests_.get_pending() & ~late).none()) {
+    const MemberSet unsent = data_requests_.get_unsent() & ~timer.find_saturated_members(data_requests_.get_pending());
+    // Until the versions are resolved, data that has arrived is presumed to be the latest.
+    if (required_.empty() && with_data_.any()) return;
+    const MemberSet preferred =
+        unsent & (required_.empty() ? route_.get_replicas() & ownership_.get_current_members() : missing_holders_);
+    MemberSet candidates = preferred & ~late;
+    if (candidates.none() && !required_.empty()) candidates = unsent & ~late & ~reported_;
+    if (candidates.none() && (!required_.empty() || data_requests_.get_pending().none())) candidates = preferred;
+    if (candidates.none() && !required_.empty()) candidates = unsent & ~reported_;
+    if (candidates.none()) return;
+    const MemberSet sharing =
+        route_.find_with_unsent_frames(candidates, ownership_.get_hedge_policy().get_hedge_delay() / kSharingDivisor);
+    if (sharing.any() && blocks_.size() * kBlockBytes <= kIoUnitBytes) candidates = sharing;
+    data_requests_.send_request(
+        HedgePolicy::choose_data_source(route_, candidates, ownership_.get_runtime().get_random()));
+  }
+}
+
+void QuorumRead::request_versions(MemberSet late) {
+  const MemberSet current = (ownership_.get_current_members() & ~reported_) | current_;
+  const auto get_expected = [&] { return (reported_ | (get_pending() & ~late)) & ~excluded_; };
+  const MemberSet sharing = route_.find_with_unsent_frames(current & ~late & route_.get_replicas());
+  for (const MemberSet candidates : {sharing, current & ~late, ~late, late}) {
+    for (const size_t index : MemberIndices(candidates & probes_.get_unsent() & ~excluded_)) {
+      if (!needs_all_versions_ && route_.is_read_quorum(get_expected(), current)) return;
+      if (needs_all_versions_ ? !reported_[index] : !get_expected()[index]) probes_.send_request(index);
+    }
+  }
+}
+
+bool QuorumRead::should_exclude_corrupt_holders(MemberSet late) const {
+  return !required_.empty() && (missing_holders_ & ~corrupt_).none() && (data_requests_.get_pending() & ~late).none();
+}
+
+void QuorumRead::retry_members(HedgeTimer& timer) {
+  timer.advance(get_pending());
+  const MemberSet failed = data_requests_.get_failed() | probes_.get_failed();
+  if (timer.get_elapsed_time() < kStallTime || (failed | timer.get_late_members()).none()) {
+    if (get_pending().any()) return;
+  } else if (ownership_.get_state().locator.is_stalled(timer.get_elapsed_time())) {
+    ownership_.get_state().locator.search_config();
+  }
+  // Starts over without the reports of failed members: a version that only they hold has no majority.
+  MemberSet stale = failed | ~current_ | route_.find_unresponsive(kStallTime);
+  if (!required_.empty() && timer.get_elapsed_time() >= kHolderTimeout) {
+    stale |= missing_holders_ & data_requests_.get_pending() & timer.get_late_members();
+  }
+  reported_ &= ~stale;
+  current_ &= reported_;
+  with_data_ &= reported_;
+  data_requests_.reset_members(route_.get_all());
+  probes_.reset_members(stale);
+  corrupt_.reset();
+  excluded_.reset();
+  required_.clear();
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "client/quorum/member_requests.h"
+#include "replication/version_merge.h"
+
+namespace fedpool::client {
+
+struct BlockContents {
+  // Covers a nonempty prefix of the requested range without gaps; with data, the whole range.
+  ExtentList extents;
+  // Empty if all blocks are zero, or if only versions were requested.
+  Buffer data;
+
+  [[nodiscard]] BlockRange get_blocks() const { return {extents.front().blocks.begin, extents.back().blocks.end}; }
+};
+
+// One read: versions from a read quorum, and data from as few members as possible. Each returned version is at least
+// that of every write that had a majority when the read started. The caller must check that it is readable.
+class QuorumRead : private ReplyObserver {
+ public:
+  enum class Mode { kData, kVersionsOnly };
+
+  // `ownership` must outlive this object.
+  QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options);
+
+  // Call once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded or kDataLoss.
+  Task<Result<BlockContents>> read_contents();
+
+ private:
+  void observe_reply(replication::FrameType request_type, size_t member_index, replication::Reply& reply) override;
+  Task<Result<BlockContents>> read_single_blocks();
+  void maybe_resolve_versions(Duration elapsed_time);
+  // Returns false once the read may accept a void version without the missing members.
+  bool extend_void_wait(Duration elapsed_time);
+  // Returns the contents, or sets missing_holders_ if no reply has the data of a required version.
+  std::optional<BlockContents> assemble_contents();
+  [[nodiscard]] std::optional<size_t> find_data_source(const replication::MergedExtent& required, uint64_t block) const;
+  void request_data(const HedgeTimer& timer, MemberSet late);
+  void request_versions(MemberSet late);
+  [[nodiscard]] bool should_exclude_corrupt_holders(MemberSet late) const;
+  void retry_members(HedgeTimer& timer);
+  [[nodiscard]] MemberSet get_pending() const { return data_requests_.get_pending() | probes_.get_pending(); }
+
+  Ownership& ownership_;
+  const ShardRoute& route_;
+  BlockRange blocks_;
+  Mode mode_;
+  RequestOptions options_;
+  absl::InlinedVector<store::BlockData, 4> replies_;  // By member index.
+  MemberSet reported_;                                // Has an entry in replies_.
+  MemberSet current_;                                 // Was current when it sent that entry.
+  MemberSet with_data_;                               // That entry answers a data request.
+  MemberSet corrupt_;
+  MemberSet unreadable_;  // Its disk has failed a request of this read, in any attempt.
+  MemberSet excluded_;    // Holds the only copies of a version, all corrupt; so the quorum must form without it.
+  replication::MergedExtents required_;  // Empty until a read quorum has reported.
+  MemberSet missing_holders_;
+  bool needs_all_versions_ = false;
+  Ownership::Wakeup wakeup_;
+  MemberRequests data_requests_;
+  MemberRequests probes_;
+};
+
+}  // namespace fedpool::client

@@ -1,0 +1,99 @@
+#include "client/quorum/quorum_write.h"
+
+#include <fmt/core.h>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::client {
+namespace {
+
+// The longest time for which a write that has a majority but no write quorum delays reads.
+constexpr Duration kMaxReadDelay = 500ms;
+
+}  // namespace
+
+QuorumWrite::QuorumWrite(OwnershipPtr ownership, BlockRange blocks, Buffer data, const RequestOptions& options)
+    : ownership_(std::move(ownership)),
+      route_(ownership_->get_route()),
+      options_(options),
+      data_(std::move(data)),
+      checksums_(compute_block_checksums(data_)),
+      wakeup_(*ownership_),
+      requests_(*ownership_, replication::FrameType::kWrite, blocks, options, wakeup_) {
+  ownership_->start_write(uncommitted_);
+  requests_.get_header().version = uncommitted_.version;
+}
+
+QuorumWrite::~QuorumWrite() {
+  if (uncommitted_.is_linked()) ownership_->end_epoch();
+}
+
+Task<Status> QuorumWrite::replicate(Goal goal) {
+  HedgeTimer timer(ownership_->get_runtime(), ownership_->get_hedge_policy(), route_, options_);
+  while (!route_.is_write_quorum(requests_.get_succeeded())) {
+    if (ownership_->has_ended()) co_return make_epoch_ended_error();
+    if (route_.is_majority(requests_.get_succeeded()) && is_write_quorum_delayed(timer)) {
+      FEDPOOL_COVER("client.readable_without_write_quorum");
+      if (goal == Goal::kReadable || FEDPOOL_PLANTED_BUG("acknowledge_on_majority")) break;
+      if (!uncommitted_.is_readable) report_missed_quorum();
+      ownership_->mark_readable(uncommitted_);
+    }
+    send_requests(timer, timer.get_late_members() | ownership_->get_stalled_members());
+    if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
+    if (timer.is_past_deadline()) co_return make_write_quorum_error(route_);
+    timer.advance(requests_.get_pending());
+    if (ownership_->get_state().locator.is_stalled(timer.get_elapsed_time()) && is_write_quorum_delayed(timer)) {
+      ownership_->get_state().locator.handle_stalled_write(requests_.get_failed());
+    }
+    requests_.reset_members(requests_.get_failed());
+  }
+  if (goal == Goal::kReadable && !route_.is_write_quorum(requests_.get_succeeded())) report_missed_quorum();
+  ownership_->commit_write(uncommitted_);
+  co_return absl::OkStatus();
+}
+
+// The write may be read, and no later epoch need revisit it, so the members must complete its copies. The replies are
+// not needed.
+void QuorumWrite::report_missed_quorum() {
+  ownership_->get_state().commit_state.mark_incomplete(get_version());
+  replication::RequestHeader header = ownership_->make_header(replication::FrameType::kProbe);
+  header.flags = replication::RequestHeader::kQuorumMissed;
+  header.blocks = requests_.get_header().blocks;
+  for (const size_t index : MemberIndices(requests_.get_succeeded())) {
+    header.grant_id = route_.get_grant_id(index);
+    replication::send_request(route_.get_channel(index).get_link(), header);
+  }
+}
+
+void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
+  for (const size_t index : MemberIndices(requests_.get_unsent() & ~route_.get_standbys())) {
+    requests_.send_request(index, checksums_, data_);
+  }
+  MemberSet standbys = requests_.get_unsent();
+  const MemberSet expected = requests_.get_succeeded() | (requests_.get_pending() & ~late);
+  if (standbys.none() || route_.is_write_quorum(expected)) return;
+  if (route_.is_write_quorum(requests_.get_succeeded() | requests_.get_pending())) {
+    standbys &= ~timer.find_saturated_members(requests_.get_pending());
+  }
+  for (const size_t index : MemberIndices(standbys)) {
+    if (route_.is_write_quorum(expected | MemberSet(standbys).reset(index))) standbys.reset(index);
+  }
+  uint8_t& flags = requests_.get_header().flags;
+  const MemberSet replicas = ~route_.get_standbys();
+  if ((replicas & requests_.get_failed()).any()) flags |= replication::RequestHeader::kReplicaSkipped;
+  if ((replicas & (requests_.get_failed() | route_.find_unresponsive(kStallTime))).any())
+    flags |= replication::RequestHeader::kFailover;
+  FEDPOOL_COVER("client.standby_write");
+  for (const size_t index : MemberIndices(standbys)) requests_.send_request(index, checksums_, data_);
+}
+
+bool QuorumWrite::is_write_quorum_delayed(const HedgeTimer& timer) const {
+  const MemberSet unavailable = requests_.get_failed() | route_.find_unresponsive(kStallTime);
+  return timer.get_elapsed_time() >= kMaxReadDelay || !route_.is_write_quorum(requests_.get_succeeded() | ~unavailable);
+}
+
+Status make_write_quorum_error(const ShardRoute& route) {
+  return absl::DeadlineExceededError(fmt::format("shard {} has no write quorum", route.get_config().shard_index()));
+}
+
+}  // namespace fedpool::client

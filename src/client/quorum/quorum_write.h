@@ -1,0 +1,44 @@
+#pragma once
+
+#include "client/quorum/member_requests.h"
+
+namespace fedpool::client {
+
+// One write under one version. Destroying it before it has committed ends the epoch, because its outcome is unknown.
+class QuorumWrite {
+ public:
+  enum class Goal {
+    kWriteQuorum,
+    // A write quorum, or a majority if a write quorum is not expected soon. For storing existing contents again.
+    kReadable,
+  };
+
+  // Empty `data` writes zeros.
+  QuorumWrite(OwnershipPtr ownership, BlockRange blocks, Buffer data, const RequestOptions& options);
+  ~QuorumWrite();
+
+  // Call once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded.
+  Task<Status> replicate(Goal goal);
+
+  [[nodiscard]] Version get_version() const { return uncommitted_.version; }
+  // Also takes account of the replies that arrive after replicate() has failed.
+  [[nodiscard]] bool may_be_stored() const { return !requests_.is_refused_by_all(); }
+
+ private:
+  void report_missed_quorum();
+  void send_requests(const HedgeTimer& timer, MemberSet late);
+  [[nodiscard]] bool is_write_quorum_delayed(const HedgeTimer& timer) const;
+
+  OwnershipPtr ownership_;
+  const ShardRoute& route_;
+  RequestOptions options_;
+  Buffer data_;
+  BlockChecksums checksums_;
+  UncommittedWrite uncommitted_;
+  Ownership::Wakeup wakeup_;
+  MemberRequests requests_;
+};
+
+Status make_write_quorum_error(const ShardRoute& route);
+
+}  // namespace fedpool::client

@@ -1,0 +1,68 @@
+#include "client/transport/frame_router.h"
+
+namespace fedpool::client {
+
+using replication::FrameType;
+
+FrameRouter::FrameRouter(Scheduler& scheduler, rpc::Endpoint& endpoint) : scheduler_(scheduler), endpoint_(endpoint) {
+  endpoint_.set_frame_handler(this);
+}
+
+FrameRouter::~FrameRouter() { endpoint_.set_frame_handler(nullptr); }
+
+std::shared_ptr<PeerChannel> FrameRouter::get_channel(const Address& address) {
+  std::shared_ptr<PeerChannel> channel = channels_[address].lock();
+  if (channel) return channel;
+  channel = std::shared_ptr<PeerChannel>(new PeerChannel(scheduler_, endpoint_, link_index_, address),
+                                         [this, address](PeerChannel* unused) {
+                                           channels_.erase(address);
+                                           delete unused;
+                                         });
+  channels_[address] = channel;
+  return channel;
+}
+
+uint64_t FrameRouter::add_receiver(ReplyReceiver& receiver) {
+  receivers_.push_back(receiver);
+  receivers_by_number_[++receiver_count_] = &receiver;
+  return receiver_count_ << ReplyReceiver::kTagBits;
+}
+
+void FrameRouter::remove_receiver(uint64_t request_id) {
+  receivers_by_number_.erase(request_id >> ReplyReceiver::kTagBits);
+}
+
+void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) {
+  std::optional<replication::Reply> reply = replication::parse_reply(header, std::move(payload));
+  if (!reply) {
+    const std::optional<replication::Request> request = replication::parse_request(header, {});
+    if (request && request->header.type == FrameType::kReleaseRequest) handle_release_request(*link, request->header);
+    return;
+  }
+  const uint64_t request_id = reply->header.request_id;
+  if (const auto channel = link_index_.find(link.get()); channel != link_index_.end()) {
+    channel->second->record_reply();
+    const uint64_t latency_ns = std::min<uint64_t>(reply->header.expected_latency_ns, Duration(1h).count());
+    if (request_id != 0) channel->second->set_expected_latency(Duration(latency_ns));
+  }
+  const auto receiver = receivers_by_number_.find(request_id >> ReplyReceiver::kTagBits);
+  if (receiver == receivers_by_number_.end()) return;
+  receiver->second->handle_reply(request_id % (1 << ReplyReceiver::kTagBits), *std::move(reply));
+}
+
+void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {
+  const auto entry = link_index_.find(link.get());
+  if (entry == link_index_.end()) return;
+  PeerChannel& channel = *entry->second;
+  channel.record_close();
+  for (ReplyReceiver& receiver : receivers_) receiver.handle_channel_close(channel);
+}
+
+void FrameRouter::handle_release_request(rpc::Link& link, replication::RequestHeader header) {
+  const auto owner = owners_.find(header.owner_id);
+  if (owner != owners_.end() && owner->second(header.version.epoch)) return;
+  header.type = FrameType::kRelease;
+  replication::send_request(link, header);
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "base/intrusive_list.h"
+#include "client/transport/peer_channel.h"
+#include "client/volume/pool_budget.h"
+#include "replication/wire.h"
+#include "runtime/runtime.h"
+
+namespace fedpool::client {
+
+// Receives the replies to requests whose identifiers differ only in the lowest kTagBits bits, the tag.
+class ReplyReceiver : public ListHook {
+ public:
+  static constexpr int kTagBits = 8;
+
+  virtual ~ReplyReceiver() = default;
+
+  virtual void handle_reply(size_t tag, replication::Reply reply) = 0;
+  virtual void handle_channel_close(const PeerChannel& channel) = 0;
+};
+
+// Owns a gateway's channels, and delivers incoming frames to requests and sessions.
+class FrameRouter : private rpc::FrameHandler {
+ public:
+  // Returns whether the session will release `epoch` itself; otherwise the router releases it at once.
+  using ReleaseHandler = std::function<bool(uint64_t epoch)>;
+
+  FrameRouter(Scheduler& scheduler, rpc::Endpoint& endpoint);
+  ~FrameRouter() override;
+
+  [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
+  // The channel closes some time after its last reference is dropped. The router must outlive it.
+  std::shared_ptr<PeerChannel> get_channel(const Address& address);
+
+  // Returns the request identifier with the tag 0.
+  uint64_t add_receiver(ReplyReceiver& receiver);
+  void remove_receiver(uint64_t request_id);
+
+  void add_owner(uint64_t owner_id, ReleaseHandler handler) { owners_[owner_id] = std::move(handler); }
+  void remove_owner(uint64_t owner_id) { owners_.erase(owner_id); }
+
+ private:
+  void handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) override;
+  void handle_link_close(const rpc::LinkPtr& link) override;
+  void handle_release_request(rpc::Link& link, replication::RequestHeader header);
+
+  Scheduler& scheduler_;
+  rpc::Endpoint& endpoint_;
+  PeerChannel::LinkIndex link_index_;
+  absl::flat_hash_map<Address, std::weak_ptr<PeerChannel>> channels_;
+  uint64_t receiver_count_ = 0;
+  absl::flat_hash_map<uint64_t, ReplyReceiver*> receivers_by_number_;
+  IntrusiveList<ReplyReceiver> receivers_;
+  absl::flat_hash_map<uint64_t, ReleaseHandler> owners_;
+};
+
+// What all pools of one gateway share.
+struct GatewayContext {
+  GatewayContext(Runtime& runtime, rpc::Endpoint& endpoint, BudgetRegistry budgets = {})
+      : runtime(runtime), endpoint(endpoint), router(runtime, endpoint), budgets(std::move(budgets)) {}
+
+  Runtime& runtime;
+  rpc::Endpoint& endpoint;
+  FrameRouter router;
+  BudgetRegistry budgets;
+  uint64_t gateway_id = runtime.get_random().draw_id<uint64_t>();
+  uint64_t fence_count = 0;
+};
+
+}  // namespace fedpool::client

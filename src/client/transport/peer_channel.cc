@@ -1,0 +1,83 @@
+#include "client/transport/peer_channel.h"
+
+#include "replication/wire.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr Duration kUnansweredPingInterval = 50ms;
+constexpr Duration kAnsweredPingInterval = 2ms;
+constexpr Duration kBlockedSilence = 1s;
+constexpr Duration kReportLifetime = 200ms;
+constexpr size_t kBacklogBytes = 64 * kKiB;
+constexpr size_t kBlockedBytes = rpc::kMaxPendingWriteBytes / 2;
+
+}  // namespace
+
+rpc::Link& PeerChannel::get_link() {
+  // A link that has closed stays in the index until record_close(), so that its pending requests fail.
+  if (!link_ || (link_->is_closed() && !link_index_.contains(link_.get()))) {
+    link_ = endpoint_.get_link(address_);
+    if (!link_->is_closed()) link_index_[link_.get()] = this;
+  }
+  return *link_;
+}
+
+rpc::Link& PeerChannel::start_request() {
+  rpc::Link& link = get_link();
+  if (link.is_closed()) {
+    has_failed_ = true;
+  } else if (!unanswered_since_) {
+    unanswered_since_ = scheduler_.get_time();
+  }
+  return link;
+}
+
+void PeerChannel::record_reply() {
+  has_failed_ = false;
+  unanswered_since_.reset();
+  if (!std::exchange(is_ping_unanswered_, false)) return;
+  next_ping_time_ = std::min(next_ping_time_, scheduler_.get_time() + kAnsweredPingInterval);
+}
+
+void PeerChannel::record_close() {
+  link_index_.erase(link_.get());
+  is_ping_unanswered_ = false;
+  has_failed_ = true;
+  unanswered_since_.reset();
+}
+
+bool PeerChannel::is_unresponsive(Duration timeout, TimePoint now) {
+  if (!has_failed_ && get_silence(now) < timeout) return false;
+  maybe_ping();
+  return true;
+}
+
+bool PeerChannel::is_blocked() const {
+  return get_silence(scheduler_.get_time()) >= kBlockedSilence ||
+         (link_ && link_->get_pending_write_bytes() >= kBlockedBytes);
+}
+
+bool PeerChannel::has_unsent_frames() const {
+  const size_t byte_count = link_ ? link_->get_pending_write_bytes() : 0;
+  return byte_count > 0 && byte_count < kBacklogBytes;
+}
+
+bool PeerChannel::is_saturated(Duration limit) const {
+  return expected_latency_ > limit && scheduler_.get_time() < report_time_ + kReportLifetime;
+}
+
+void PeerChannel::maybe_ping() {
+  if (scheduler_.get_time() < next_ping_time_) return;
+  next_ping_time_ = scheduler_.get_time() + kUnansweredPingInterval;
+  // A second ping on the same link cannot be answered sooner, and in an overload their number grows with the latency.
+  if (is_ping_unanswered_ && unanswered_since_) return;
+  is_ping_unanswered_ = true;
+  replication::send_request(start_request(), {.type = replication::FrameType::kPing});
+}
+
+Duration PeerChannel::get_silence(TimePoint now) const {
+  return unanswered_since_ ? now - *unanswered_since_ : Duration::zero();
+}
+
+}  // namespace fedpool::client

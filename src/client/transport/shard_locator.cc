@@ -1,0 +1,67 @@
+#include "client/transport/shard_locator.h"
+
+#include "replication/member_calls.h"
+#include "replication/replication.pb.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr Duration kMinSearchTime = 250ms;
+constexpr Duration kMinBlockingSilence = 200ms;
+// Replaces these delays in an overload.
+constexpr int kRoundTripCount = 8;
+
+}  // namespace
+
+ShardLocator::ShardLocator(PoolContext& pool, const proto::ShardConfig& config)
+    : pool_(pool), route_(std::make_shared<const ShardRoute>(pool.gateway.router, config)) {}
+
+void ShardLocator::apply_config(const proto::ShardConfig& config) {
+  if (config.number() <= route_->get_config().number() || !replication::validate_config(config).ok()) return;
+  route_ = std::make_shared<const ShardRoute>(pool_.gateway.router, config);
+  for (RouteListener& listener : listeners_) listener.handle_route_change();
+}
+
+void ShardLocator::search_config() {
+  pool_.request_layout();
+  if (search_.is_empty()) search_.spawn(exchange_configs(route_));
+}
+
+bool ShardLocator::is_stalled(Duration elapsed_time) const { return elapsed_time >= extend_delay(kStallTime); }
+
+Duration ShardLocator::extend_delay(Duration minimum) const {
+  return pool_.gateway.endpoint.get_round_trip().extend_delay(minimum, kRoundTripCount);
+}
+
+void ShardLocator::handle_stalled_write(MemberSet failed) {
+  search_config();
+  if (!route_->is_write_quorum(~(find_silent_members() | failed))) report_silent_members();
+}
+
+void ShardLocator::report_silent_members() {
+  for (const size_t index : MemberIndices(find_silent_members()))
+    pool_.report_blocking_member(route_->get_grant_id(index));
+}
+
+MemberSet ShardLocator::find_silent_members() const {
+  return route_->find_unresponsive(extend_delay(kMinBlockingSilence));
+}
+
+Task<> ShardLocator::exchange_configs(RoutePtr route) {
+  Runtime& runtime = pool_.gateway.runtime;
+  const Duration search_time = extend_delay(kMinSearchTime);
+  const TimePoint end_time = runtime.get_time() + search_time;
+  proto::ExchangeConfigRequest request;
+  *request.mutable_config() = route->get_config();
+  request.set_wait_ms(search_time / 1ms);
+  // In an overload, calls to the members that have stopped answering would only lengthen their queues.
+  const MemberSet members = route->get_all() & ~route->find_unresponsive(2 * search_time);
+  replication::MemberCalls calls(runtime, members, [&](size_t index) -> Task<> {
+    const auto response = co_await route->call_member(pool_.gateway.endpoint, index, request, 2 * search_time);
+    if (response.ok()) apply_config(response->newer_config());
+  });
+  co_await calls.wait_until([&] { return route != route_; }, end_time);
+  if (route == route_) co_await sleep_until(runtime, end_time);
+}
+
+}  // namespace fedpool::client

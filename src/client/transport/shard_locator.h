@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+
+#include "base/task_scope.h"
+#include "client/quorum/hedge_policy.h"
+#include "client/transport/shard_route.h"
+#include "runtime/condition.h"
+
+namespace fedpool::client {
+
+// What the shards of one pool share.
+struct PoolContext {
+  GatewayContext& gateway;
+  HedgePolicy hedge_policy;
+  // Asks for a new layout. May be called at any rate.
+  std::function<void()> request_layout;
+  // Tells the manager that a member keeps a shard from its write quorum. May be called at any rate.
+  std::function<void(GrantId)> report_blocking_member;
+};
+
+class RouteListener : public ListHook {
+ public:
+  virtual ~RouteListener() = default;
+
+  virtual void handle_route_change() = 0;
+};
+
+// Tracks the latest known config of one shard.
+class ShardLocator {
+ public:
+  // `config` must be valid.
+  ShardLocator(PoolContext& pool, const proto::ShardConfig& config);
+
+  [[nodiscard]] PoolContext& get_pool() const { return pool_; }
+  [[nodiscard]] const RoutePtr& get_route() const { return route_; }
+  // Ignores a config that is invalid or not newer.
+  void apply_config(const proto::ShardConfig& config);
+  void add_listener(RouteListener& listener) { listeners_.push_back(listener); }
+
+  // For a short time, exchanges configs with the members and the pool. Call repeatedly while requests make no progress.
+  void search_config();
+  // Whether a request that has waited this long is later than an overload explains.
+  [[nodiscard]] bool is_stalled(Duration elapsed_time) const;
+  // As search_config(), and reports the unresponsive members if they prevent a write quorum.
+  // `failed` holds the members that refused the write, such as a full standby.
+  void handle_stalled_write(MemberSet failed = {});
+  // Asks the manager to replace the silent members without a grace period.
+  void report_silent_members();
+
+ private:
+  [[nodiscard]] Duration extend_delay(Duration minimum) const;
+  [[nodiscard]] MemberSet find_silent_members() const;
+  Task<> exchange_configs(RoutePtr route);
+
+  PoolContext& pool_;
+  RoutePtr route_;
+  IntrusiveList<RouteListener> listeners_;
+  TaskScope search_;
+};
+
+}  // namespace fedpool::client

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+
+#include "client/transport/frame_router.h"
+#include "replication/quorum.h"
+
+namespace fedpool::client {
+
+// A member that has not answered for this long counts as stalled.
+inline constexpr Duration kStallTime = 50ms;
+
+using replication::MemberIndices;
+using replication::MemberSet;
+
+// One config of a shard, with a channel to each member.
+class ShardRoute : public replication::ShardQuorum {
+ public:
+  ShardRoute(FrameRouter& router, proto::ShardConfig config)
+      : ShardQuorum(std::move(config)), scheduler_(router.get_scheduler()) {
+    for (const size_t index : MemberIndices(get_all())) {
+      channels_.push_back(router.get_channel(get_address(index)));
+      grant_ids_.push_back(GrantId{get_members()[index]->grant_id()});
+    }
+  }
+
+  [[nodiscard]] PeerChannel& get_channel(size_t index) const { return *channels_[index]; }
+  [[nodiscard]] const Address& get_address(size_t index) const { return get_members()[index]->server().address(); }
+  [[nodiscard]] GrantId get_grant_id(size_t index) const { return grant_ids_[index]; }
+
+  [[nodiscard]] MemberSet find_unresponsive(Duration timeout) const {
+    const TimePoint now = scheduler_.get_time();
+    MemberSet members;
+    for (size_t index = 0; index < channels_.size(); ++index) {
+      members[index] = channels_[index]->is_unresponsive(timeout, now);
+    }
+    return members;
+  }
+
+  // Returns those of `members` to which a message is about to be sent, and whose expected latency is within the limit.
+  [[nodiscard]] MemberSet find_with_unsent_frames(MemberSet members, Duration max_latency = Duration::max()) const {
+    for (const size_t index : MemberIndices(members)) {
+      members[index] = channels_[index]->get_expected_latency() <= max_latency && channels_[index]->has_unsent_frames();
+    }
+    return members;
+  }
+
+  // Addresses `request` to one member and sends it.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_member(rpc::Endpoint& endpoint, size_t index, Request request,
+                                                       Duration timeout) const {
+    request.set_grant_id(to_number(get_grant_id(index)));
+    return endpoint.call(get_address(index), request, timeout);
+  }
+
+ private:
+  const Scheduler& scheduler_;
+  absl::InlinedVector<std::shared_ptr<PeerChannel>, 4> channels_;
+  absl::InlinedVector<GrantId, 4> grant_ids_;  // Saves two cache misses per frame.
+};
+
+using RoutePtr = std::shared_ptr<const ShardRoute>;
+
+}  // namespace fedpool::client

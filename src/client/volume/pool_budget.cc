@@ -1,0 +1,84 @@
+#include "client/volume/pool_budget.h"
+
+#include <cmath>
+
+namespace fedpool::client {
+namespace {
+
+constexpr Duration kBurstTime = 1s;
+// The grants serve a larger burst only at the promised rate, so its requests do not count against the p99.
+constexpr Duration kTimelyBurstTime = 100ms;
+// The window of requests above the budget is halved when one of them is older than kMaxAboveBudgetAge, which shows that
+// a device has no idle time. A long queue there would hold block locks until the pool's other requests time out.
+constexpr double kMinWindowUnits = 4;
+constexpr double kMaxWindowUnits = 4096;
+constexpr Duration kMaxAboveBudgetAge = 100ms;
+constexpr double kWindowGrowthPerUnit = 0.1;
+
+}  // namespace
+
+void PoolBudget::set_target(const proto::PoolTarget& target) {
+  copies_ = target.copies();
+  const double write_fraction = target.write_percent() / 100.0;
+  units_per_second_ = std::max(1.0, target.iops() * (1 - write_fraction + write_fraction * copies_));
+}
+
+Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write) {
+  const double cost = is_write ? io_units * copies_ : io_units;
+  if (waiting_requests_.empty()) {
+    if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
+  }
+  WaitingRequest request(*this);
+  while (&waiting_requests_.front() != &request) co_await request.became_first.wait();
+  while (true) {
+    if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
+    co_await above_budget_finished_.wait_until(balance_->refill_time.load() - kBurstTime + 1us);
+  }
+}
+
+bool PoolBudget::try_spend_tokens(double cost, TimePoint now) {
+  const Duration cost_time = from_seconds(cost / units_per_second_);
+  TimePoint refill_time = balance_->refill_time.load();
+  if (refill_time > now + kTimelyBurstTime) exceeded_time_ = now;
+  while (refill_time < now + kBurstTime) {
+    if (balance_->refill_time.compare_exchange_weak(refill_time, std::max(refill_time, now) + cost_time)) return true;
+  }
+  return false;
+}
+
+bool PoolBudget::try_enter_window(double cost, TimePoint now) {
+  if (!above_budget_requests_.empty() && now - above_budget_requests_.front().start_time > kMaxAboveBudgetAge) {
+    if (now >= next_reduction_time_) {
+      window_units_ = std::max(kMinWindowUnits, std::min<double>(window_units_, above_budget_units_) / 2);
+      next_reduction_time_ = now + kMaxAboveBudgetAge;
+    }
+    return false;
+  }
+  if (above_budget_units_ >= window_units_) return false;
+  if (2 * (above_budget_units_ + cost) > window_units_) {
+    window_units_ = std::min(kMaxWindowUnits, window_units_ + kWindowGrowthPerUnit * cost);
+  }
+  return true;
+}
+
+std::optional<PoolBudget::Ticket> PoolBudget::try_admit(double cost) {
+  const TimePoint now = scheduler_.get_time();
+  if (try_spend_tokens(cost, now)) return Ticket{};
+  if (!try_enter_window(cost, now)) return std::nullopt;
+  auto request = std::make_unique<AboveBudgetRequest>(ListHook(), now);
+  above_budget_requests_.push_back(*request);
+  return Ticket{true, ScopedIncrement(above_budget_units_, &above_budget_finished_, std::ceil(cost)),
+                std::move(request)};
+}
+
+PoolBudget::WaitingRequest::WaitingRequest(PoolBudget& budget)
+    : queue(budget.waiting_requests_), became_first(budget.scheduler_) {
+  queue.push_back(*this);
+}
+
+PoolBudget::WaitingRequest::~WaitingRequest() {
+  unlink();
+  if (!queue.empty()) queue.front().became_first.notify_all();
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,119 @@
+#include "client/volume/pool_session.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr Duration kMinRefreshInterval = 1s;
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kMinReportInterval = 100ms;
+constexpr Duration kReportTimeout = 250ms;
+constexpr int kReportAttemptCount = 3;
+// In an overload, in round trips.
+constexpr int kRefreshRoundTripCount = 32;
+constexpr Duration kErrorLogInterval = 5s;
+
+}  // namespace
+
+PoolSession::PoolSession(GatewayContext& gateway, proto::PoolLayout layout, LayoutFetcher fetch_layout)
+    : context_{gateway},
+      fetch_layout_(std::move(fetch_layout)),
+      budget_(gateway.runtime, gateway.budgets.acquire_value(PoolId{layout.pool_id()})),
+      layout_changed_(gateway.runtime),
+      report_changed_(gateway.runtime) {
+  context_.request_layout = [this] {
+    if (refresh_.is_empty()) refresh_.spawn(refresh_layout());
+  };
+  context_.report_blocking_member = [this](GrantId grant_id) {
+    if (blocking_grant_ids_.insert(grant_id).second) report_changed_.notify_all();
+  };
+  apply_layout(std::move(layout));
+  tasks_.spawn(report_traffic());
+}
+
+void PoolSession::apply_layout(proto::PoolLayout layout) {
+  for (const proto::ShardConfig& config : layout.shards()) {
+    if (!replication::validate_config(config).ok()) continue;
+    locators_.try_emplace(config.shard_index(), context_, config).first->second.apply_config(config);
+  }
+  layout_changed_.notify_all();
+  if (layout.revision() < layout_.revision()) return;
+  layout.clear_shards();
+  layout_ = layout;  // A copy, because a cleared message keeps its memory.
+  budget_.set_target(layout_.target());
+  context_.hedge_policy.set_target_latency(std::chrono::microseconds(layout_.target().p99_us()));
+}
+
+Task<Result<ShardLocator*>> PoolSession::wait_for_locator(uint32_t shard_index, TimePoint deadline) {
+  while (!locators_.contains(shard_index)) {
+    if (get_runtime().get_time() >= deadline) {
+      co_return absl::DeadlineExceededError(fmt::format("no reachable server has the config of shard {}", shard_index));
+    }
+    context_.request_layout();
+    co_await layout_changed_.wait_for(kMinRefreshInterval);
+  }
+  co_return &locators_.at(shard_index);
+}
+
+void PoolSession::record_request(bool is_write, double io_units, TimePoint start_time, const Status& status) {
+  const TimePoint now = get_runtime().get_time();
+  if (meter_.is_empty()) report_changed_.notify_all();
+  meter_.record_request({is_write, io_units, now - start_time, !budget_.was_exceeded_since(start_time), !status.ok()},
+                        std::chrono::microseconds(layout_.target().p99_us()));
+  if (status.ok() || now < next_error_log_time_) return;
+  next_error_log_time_ = now + kErrorLogInterval;
+  log_warning("a {} in pool {} failed: {}", is_write ? "write" : "read", layout_.name(), get_message(status));
+}
+
+Task<> PoolSession::refresh_layout() {
+  Result<proto::PoolLayout> layout = co_await fetch_layout_();
+  if (absl::IsNotFound(layout.status())) is_deleted_ = true;
+  if (layout.ok() && layout->pool_id() == layout_.pool_id()) apply_layout(*std::move(layout));
+  co_await sleep_for(get_runtime(), context_.gateway.endpoint.get_round_trip().extend_delay(kMinRefreshInterval,
+                                                                                            kRefreshRoundTripCount));
+}
+
+Task<> PoolSession::report_traffic() {
+  Runtime& runtime = get_runtime();
+  while (true) {
+    while (meter_.is_empty() && blocking_grant_ids_.empty()) co_await report_changed_.wait();
+    const TimePoint start_time = runtime.get_time();
+    co_await sleep_for(runtime, context_.gateway.endpoint.get_round_trip().extend_delay(kMinReportInterval,
+                                                                                        rpc::kTimeoutRoundTripCount));
+    while (blocking_grant_ids_.empty()) {
+      if (!co_await report_changed_.wait_until(start_time + kReportInterval)) break;
+    }
+    proto::ReportTrafficRequest report = meter_.take_report();
+    report.set_pool_id(layout_.pool_id());
+    report.set_gateway_id(context_.gateway.gateway_id);
+    report.set_interval_us((runtime.get_time() - start_time) / 1us);
+    for (const GrantId grant_id : std::exchange(blocking_grant_ids_, {})) {
+      report.add_blocking_grant_ids(to_number(grant_id));
+    }
+    tasks_.spawn(send_report(std::move(report)));
+  }
+}
+
+// A voter that is not the manager discards the report and names the manager.
+Task<> PoolSession::send_report(proto::ReportTrafficRequest report) {
+  for (int attempt = 0; attempt < kReportAttemptCount && !layout_.voters().empty(); ++attempt) {
+    const Address address =
+        !manager_address_.empty()
+            ? manager_address_
+            : layout_.voters(get_runtime().get_random().draw_below(layout_.voters_size())).address();
+    rpc::RoundTripEstimator& round_trip = context_.gateway.endpoint.get_round_trip();
+    const TimePoint start_time = get_runtime().get_time();
+    const auto response = co_await context_.gateway.endpoint.call(
+        address, report, round_trip.extend_delay(kReportTimeout, rpc::kTimeoutRoundTripCount));
+    const TimePoint now = get_runtime().get_time();
+    if (response.ok()) round_trip.add_sample(address, now - start_time, now);
+    manager_address_ = response.ok() ? response->manager_address() : "";
+    if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
+    if (manager_address_ == address) break;
+  }
+}
+
+}  // namespace fedpool::client

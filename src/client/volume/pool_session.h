@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/transport/shard_locator.h"
+#include "client/volume/pool_budget.h"
+#include "client/volume/traffic_meter.h"
+
+namespace fedpool::client {
+
+// A gateway's state for one pool: its layout, its budget, and the reports to its manager.
+class PoolSession {
+ public:
+  using LayoutFetcher = std::function<Task<Result<proto::PoolLayout>>()>;
+
+  PoolSession(GatewayContext& gateway, proto::PoolLayout layout, LayoutFetcher fetch_layout);
+
+  // Ignores the parts of `layout` that are older than the known ones.
+  void apply_layout(proto::PoolLayout layout);
+  // Returns the layout without its shards.
+  [[nodiscard]] const proto::PoolLayout& get_layout() const { return layout_; }
+  [[nodiscard]] bool is_deleted() const { return is_deleted_; }
+  [[nodiscard]] Runtime& get_runtime() const { return context_.gateway.runtime; }
+  // A layout from the members lacks the shards of which none was reachable.
+  Task<Result<ShardLocator*>> wait_for_locator(uint32_t shard_index, TimePoint deadline);
+  PoolBudget& get_budget() { return budget_; }
+
+  void record_shard_units(uint32_t shard_index, double io_units) { meter_.record_shard_units(shard_index, io_units); }
+  void record_request(bool is_write, double io_units, TimePoint start_time, const Status& status);
+
+ private:
+  Task<> refresh_layout();
+  Task<> report_traffic();
+  Task<> send_report(proto::ReportTrafficRequest report);
+
+  PoolContext context_;
+  proto::PoolLayout layout_;
+  LayoutFetcher fetch_layout_;
+  bool is_deleted_ = false;
+  std::map<uint32_t, ShardLocator> locators_;
+  PoolBudget budget_;
+  TrafficMeter meter_;
+  std::set<GrantId> blocking_grant_ids_;
+  Address manager_address_;
+  TimePoint next_error_log_time_ = TimePoint::min();
+  Condition layout_changed_;
+  Condition report_changed_;
+  TaskScope refresh_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::client

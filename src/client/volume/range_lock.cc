@@ -1,0 +1,62 @@
+#include "client/volume/range_lock.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::client {
+
+RangeLock::~RangeLock() {
+  if (state_ == State::kQueued) leave_queue();
+  resume_deferred_writes(FEDPOOL_PLANTED_BUG("overwrite_by_failed_write") ? State::kOverwritten : State::kUnlinked);
+}
+
+Task<> RangeLock::wait_until(TimePoint deadline) {
+  while (state_ != State::kOverwritten) {
+    if (state_ == State::kUnlinked) {
+      FEDPOOL_COVER("client.deferred_write_requeued");
+      enter_queue();
+    }
+    if (is_granted()) {
+      // A write that others wait for is not deferred, so none starves.
+      RangeLock* covering = deferred_writes_.empty() ? find_last_covering_write() : nullptr;
+      if (covering == nullptr) co_return;
+      leave_queue();
+      state_ = State::kDeferred;
+      covering->deferred_writes_.push_back(*this);
+    }
+    if (!co_await changed_.wait_until(deadline)) co_return;
+  }
+  FEDPOOL_COVER("client.write_overwritten");
+}
+
+void RangeLock::enter_queue() {
+  predecessor_count_ = std::ranges::count_if(queue_, [&](const auto& lock) { return lock.blocks_.overlaps(blocks_); });
+  queue_.push_back(*this);
+  state_ = State::kQueued;
+}
+
+void RangeLock::leave_queue() {
+  for (auto lock = std::next(queue_.iterator_to(*this)); lock != queue_.end(); ++lock) {
+    if (lock->blocks_.overlaps(blocks_) && --lock->predecessor_count_ == 0) lock->changed_.notify_all();
+  }
+  unlink();
+}
+
+// A write of an abandoned connection must not move behind the writes that its client has sent elsewhere.
+RangeLock* RangeLock::find_last_covering_write() {
+  for (auto lock = queue_.rbegin(); &*lock != this; ++lock) {
+    if (&lock->origin_ == &origin_ && lock->begin_byte_ <= begin_byte_ && lock->end_byte_ >= end_byte_) return &*lock;
+  }
+  return nullptr;
+}
+
+void RangeLock::resume_deferred_writes(State state) {
+  for (RangeLock& deferred : deferred_writes_) {
+    deferred.state_ = state;
+    deferred.changed_.notify_all();
+  }
+  deferred_writes_.clear();
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,141 @@
+#include "client/volume/shard_session.h"
+
+#include "base/test_hooks.h"
+#include "client/quorum/quorum_write.h"
+#include "client/quorum/unwritten_probe.h"
+#include "replication/epoch.h"
+#include "replication/shaped_store.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr Duration kUnreachableSilence = 500ms;
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 50ms;
+
+bool can_send_again(const SentWrite& write, const Ownership& ownership) {
+  const bool is_renewal =
+      replication::get_config_number(write.version.epoch) != replication::get_config_number(ownership.get_epoch());
+  return !write.has_conflict || FEDPOOL_PLANTED_BUG("restamp_after_fence") ||
+         (FEDPOOL_PLANTED_BUG("unconditional_renewal") && is_renewal);
+}
+
+}  // namespace
+
+Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumRead::Mode mode,
+                                                      RequestOptions options) {
+  while (true) {
+    const Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
+    if (!admission.ok()) co_return admission.status();
+    Result<BlockContents> contents = co_await read_in_epoch(*admission->ownership, blocks, mode, options);
+    if (!absl::IsCancelled(contents.status())) co_return contents;
+  }
+}
+
+Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
+                                                        const RequestOptions& options) {
+  Result<BlockContents> contents = co_await QuorumRead(ownership, blocks, mode, options).read_contents();
+  if (!contents.ok()) co_return contents;
+  for (const Extent& extent : contents->extents) {
+    if (ownership.get_state().commit_state.is_void(extent.version)) {
+      FEDPOOL_COVER("client.void_version_required");
+      epochs_.get_settlement().add_unsettled_range(extent.blocks);
+      ownership.end_epoch();
+    }
+    while (!ownership.has_ended() && !ownership.is_readable(extent.version)) {
+      FEDPOOL_COVER("client.read_waits_for_write");
+      co_await ownership.get_readable_condition().wait();
+    }
+  }
+  if (ownership.has_ended()) co_return make_epoch_ended_error();
+  co_return contents;
+}
+
+Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
+  const GatewayContext& gateway = locator_.get_pool().gateway;
+  const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
+  RangeLock lock(gateway.runtime, write_locks_, origin, begin_byte,
+                 write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size());
+  if (!lock.is_granted()) {
+    co_await lock.wait_until(options.deadline);
+    if (lock.is_overwritten()) co_return absl::OkStatus();
+    if (!lock.is_granted())
+      co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
+  }
+  SentWrite sent{.blocks = write.blocks, .data = write.data};
+  std::optional<QuorumWrite> attempt;
+  bool may_be_stored = false;
+  while (true) {
+    if (!is_write_quorum_reachable()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum(options.deadline));
+    const Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
+    if (!admission.ok()) co_return admission.status();
+    if (origin.is_disconnected_after_fence(gateway.fence_count)) {
+      co_await origin.wait_for_final_input();
+      if (origin.is_disconnected()) co_return absl::AbortedError("the client disconnected");
+      continue;
+    }
+    may_be_stored |= attempt && attempt->may_be_stored();
+    if (may_be_stored && !can_send_again(sent, *admission->ownership)) {
+      FEDPOOL_COVER("client.write_conflict");
+      co_return absl::AbortedError("another gateway wrote the same block; the outcome of the write is unknown");
+    }
+    if (may_be_stored) FEDPOOL_COVER("client.write_sent_again");
+    // The settlement of a new epoch can change the rest of a block, so each attempt reads it again.
+    if (write.is_partial()) {
+      Result<Buffer> whole_blocks = co_await fill_partial_blocks(*admission->ownership, write, options);
+      if (absl::IsCancelled(whole_blocks.status())) continue;
+      if (!whole_blocks.ok()) co_return whole_blocks.status();
+      sent.data = *std::move(whole_blocks);
+    }
+    sent.version = attempt.emplace(admission->ownership, sent.blocks, sent.data, options).get_version();
+    sent.has_conflict = false;
+    if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
+    Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
+    if (status.ok()) lock.mark_durable();
+    if (!absl::IsCancelled(status)) co_return status;
+  }
+}
+
+Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions options) {
+  const auto is_overlapping = [&](const RangeLock& lock) { return lock.get_blocks().overlaps(blocks); };
+  if (!is_write_quorum_reachable() || std::ranges::any_of(write_locks_, is_overlapping)) co_return false;
+  const Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
+  if (!admission.ok()) co_return admission.status();
+  co_return co_await probe_unwritten_blocks(*admission->ownership, blocks, options);
+}
+
+Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
+                                                       const RequestOptions& options) {
+  const BlockRange blocks = write.blocks;
+  absl::InlinedVector<BlockRange, 2> edges;
+  if (write.first_byte != 0) edges.push_back({blocks.begin, blocks.begin + 1});
+  if ((write.first_byte + write.data.size()) % kBlockBytes != 0) edges.push_back({blocks.end - 1, blocks.end});
+  if (edges.size() == 2 && blocks.size() * kBlockBytes <= 2 * kIoUnitBytes) edges = {blocks};
+  Buffer data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
+  for (const BlockRange edge : edges) {
+    const Result<BlockContents> contents = co_await read_in_epoch(ownership, edge, QuorumRead::Mode::kData, options);
+    if (!contents.ok()) co_return contents.status();
+    replication::copy_blocks(contents->data, data, edge.begin - blocks.begin);
+  }
+  std::copy(write.data.begin(), write.data.end(), data.data() + write.first_byte);
+  co_return data;
+}
+
+bool ShardSession::is_write_quorum_reachable() const {
+  const ShardRoute& route = *locator_.get_route();
+  return route.is_write_quorum(~route.find_unresponsive(kUnreachableSilence));
+}
+
+// A write that cannot be acknowledged is not sent, so that it leaves the stored data and the watermark alone.
+Task<Status> ShardSession::wait_for_write_quorum(TimePoint deadline) {
+  Runtime& runtime = locator_.get_pool().gateway.runtime;
+  for (Duration interval = kMinPollInterval; runtime.get_time() < deadline;
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    co_await sleep_for(runtime, interval);
+    if (is_write_quorum_reachable()) co_return absl::OkStatus();
+    if (interval == kMaxPollInterval) locator_.handle_stalled_write();
+  }
+  co_return make_write_quorum_error(*locator_.get_route());
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "client/ownership/epoch_controller.h"
+#include "client/volume.h"
+#include "client/volume/range_lock.h"
+
+namespace fedpool::client {
+
+// A write to one shard.
+struct ShardWrite {
+  BlockRange blocks;
+  // The new bytes, from `first_byte` within the first block to any byte of the last. Empty: zeros for all of `blocks`.
+  Buffer data;
+  uint64_t first_byte = 0;
+
+  [[nodiscard]] bool is_partial() const { return !data.empty() && data.size() != blocks.size() * kBlockBytes; }
+};
+
+// Linearizable access to the blocks of one volume within one shard, across epochs. Errors are those of Volume.
+class ShardSession {
+ public:
+  ShardSession(ShardLocator& locator, VolumeId volume_id) : locator_(locator), epochs_(locator, volume_id) {}
+
+  Task<Result<BlockContents>> read_blocks(BlockRange blocks, QuorumRead::Mode mode, RequestOptions options);
+  Task<Status> write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
+  // If true, `blocks` had never been written at an instant during the call. False may also mean that this is unknown.
+  Task<Result<bool>> is_unwritten(BlockRange blocks, RequestOptions options);
+
+ private:
+  // Both fail with kCancelled if the epoch ends.
+  Task<Result<BlockContents>> read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
+                                            const RequestOptions& options);
+  Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
+                                           const RequestOptions& options);
+  [[nodiscard]] bool is_write_quorum_reachable() const;
+  Task<Status> wait_for_write_quorum(TimePoint deadline);
+
+  ShardLocator& locator_;
+  RangeLock::Queue write_locks_;
+  EpochController epochs_;
+};
+
+}  // namespace fedpool::client

@@ -1,0 +1,208 @@
+#include "client/volume/striped_volume.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+#include "base/byte_queue.h"
+#include "runtime/parallel.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr size_t kMaxConcurrentPieces = 64;
+constexpr uint64_t kMaxAllocationStripes = 65536;
+
+BlockRange get_covering_blocks(uint64_t offset, uint64_t length) {
+  return {offset / kBlockBytes, divide_rounding_up(offset + length, kBlockBytes)};
+}
+
+}  // namespace
+
+void StripedVolume::grow_map(VolumeMap map) {
+  if (map.get_size_bytes() > map_.get_size_bytes()) map_ = std::move(map);
+}
+
+template <typename Operation>
+auto StripedVolume::call_session(uint32_t shard_index, TimePoint deadline, Operation operation)
+    -> std::invoke_result_t<Operation, ShardSession&> {
+  if (shard_index < sessions_.size() && sessions_[shard_index]) return operation(*sessions_[shard_index]);
+  return call_new_session(shard_index, deadline, operation);
+}
+
+template <typename Operation>
+auto StripedVolume::call_new_session(uint32_t shard_index, TimePoint deadline, Operation operation)
+    -> std::invoke_result_t<Operation, ShardSession&> {
+  const Result<ShardLocator*> locator = co_await pool_->wait_for_locator(shard_index, deadline);
+  if (!locator.ok()) co_return locator.status();
+  sessions_.resize(std::max(sessions_.size(), size_t{shard_index} + 1));
+  std::unique_ptr<ShardSession>& session = sessions_[shard_index];
+  if (!session) session = std::make_unique<ShardSession>(**locator, volume_id_);
+  co_return co_await operation(*session);
+}
+
+Task<Result<BlockContents>> StripedVolume::read_shard(ShardRange range, QuorumRead::Mode mode, RequestOptions options) {
+  if (mode == QuorumRead::Mode::kData)
+    pool_->record_shard_units(range.shard_index, count_io_units(range.blocks.size() * kBlockBytes));
+  return call_session(range.shard_index, options.deadline,
+                      [=](ShardSession& session) { return session.read_blocks(range.blocks, mode, options); });
+}
+
+Task<Status> StripedVolume::write_shard(uint32_t shard_index, ShardWrite write, RequestOptions options,
+                                        const RequestOrigin& origin) {
+  pool_->record_shard_units(shard_index, count_io_units(write.data.size()));
+  return call_session(shard_index, options.deadline,
+                      [=, &origin](ShardSession& session) { return session.write_blocks(write, options, origin); });
+}
+
+template <typename UnitFunction, typename Operation>
+Task<Status> StripedVolume::run_requests(size_t count, bool is_write, UnitFunction get_units, Operation operation) {
+  Runtime& runtime = pool_->get_runtime();
+  const TimePoint start_time = runtime.get_time();
+  double total_units = 0;
+  Status status = co_await run_until_failure(runtime, count, kMaxConcurrentPieces, [&](size_t index) -> Task<Status> {
+    const double io_units = get_units(index);
+    total_units += io_units;
+    const PoolBudget::Ticket ticket = co_await pool_->get_budget().admit_request(io_units, is_write);
+    co_return co_await operation(index, RequestOptions{runtime.get_time() + request_timeout_, ticket.is_above_budget});
+  });
+  pool_->record_request(is_write, total_units, start_time, status);
+  co_return status;
+}
+
+template <typename Operation>
+Task<Status> StripedVolume::run_pieces(uint64_t offset, uint64_t length, bool is_write, Operation operation) {
+  const uint64_t stripe_bytes = map_.get_stripe_blocks() * kBlockBytes;
+  const uint64_t first_stripe = offset / stripe_bytes;
+  const auto get_piece = [=, this](size_t index) {
+    const uint64_t begin = std::max(offset, (first_stripe + index) * stripe_bytes);
+    const uint64_t piece_length = std::min(offset + length, (first_stripe + index + 1) * stripe_bytes) - begin;
+    return Piece{map_.map_stripe(get_covering_blocks(begin, piece_length)), begin - offset, begin % kBlockBytes,
+                 piece_length, index};
+  };
+  return run_requests(
+      divide_rounding_up(offset + length, stripe_bytes) - first_stripe, is_write,
+      [=](size_t index) { return count_io_units(length) * get_piece(index).length / length; },
+      [=](size_t index, RequestOptions options) { return operation(get_piece(index), options); });
+}
+
+Task<Result<Buffer>> StripedVolume::read(uint64_t offset, uint64_t length) {
+  Result<BufferList> buffers = co_await read_buffers(offset, length);
+  if (!buffers.ok()) co_return buffers.status();
+  ByteQueue bytes;
+  for (Buffer& buffer : *buffers) bytes.push(std::move(buffer));
+  co_return bytes.take_bytes(length);
+}
+
+Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t length) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
+  BufferList buffers;
+  const auto read_piece = [&](Piece piece, RequestOptions options) -> Task<Status> {
+    const Result<BlockContents> contents = co_await read_shard(piece.target, QuorumRead::Mode::kData, options);
+    if (!contents.ok()) co_return contents.status();
+    buffers.resize(std::max(buffers.size(), piece.index + 1));
+    buffers[piece.index] = contents->data.empty() ? Buffer::allocate_zeroed(piece.length)
+                                                  : contents->data.get_slice(piece.first_byte, piece.length);
+    co_return absl::OkStatus();
+  };
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(offset, length, false, read_piece));
+  co_return buffers;
+}
+
+Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOrigin& origin) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, data.size()));
+  if (const BlockRange blocks = get_covering_blocks(offset, data.size());
+      unwritten_shard_finder_.overlaps_pending_request(blocks)) {
+    co_await unwritten_shard_finder_.wait_for_pending_requests(blocks);
+  }
+  co_return co_await write_pieces(offset, data, origin);
+}
+
+Task<Status> StripedVolume::write_pieces(uint64_t offset, const Buffer& data, const RequestOrigin& origin) {
+  return run_pieces(offset, data.size(), true, [&](const Piece& piece, RequestOptions options) {
+    return write_shard(piece.target.shard_index,
+                       {piece.target.blocks, data.get_slice(piece.request_offset, piece.length), piece.first_byte},
+                       options, origin);
+  });
+}
+
+Task<Result<bool>> StripedVolume::is_unwritten(ShardRange range, TimePoint deadline) {
+  // Members answer from memory, so the budget is not charged.
+  return call_session(range.shard_index, deadline,
+                      [=](ShardSession& session) { return session.is_unwritten(range.blocks, {deadline}); });
+}
+
+Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
+  const auto unwritten_shards = co_await unwritten_shard_finder_.find_shards(get_covering_blocks(offset, length));
+  const uint64_t end = offset + length;
+  const uint64_t head_end = std::min(end, round_up(offset, kBlockBytes));
+  const uint64_t tail_begin = std::max(head_end, end - end % kBlockBytes);
+  const std::array boundaries{offset, head_end, tail_begin, end};
+  co_return co_await run_until_failure(pool_->get_runtime(), 3, 3, [&](size_t index) -> Task<Status> {
+    const uint64_t part_offset = boundaries[index];
+    const uint64_t part_length = boundaries[index + 1] - part_offset;
+    if (part_length == 0) co_return absl::OkStatus();
+    std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(part_offset, part_length));
+    std::erase_if(ranges, [&](const ShardRange& range) {
+      return std::ranges::binary_search(unwritten_shards, range.shard_index);
+    });
+    if (ranges.empty()) co_return absl::OkStatus();
+    if (part_length < kBlockBytes)
+      co_return co_await write_pieces(part_offset, Buffer::allocate_zeroed(part_length), origin);
+    co_return co_await write_zero_blocks(std::move(ranges), origin);
+  });
+}
+
+Task<Status> StripedVolume::write_zero_blocks(std::vector<ShardRange> ranges, const RequestOrigin& origin) {
+  co_return co_await run_requests(
+      ranges.size(), true, [](size_t) { return 1.0; },
+      [&](size_t index, RequestOptions options) {
+        return write_shard(ranges[index].shard_index, {ranges[index].blocks}, options, origin);
+      });
+}
+
+Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64_t offset, uint64_t length) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
+  length = std::min(length, kMaxAllocationStripes * map_.get_stripe_blocks() * kBlockBytes);
+  const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
+  std::map<uint32_t, ExtentList> extents_by_shard;
+  size_t zero_shard_count = 0;
+  // Members answer from memory, so the budget is not charged.
+  const RequestOptions options{pool_->get_runtime().get_time() + request_timeout_};
+  const auto probe_shard = [&](size_t index) -> Task<Status> {
+    Result<BlockContents> contents = co_await read_shard(ranges[index], QuorumRead::Mode::kVersionsOnly, options);
+    if (!contents.ok()) co_return contents.status();
+    zero_shard_count +=
+        contents->get_blocks() == ranges[index].blocks && std::ranges::all_of(contents->extents, &Extent::is_zero);
+    extents_by_shard[ranges[index].shard_index] = std::move(contents->extents);
+    co_return absl::OkStatus();
+  };
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, probe_shard));
+
+  if (zero_shard_count == ranges.size()) co_return std::vector{AllocationExtent{length, true}};
+  std::vector<AllocationExtent> allocation;
+  for (uint64_t position = offset; position < offset + length;) {
+    const uint64_t remaining_length = offset + length - position;
+    const ShardRange stripe = map_.map_stripe(map_.clip_to_stripe(get_covering_blocks(position, remaining_length)));
+    const ExtentList& extents = extents_by_shard[stripe.shard_index];
+    if (stripe.blocks.begin >= extents.back().blocks.end) break;
+    const Extent extent = replication::find_extent(extents, stripe.blocks.begin);
+    const uint64_t extent_length = std::min(
+        remaining_length, extent.blocks.intersect(stripe.blocks).size() * kBlockBytes - position % kBlockBytes);
+    if (allocation.empty() || allocation.back().is_zero != extent.is_zero) allocation.push_back({0, extent.is_zero});
+    allocation.back().length += extent_length;
+    position += extent_length;
+  }
+  co_return allocation;
+}
+
+Status StripedVolume::check_range(uint64_t offset, uint64_t length) const {
+  if (pool_->is_deleted()) return absl::NotFoundError("the pool is deleted");
+  if (length > 0 && offset <= get_size_bytes() && length <= get_size_bytes() - offset) return absl::OkStatus();
+  return absl::OutOfRangeError(
+      fmt::format("offset={} length={} is empty or outside size_bytes={}", offset, length, get_size_bytes()));
+}
+
+}  // namespace fedpool::client

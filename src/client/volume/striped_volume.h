@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/volume.h"
+#include "client/volume/pool_session.h"
+#include "client/volume/shard_session.h"
+#include "client/volume/unwritten_shard_finder.h"
+#include "client/volume/volume_map.h"
+
+namespace fedpool::client {
+
+// Splits tenant requests over the shards of a volume, and charges them to the pool's budget.
+class StripedVolume final : public Volume {
+ public:
+  // `request_timeout` starts when the budget admits a request.
+  StripedVolume(std::shared_ptr<PoolSession> pool, VolumeId volume_id, VolumeMap map, Duration request_timeout)
+      : pool_(std::move(pool)), volume_id_(volume_id), map_(std::move(map)), request_timeout_(request_timeout) {}
+
+  // Ignores a map that is not larger.
+  void grow_map(VolumeMap map);
+
+  [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
+  Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;
+  Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) override;
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) override;
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
+
+ private:
+  // The part of a request that lies in one stripe.
+  struct Piece {
+    ShardRange target;
+    uint64_t request_offset;  // Of the piece within the request.
+    uint64_t first_byte;      // Of the piece within its first block.
+    uint64_t length;
+    size_t index;  // Among the pieces of the request.
+  };
+
+  // Awaits `operation(Piece, RequestOptions)` for each piece of the range, and returns the first failure.
+  template <typename Operation>
+  Task<Status> run_pieces(uint64_t offset, uint64_t length, bool is_write, Operation operation);
+  // Awaits `operation(index, RequestOptions)` for each of `count` requests of `get_units(index)` I/O units.
+  template <typename UnitFunction, typename Operation>
+  Task<Status> run_requests(size_t count, bool is_write, UnitFunction get_units, Operation operation);
+  [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
+  Task<Result<BlockContents>> read_shard(ShardRange range, QuorumRead::Mode mode, RequestOptions options);
+  Task<Result<bool>> is_unwritten(ShardRange range, TimePoint deadline);
+  // `data` must outlive the task.
+  Task<Status> write_pieces(uint64_t offset, const Buffer& data, const RequestOrigin& origin);
+  Task<Status> write_zero_blocks(std::vector<ShardRange> ranges, const RequestOrigin& origin);
+  Task<Status> write_shard(uint32_t shard_index, ShardWrite write, RequestOptions options, const RequestOrigin& origin);
+  // Both return `operation(session)` for the session of the shard.
+  template <typename Operation>
+  auto call_session(uint32_t shard_index, TimePoint deadline, Operation operation)
+      -> std::invoke_result_t<Operation, ShardSession&>;
+  template <typename Operation>
+  auto call_new_session(uint32_t shard_index, TimePoint deadline, Operation operation)
+      -> std::invoke_result_t<Operation, ShardSession&>;
+
+  std::shared_ptr<PoolSession> pool_;
+  VolumeId volume_id_;
+  VolumeMap map_;
+  Duration request_timeout_;
+  std::vector<std::unique_ptr<ShardSession>> sessions_;  // By shard index; null until its first request.
+  UnwrittenShardFinder unwritten_shard_finder_{pool_->get_runtime(), map_,
+                                               std::bind_front(&StripedVolume::is_unwritten, this)};
+};
+
+}  // namespace fedpool::client

@@ -1,0 +1,41 @@
+#include "client/volume/traffic_meter.h"
+
+#include <cmath>
+#include <utility>
+
+namespace fedpool::client {
+
+void TrafficMeter::record_request(const RequestSample& sample, Duration target_p99) {
+  if (sample.is_write) {
+    counts_.set_write_count(counts_.write_count() + 1);
+    counts_.set_write_units(counts_.write_units() + sample.io_units);
+  } else {
+    counts_.set_read_count(counts_.read_count() + 1);
+    counts_.set_read_units(counts_.read_units() + sample.io_units);
+  }
+  counts_.set_error_count(counts_.error_count() + sample.is_error);
+  if (sample.is_within_budget) {
+    counts_.set_within_budget_count(counts_.within_budget_count() + 1);
+    // The target is the latency of one I/O unit.
+    counts_.set_late_count(counts_.late_count() + (sample.latency > target_p99 * sample.io_units));
+  }
+  const auto bucket = static_cast<size_t>(std::log2(std::max<float>(1, sample.latency / 1us)) * kBucketsPerOctave);
+  ++latency_histogram_[std::min(bucket, latency_histogram_.size() - 1)];
+}
+
+void TrafficMeter::record_shard_units(uint32_t shard_index, double io_units) {
+  (*counts_.mutable_shard_units())[shard_index] += io_units;
+}
+
+proto::ReportTrafficRequest TrafficMeter::take_report() {
+  const uint64_t request_count = counts_.read_count() + counts_.write_count();
+  size_t bucket_count = 0;
+  for (uint64_t included_count = 0; included_count * 100 < request_count * 99;) {
+    included_count += latency_histogram_[bucket_count++];
+  }
+  if (request_count > 0) counts_.set_p99_us(std::exp2(static_cast<double>(bucket_count) / kBucketsPerOctave));
+  latency_histogram_ = {};
+  return std::exchange(counts_, {});
+}
+
+}  // namespace fedpool::client

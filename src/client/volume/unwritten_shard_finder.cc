@@ -1,0 +1,63 @@
+#include "client/volume/unwritten_shard_finder.h"
+
+#include "base/test_hooks.h"
+#include "runtime/parallel.h"
+
+namespace fedpool::client {
+namespace {
+
+// A smaller trim usually frees data, and a probe would only delay it.
+constexpr uint64_t kMinAlwaysProbedBytes = kMiB;
+constexpr Duration kProbeTimeout = 2s;
+
+}  // namespace
+
+bool UnwrittenShardFinder::overlaps_pending_request(BlockRange blocks) const {
+  return std::ranges::any_of(pending_requests_, [&](const auto& request) { return request.blocks.overlaps(blocks); });
+}
+
+Task<> UnwrittenShardFinder::wait_for_pending_requests(BlockRange blocks) {
+  PendingRequest request(pending_requests_, blocks);
+  const Mutex::Guard lock = co_await mutex_.lock();
+}
+
+Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::find_shards(BlockRange blocks) {
+  if (!expects_unwritten_blocks_ && blocks.size() * kBlockBytes < kMinAlwaysProbedBytes) {
+    if (overlaps_pending_request(blocks)) co_await wait_for_pending_requests(blocks);
+    co_return ShardIndices();
+  }
+  const TimePoint deadline = scheduler_.get_time() + kProbeTimeout;
+  const uint64_t request_number = ++request_count_;
+  if (waiting_blocks_.empty()) waiting_blocks_ = blocks;
+  waiting_blocks_ = {std::min(waiting_blocks_.begin, blocks.begin), std::max(waiting_blocks_.end, blocks.end)};
+
+  PendingRequest request(pending_requests_, blocks);
+  const Mutex::Guard lock = co_await mutex_.lock();
+  // A probe that started before this request may have missed an acknowledged write.
+  if (shared_probe_.request_count < request_number) {
+    shared_probe_ = {request_count_, std::exchange(waiting_blocks_, {})};
+    shared_probe_.indices = co_await probe_shards(shared_probe_.blocks, {}, deadline);
+  }
+  ShardIndices indices = shared_probe_.indices;
+  if (shared_probe_.blocks != blocks) indices = co_await probe_shards(blocks, std::move(indices), deadline);
+  expects_unwritten_blocks_ = !indices.empty();
+  co_return indices;
+}
+
+Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::probe_shards(BlockRange blocks,
+                                                                            ShardIndices known_indices,
+                                                                            TimePoint deadline) {
+  if (scheduler_.get_time() >= deadline) co_return known_indices;
+  std::vector<ShardRange> ranges = map_.map_range(blocks);
+  std::erase_if(ranges,
+                [&](const ShardRange& range) { return std::ranges::binary_search(known_indices, range.shard_index); });
+  co_await run_in_parallel(scheduler_, ranges.size(), kMaxConcurrentProbes, [&](size_t index) -> Task<> {
+    if (!(co_await probe_shard_(ranges[index], deadline)).value_or(false)) co_return;
+    FEDPOOL_COVER("client.unwritten_range_found");
+    known_indices.push_back(ranges[index].shard_index);
+  });
+  std::ranges::sort(known_indices);
+  co_return known_indices;
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,76 @@
+#include "client/volume/volume_map.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/units.h"
+#include "store/block_store.h"
+
+namespace fedpool::client {
+
+Result<VolumeMap> VolumeMap::create(const proto::VolumeLayout& layout) {
+  Status invalid = absl::InternalError(
+      fmt::format("volume '{}' has an invalid layout: size_bytes={} stripe_blocks={} segment_count={}", layout.name(),
+                  layout.size_bytes(), layout.stripe_blocks(), layout.segments_size()));
+  if (layout.stripe_blocks() == 0 || layout.stripe_blocks() > store::kMaxTransferBlocks) return invalid;
+  VolumeMap map;
+  map.size_bytes_ = layout.size_bytes();
+  map.stripe_blocks_ = layout.stripe_blocks();
+  std::map<uint32_t, uint64_t> block_counts_by_shard;
+  uint64_t end_block = 0;
+  for (const proto::VolumeSegment& source : layout.segments()) {
+    if (source.row_count() > kAllBlocks.end) return invalid;
+    const uint64_t column_blocks = source.row_count() * map.stripe_blocks_;
+    Segment segment{{end_block, end_block + column_blocks * source.shard_indices_size()}};
+    for (const uint32_t shard_index : source.shard_indices()) {
+      uint64_t& block_count = block_counts_by_shard[shard_index];
+      segment.columns.push_back({shard_index, block_count});
+      block_count += column_blocks;
+      if (block_count > kAllBlocks.end) return invalid;
+    }
+    end_block = segment.blocks.end;
+    map.segments_.push_back(std::move(segment));
+  }
+  if (divide_rounding_up(map.size_bytes_, kBlockBytes) > end_block) return invalid;
+  return map;
+}
+
+ShardRange VolumeMap::map_stripe(BlockRange blocks) const {
+  const Segment& segment =
+      *std::ranges::upper_bound(segments_, blocks.begin, {}, [](const Segment& other) { return other.blocks.end; });
+  const uint64_t stripe_index = (blocks.begin - segment.blocks.begin) / stripe_blocks_;
+  const Column& column = segment.columns[stripe_index % segment.columns.size()];
+  const uint64_t begin =
+      column.first_shard_block + stripe_index / segment.columns.size() * stripe_blocks_ + blocks.begin % stripe_blocks_;
+  return {column.shard_index, {begin, begin + blocks.size()}};
+}
+
+std::vector<ShardRange> VolumeMap::map_range(BlockRange blocks) const {
+  std::map<uint32_t, BlockRange> blocks_by_shard;
+  for (const Segment& segment : segments_) {
+    const BlockRange part = blocks.intersect(segment.blocks);
+    if (part.empty()) continue;
+    // The first and the last block of each shard lie within one row's length of the ends.
+    const uint64_t edge_blocks = std::min(part.size(), segment.columns.size() * stripe_blocks_);
+    for (BlockRange rest : {BlockRange{part.begin, part.begin + edge_blocks}, {part.end - edge_blocks, part.end}}) {
+      while (!rest.empty()) {
+        const ShardRange stripe = map_stripe(clip_to_stripe(rest));
+        BlockRange& range = blocks_by_shard.try_emplace(stripe.shard_index, stripe.blocks).first->second;
+        range.end = std::max(range.end, stripe.blocks.end);
+        rest.begin += stripe.blocks.size();
+      }
+    }
+  }
+  std::vector<ShardRange> ranges;
+  ranges.reserve(blocks_by_shard.size());
+  for (const auto& [shard_index, range] : blocks_by_shard) ranges.push_back({shard_index, range});
+  return ranges;
+}
+
+BlockRange VolumeMap::clip_to_stripe(BlockRange blocks) const {
+  return {blocks.begin, std::min(blocks.end, round_up(blocks.begin + 1, stripe_blocks_))};
+}
+
+}  // namespace fedpool::client

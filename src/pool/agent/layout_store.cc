@@ -1,0 +1,158 @@
+#include "pool/agent/layout_store.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include "base/log.h"
+#include "runtime/condition.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr std::string_view kKeyPrefix = "pool/";
+constexpr size_t kPoolIdDigitCount = 16;
+constexpr Duration kFlushDelay = 500ms;
+constexpr Duration kFlushRetryDelay = 30s;
+constexpr size_t kMaxCommitBytes = 32 * kKiB;
+
+std::string make_key(PoolId pool_id, std::string_view suffix) {
+  return fmt::format("{}{:016x}/{}", kKeyPrefix, to_number(pool_id), suffix);
+}
+
+std::string make_config_key(PoolId pool_id, uint32_t shard_index) {
+  return make_key(pool_id, fmt::format("config/{}", shard_index));
+}
+
+std::string make_volume_key(PoolId pool_id, uint32_t volume_id) {
+  return make_key(pool_id, fmt::format("volume/{}", volume_id));
+}
+
+// Changes are committed in key order, and this key sorts after those of the volumes that it lists.
+std::string make_catalog_key(PoolId pool_id) { return make_key(pool_id, "volume_catalog"); }
+
+}  // namespace
+
+template <typename Message>
+Message LayoutStore::load_message(const std::string& key) const {
+  const auto pending = pending_changes_.find(key);
+  const auto value = pending != pending_changes_.end() ? pending->second : metadata_.get_metadata(key);
+  Message message;
+  if (value && !message.ParseFromString(*value)) message.Clear();
+  return message;
+}
+
+void LayoutStore::save_catalog(proto::PoolLayout catalog) {
+  const PoolId pool_id{catalog.pool_id()};
+  if (catalog.revision() < load_message<proto::PoolLayout>(make_catalog_key(pool_id)).revision()) return;
+  std::set<std::string> deleted_keys = list_keys(make_key(pool_id, "volume/"));
+  for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
+    const uint32_t volume_id = volume.volume_id();
+    deleted_keys.erase(make_volume_key(pool_id, volume_id));
+    if (!volume.segments().empty()) set_value(make_volume_key(pool_id, volume_id), volume.SerializeAsString());
+    volume.Clear();
+    volume.set_volume_id(volume_id);
+  }
+  for (const std::string& key : deleted_keys) set_value(key, std::nullopt);
+  set_value(make_catalog_key(pool_id), catalog.SerializeAsString());
+}
+
+void LayoutStore::save_roster(PoolId pool_id, const proto::PoolRoster& roster) {
+  if (roster.term() >= load_roster(pool_id).term()) set_value(make_key(pool_id, "roster"), roster.SerializeAsString());
+}
+
+void LayoutStore::save_config(const proto::ShardConfig& config) {
+  std::string key = make_config_key(PoolId{config.pool_id()}, config.shard_index());
+  if (config.number() > load_message<proto::ShardConfig>(key).number())
+    set_value(std::move(key), config.SerializeAsString());
+}
+
+void LayoutStore::erase_config(PoolId pool_id, uint32_t shard_index) {
+  set_value(make_config_key(pool_id, shard_index), std::nullopt);
+}
+
+void LayoutStore::erase_pool(PoolId pool_id) {
+  for (const std::string& key : list_keys(make_key(pool_id, ""))) set_value(key, std::nullopt);
+}
+
+proto::PoolLayout LayoutStore::load_catalog(PoolId pool_id) const {
+  auto catalog = load_message<proto::PoolLayout>(make_catalog_key(pool_id));
+  for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
+    volume = load_message<proto::VolumeLayout>(make_volume_key(pool_id, volume.volume_id()));
+    // A catalog without one of its volumes would declare that volume deleted.
+    if (volume.segments().empty()) return {};
+  }
+  return catalog;
+}
+
+proto::PoolRoster LayoutStore::load_roster(PoolId pool_id) const {
+  return load_message<proto::PoolRoster>(make_key(pool_id, "roster"));
+}
+
+proto::ShardConfig LayoutStore::load_config(PoolId pool_id, uint32_t shard_index) const {
+  return load_message<proto::ShardConfig>(make_config_key(pool_id, shard_index));
+}
+
+proto::LayoutPart LayoutStore::load_part(PoolId pool_id) const {
+  proto::LayoutPart part;
+  if (proto::PoolLayout catalog = load_catalog(pool_id); catalog.revision() > 0)
+    *part.mutable_catalog() = std::move(catalog);
+  *part.mutable_roster() = load_roster(pool_id);
+  for (const std::string& key : list_keys(make_key(pool_id, "config/"))) {
+    *part.add_configs() = load_message<proto::ShardConfig>(key);
+  }
+  return part;
+}
+
+std::set<PoolId> LayoutStore::list_pools() const {
+  std::set<PoolId> pool_ids;
+  for (const std::string& key : list_keys(std::string(kKeyPrefix))) {
+    uint64_t pool_id = 0;
+    if (absl::SimpleHexAtoi(key.substr(kKeyPrefix.size(), kPoolIdDigitCount), &pool_id))
+      pool_ids.insert(PoolId{pool_id});
+  }
+  return pool_ids;
+}
+
+std::set<std::string> LayoutStore::list_keys(const std::string& prefix) const {
+  std::set<std::string> keys;
+  for (auto& [key, value] : metadata_.list_metadata(prefix)) keys.insert(std::move(key));
+  for (auto change = pending_changes_.lower_bound(prefix);
+       change != pending_changes_.end() && change->first.starts_with(prefix); ++change) {
+    if (change->second) {
+      keys.insert(change->first);
+    } else {
+      keys.erase(change->first);
+    }
+  }
+  return keys;
+}
+
+void LayoutStore::set_value(std::string key, std::optional<std::string> value) {
+  if (!pending_changes_.contains(key) && metadata_.get_metadata(key) == value) return;
+  pending_changes_[std::move(key)] = std::move(value);
+  if (flush_.is_empty()) flush_.spawn(flush_changes());
+}
+
+Task<> LayoutStore::flush_changes() {
+  for (Duration delay = kFlushDelay; !pending_changes_.empty();) {
+    co_await sleep_for(scheduler_, delay);
+    std::vector<store::MetadataChange> changes;
+    size_t byte_count = 0;
+    for (const auto& [key, value] : pending_changes_) {
+      changes.push_back({key, value});
+      byte_count += key.size() + (value ? value->size() : 0);
+      if (byte_count >= kMaxCommitBytes) break;
+    }
+    if (const Status status = co_await metadata_.commit_metadata(changes); !status.ok()) {
+      log_warning("cannot store the layouts of this server's pools: {}", get_message(status));
+      delay = kFlushRetryDelay;
+      continue;
+    }
+    for (const store::MetadataChange& change : changes) {
+      if (pending_changes_.at(change.key) == change.value) pending_changes_.erase(change.key);
+    }
+    delay = byte_count >= kMaxCommitBytes ? 0s : kFlushDelay;
+  }
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,266 @@
+#include "pool/agent/member_agent.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "pool/agent/repair_load.h"
+
+namespace fedpool::pool {
+
+MemberAgent::MemberAgent(const ServerContext& server, market::Ledger& ledger, replication::ReplicaHost& replica_host,
+                         const shaper::Shaper& shaper, store::MetadataStore& metadata)
+    : layout_store_(server.runtime, metadata),
+      context_{server, ledger, replica_host, shaper, layout_store_, [this] { rebalancer_.handle_abandonment(); }},
+      prune_timer_(server.runtime, [this] { prune_pools(); }) {}
+
+MemberAgent::~MemberAgent() {
+  context_.ledger.set_hooks({});
+  context_.replica_host.set_status_listener([](PoolId, GrantId) {});
+}
+
+Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_ledger_change) {
+  context_.replica_host.set_status_listener([this](PoolId pool_id, GrantId) {
+    if (const auto pool = pools_.find(pool_id); pool != pools_.end()) pool->second.schedule_report();
+  });
+  context_.ledger.set_hooks(make_ledger_hooks(std::move(handle_ledger_change)));
+  FEDPOOL_RETURN_IF_ERROR(context_.ledger.load());
+
+  for (const PoolId pool_id : layout_store_.list_pools()) {
+    if (!pools_.contains(pool_id)) layout_store_.erase_pool(pool_id);
+  }
+  context_.server.monitor.set_draining(context_.ledger.is_draining());
+  schedule_reports();
+  rebalancer_.check_reserve();
+  if (is_newly_formatted) rebalancer_.handle_arrival();
+  registrations_ =
+      rpc::serve_methods<proto::UpdateMemberRequest, proto::GetLayoutPartRequest, proto::OfferCapacityRequest,
+                         proto::SetDrainRequest, proto::GetDrainStatusRequest>(
+          context_.server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
+  return absl::OkStatus();
+}
+
+market::LedgerHooks MemberAgent::make_ledger_hooks(std::function<void()> handle_ledger_change) {
+  market::LedgerHooks hooks;
+  hooks.on_admit = [this](const proto::Grant& grant) { admit_grant(grant); };
+  hooks.on_release = [this](proto::Grant grant) { return release_grant(std::move(grant)); };
+  hooks.on_eviction_request = [this](const proto::Grant& grant) {
+    proto::MoveGrantRequest request;
+    request.set_may_borrow_capacity(grant.may_borrow_capacity());
+    request_move(grant, std::move(request));
+  };
+  hooks.on_reclaim_request = [this](const proto::ReclaimRequest& request) { reclaim_resources(request); };
+  hooks.complete_bid = [this](proto::Bid& bid) { complete_bid(bid); };
+  hooks.describe_grant = [this](proto::MovableGrant& listing) { return describe_grant(listing); };
+  hooks.on_change = [this, handle_ledger_change = std::move(handle_ledger_change)] {
+    prune_timer_.post();  // The release may run in a task of the membership that it ends.
+    rebalancer_.check_reserve();
+    handle_ledger_change();
+  };
+  return hooks;
+}
+
+void MemberAgent::check_device(double used_fraction) {
+  const bool is_slow = context_.shaper.get_device_health().is_slow;
+  if (std::exchange(is_device_slow_, is_slow) != is_slow) schedule_reports();
+
+  const TimePoint now = context_.server.runtime.get_time();
+  overhead_.add_sample({now, context_.shaper.get_device_counters().io_units, context_.shaper.get_delivered_units()},
+                       used_fraction);
+  const double excess_iops = overhead_.get_excess_iops(context_.ledger.get_totals());
+  if (excess_iops > 0 && load_shedding_throttle_.try_acquire(now)) shed_load(excess_iops);
+}
+
+// The choice is random because only a replica's manager finds out whether it fits elsewhere.
+void MemberAgent::shed_load(double excess_iops) {
+  log_warning("writes overload the nearly full disk; asking managers to move {:.0f} of the granted IOPS", excess_iops);
+  std::vector<proto::Grant> candidates;
+  for (const proto::Grant& grant : context_.ledger.list_movable_grants()) {
+    const std::optional<proto::MovableGrant> listing = context_.ledger.describe_grant(grant);
+    if (!listing) continue;
+    if (listing->is_leaving()) {
+      excess_iops -= grant.iops();
+    } else {
+      candidates.push_back(grant);
+    }
+  }
+  std::ranges::shuffle(candidates, context_.server.runtime.get_random());
+  proto::MoveGrantRequest request;
+  request.set_is_overloaded(true);
+  for (; excess_iops > 0 && !candidates.empty(); candidates.pop_back()) {
+    excess_iops -= candidates.back().iops();
+    request_move(candidates.back(), request);
+  }
+}
+
+Task<> MemberAgent::announce_stop() {
+  constexpr Duration kTimeout = 1s;
+  constexpr Duration kPollInterval = 5ms;
+  Runtime& runtime = context_.server.runtime;
+  const TimePoint deadline = runtime.get_time() + kTimeout;
+  context_.is_stopping = true;
+  schedule_reports();
+  const auto is_announced = [](const auto& entry) { return entry.second.has_announced_stop(); };
+  while (!std::ranges::all_of(pools_, is_announced) && runtime.get_time() < deadline) {
+    co_await sleep_for(runtime, kPollInterval);
+  }
+}
+
+bool MemberAgent::is_drained() const {
+  return context_.ledger.is_draining() && context_.ledger.get_grants().empty() &&
+         context_.server.group_host.get_group_count() == 0;
+}
+
+std::optional<PoolId> MemberAgent::find_pool_id(std::string_view pool_name) const {
+  for (const auto& [pool_id, pool] : pools_) {
+    if (pool.get_pool_name() == pool_name) return pool_id;
+  }
+  return std::nullopt;
+}
+
+void MemberAgent::admit_grant(const proto::Grant& grant) {
+  const PoolId pool_id{grant.pool_id()};
+  context_.replica_host.add_replica(pool_id, GrantId{grant.grant_id()}, grant.capacity_bytes());
+  pools_.try_emplace(pool_id, context_, pool_id).first->second.add_grant(GrantId{grant.grant_id()});
+}
+
+Task<> MemberAgent::release_grant(proto::Grant grant) {
+  const auto is_same_shard = [&](const auto& entry) {
+    return entry.second.pool_id() == grant.pool_id() && entry.second.shard_index() == grant.shard_index();
+  };
+  if (std::ranges::count_if(context_.ledger.get_grants(), is_same_shard) == 1) {
+    layout_store_.erase_config(PoolId{grant.pool_id()}, grant.shard_index());
+  }
+  return context_.replica_host.remove_replica(GrantId{grant.grant_id()});
+}
+
+bool MemberAgent::describe_grant(proto::MovableGrant& listing) const {
+  const proto::Grant& grant = listing.grant();
+  const proto::ShardConfig config = layout_store_.load_config(PoolId{grant.pool_id()}, grant.shard_index());
+  const auto is_own = [&](const proto::ShardMember& member) { return member.grant_id() == grant.grant_id(); };
+  for (const proto::ShardMember& replica : config.replicas()) {
+    if (!is_own(replica)) listing.add_peer_racks(replica.server().rack());
+  }
+  listing.set_is_leaving(!config.next_replicas().empty());
+  return std::ranges::any_of(config.replicas(), is_own) && std::ranges::none_of(config.next_replicas(), is_own);
+}
+
+void MemberAgent::prune_pools() {
+  for (auto pool = pools_.begin(); pool != pools_.end();) {
+    if (pool->second.prune_grants()) {
+      ++pool;
+    } else {
+      layout_store_.erase_pool(pool->first);
+      pool = pools_.erase(pool);
+    }
+  }
+}
+
+void MemberAgent::complete_bid(proto::Bid& bid) const {
+  const TimePoint now = context_.server.runtime.get_time();
+  uint64_t backfill_bytes = 0;
+  double shiftable_iops = 0;
+  for (const auto& [grant_id, grant] : context_.ledger.get_grants()) {
+    const auto status = grant.is_standby() ? std::nullopt : context_.replica_host.get_status(grant_id);
+    if (!status) continue;
+    if (status->is_current) {
+      shiftable_iops += read_shifts_.get_shiftable_iops(grant, now);
+    } else {
+      const uint64_t total_bytes = market::get_backfill_bytes(grant);
+      backfill_bytes += total_bytes - std::min(total_bytes, status->used_bytes);
+    }
+  }
+  bid.set_backfill_bytes(backfill_bytes + estimate_source_bytes(context_));
+  bid.set_shiftable_iops(shiftable_iops);
+  bid.set_overhead_iops(overhead_.get_peak_iops());
+  proto::Resources& provisional = *bid.mutable_provisional() = {};
+  for (const auto& [pool_id, pool] : pools_) {
+    provisional.set_capacity_bytes(provisional.capacity_bytes() + pool.get_provisional().capacity_bytes());
+    provisional.set_iops(provisional.iops() + pool.get_provisional().iops());
+  }
+}
+
+void MemberAgent::reclaim_resources(const proto::ReclaimRequest& reclaim) {
+  std::map<PoolId, proto::ReduceGrantsRequest> requests;
+  Runtime& runtime = context_.server.runtime;
+  for (const proto::Grant& grant : read_shifts_.select_grants(
+           context_.ledger.list_movable_grants(), reclaim.shifted_iops(), runtime.get_time(), runtime.get_random())) {
+    requests[PoolId{grant.pool_id()}].add_shifted_grant_ids(grant.grant_id());
+  }
+  for (const auto& [pool_id, pool] : pools_) {
+    const bool has_provisional = pool.get_provisional().capacity_bytes() > 0 || pool.get_provisional().iops() > 0;
+    if (reclaim.should_reclaim_provisional() && has_provisional) requests[pool_id].set_should_return_provisional(true);
+  }
+  for (auto& [pool_id, request] : requests) {
+    request.set_server_id(context_.server.get_local_server().server_id());
+    pools_.at(pool_id).notify_manager(std::move(request));
+  }
+}
+
+void MemberAgent::schedule_reports() {
+  for (auto& [pool_id, pool] : pools_) pool.schedule_report();
+}
+
+void MemberAgent::request_move(const proto::Grant& grant, proto::MoveGrantRequest request) {
+  request.set_grant_id(grant.grant_id());
+  pools_.at(PoolId{grant.pool_id()}).notify_manager(std::move(request));
+}
+
+Status MemberAgent::check_server_id(uint64_t server_id) const {
+  const proto::ServerRef& server = context_.server.get_local_server();
+  if (server_id == server.server_id()) return absl::OkStatus();
+  return absl::NotFoundError(fmt::format("{} does not have server_id={:x}", server.name(), server_id));
+}
+
+ResponseTask<proto::UpdateMemberRequest> MemberAgent::handle_request(proto::UpdateMemberRequest request) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_server_id(request.server_id()));
+  if (request.is_abandoned()) rebalancer_.handle_abandonment();
+  const auto pool = pools_.find(PoolId{request.pool_id()});
+  if (pool != pools_.end()) pool->second.apply_update(std::move(request));
+  proto::UpdateMemberRequest::Response response;
+  *response.mutable_report() = pool != pools_.end() ? pool->second.make_report() : context_.make_empty_report();
+  co_return response;
+}
+
+ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::GetLayoutPartRequest request) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_server_id(request.server_id()));
+  const PoolId pool_id{request.pool_id()};
+  proto::GetLayoutPartRequest::Response response;
+  response.set_is_voter(context_.server.group_host.find_group(get_group_id(pool_id)) != nullptr);
+  if (proto::LayoutPart part = load_part(pool_id); part.has_catalog()) {
+    if (part.catalog().revision() <= request.known_revision()) part.clear_catalog();
+    *response.mutable_part() = std::move(part);
+  }
+  co_return response;
+}
+
+ResponseTask<proto::OfferCapacityRequest> MemberAgent::handle_request(proto::OfferCapacityRequest request) {
+  // The choice is random because only the manager knows whether the destination's rack is permitted.
+  if (const std::vector<proto::Grant> grants = context_.ledger.list_movable_grants(); !grants.empty()) {
+    proto::MoveGrantRequest move;
+    *move.mutable_destination() = request.destination();
+    request_move(grants[context_.server.runtime.get_random().draw_below(grants.size())], std::move(move));
+  }
+  co_return proto::OfferCapacityRequest::Response();
+}
+
+ResponseTask<proto::SetDrainRequest> MemberAgent::handle_request(proto::SetDrainRequest request) {
+  const bool was_draining = context_.ledger.is_draining();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.ledger.set_draining(request.is_draining()));
+  context_.server.monitor.set_draining(request.is_draining());
+  schedule_reports();
+  if (was_draining && !request.is_draining()) rebalancer_.handle_arrival();
+  co_return proto::SetDrainRequest::Response();
+}
+
+ResponseTask<proto::GetDrainStatusRequest> MemberAgent::handle_request(proto::GetDrainStatusRequest /*request*/) {
+  proto::GetDrainStatusRequest::Response response;
+  response.set_is_draining(context_.ledger.is_draining());
+  response.set_is_drained(is_drained());
+  response.set_group_count(context_.server.group_host.get_group_count());
+  for (const auto& [pool_id, pool] : pools_) *response.add_pools() = pool.get_drain_status();
+  co_return response;
+}
+
+}  // namespace fedpool::pool

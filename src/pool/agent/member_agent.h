@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/throttle.h"
+#include "market/overhead_meter.h"
+#include "pool/agent/pool_member.h"
+#include "pool/agent/read_shift_selector.h"
+#include "pool/agent/rebalancer.h"
+
+namespace fedpool::pool {
+
+// The control plane's side of the grants on one server: connects the ledger and the replica host to the managers of
+// their pools, and serves the drain methods.
+class MemberAgent {
+ public:
+  // The references must outlive the agent.
+  MemberAgent(const ServerContext& server, market::Ledger& ledger, replication::ReplicaHost& replica_host,
+              const shaper::Shaper& shaper, store::MetadataStore& metadata);
+  ~MemberAgent();
+
+  // Loads the ledger, and announces the restart to the managers. `handle_ledger_change` runs after each later change.
+  Status start(bool is_newly_formatted, std::function<void()> handle_ledger_change);
+  // Call about once a second. Tells the managers if the device has become slow, has recovered or is overloaded.
+  void check_device(double used_fraction);
+  // Tells the managers that a restart is likely. Returns within a second.
+  Task<> announce_stop();
+
+  // Whether the server is draining, and has neither grants nor groups.
+  [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] std::optional<PoolId> find_pool_id(std::string_view pool_name) const;
+  // Whether a manager of the pool has called since this process started.
+  [[nodiscard]] bool has_received_update(PoolId pool_id) const {
+    return pools_.contains(pool_id) && pools_.at(pool_id).has_received_update();
+  }
+  // Has no catalog if this server is no member of the pool.
+  [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id) const { return layout_store_.load_part(pool_id); }
+
+ private:
+  // Longer than a manager keeps a MoveGrantRequest.
+  static constexpr Duration kLoadSheddingInterval = 5s;
+
+  market::LedgerHooks make_ledger_hooks(std::function<void()> handle_ledger_change);
+  void admit_grant(const proto::Grant& grant);
+  Task<> release_grant(proto::Grant grant);
+  bool describe_grant(proto::MovableGrant& listing) const;
+  void prune_pools();
+  void complete_bid(proto::Bid& bid) const;
+  void reclaim_resources(const proto::ReclaimRequest& reclaim);
+  void shed_load(double excess_iops);
+  void schedule_reports();
+  void request_move(const proto::Grant& grant, proto::MoveGrantRequest request);
+  [[nodiscard]] Status check_server_id(uint64_t server_id) const;
+
+  ResponseTask<proto::UpdateMemberRequest> handle_request(proto::UpdateMemberRequest request);
+  ResponseTask<proto::GetLayoutPartRequest> handle_request(proto::GetLayoutPartRequest request);
+  ResponseTask<proto::OfferCapacityRequest> handle_request(proto::OfferCapacityRequest request);
+  ResponseTask<proto::SetDrainRequest> handle_request(proto::SetDrainRequest request);
+  ResponseTask<proto::GetDrainStatusRequest> handle_request(proto::GetDrainStatusRequest request);
+
+  LayoutStore layout_store_;
+  MemberContext context_;
+  bool is_device_slow_ = false;
+  market::OverheadMeter overhead_;
+  Throttle load_shedding_throttle_{kLoadSheddingInterval};
+  std::map<PoolId, PoolMember> pools_;
+  ReadShiftSelector read_shifts_;
+  Timer prune_timer_;
+  Rebalancer rebalancer_{context_};
+  std::vector<rpc::Registration> registrations_;
+};
+
+}  // namespace fedpool::pool

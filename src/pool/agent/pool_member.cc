@@ -1,0 +1,236 @@
+#include "pool/agent/pool_member.h"
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/test_hooks.h"
+#include "pool/manager/recovery.h"
+#include "rpc/hedged_call.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr Duration kReportInterval = 30s;
+// A grant without a config may come from a late award that the manager has since given up.
+constexpr Duration kUnconfiguredGrantReportInterval = 3s;
+// In a large fleet, a member without a manager waits this long for its call. A search costs a connection to every
+// voter.
+constexpr Duration kManagerCallTimeout = 30s;
+constexpr Duration kLargeFleetReportTimeout = 15s;
+constexpr uint32_t kLargeFleetReportAttemptCount = 3;
+constexpr Duration kBatchDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 4s;
+constexpr rpc::HedgeOptions kReportHedging{.delay = 300ms, .timeout = 3s};
+// The directory rarely knows more, and every member of every pool would call it during an overload.
+constexpr uint32_t kFailuresPerDirectoryLookup = 4;
+
+void add_addresses(std::vector<Address>& addresses,
+                   const google::protobuf::RepeatedPtrField<proto::ServerRef>& servers) {
+  for (const proto::ServerRef& server : servers) addresses.push_back(server.address());
+}
+
+void set_replica_status(proto::GrantReport& report, const replication::ReplicaStatus& status) {
+  report.set_config_number(status.config_number);
+  report.set_synced_number(status.synced_number);
+  report.set_is_current(status.is_current);
+  report.set_needs_sync(status.needs_sync);
+  report.set_block_digest(status.block_digest);
+  report.set_seal_digest(status.seal_digest);
+  report.set_used_bytes(status.used_bytes);
+  report.set_copied_bytes(status.copied_bytes);
+  report.set_corrupt_block_count(status.corrupt_block_count);
+}
+
+}  // namespace
+
+proto::MemberReport MemberContext::make_empty_report() {
+  proto::MemberReport report;
+  *report.mutable_server() = server.get_local_server();
+  report.set_incarnation(to_number(server.monitor.get_local_state().incarnation));
+  report.set_sequence(++report_sequence);
+  report.set_is_draining(ledger.is_draining());
+  report.set_is_stopping(is_stopping);
+  report.set_is_slow(shaper.get_device_health().is_slow);
+  return report;
+}
+
+bool MemberContext::try_acquire_directory_call() {
+  const TimePoint now = server.runtime.get_time();
+  const Duration interval =
+      server.get_directory_call_interval(server.membership.get_policy().directory_lookups_per_second);
+  if (interval < kMaxRetryDelay) return true;
+  // The first call after a quiet period waits too.
+  if (!directory_call_time || now > *directory_call_time + interval + 1min)
+    directory_call_time = now + from_seconds(to_seconds(interval) * server.runtime.get_random().draw_fraction());
+  if (now < *directory_call_time) return false;
+  directory_call_time = now + interval;
+  return true;
+}
+
+PoolMember::PoolMember(MemberContext& context, PoolId pool_id)
+    : context_(context), pool_id_(pool_id), report_scheduled_(context.server.runtime) {
+  apply_catalog(context.layout_store.load_catalog(pool_id));
+  tasks_.spawn(run_reports());
+}
+
+bool PoolMember::prune_grants() {
+  std::erase_if(grant_ids_, [&](GrantId grant_id) { return !context_.ledger.get_grants().contains(grant_id); });
+  return !grant_ids_.empty();
+}
+
+void PoolMember::apply_update(proto::UpdateMemberRequest update) {
+  const bool has_new_manager = std::exchange(manager_address_, update.manager_address()) != manager_address_;
+  if (has_new_manager && !context_.server.membership.is_large_fleet()) report_scheduled_.notify_all();
+  manager_called_.notify_all();
+  has_received_update_ = is_applying_update_ = true;
+  blocked_reason_ = update.blocked_reason();
+  provisional_ = update.provisional();
+  proto::LayoutPart& changes = *update.mutable_changes();
+  const bool has_base = update.base_catalog_revision() == 0 || update.base_catalog_revision() == catalog_revision_;
+  if (changes.catalog().revision() > catalog_revision_ && has_base) {
+    apply_catalog(changes.catalog());
+    context_.layout_store.save_catalog(std::move(*changes.mutable_catalog()));
+  }
+  if (changes.has_roster()) context_.layout_store.save_roster(pool_id_, changes.roster());
+  for (const proto::ShardConfig& config : changes.configs()) {
+    context_.layout_store.save_config(config);
+    context_.replica_host.apply_config(config);
+  }
+  is_applying_update_ = false;
+}
+
+void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
+  if (catalog.revision() == 0) return;
+  catalog_revision_ = catalog.revision();
+  pool_name_ = catalog.name();
+  std::vector<VolumeId> volume_ids;
+  for (const proto::VolumeLayout& volume : catalog.volumes()) volume_ids.push_back(VolumeId{volume.volume_id()});
+  context_.replica_host.set_volumes(pool_id_, std::move(volume_ids), VolumeId{catalog.next_volume_id()});
+}
+
+proto::MemberReport PoolMember::make_report() const {
+  proto::MemberReport report = context_.make_empty_report();
+  report.set_catalog_revision(catalog_revision_);
+  for (const GrantId grant_id : grant_ids_) {
+    const auto held = context_.ledger.get_grants().find(grant_id);
+    if (held == context_.ledger.get_grants().end()) continue;
+    proto::GrantReport& grant = *report.add_grants();
+    *grant.mutable_grant() = held->second;
+    grant.mutable_grant()->clear_pool_id();
+    grant.mutable_grant()->clear_covered_racks();
+    if (const auto status = context_.replica_host.get_status(grant_id)) set_replica_status(grant, *status);
+  }
+  return report;
+}
+
+void PoolMember::schedule_report() {
+  if (is_applying_update_) return;  // The response to the update has a report.
+  if (!std::exchange(is_report_due_, true)) report_scheduled_.notify_all();
+}
+
+proto::DrainingPool PoolMember::get_drain_status() const {
+  proto::DrainingPool status;
+  status.set_pool_name(pool_name_);
+  status.set_grant_count(grant_ids_.size());
+  for (const GrantId grant_id : grant_ids_) {
+    if (const auto replica = context_.replica_host.get_status(grant_id)) {
+      status.set_used_bytes(status.used_bytes() + replica->used_bytes);
+    }
+  }
+  status.set_blocked_reason(manager_address_.empty() ? "the pool's manager does not answer" : blocked_reason_);
+  return status;
+}
+
+Task<> PoolMember::run_reports() {
+  Runtime& runtime = context_.server.runtime;
+  const auto lacks_config = [&](GrantId grant_id) {
+    return context_.replica_host.get_status(grant_id).value_or(replication::ReplicaStatus()).config_number == 0;
+  };
+  // In a cold start, the managers' calls fetch the first reports without further connections.
+  Duration interval = context_.server.is_fleet_starting() ? kColdStartDuration : kUnconfiguredGrantReportInterval;
+  for (uint32_t failure_count = 0;;) {
+    if (failure_count > 0 || !is_report_due_) {
+      co_await report_scheduled_.wait_for(runtime.get_random().add_jitter(interval));
+    }
+    co_await sleep_for(runtime, kBatchDelay);
+    const bool is_large_fleet = context_.server.membership.is_large_fleet();
+    if (is_large_fleet) co_await wait_for_manager_call();
+    is_report_due_ = false;
+    std::vector<Address> addresses;
+    if (manager_address_.empty()) {
+      add_addresses(addresses, context_.layout_store.load_roster(pool_id_).voters());
+    } else {
+      addresses.push_back(manager_address_);
+    }
+    const bool retains_manager = is_large_fleet && failure_count + 1 < kLargeFleetReportAttemptCount;
+    Status status = co_await send_report(std::move(addresses), retains_manager);
+    const bool is_lookup_due = is_large_fleet ? failure_count >= kLargeFleetReportAttemptCount
+                                              : failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0;
+    if (!status.ok() && is_lookup_due && context_.try_acquire_directory_call()) {
+      status = co_await report_through_directory();
+    }
+    if (status.ok()) {
+      failure_count = 0;
+      interval = std::ranges::any_of(grant_ids_, lacks_config) ? kUnconfiguredGrantReportInterval : kReportInterval;
+    } else {
+      is_report_due_ = true;
+      interval = compute_backoff(context_.server.membership.get_policy().first_report_retry_delay, kMaxRetryDelay,
+                                 failure_count++);
+    }
+  }
+}
+
+Task<> PoolMember::wait_for_manager_call() {
+  Runtime& runtime = context_.server.runtime;
+  if (!manager_address_.empty()) co_return;
+  co_await manager_called_.wait_for(runtime.get_random().add_jitter(kManagerCallTimeout));
+}
+
+Task<Status> PoolMember::send_report(std::vector<Address> addresses, bool retains_manager) {
+  proto::ReportMemberRequest request;
+  request.set_pool_id(to_number(pool_id_));
+  *request.mutable_report() = make_report();
+  const bool is_stopping = context_.is_stopping;
+  const Address previous_address = manager_address_;
+  rpc::HedgeOptions hedging = kReportHedging;
+  if (retains_manager) hedging.timeout = kLargeFleetReportTimeout;
+  const auto response = co_await rpc::call_any(context_.server.runtime, context_.server.endpoint, std::move(addresses),
+                                               std::move(request), hedging);
+  // If a new manager has called meanwhile, the report may have gone to its deposed predecessor.
+  if (manager_address_ == previous_address) {
+    if (response.ok() || !retains_manager) manager_address_ = response.ok() ? response->manager_address() : "";
+    has_announced_stop_ |= is_stopping && response.ok();
+  } else {
+    is_report_due_ = true;
+  }
+  if (!response.ok() || response->disowned_grant_ids().empty()) co_return response.status();
+  FEDPOOL_COVER("pool.disowned_grant");
+  context_.handle_abandonment();
+  proto::ReleaseRequest release;
+  *release.mutable_stamp() = response->stamp();
+  *release.mutable_grant_ids() = response->disowned_grant_ids();
+  co_return co_await release_grants(std::move(release));
+}
+
+Task<Status> PoolMember::report_through_directory() {
+  const Result<proto::PoolRef> pool = co_await context_.server.directory.find_pool_by_id(pool_id_);
+  if (absl::IsNotFound(pool.status())) {
+    FEDPOOL_COVER("pool.grant_of_deleted_pool");
+    proto::ReleaseRequest release;
+    for (const GrantId grant_id : grant_ids_) release.add_grant_ids(to_number(grant_id));
+    co_return co_await release_grants(std::move(release));
+  }
+  std::vector<Address> addresses;
+  if (pool.ok()) add_addresses(addresses, pool->voters());
+  const Status status = co_await send_report(std::move(addresses));
+  if (!status.ok()) co_await maybe_recreate_group(context_.server, context_.layout_store.load_part(pool_id_), pool);
+  co_return status;
+}
+
+Task<Status> PoolMember::release_grants(proto::ReleaseRequest request) {
+  request.set_server_id(context_.server.get_local_server().server_id());
+  request.set_pool_id(to_number(pool_id_));
+  return context_.ledger.release_grants(std::move(request));
+}
+
+}  // namespace fedpool::pool

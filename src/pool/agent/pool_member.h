@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "base/task_scope.h"
+#include "market/ledger.h"
+#include "pool/agent/layout_store.h"
+#include "pool/server_context.h"
+#include "replication/replica_host.h"
+
+namespace fedpool::pool {
+
+// What the memberships of one server share.
+struct MemberContext {
+  const ServerContext& server;
+  market::Ledger& ledger;
+  replication::ReplicaHost& replica_host;
+  const shaper::Shaper& shaper;
+  LayoutStore& layout_store;
+  // Runs when this server learns that a replica was moved off it in its absence.
+  std::function<void()> handle_abandonment;
+  uint64_t report_sequence = 0;
+  std::optional<TimePoint> directory_call_time;
+  bool is_stopping = false;
+
+  // Returns a report without grants.
+  proto::MemberReport make_empty_report();
+  // Limits the rate of the whole fleet, because in an overload every member fails to report at once.
+  bool try_acquire_directory_call();
+};
+
+// One server's membership in one pool. Reports to the manager after each change and periodically, and releases the
+// grants that the manager disowns or whose pool the directory lists as deleted. A timeout never releases a grant.
+class PoolMember {
+ public:
+  PoolMember(MemberContext& context, PoolId pool_id);
+
+  void add_grant(GrantId grant_id) { grant_ids_.insert(grant_id); }
+  // Forgets the grants that the ledger has released. Returns whether any remains.
+  bool prune_grants();
+
+  void apply_update(proto::UpdateMemberRequest update);
+  [[nodiscard]] proto::MemberReport make_report() const;
+  void schedule_report();
+  // Whether the manager has answered a report with is_stopping.
+  [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
+  [[nodiscard]] bool has_received_update() const { return has_received_update_; }
+  // Sends `request` once, if the manager is known, and ignores the outcome.
+  template <typename Request>
+  void notify_manager(Request request) {
+    if (manager_address_.empty()) return;
+    request.set_pool_id(to_number(pool_id_));
+    tasks_.spawn([this, request = std::move(request)]() -> Task<> {
+      (co_await context_.server.endpoint.call(manager_address_, request, kNotificationTimeout)).IgnoreError();
+    });
+  }
+
+  // See proto::UpdateMemberRequest.
+  [[nodiscard]] const proto::Resources& get_provisional() const { return provisional_; }
+  [[nodiscard]] const std::string& get_pool_name() const { return pool_name_; }
+  [[nodiscard]] proto::DrainingPool get_drain_status() const;
+
+ private:
+  static constexpr Duration kNotificationTimeout = 3s;
+
+  void apply_catalog(const proto::PoolLayout& catalog);
+  Task<> run_reports();
+  Task<> wait_for_manager_call();
+  // Unless `retains_manager` is set, a failure clears manager_address_.
+  Task<Status> send_report(std::vector<Address> addresses, bool retains_manager = false);
+  Task<Status> report_through_directory();
+  Task<Status> release_grants(proto::ReleaseRequest request);
+
+  MemberContext& context_;
+  PoolId pool_id_;
+  std::set<GrantId> grant_ids_;
+  std::string pool_name_;
+  uint64_t catalog_revision_ = 0;
+  Address manager_address_;  // Empty if unknown.
+  std::string blocked_reason_;
+  proto::Resources provisional_;
+  bool is_report_due_ = false;
+  bool is_applying_update_ = false;
+  bool has_received_update_ = false;
+  bool has_announced_stop_ = false;
+  Condition report_scheduled_;
+  Condition manager_called_{context_.server.runtime};
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::pool

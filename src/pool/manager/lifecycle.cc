@@ -1,0 +1,272 @@
+#include "pool/manager/lifecycle.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/quantity.h"
+#include "base/stop_point.h"
+#include "base/test_hooks.h"
+#include "pool/manager/layout_collection.h"
+#include "pool/manager/pool_status.h"
+#include "pool/manager/recovery.h"
+#include "pool/state/catalog_commands.h"
+#include "rpc/call_errors.h"
+#include "runtime/timeout.h"
+
+namespace fedpool::pool {
+namespace {
+
+using proto::PoolHeader;
+
+// Keeps a registration small enough for a directory that is short of space to accept it.
+constexpr size_t kMaxRegistrationBytes = 7 * kKiB;
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kVoterTimeout = 3s;
+constexpr int kMaxRegistrationAttemptCount = 3;
+constexpr double kMaxFleetRegistrationsPerSecond = 1000;
+constexpr Duration kRegistrationCheckInterval = 5s;
+constexpr Duration kPlacementTimeout = 20s;
+// Concurrent creations can make one auction miss, so a creation fails only after several.
+constexpr uint32_t kMaxCreationMissCount = 4;
+constexpr Duration kRecoveryCallTimeout = 2s;
+constexpr Duration kReleaseTimeout = 5s;
+// The group outlives the deletion by this, so that a retried request still gets the outcome.
+constexpr Duration kGroupRetentionTime = 1s;
+
+}  // namespace
+
+Task<> Lifecycle::start_managing() {
+  while (context_.needs_recovery()) co_await recover_state();
+  if (is_in_phase(PoolHeader::CREATING)) {
+    co_await run_with_timeout(context_.server.runtime, kVoterTimeout, context_.group.wait_for_voters());
+    // If the only voter lost its disk, nobody could free the name and the grants.
+    const bool is_replicated =
+        context_.group.is_replicated() ||
+        (context_.state.get_target().copies() == 1 && context_.server.membership.list_known_servers().size() == 1);
+    Status status = absl::UnavailableError("no second server has joined the pool's group");
+    if (is_replicated) status = co_await claim_name();
+    for (int count = 1; is_replicated && count < kMaxRegistrationAttemptCount && absl::IsUnavailable(status); ++count) {
+      co_await sleep_for(context_.server.runtime, kRetryDelay);
+      status = co_await claim_name();
+    }
+    if (!status.ok()) co_await finish_creation(status);
+  }
+  tasks_.spawn(maintain_registration());
+  tasks_.spawn(run_phases());
+}
+
+Task<> Lifecycle::recover_state() {
+  const ReplicatedState& state = context_.state;
+  const CollectedLayout collected =
+      co_await collect_complete_layout(context_.server, state.make_layout(), context_.roster, kRecoveryCallTimeout);
+  // A silent member may be the only one that has a shard's latest config.
+  if (!collected.silent_servers.empty() && !is_in_phase(PoolHeader::DELETING)) {
+    co_return co_await delay_recovery(fmt::format("restart or remove {}", fmt::join(collected.silent_servers, ", ")));
+  }
+  FEDPOOL_COVER("pool.recover_state");
+  proto::PoolCommand command = make_recovery_command(state, collected.layout);
+  google::protobuf::RepeatedPtrField<proto::ShardRecord> shards;
+  shards.Swap(command.mutable_shards());
+  // The shards may need several commands. The catalog is in the first, because after that one a successor prefers the
+  // group's catalog to those of the members. The last ends the recovery.
+  do {
+    const uint64_t max_bytes = context_.group.get_max_command_bytes() / 2;
+    for (uint64_t byte_count = command.ByteSizeLong(); !shards.empty() && byte_count < max_bytes; shards.RemoveLast()) {
+      byte_count += (*command.add_shards() = *shards.rbegin()).ByteSizeLong();
+    }
+    if (shards.empty()) {
+      if (!command.has_header()) *command.mutable_header() = state.get_header();
+      command.mutable_header()->set_rebuild_count(context_.group.get_rebuild_count());
+    }
+    const Status status = co_await context_.log.commit_command([&] { return std::exchange(command, {}); });
+    if (!status.ok()) co_return co_await delay_recovery(get_message(status));
+  } while (!shards.empty());
+}
+
+Task<> Lifecycle::delay_recovery(std::string blocked_reason) {
+  recovery_blocked_reason_ = ": " + blocked_reason;
+  co_await sleep_for(context_.server.runtime, kRetryDelay);
+}
+
+Task<> Lifecycle::run_phases() {
+  if (is_in_phase(PoolHeader::CREATING)) co_await finish_creation(co_await wait_for_placement());
+  while (!is_in_phase(PoolHeader::DELETING)) co_await context_.changed.wait();
+  co_await finish_deletion();
+}
+
+Task<Status> Lifecycle::wait_for_placement() {
+  const TimePoint deadline = context_.get_time() + kPlacementTimeout;
+  const auto& shards = context_.state.get_shards();
+  while (is_in_phase(PoolHeader::CREATING) &&
+         !std::all_of(shards.begin(), shards.end(), std::mem_fn(&proto::ShardRecord::has_config))) {
+    for (const ShardProgress& progress : context_.observations.shards) {
+      const Backoff& backoff = progress.replica_auctions;
+      if (backoff.failure_count >= kMaxCreationMissCount && !backoff.reason.empty()) {
+        co_return make_shortfall_error(context_.state.get_header().name(), backoff.reason);
+      }
+    }
+    if (context_.get_time() >= deadline) {
+      co_return absl::AbortedError("the grants were not acquired within " + format_duration(kPlacementTimeout));
+    }
+    co_await context_.changed.wait_until(deadline);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<> Lifecycle::finish_creation(Status outcome) {
+  // The caller would retry these two codes, but this outcome is final.
+  if (rpc::is_outcome_unknown(outcome)) outcome = absl::AbortedError(outcome.message());
+  co_await commit_until_applied([&] {
+    proto::PoolCommand command;
+    if (!is_in_phase(PoolHeader::CREATING)) return command;
+    if (!outcome.ok()) {
+      FEDPOOL_COVER("pool.failed_creation");
+      return make_deletion_command(context_.state, outcome);
+    }
+    *command.mutable_header() = context_.state.get_header();
+    command.mutable_header()->set_phase(PoolHeader::ACTIVE);
+    add_event(command, "pool_created",
+              fmt::format("created the pool with {} shards on {} servers", context_.state.get_shards().size(),
+                          context_.roster.members_size()));
+    return command;
+  });
+}
+
+Task<> Lifecycle::commit_until_applied(PoolLog::CommandFactory make_command) {
+  while (!(co_await context_.log.commit_command(make_command)).ok()) {
+    co_await sleep_for(context_.server.runtime, kRetryDelay);
+  }
+}
+
+proto::PoolRef Lifecycle::make_pool_ref() const {
+  proto::PoolRef pool;
+  pool.set_pool_id(context_.state.get_header().pool_id());
+  pool.set_name(context_.state.get_header().name());
+  *pool.mutable_voters() = context_.roster.voters();
+  std::partition(pool.mutable_voters()->begin(), pool.mutable_voters()->end(), [&](const proto::ServerRef& voter) {
+    return voter.server_id() == context_.server.get_local_server().server_id();
+  });
+  *pool.mutable_target() = context_.state.get_header().target();
+  std::set<std::string> members;
+  for (const proto::ShardRecord& shard : context_.state.get_shards()) {
+    for (const proto::ShardMember& replica : shard.config().replicas()) members.insert(replica.server().name());
+    if (members.size() > context_.server.membership.get_policy().max_registered_members) return pool;
+  }
+  pool.mutable_members()->Assign(members.begin(), members.end());
+  if (pool.ByteSizeLong() > kMaxRegistrationBytes) pool.clear_members();
+  return pool;
+}
+
+Lifecycle::Registration Lifecycle::make_registration() const {
+  return {make_pool_ref().SerializeAsString(), context_.server.membership.get_cluster_record().version()};
+}
+
+Task<Status> Lifecycle::register_pool() {
+  Registration registration = make_registration();
+  const Status status =
+      co_await context_.server.directory.register_pool(make_pool_ref(), context_.log.get_stamp().term());
+  registered_ = status.ok() ? std::move(registration) : Registration();
+  co_return status;
+}
+
+// A paused server may start a creation after a retry has succeeded elsewhere and that pool has been deleted again.
+Task<Status> Lifecycle::claim_name() {
+  check_stop_point("group_formed");
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await register_pool());
+  check_stop_point("name_claimed");
+  const PoolId request_id{context_.state.get_header().create_request_id()};
+  const Status status = (co_await context_.server.directory.find_pool_by_id(request_id)).status();
+  co_return absl::IsFailedPrecondition(status) ? absl::OkStatus() : status;
+}
+
+// Leaves the tombstone that claim_name() looks for before it frees the name. A failed creation may be retried.
+Task<Status> Lifecycle::free_name() {
+  const PoolHeader& header = context_.state.get_header();
+  if (header.failure_code() == 0 && header.create_request_id() != 0) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.server.directory.unregister_pool(PoolId{header.create_request_id()}));
+  }
+  co_return co_await context_.server.directory.unregister_pool(context_.state.get_pool_id());
+}
+
+// Registers again after a change of the directory's voters too, because a rebuilt directory may have lost the entry.
+Task<> Lifecycle::maintain_registration() {
+  Runtime& runtime = context_.server.runtime;
+
+  while (!is_in_phase(PoolHeader::DELETING)) {
+    if (make_registration() == registered_) {
+      co_await context_.changed.wait_for(runtime.get_random().add_jitter(kRegistrationCheckInterval));
+      continue;
+    }
+    // Spreads the calls of the managers that a failure or a cold start affects together.
+    const Duration interval = context_.server.get_directory_call_interval(kMaxFleetRegistrationsPerSecond);
+    co_await sleep_for(runtime,
+                       context_.server.endpoint.get_round_trip().extend_delay(interval, rpc::kTimeoutRoundTripCount));
+    registration_status_ = co_await register_pool();
+    if (absl::IsNotFound(registration_status_)) {
+      // The deletion was among the commits that a rebuilt group has lost.
+      co_await commit_until_applied([&] { return make_deletion_command(context_.state, absl::OkStatus()); });
+    } else if (!registration_status_.ok()) {
+      const Duration delay = context_.server.membership.get_policy().registration_retry_delay;
+      co_await sleep_for(runtime, runtime.get_random().add_jitter(delay));
+    }
+  }
+}
+
+Task<> Lifecycle::finish_deletion() {
+  Runtime& runtime = context_.server.runtime;
+  const TimePoint deadline = context_.get_time() + kReleaseTimeout;
+  while (!(co_await free_name()).ok()) {
+    co_await sleep_for(runtime, runtime.get_random().add_jitter(kRetryDelay));
+  }
+  check_stop_point("name_freed");
+  // Any other member releases its grants when the directory tells it that the pool is deleted.
+  const auto is_released = [](const auto& entry) {
+    const MemberView& member = entry.second;
+    return member.is_silent() || (member.has_report && !member.is_busy && member.grants.empty());
+  };
+  while (!std::ranges::all_of(context_.observations.members, is_released) && context_.get_time() < deadline) {
+    co_await context_.changed.wait_until(deadline);
+  }
+  check_stop_point("grants_released");
+  is_deleted_ = true;
+  context_.notify_change();
+  do {
+    co_await sleep_for(runtime, kGroupRetentionTime);
+  } while (!(co_await context_.group.destroy_group()).ok());
+}
+
+Task<Status> Lifecycle::wait_for_creation(uint64_t request_id) {
+  while (!is_in_phase(PoolHeader::ACTIVE) && !is_deleted_) co_await context_.changed.wait();
+  const PoolHeader& header = context_.state.get_header();
+  const bool is_own_request = header.create_request_id() == request_id;
+  if (!is_deleted_) {
+    co_return is_own_request ? absl::OkStatus() : absl::AlreadyExistsError("pool " + header.name() + " already exists");
+  }
+  if (!is_own_request || header.failure_code() == 0)
+    co_return absl::NotFoundError("pool " + header.name() + " is deleted");
+  co_return Status(static_cast<absl::StatusCode>(header.failure_code()), header.failure_message());
+}
+
+Task<Status> Lifecycle::delete_pool() {
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await context_.log.commit_command([&] { return make_deletion_command(context_.state, absl::OkStatus()); }));
+  while (!is_deleted_) co_await context_.changed.wait();
+  co_return absl::OkStatus();
+}
+
+void Lifecycle::add_health(proto::PoolStatus& status) const {
+  if (context_.needs_recovery()) {
+    add_reason(status, proto::POOL_STATE_DEGRADED,
+               "the pool's group was rebuilt, and waits for the layout from every member" + recovery_blocked_reason_);
+  }
+  if (!registration_status_.ok()) {
+    status.add_warnings("the directory entry is not current: " + get_message(registration_status_));
+  }
+}
+
+Status make_shortfall_error(const std::string& pool_name, const std::string& shortfall) {
+  return absl::ResourceExhaustedError(fmt::format("the target of pool {} does not fit: {}", pool_name, shortfall));
+}
+
+}  // namespace fedpool::pool

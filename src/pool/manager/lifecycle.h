@@ -1,0 +1,57 @@
+#pragma once
+
+#include "base/task_scope.h"
+#include "pool/manager/manager_context.h"
+
+namespace fedpool::pool {
+
+// Drives a pool through its phases, and keeps its directory entry current. Each phase is committed, so a new manager
+// resumes it:
+//   CREATING  registers the name, and waits until the reconciler has placed every shard;
+//   ACTIVE    serves tenants;
+//   DELETING  frees the name, waits until the reconciler has released the reachable grants, and ends the group.
+// A creation that fails continues as a deletion.
+class Lifecycle {
+ public:
+  explicit Lifecycle(ManagerContext& context) : context_(context) {}
+
+  // Returns once the reconciler may run, and continues in the background.
+  Task<> start_managing();
+
+  // Returns once the pool is ACTIVE, or holds nothing.
+  Task<Status> wait_for_creation(uint64_t request_id);
+  // Returns once the name and the reachable grants are free.
+  Task<Status> delete_pool();
+
+  [[nodiscard]] proto::PoolRef make_pool_ref() const;
+  void add_health(proto::PoolStatus& status) const;
+
+ private:
+  // A serialized PoolRef, and the version of the cluster record.
+  using Registration = std::pair<std::string, uint64_t>;
+
+  Task<> recover_state();
+  Task<> delay_recovery(std::string blocked_reason);
+  Task<> run_phases();
+  Task<Status> wait_for_placement();
+  Task<> finish_creation(Status outcome);
+  Task<> commit_until_applied(PoolLog::CommandFactory make_command);
+  Task<Status> register_pool();
+  Task<Status> claim_name();
+  Task<Status> free_name();
+  [[nodiscard]] Registration make_registration() const;
+  Task<> maintain_registration();
+  Task<> finish_deletion();
+  [[nodiscard]] bool is_in_phase(proto::PoolHeader::Phase phase) const { return context_.state.get_phase() == phase; }
+
+  ManagerContext& context_;
+  std::string recovery_blocked_reason_;
+  Status registration_status_;
+  Registration registered_;
+  bool is_deleted_ = false;
+  TaskScope tasks_;
+};
+
+Status make_shortfall_error(const std::string& pool_name, const std::string& shortfall);
+
+}  // namespace fedpool::pool

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "base/task_scope.h"
+#include "base/throttle.h"
+#include "pool/manager/auction_runner.h"
+#include "pool/manager/lifecycle.h"
+#include "pool/manager/manager_context.h"
+#include "pool/manager/member_session.h"
+#include "pool/manager/traffic_monitor.h"
+#include "pool/state/catalog_commands.h"
+
+namespace fedpool::pool {
+
+// Executes the steps of reconcile_pool() while this server leads the pool's group. It may be destroyed at any time, and
+// may go on after it is deposed: it can then commit nothing, and members ignore or refuse what it still sends.
+class Manager {
+ public:
+  Manager(const ServerContext& server, consensus::Group& group, const ReplicatedState& state);
+
+  // Call after each applied command and each change of the voters.
+  void handle_state_change();
+  void add_health(proto::PoolStatus& status) const;
+  void record_traffic(const proto::ReportTrafficRequest& report);
+
+  // The tasks below must run in this scope.
+  TaskScope& get_scope() { return tasks_; }
+  // Returns once every responsive member has reported, or after a fraction of a second.
+  Task<Status> wait_for_reports();
+  ResponseTask<proto::AwaitCreationRequest> handle_request(proto::AwaitCreationRequest request);
+  ResponseTask<proto::DeletePoolRequest> handle_request(proto::DeletePoolRequest request);
+  ResponseTask<proto::SetPoolTargetRequest> handle_request(proto::SetPoolTargetRequest request);
+  ResponseTask<proto::IssueCredentialRequest> handle_request(proto::IssueCredentialRequest request);
+  ResponseTask<proto::ReportMemberRequest> handle_request(proto::ReportMemberRequest request);
+  ResponseTask<proto::MoveGrantRequest> handle_request(proto::MoveGrantRequest request);
+  ResponseTask<proto::ReduceGrantsRequest> handle_request(proto::ReduceGrantsRequest request);
+  // For the requests that make_command() translates.
+  template <typename Request>
+  ResponseTask<Request> handle_request(Request request) {
+    if constexpr (requires { request.size_bytes(); }) co_await wait_for_capacity();
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&] { return make_command(context_.state, request); }));
+    co_return typename Request::Response();
+  }
+
+ private:
+  static constexpr Duration kFleetCheckInterval = 1s;
+
+  Task<> run_reconciler();
+  void record_stall(Duration lateness);
+  void refresh_observations();
+  void refresh_fleet_size();
+  void start_steps(Steps steps, const std::vector<uint32_t>& reconfigured_shards);
+  [[nodiscard]] TimePoint get_next_check_time() const;
+  void update_sessions();
+  void update_roster();
+  void update_preferred_voters();
+  Task<> poll_members();
+  void inherit_latency_miss();
+  [[nodiscard]] proto::PoolCommand make_latency_command() const;
+  Task<> record_latency_state();
+  [[nodiscard]] bool has_inherited_latency_miss() const;
+  Task<> shift_grants();
+  Task<> wait_for_capacity();
+  Task<Status> commit_change(PoolLog::CommandFactory make_command);
+  [[nodiscard]] std::vector<uint64_t> find_unknown_grants(const proto::MemberReport& report) const;
+
+  ManagerContext context_;
+  TrafficMonitor traffic_;
+  TimePoint inherited_miss_end_time_ = TimePoint::min();
+  bool has_unpolled_writes_ = false;
+  Throttle fleet_check_throttle_{kFleetCheckInterval};
+  std::vector<ServerId> preferred_voter_ids_;
+  std::map<ServerId, MemberSession> sessions_;
+  AuctionRunner auctions_{context_};
+  Lifecycle lifecycle_{context_};
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::pool

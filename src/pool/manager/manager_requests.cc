@@ -1,0 +1,147 @@
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "pool/manager/manager.h"
+#include "pool/state/validation.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr size_t kCredentialKeyBytes = 32;
+constexpr Duration kCapacityTimeout = 5s;
+constexpr Duration kMoveRequestLifetime = 3s;
+
+}  // namespace
+
+// A volume that is allocated right after its pool has grown should be striped over the new shards too.
+Task<> Manager::wait_for_capacity() {
+  const TimePoint deadline = context_.get_time() + kCapacityTimeout;
+  const auto lacks_capacity = [&](const proto::ShardRecord& shard) {
+    return get_held_bytes(shard) < context_.state.get_plan().capacity_bytes(shard.shard_index());
+  };
+  while (std::ranges::any_of(context_.state.get_shards(), lacks_capacity) && context_.get_time() < deadline) {
+    co_await context_.changed.wait_until(deadline);
+  }
+}
+
+Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
+  const ReplicatedState& state = context_.state;
+  while (state.get_phase() == proto::PoolHeader::CREATING) co_await context_.changed.wait();
+  // A refusal is not committed, and so must not come from the outdated state of a deposed manager.
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.group.confirm_leadership());
+  co_return co_await context_.log.commit_command([&]() -> Result<proto::PoolCommand> {
+    if (state.get_phase() == proto::PoolHeader::DELETING) {
+      return absl::NotFoundError("pool " + state.get_header().name() + " is deleted");
+    }
+    if (context_.needs_recovery()) return absl::UnavailableError("the pool is recovering from the loss of its quorum");
+    return make_command();
+  });
+}
+
+ResponseTask<proto::AwaitCreationRequest> Manager::handle_request(proto::AwaitCreationRequest request) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await lifecycle_.wait_for_creation(request.request_id()));
+  proto::AwaitCreationRequest::Response response;
+  *response.mutable_response()->mutable_pool() = lifecycle_.make_pool_ref();
+  response.mutable_response()->set_shard_count(context_.state.get_shards().size());
+  co_return response;
+}
+
+ResponseTask<proto::DeletePoolRequest> Manager::handle_request(proto::DeletePoolRequest /*request*/) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await lifecycle_.delete_pool());
+  co_return proto::DeletePoolRequest::Response();
+}
+
+ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPoolTargetRequest request) {
+  proto::SetPoolTargetRequest::Response response;
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&]() -> Result<proto::PoolCommand> {
+    const proto::PoolTarget& target = *response.mutable_target() = merge_target(context_.state.get_target(), request);
+    FEDPOOL_RETURN_IF_ERROR(validate_target(target));
+    // Another voter may have a smaller metadata map than this server.
+    const uint64_t max_shard_count =
+        std::ranges::count_if(context_.state.get_shards(), &proto::ShardRecord::has_config) +
+        context_.group.get_free_bytes() / kMetadataBytesPerShard;
+    return make_target_command(context_.state, target,
+                               std::clamp<uint64_t>(max_shard_count, 1, context_.server.choose_shard_count(target)));
+  }));
+  for (auto& [server_id, member] : context_.observations.members) member.rejections.clear();
+  for (ShardProgress& progress : context_.observations.shards) progress.replica_auctions = {};
+  co_return response;
+}
+
+ResponseTask<proto::IssueCredentialRequest> Manager::handle_request(proto::IssueCredentialRequest request) {
+  std::array<uint8_t, kCredentialKeyBytes> key{};
+  context_.server.runtime.fill_secure_random(key);
+  proto::PoolCredential credential;
+  credential.set_identity(request.identity());
+  credential.set_key(key.data(), key.size());
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await commit_change([&] { return make_credential_command(context_.state, credential); }));
+  proto::IssueCredentialRequest::Response response;
+  *response.mutable_credential() =
+      context_.state.get_header().credentials(*find_credential(context_.state, request.identity()));
+  co_return response;
+}
+
+ResponseTask<proto::ReportMemberRequest> Manager::handle_request(proto::ReportMemberRequest request) {
+  const proto::MemberReport& report = request.report();
+  proto::ReportMemberRequest::Response response;
+  response.set_manager_address(context_.server.get_local_server().address());
+  if (context_.needs_recovery()) co_return response;
+  if (const auto session = sessions_.find(get_server_id(report.server())); session != sessions_.end()) {
+    session->second.apply_report(report);
+  }
+  if (find_unknown_grants(report).empty()) co_return response;
+
+  // Every intent is committed before its award. So a grant that is still unknown after the confirmation was dropped.
+  if (!FEDPOOL_PLANTED_BUG("pool.disown_without_confirmation")) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.group.confirm_leadership());
+  }
+  for (const uint64_t grant_id : find_unknown_grants(report)) response.add_disowned_grant_ids(grant_id);
+  *response.mutable_stamp() = context_.log.get_stamp();
+  co_return response;
+}
+
+std::vector<uint64_t> Manager::find_unknown_grants(const proto::MemberReport& report) const {
+  const auto& shards = context_.state.get_shards();
+  const auto is_known = [&](const proto::Grant& grant) {
+    if (grant.shard_index() >= static_cast<uint32_t>(shards.size())) return false;
+    const auto& records = shards[grant.shard_index()].grants();
+    return std::any_of(records.begin(), records.end(),
+                       [&](const auto& record) { return record.grant().grant_id() == grant.grant_id(); });
+  };
+  std::vector<uint64_t> grant_ids;
+  for (const proto::GrantReport& grant : report.grants()) {
+    if (!is_known(grant.grant())) grant_ids.push_back(grant.grant().grant_id());
+  }
+  return grant_ids;
+}
+
+ResponseTask<proto::MoveGrantRequest> Manager::handle_request(proto::MoveGrantRequest request) {
+  MoveRequest move{.expiry_time = context_.get_time() + kMoveRequestLifetime,
+                   .may_borrow_capacity = request.may_borrow_capacity()};
+  if (request.has_destination()) {
+    move.cause = proto::MOVE_CAUSE_REBALANCE;
+    move.destination = request.destination();
+  } else if (request.is_overloaded()) {
+    move.cause = proto::MOVE_CAUSE_OVERLOAD;
+  }
+  context_.observations.move_requests[GrantId{request.grant_id()}] = std::move(move);
+  context_.notify_change();
+  co_return proto::MoveGrantRequest::Response();
+}
+
+ResponseTask<proto::ReduceGrantsRequest> Manager::handle_request(proto::ReduceGrantsRequest request) {
+  Observations& observations = context_.observations;
+  const auto entry = observations.members.find(ServerId{request.server_id()});
+  if (entry == observations.members.end()) co_return proto::ReduceGrantsRequest::Response();
+  MemberView& member = entry->second;
+  const TimePoint expiry_time = context_.get_time() + kMoveRequestLifetime;
+  if (request.should_return_provisional()) member.reclaim_end_time = expiry_time;
+  for (const uint64_t grant_id : request.shifted_grant_ids()) {
+    if (member.grants.contains(GrantId{grant_id})) observations.read_shift_requests[GrantId{grant_id}] = expiry_time;
+  }
+  context_.notify_change();
+  co_return proto::ReduceGrantsRequest::Response();
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,117 @@
+// What a manager does with the gateways' traffic reports.
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "pool/manager/manager.h"
+#include "pool/state/shard_plan.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr Duration kBlockingReportLifetime = 3s;
+constexpr Duration kLatencyCheckInterval = 3s;
+constexpr Duration kMissEndTolerance = 500ms;
+
+constexpr Duration kSkewSamplingPeriod = 30s;
+constexpr Duration kShiftAwardTime = 3s;
+// Skew matters only if the pool uses this much of its target, and is measurable only with this many units per shard.
+constexpr double kMinSkewLoadFraction = 0.2;
+constexpr double kMinSkewUnitsPerShard = 50;
+
+uint64_t get_unix_time_ms(const ManagerContext& context) {
+  return context.server.runtime.get_wall_time().time_since_epoch() / 1ms;
+}
+
+// The wall clocks of two managers may differ, so the result is limited to one window from now.
+TimePoint get_recorded_miss_end_time(const ManagerContext& context) {
+  const uint64_t end_ms = context.state.get_header().p99_miss_end_unix_ms();
+  const uint64_t remaining_ms = end_ms == 0 ? UINT64_MAX : end_ms - std::min(end_ms, get_unix_time_ms(context));
+  return context.get_time() + std::chrono::milliseconds(std::min<uint64_t>(remaining_ms, kLatencyWindow / 1ms));
+}
+
+}  // namespace
+
+bool Manager::has_inherited_latency_miss() const { return context_.get_time() < inherited_miss_end_time_; }
+
+void Manager::inherit_latency_miss() {
+  if (context_.state.get_header().has_missed_p99()) inherited_miss_end_time_ = get_recorded_miss_end_time(context_);
+}
+
+// The end of a miss is recorded only once it has stopped advancing, so a lasting miss causes no further commits.
+proto::PoolCommand Manager::make_latency_command() const {
+  proto::PoolCommand command;
+  if (context_.needs_recovery()) return command;
+  const proto::PoolHeader& header = context_.state.get_header();
+  const TimePoint now = context_.get_time();
+  const bool is_missed = has_inherited_latency_miss() || traffic_.get_summary(now).has_missed_p99();
+  const TimePoint end_time = std::max(inherited_miss_end_time_, traffic_.get_miss_end_time());
+  uint64_t end_unix_ms = 0;
+  if (is_missed && end_time < now + kLatencyWindow - kLatencyCheckInterval) {
+    const bool is_recorded =
+        header.p99_miss_end_unix_ms() != 0 && end_time < get_recorded_miss_end_time(context_) + kMissEndTolerance;
+    end_unix_ms = is_recorded ? header.p99_miss_end_unix_ms() : get_unix_time_ms(context_) + (end_time - now) / 1ms;
+  }
+  if (is_missed == header.has_missed_p99() && end_unix_ms == header.p99_miss_end_unix_ms()) return command;
+  *command.mutable_header() = header;
+  command.mutable_header()->set_has_missed_p99(is_missed);
+  command.mutable_header()->set_p99_miss_end_unix_ms(end_unix_ms);
+  if (is_missed != header.has_missed_p99()) {
+    add_event(command, is_missed ? "p99_missed" : "p99_met", is_missed ? "the p99 is missed" : "the p99 is met again");
+  }
+  return command;
+}
+
+Task<> Manager::record_latency_state() {
+  const auto make_command = [this] { return make_latency_command(); };
+  while (true) {
+    co_await sleep_until(context_.server.runtime, context_.server.runtime.get_next_tick(kLatencyCheckInterval));
+    (co_await context_.log.commit_command(make_command)).IgnoreError();
+  }
+}
+
+Task<> Manager::shift_grants() {
+  const ReplicatedState& state = context_.state;
+  const auto request_shift = [&] {
+    proto::PoolCommand command;
+    const double min_units = std::max(
+        kMinSkewLoadFraction * static_cast<double>(state.get_target().iops()) * to_seconds(kSkewSamplingPeriod),
+        kMinSkewUnitsPerShard * state.get_shards().size());
+    if (const auto shard_units = traffic_.take_lasting_distribution(min_units)) {
+      if (auto plan = request_traffic_shift(state.get_plan(), *shard_units)) *command.mutable_plan() = *std::move(plan);
+    }
+    return command;
+  };
+  const auto complete_shift = [&] {
+    FEDPOOL_COVER("pool.shift_grants");
+    proto::PoolCommand command;
+    *command.mutable_plan() = complete_traffic_shift(state);
+    if (!std::ranges::equal(command.plan().traffic_fractions(), state.get_plan().traffic_fractions())) {
+      add_event(command, "grants_shifted", "shifted IOPS grants to the shards that get the most traffic");
+    }
+    return command;
+  };
+  while (true) {
+    co_await sleep_for(context_.server.runtime, kSkewSamplingPeriod);
+    if (context_.needs_recovery()) continue;
+    (co_await context_.log.commit_command(request_shift)).IgnoreError();
+    if (state.get_plan().requested_fractions().empty()) continue;
+    co_await sleep_for(context_.server.runtime, kShiftAwardTime);
+    (co_await context_.log.commit_command(complete_shift)).IgnoreError();
+  }
+}
+
+void Manager::record_traffic(const proto::ReportTrafficRequest& report) {
+  const TimePoint now = context_.get_time();
+  traffic_.add_report(now, report, context_.state.get_shards().size());
+  has_unpolled_writes_ |= report.write_count() > 0;
+  for (const uint64_t grant_id : report.blocking_grant_ids()) {
+    context_.observations.blocking_grants[GrantId{grant_id}] = now + kBlockingReportLifetime;
+    for (const auto& [server_id, member] : context_.observations.members) {
+      if (member.grants.contains(GrantId{grant_id})) context_.server.monitor.check_peer(server_id);
+    }
+  }
+  if (!report.blocking_grant_ids().empty()) context_.notify_change();
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,264 @@
+#include "pool/manager/member_session.h"
+
+#include <algorithm>
+
+#include "pool/reconciler/grace_period.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr Duration kUpdateTimeout = 2s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kFirstAwardBackoff = 250ms;
+constexpr Duration kMaxAwardBackoff = 5s;
+constexpr Duration kFirstAuctionBackoff = 10ms;
+constexpr Duration kLargeRosterInterval = 60s;
+constexpr Duration kOutageRetention = 30min;
+
+bool has_active_grant(const proto::ShardRecord& shard, const proto::ServerRef& server) {
+  return std::any_of(shard.grants().begin(), shard.grants().end(), [&](const proto::GrantRecord& record) {
+    return record.state() == proto::GrantRecord::ACTIVE && record.server().server_id() == server.server_id();
+  });
+}
+
+// Byte counts change with every report, and no rule needs to react to them at once.
+std::string encode_without_byte_counts(proto::GrantReport report) {
+  report.clear_used_bytes();
+  report.clear_copied_bytes();
+  return report.SerializeAsString();
+}
+
+bool has_same_state(const MemberView& view, const proto::MemberReport& report) {
+  const auto is_known = [&](const proto::GrantReport& grant) {
+    const auto known = view.grants.find(GrantId{grant.grant().grant_id()});
+    return known != view.grants.end() && encode_without_byte_counts(known->second) == encode_without_byte_counts(grant);
+  };
+  return view.has_report && view.is_draining == report.is_draining() && view.is_slow == report.is_slow() &&
+         std::ssize(view.grants) == report.grants_size() && std::ranges::all_of(report.grants(), is_known);
+}
+
+}  // namespace
+
+MemberSession::MemberSession(ManagerContext& context, const proto::ServerRef& server)
+    : context_(context),
+      view_(context.observations.members[get_server_id(server)]),
+      watch_(context.server.monitor.watch_peer(server, [this] { handle_peer_change(); })),
+      has_work_(context.server.runtime) {
+  view_.peer = watch_->get_state();
+  calls_.spawn(run_calls());
+}
+
+MemberSession::~MemberSession() {
+  calls_.cancel_all();
+  context_.observations.members.erase(get_server_id(view_.peer.server));
+}
+
+void MemberSession::request_report() {
+  is_report_due_ = true;
+  notify_change();
+}
+
+void MemberSession::set_blocked_reason(std::string reason) {
+  if (reason == blocked_reason_) return;
+  blocked_reason_ = std::move(reason);
+  request_report();
+}
+
+void MemberSession::set_provisional(const proto::Resources& provisional) {
+  if (provisional.capacity_bytes() == provisional_.capacity_bytes() && provisional.iops() == provisional_.iops())
+    return;
+  provisional_ = provisional;
+  request_report();
+}
+
+void MemberSession::start_ledger_steps(LedgerSteps steps) {
+  view_.is_busy = true;
+  is_abandoned_ |= steps.is_abandoned;
+  ledger_steps_ = std::move(steps);
+  ledger_stamp_ = context_.log.get_stamp();
+  notify_change();
+}
+
+void MemberSession::apply_report(const proto::MemberReport& report) {
+  const Incarnation incarnation{report.incarnation()};
+  context_.server.monitor.report_contact(report.server(), incarnation);
+  if (incarnation != view_.peer.incarnation || report.sequence() <= delivery_.report_sequence) return;
+  delivery_.report_sequence = report.sequence();
+  delivery_.reported_catalog_revision = report.catalog_revision();
+  if (!has_same_state(view_, report)) context_.notify_change();
+  view_.has_report = true;
+  view_.report_time = context_.get_time();
+  if (std::exchange(view_.is_draining, report.is_draining()) != report.is_draining()) reset_standby_auctions();
+  view_.is_stopping = report.is_stopping();
+  view_.is_slow = report.is_slow();
+  view_.grants.clear();
+  for (const proto::GrantReport& grant : report.grants()) view_.grants[GrantId{grant.grant().grant_id()}] = grant;
+  notify_change();
+}
+
+void MemberSession::handle_peer_change() {
+  const consensus::PeerState previous = std::exchange(view_.peer, watch_->get_state());
+  const bool has_restarted = previous.incarnation != view_.peer.incarnation;
+  if (!previous.is_responsive && view_.peer.is_responsive) count_outage(context_.get_time() - previous.silent_since);
+  if (has_restarted) {
+    delivery_ = {};
+    view_.rejections.clear();
+  }
+  if (has_restarted || previous.is_responsive != view_.peer.is_responsive) {
+    calls_.cancel_all();
+    ledger_steps_.reset();
+    view_.has_report = view_.is_busy = false;
+    is_report_due_ = true;
+    calls_.spawn(run_calls());
+  }
+  reset_standby_auctions();
+  context_.notify_change();
+}
+
+void MemberSession::reset_standby_auctions() {
+  for (ShardProgress& shard : context_.observations.shards) shard.standby_auctions = {};
+}
+
+void MemberSession::count_outage(Duration silence) {
+  const TimePoint now = context_.get_time();
+  if (now > view_.return_time + kOutageRetention) view_.outage_count = 0;
+  if (silence - std::exchange(view_.unobserved_time, {}) >= compute_grace_period(0, 0)) ++view_.outage_count;
+  view_.return_time = now;
+}
+
+Task<> MemberSession::run_calls() {
+  Runtime& runtime = context_.server.runtime;
+  if (!view_.peer.is_responsive || view_.peer.incarnation == Incarnation{}) co_return;
+  while (context_.needs_recovery()) co_await has_work_.wait();
+  while (true) {
+    Delivery delivery = delivery_;
+    const proto::UpdateMemberRequest update = make_update(delivery);
+    bool is_successful = true;
+    // The bid of a repair grows stale with each round trip.
+    const bool is_award_urgent = ledger_steps_ && ledger_steps_->releases.empty();
+    if (!is_award_urgent && (is_report_due_ || update.has_changes())) {
+      is_successful = co_await send_update(update, std::move(delivery));
+    } else if (ledger_steps_) {
+      is_successful = co_await run_ledger_steps(*std::exchange(ledger_steps_, std::nullopt));
+      is_report_due_ = true;
+    } else {
+      co_await has_work_.wait();
+    }
+    if (!is_successful) co_await sleep_for(runtime, runtime.get_random().add_jitter(kRetryDelay));
+  }
+}
+
+// Advances `delivery` to what the member has after the update.
+proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const {
+  const ReplicatedState& state = context_.state;
+  proto::UpdateMemberRequest request;
+  request.set_pool_id(state.get_header().pool_id());
+  request.set_server_id(view_.peer.server.server_id());
+  request.set_manager_address(context_.server.get_local_server().address());
+  request.set_blocked_reason(blocked_reason_);
+  *request.mutable_provisional() = provisional_;
+  request.set_is_abandoned(is_abandoned_);
+  // A server without grants stores nothing of the pool.
+  if (!view_.has_report || view_.grants.empty()) return request;
+  if (delivery.reported_catalog_revision == 0) delivery.config_revision = delivery.roster_version = 0;
+
+  if (delivery.reported_catalog_revision < state.get_snapshot().catalog_revision()) {
+    add_catalog(request, delivery);
+  }
+  add_roster(request, delivery);
+  if (delivery.config_revision == state.get_snapshot().revision()) return request;
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (shard.config_revision() > delivery.config_revision && has_active_grant(shard, view_.peer.server)) {
+      *request.mutable_changes()->add_configs() = shard.config();
+    }
+  }
+  delivery.config_revision = state.get_snapshot().revision();
+  return request;
+}
+
+void MemberSession::add_catalog(proto::UpdateMemberRequest& request, Delivery& delivery) const {
+  const bool is_incremental = delivery.reported_catalog_revision == delivery.catalog_revision;
+  if (is_incremental) request.set_base_catalog_revision(delivery.catalog_revision);
+  auto previous_sizes = std::exchange(delivery.volume_sizes, {});
+  proto::PoolLayout& catalog = *request.mutable_changes()->mutable_catalog() = context_.state.make_catalog();
+  for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
+    const uint32_t volume_id = volume.volume_id();
+    delivery.volume_sizes[volume_id] = volume.size_bytes();
+    if (!is_incremental || previous_sizes[volume_id] != volume.size_bytes()) continue;
+    volume.Clear();
+    volume.set_volume_id(volume_id);
+  }
+  delivery.catalog_revision = catalog.revision();
+}
+
+void MemberSession::add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const {
+  const bool sends_every_change =
+      context_.roster.members_size() <= context_.observations.policy.max_prompt_roster_size &&
+      !context_.is_overloaded();
+  const bool is_due =
+      delivery.roster_version == 0 || context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
+  // The members and voters of a new pool change until it is placed.
+  const bool may_send_roster =
+      sends_every_change || (is_due && context_.state.get_phase() != proto::PoolHeader::CREATING);
+  if (may_send_roster && std::exchange(delivery.roster_version, context_.roster_version) != context_.roster_version) {
+    delivery.roster_time = context_.get_time();
+    *request.mutable_changes()->mutable_roster() = context_.roster;
+  }
+}
+
+Task<bool> MemberSession::send_update(const proto::UpdateMemberRequest& request, Delivery delivery) {
+  is_report_due_ = false;
+  const auto response = co_await context_.server.endpoint.call(view_.peer.server.address(), request, kUpdateTimeout);
+  const bool is_delivered = response.ok() && Incarnation{response->report().incarnation()} == view_.peer.incarnation;
+  if (is_delivered) {
+    delivery.report_sequence = delivery_.report_sequence;
+    delivery.reported_catalog_revision = delivery_.reported_catalog_revision;
+    delivery_ = std::move(delivery);
+    is_abandoned_ &= !request.is_abandoned();
+    if (std::exchange(view_.is_busy, ledger_steps_.has_value()) != view_.is_busy) context_.notify_change();
+  }
+  if (response.ok()) apply_report(response->report());
+  is_report_due_ |= !is_delivered;
+  co_return is_delivered;
+}
+
+Task<bool> MemberSession::run_ledger_steps(LedgerSteps steps) {
+  bool is_successful = co_await award_grants(market::Purpose::kRepair, steps.repair_awards);
+  for (const Status& status :
+       co_await context_.server.auction.release_grants(ledger_stamp_, make_assignments(steps.releases))) {
+    is_successful &= status.ok();
+  }
+  co_return co_await award_grants(market::Purpose::kGrowth, steps.growth_awards) && is_successful;
+}
+
+// Returns whether every outcome is known.
+Task<bool> MemberSession::award_grants(market::Purpose purpose, const std::vector<proto::Grant>& grants) {
+  const auto results = co_await context_.server.auction.award_grants(ledger_stamp_, purpose, make_assignments(grants));
+  bool is_successful = true;
+  for (size_t index = 0; index < grants.size(); ++index) {
+    const GrantId grant_id{grants[index].grant_id()};
+    const Status& status = results[index].status();
+    if (status.ok()) {
+      view_.rejections.erase(grant_id);
+    } else if (absl::IsResourceExhausted(status)) {
+      Backoff& rejection = view_.rejections[grant_id];
+      rejection.record_failure(context_.get_time(), kFirstAwardBackoff, kMaxAwardBackoff);
+      rejection.reason = get_message(status);
+      if (view_.grants.contains(grant_id) || grants[index].is_standby()) continue;
+      context_.observations.shards[grants[index].shard_index()].replica_auctions.record_failure(
+          context_.get_time(), kFirstAuctionBackoff, kFirstAwardBackoff);
+    } else {
+      is_successful = false;
+    }
+  }
+  co_return is_successful;
+}
+
+std::vector<market::Assignment> MemberSession::make_assignments(const std::vector<proto::Grant>& grants) const {
+  std::vector<market::Assignment> assignments;
+  assignments.reserve(grants.size());
+  for (const proto::Grant& grant : grants) assignments.push_back({view_.peer.server, grant});
+  return assignments;
+}
+
+}  // namespace fedpool::pool

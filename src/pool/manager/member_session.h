@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/task_scope.h"
+#include "pool/manager/manager_context.h"
+#include "pool/reconciler/reconciler.h"
+
+namespace fedpool::pool {
+
+// A manager's calls to one server: delivers committed changes, runs ledger steps, and maintains the server's entry of
+// Observations::members for as long as it exists. One call is in progress at a time.
+class MemberSession {
+ public:
+  MemberSession(ManagerContext& context, const proto::ServerRef& server);
+  ~MemberSession();
+
+  // Delivers whatever has changed in the state or the roster.
+  void notify_change() { has_work_.notify_all(); }
+  void request_report();
+  void set_blocked_reason(std::string reason);
+  void set_provisional(const proto::Resources& provisional);
+  // The steps must follow from the present state, and the member must not be busy.
+  void start_ledger_steps(LedgerSteps steps);
+  // Ignores a report that is outdated, or from another incarnation than the monitored one.
+  void apply_report(const proto::MemberReport& report);
+
+ private:
+  // What the monitored incarnation has received and reported.
+  struct Delivery {
+    uint64_t report_sequence = 0;
+    uint64_t reported_catalog_revision = 0;
+    uint64_t catalog_revision = 0;
+    std::map<uint32_t, uint64_t> volume_sizes;  // At catalog_revision. A volume changes only by growing.
+    uint64_t config_revision = 0;
+    uint64_t roster_version = 0;
+    TimePoint roster_time;
+  };
+
+  void handle_peer_change();
+  void reset_standby_auctions();
+  void count_outage(Duration silence);
+  Task<> run_calls();
+  [[nodiscard]] proto::UpdateMemberRequest make_update(Delivery& delivery) const;
+  void add_catalog(proto::UpdateMemberRequest& request, Delivery& delivery) const;
+  void add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const;
+  Task<bool> send_update(const proto::UpdateMemberRequest& request, Delivery delivery);
+  Task<bool> run_ledger_steps(LedgerSteps steps);
+  Task<bool> award_grants(market::Purpose purpose, const std::vector<proto::Grant>& grants);
+  [[nodiscard]] std::vector<market::Assignment> make_assignments(const std::vector<proto::Grant>& grants) const;
+
+  ManagerContext& context_;
+  MemberView& view_;
+  std::unique_ptr<consensus::PeerWatch> watch_;
+  Delivery delivery_;
+  bool is_report_due_ = true;
+  bool is_abandoned_ = false;
+  std::string blocked_reason_;
+  proto::Resources provisional_;
+  std::optional<LedgerSteps> ledger_steps_;
+  proto::ManagerStamp ledger_stamp_;
+  Condition has_work_;
+  TaskScope calls_;
+};
+
+}  // namespace fedpool::pool

@@ -1,0 +1,300 @@
+#include "pool/manager/pool_status.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "base/name_list.h"
+#include "base/quantity.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr int kMaxListedMoveCount = 32;
+constexpr size_t kMaxListedNameCount = 4;
+
+using NameSet = std::set<std::string>;
+
+std::string format_names(const NameSet& names) {
+  return format_name_list(names, kMaxListedNameCount) + (names.size() == 1 ? " is" : " are");
+}
+
+// The shards that have one kind of problem.
+struct Problem {
+  size_t shard_count = 0;
+  size_t moving_count = 0;
+  NameSet silent_servers;
+  NameSet lost_servers;
+  std::string shortfall;
+  bool lacks_replicas = false;  // The config has fewer replicas than the target.
+
+  void add_shard(const proto::ShardRecord& shard, const Observations& observations) {
+    ++shard_count;
+    moving_count += is_moving(shard) ? 1 : 0;
+    if (shortfall.empty()) shortfall = observations.shards[shard.shard_index()].replica_auctions.reason;
+    add_servers(list_replicas(shard), observations);
+  }
+
+  void add_servers(const RecordList& records, const Observations& observations) {
+    for (const proto::GrantRecord* record : records) {
+      const MemberView& member = observations.get_member(*record);
+      if (observations.is_usable(*record) || (!member.is_silent() && !member.has_report)) continue;
+      const bool is_lost = member.is_gone() || member.is_reachable();
+      (is_lost ? lost_servers : silent_servers)
+          .insert(fmt::format("{} in {}", record->server().name(), record->server().rack()));
+    }
+  }
+
+  [[nodiscard]] std::string describe_servers() const {
+    std::vector<std::string> clauses;
+    if (!silent_servers.empty()) clauses.push_back(format_names(silent_servers) + " unreachable");
+    if (!lost_servers.empty()) clauses.push_back(format_names(lost_servers) + " removed or without the data");
+    if (clauses.empty()) return lacks_replicas ? "the target needs more replicas" : "replicas are catching up";
+    return fmt::to_string(fmt::join(clauses, ", and "));
+  }
+
+  [[nodiscard]] std::string describe_repair() const {
+    if (!shortfall.empty()) return "; " + shortfall;
+    if (moving_count > 0) return "; the repair is in progress";
+    return silent_servers.empty() ? "" : "; the repair starts after the grace period";
+  }
+
+  [[nodiscard]] std::string describe_quorum_remedy() const {
+    if (silent_servers.empty() && lost_servers.empty()) return "";
+    return "; restore the servers, or declare them permanently gone with `fedpool server remove`";
+  }
+};
+
+struct Problems {
+  Problem lost;
+  Problem unreadable;
+  Problem unwritable;
+  std::map<size_t, Problem> by_copy_count;
+  Problem unplaced;
+  Problem undersized;
+};
+
+void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations,
+                    Problems& problems) {
+  const replication::ShardQuorum quorum(shard.config());
+  const replication::MemberSet usable = observations.select_usable(quorum);
+  const replication::MemberSet current = observations.select_current(quorum);
+  const size_t copy_count =
+      std::max((current & quorum.get_replicas()).count(), (current & quorum.get_next_replicas()).count());
+  const bool is_lost = std::ranges::all_of(
+      list_replicas(shard), [&](const auto* replica) { return observations.get_member(*replica).peer.is_removed; });
+  if (is_lost) {
+    problems.lost.add_shard(shard, observations);
+  } else if (!quorum.is_read_quorum(usable, current)) {
+    problems.unreadable.add_shard(shard, observations);
+    // A restarted one of two replicas cannot catch up without the standby.
+    if (shard.config().replicas_size() == 2) problems.unreadable.add_servers(list_standbys(shard), observations);
+  } else if (!quorum.is_write_quorum(usable)) {
+    problems.unwritable.add_shard(shard, observations);
+  }
+  if (copy_count >= state.get_target().copies()) return;
+  Problem& problem = problems.by_copy_count[copy_count];
+  problem.add_shard(shard, observations);
+  problem.lacks_replicas |= quorum.get_replicas().count() < state.get_target().copies();
+}
+
+void inspect_grants(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations,
+                    Problems& problems) {
+  const GrantAmounts required = get_amounts(state.make_required_grant(shard.shard_index()));
+  if (required.capacity_bytes == 0 || holds_amounts(shard, required)) return;
+  (shard.has_config() ? problems.undersized : problems.unplaced).add_shard(shard, observations);
+}
+
+void add_problems(proto::PoolStatus& status, const Problems& problems) {
+  const auto add_problem = [&](const Problem& problem, proto::PoolState state, const std::string& text) {
+    if (problem.shard_count == 0) return;
+    add_reason(status, state, fmt::format("{} of {} shards {}", problem.shard_count, status.shard_count(), text));
+  };
+  const auto describe_growth = [](const Problem& problem) {
+    return problem.shortfall.empty() ? "the manager is acquiring the grants" : problem.shortfall;
+  };
+  add_problem(problems.lost, proto::POOL_STATE_UNAVAILABLE,
+              fmt::format("have lost every replica: {}; copy what is still readable and delete the pool",
+                          problems.lost.describe_servers()));
+  add_problem(problems.unreadable, proto::POOL_STATE_UNAVAILABLE,
+              fmt::format("have no read quorum: {}{}", problems.unreadable.describe_servers(),
+                          problems.unreadable.describe_quorum_remedy()));
+  add_problem(problems.unwritable, proto::POOL_STATE_DEGRADED,
+              fmt::format("serve reads but no writes, because too few racks can store a copy: {}",
+                          problems.unwritable.describe_servers()));
+  for (const auto& [copy_count, problem] : problems.by_copy_count) {
+    add_problem(problem, proto::POOL_STATE_DEGRADED,
+                fmt::format("have {} of {} copies: {}{}", copy_count, status.target().copies(),
+                            problem.describe_servers(), copy_count == 0 ? "" : problem.describe_repair()));
+  }
+  add_problem(problems.unplaced, proto::POOL_STATE_DEGRADED, "are not placed: " + describe_growth(problems.unplaced));
+  add_problem(problems.undersized, proto::POOL_STATE_DEGRADED,
+              "have grants below the target: " + describe_growth(problems.undersized));
+}
+
+proto::MoveStatus make_move_status(const proto::ShardRecord& shard, const Observations& observations) {
+  proto::MoveStatus move;
+  move.set_shard_index(shard.shard_index());
+  move.set_reason(std::string(describe_cause(shard.move_cause())));
+  for (const proto::GrantRecord* replica : list_leaving_replicas(shard)) move.add_sources(replica->server().name());
+  for (const proto::GrantRecord* replica : list_new_replicas(shard)) move.add_destinations(replica->server().name());
+  move.set_copied_bytes(observations.count_copied_bytes(shard));
+  const uint64_t total_bytes = observations.estimate_used_bytes(shard) * move.destinations_size();
+  move.set_remaining_bytes(total_bytes - std::min(total_bytes, move.copied_bytes()));
+  const std::optional<MoveSample>& first = observations.shards[shard.shard_index()].first_move_sample;
+  if (first && move.copied_bytes() > first->copied_bytes) {
+    const TimePoint report_time = observations.get_member(*list_new_replicas(shard).front()).report_time;
+    const double seconds_per_byte = to_seconds(std::max(report_time, first->time) - first->time) /
+                                    static_cast<double>(move.copied_bytes() - first->copied_bytes);
+    move.set_remaining_ms(std::ceil(1000 * seconds_per_byte * static_cast<double>(move.remaining_bytes())));
+  }
+  return move;
+}
+
+// With two copies, this holds until a standby in a third rack has synchronized and votes.
+bool depends_on_one_rack(const proto::ShardRecord& shard, const Observations& observations) {
+  if (shard.config().copies() < 2) return false;
+  const replication::ShardQuorum quorum(shard.config());
+  const replication::MemberSet usable = observations.select_usable(quorum);
+  const replication::MemberSet current = observations.select_current(quorum);
+  return std::ranges::any_of(list_replicas(shard), [&](const proto::GrantRecord* replica) {
+    const replication::MemberSet others = quorum.select_members(
+        [&](const proto::ShardMember& member) { return member.server().rack() != replica->server().rack(); });
+    return !quorum.is_read_quorum(usable & others, current);
+  });
+}
+
+void add_member_problems(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
+  for (const auto& [server_id, member] : observations.members) {
+    if (!member.is_reachable()) continue;
+    const std::string& name = member.peer.server.name();
+    if (member.is_draining || member.is_slow) {
+      const std::string blocked_reason = get_evacuation_blocked_reason(state, observations, member.peer.server);
+      const std::string_view condition = member.is_draining ? "draining" : "slow";
+      if (!blocked_reason.empty())
+        status.add_warnings(fmt::format("cannot leave the {} {}: {}", condition, name, blocked_reason));
+    }
+    uint64_t corrupt_count = 0;
+    for (const auto& [grant_id, report] : member.grants) corrupt_count += report.corrupt_block_count();
+    if (corrupt_count > 0) {
+      add_reason(status, proto::POOL_STATE_DEGRADED,
+                 fmt::format("{} corrupt blocks on {} are not repaired yet; overwrite those that have no intact copy",
+                             corrupt_count, name));
+    }
+  }
+}
+
+void add_standby_warnings(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
+  const auto& shards = state.get_shards();
+  const size_t unprotected_count = std::count_if(shards.begin(), shards.end(), [&](const proto::ShardRecord& shard) {
+    return shard.config().copies() > 1 && observations.count_usable(list_standbys(shard)) == 0;
+  });
+  if (unprotected_count > 0) {
+    status.add_warnings(fmt::format("{} of {} shards have no standby, so one more failure would block their writes",
+                                    unprotected_count, status.shard_count()));
+  }
+  if (status.min_copy_count() < status.target().copies()) return;
+  const size_t dependent_count = std::count_if(shards.begin(), shards.end(), [&](const proto::ShardRecord& shard) {
+    return depends_on_one_rack(shard, observations);
+  });
+  if (dependent_count > 0) {
+    status.add_warnings(fmt::format(
+        "{} of {} shards have no voting standby in a further rack, so one more failure could block their reads",
+        dependent_count, status.shard_count()));
+  }
+}
+
+}  // namespace
+
+proto::PoolStatus make_committed_status(const ReplicatedState& state) {
+  proto::PoolStatus status;
+  status.set_pool_id(state.get_header().pool_id());
+  status.set_name(state.get_header().name());
+  *status.mutable_target() = state.get_target();
+  for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
+    proto::VolumeStatus& volume_status = *status.add_volumes();
+    volume_status.set_name(volume.name());
+    volume_status.set_size_bytes(volume.size_bytes());
+  }
+  NameSet members;
+  NameSet standbys;
+  double granted_iops = 0;
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (state.get_plan().capacity_bytes(shard.shard_index()) > 0) status.set_shard_count(status.shard_count() + 1);
+    for (const proto::GrantRecord& record : shard.grants()) {
+      if (record.state() != proto::GrantRecord::ACTIVE) continue;
+      (record.grant().is_standby() ? standbys : members).insert(record.server().name());
+      if (record.grant().is_standby()) continue;
+      status.set_granted_bytes(status.granted_bytes() + record.grant().capacity_bytes());
+      granted_iops += record.grant().iops();
+    }
+  }
+  status.set_granted_iops(std::llround(granted_iops));
+  status.mutable_members()->Assign(members.begin(), members.end());
+  status.mutable_standbys()->Assign(standbys.begin(), standbys.end());
+  *status.mutable_counters() = state.get_snapshot().counters();
+
+  status.set_state(proto::POOL_STATE_HEALTHY);
+  if (state.get_phase() != proto::PoolHeader::ACTIVE) {
+    add_reason(
+        status, proto::POOL_STATE_UNAVAILABLE,
+        state.get_phase() == proto::PoolHeader::CREATING ? "the pool is being created" : "the pool is being deleted");
+  }
+  return status;
+}
+
+void add_reason(proto::PoolStatus& status, proto::PoolState state, std::string reason) {
+  status.set_state(std::min(status.state(), state));
+  status.add_reasons(std::move(reason));
+}
+
+void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
+  Problems problems;
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    inspect_grants(state, shard, observations, problems);
+    if (!shard.has_config()) continue;
+    inspect_copies(state, shard, observations, problems);
+    status.set_used_bytes(status.used_bytes() + observations.estimate_used_bytes(shard));
+    if (!is_moving(shard)) continue;
+    status.set_move_count(status.move_count() + 1);
+    if (status.moves_size() < kMaxListedMoveCount) *status.add_moves() = make_move_status(shard, observations);
+  }
+  status.set_min_copy_count(problems.by_copy_count.empty() ? state.get_target().copies()
+                                                           : problems.by_copy_count.begin()->first);
+  add_problems(status, problems);
+  add_member_problems(status, state, observations);
+  add_standby_warnings(status, state, observations);
+}
+
+void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
+  status.set_delivered_iops(traffic.iops);
+  status.set_delivered_p99_us(traffic.p99_us);
+  const std::string window = format_duration(kLatencyWindow);
+  if (traffic.error_count > 0) {
+    status.add_warnings(fmt::format("{} requests failed in the last {}", format_count(traffic.error_count), window));
+  }
+  if (!traffic.has_missed_p99()) return;
+  add_reason(status, proto::POOL_STATE_DEGRADED,
+             fmt::format("the p99 is missed: {} of {} requests within the budget took over {} in the last {}; look for "
+                         "a slow or nearly full disk, a slow network or gateway host, or raise --p99",
+                         format_count(traffic.late_count), format_count(traffic.within_budget_count),
+                         format_duration(status.target().p99_us() * 1us), window));
+}
+
+std::string get_evacuation_blocked_reason(const ReplicatedState& state, const Observations& observations,
+                                          const proto::ServerRef& server) {
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (!has_server(list_replicas(shard), server) && !has_server(list_standbys(shard), server)) continue;
+    Problem problem;
+    problem.add_shard(shard, observations);
+    if (!problem.shortfall.empty()) return problem.shortfall;
+    if (!problem.silent_servers.empty()) {
+      return fmt::format("shard {} must first regain its copies: {}", shard.shard_index(), problem.describe_servers());
+    }
+  }
+  return "";
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,109 @@
+#include "pool/manager/pool_voter.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "base/test_hooks.h"
+#include "pool/manager/pool_status.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr Duration kDirectoryRetryDelay = 1s;
+constexpr Duration kOrphanCheckInterval = 60s;
+constexpr double kFleetOrphanChecksPerSecond = 20;
+
+}  // namespace
+
+PoolVoter::PoolVoter(const ServerContext& server, consensus::Group& group, Index& index)
+    : server_(server), group_(group), index_(index), pool_id_{to_number(group.get_id())} {
+  index_[pool_id_] = this;
+  tasks_.spawn(check_leaderless_group());
+}
+
+PoolVoter::~PoolVoter() {
+  if (const auto entry = index_.find(pool_id_); entry != index_.end() && entry->second == this) index_.erase(entry);
+}
+
+Result<std::string> PoolVoter::apply_command(std::string_view command) {
+  proto::PoolCommand parsed;
+  if (!parsed.ParseFromArray(command.data(), static_cast<int>(command.size()))) {
+    return absl::InvalidArgumentError("malformed pool command");
+  }
+  FEDPOOL_RETURN_IF_ERROR(state_.apply_command(parsed));
+  if (manager_) manager_->handle_state_change();
+  return std::string();
+}
+
+void PoolVoter::restore_snapshot(std::string_view snapshot) {
+  proto::PoolSnapshot parsed;
+  FEDPOOL_CHECK(parsed.ParseFromArray(snapshot.data(), static_cast<int>(snapshot.size())),
+                "malformed snapshot of pool_id={:x}", to_number(pool_id_));
+  state_ = ReplicatedState(std::move(parsed));
+}
+
+void PoolVoter::start_leading(uint64_t /*term*/) { manager_ = std::make_unique<Manager>(server_, group_, state_); }
+
+void PoolVoter::handle_voter_change() {
+  if (manager_) manager_->handle_state_change();
+}
+
+Task<std::vector<proto::ServerRef>> PoolVoter::find_published_voters() {
+  while (true) {
+    const Result<proto::PoolRef> pool = co_await server_.directory.find_pool_by_id(pool_id_);
+    if (pool.ok()) co_return std::vector(pool->voters().begin(), pool->voters().end());
+    discard_if_orphaned(pool.status());
+    if (!absl::IsUnavailable(pool.status())) co_return std::vector<proto::ServerRef>();
+    co_await sleep_for(server_.runtime, kDirectoryRetryDelay);
+  }
+}
+
+Task<> PoolVoter::check_leaderless_group() {
+  while (true) {
+    co_await sleep_for(server_.runtime,
+                       kOrphanCheckInterval + server_.get_directory_call_interval(kFleetOrphanChecksPerSecond));
+    if (group_.get_leader()) continue;
+    const Result<proto::PoolRef> pool = co_await server_.directory.find_pool_by_id(pool_id_);
+    // Former voters that all missed their dismissal may know only each other.
+    if (pool.ok()) group_.probe_servers({pool->voters().begin(), pool->voters().end()});
+    discard_if_orphaned(pool.status());
+  }
+}
+
+// A group that the directory does not list may lack a quorum for good, and `server remove` cannot find its voters. An
+// old disk of its founder must not revive it.
+void PoolVoter::discard_if_orphaned(const Status& lookup_status) {
+  // A rebuilt directory may have lost the entry of an active pool.
+  const bool is_abandoned =
+      absl::IsFailedPrecondition(lookup_status) && state_.get_phase() != proto::PoolHeader::ACTIVE;
+  if (group_.get_leader() || (!is_abandoned && !absl::IsNotFound(lookup_status))) return;
+  FEDPOOL_COVER("pool.orphaned_voter_discarded");
+  group_.discard_replica(absl::IsNotFound(lookup_status));
+}
+
+proto::PoolLayout PoolVoter::make_layout() const {
+  proto::PoolLayout layout = state_.make_layout();
+  for (proto::ServerRef& voter : group_.get_voters()) *layout.add_voters() = std::move(voter);
+  return layout;
+}
+
+proto::PoolStatus PoolVoter::make_status() const {
+  proto::PoolStatus status = make_committed_status(state_);
+  for (proto::ServerRef& voter : group_.get_voters()) *status.add_voters() = std::move(voter);
+  if (manager_) {
+    status.set_manager(server_.get_local_server().name());
+    manager_->add_health(status);
+  } else {
+    add_reason(status, proto::POOL_STATE_DEGRADED,
+               "no manager answers, so I/O continues without repairs; if this lasts, restart a majority of the voters "
+               "or declare the lost ones permanently gone with `fedpool server remove`");
+    if (const std::set<std::string>& names = group_.get_awaited_servers(); !names.empty()) {
+      add_reason(
+          status, proto::POOL_STATE_DEGRADED,
+          fmt::format("a silent server may hold the pool's group: restart or remove {}", fmt::join(names, ", ")));
+    }
+  }
+  return status;
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "consensus/group.h"
+#include "pool/manager/manager.h"
+
+namespace fedpool::pool {
+
+// One server's replica of a pool's group. Runs the pool's manager while it leads.
+class PoolVoter final : public consensus::StateMachine {
+ public:
+  using Index = std::map<PoolId, PoolVoter*>;
+
+  // The voter is listed in `index` until it is destroyed.
+  PoolVoter(const ServerContext& server, consensus::Group& group, Index& index);
+  ~PoolVoter() override;
+
+  Result<std::string> apply_command(std::string_view command) override;
+  [[nodiscard]] std::string save_snapshot() const override { return state_.get_snapshot().SerializeAsString(); }
+  void restore_snapshot(std::string_view snapshot) override;
+  void start_leading(uint64_t term) override;
+  void stop_leading() override { manager_.reset(); }
+  void handle_voter_change() override;
+  Task<std::vector<proto::ServerRef>> find_published_voters() override;
+  [[nodiscard]] bool has_durable_publication() const override { return true; }
+
+  [[nodiscard]] const consensus::Group& get_group() const { return group_; }
+  [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
+  // nullptr unless this server leads.
+  [[nodiscard]] Manager* get_manager() const { return manager_.get(); }
+  [[nodiscard]] proto::PoolLayout make_layout() const;
+  [[nodiscard]] proto::PoolStatus make_status() const;
+
+ private:
+  Task<> check_leaderless_group();
+  void discard_if_orphaned(const Status& lookup_status);
+
+  const ServerContext& server_;
+  consensus::Group& group_;
+  Index& index_;
+  PoolId pool_id_;
+  ReplicatedState state_;
+  std::unique_ptr<Manager> manager_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::pool

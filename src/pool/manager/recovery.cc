@@ -1,0 +1,174 @@
+#include "pool/manager/recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "consensus/replica_search.h"
+#include "pool/manager/layout_collection.h"
+#include "pool/state/shard_plan.h"
+#include "pool/state/shard_queries.h"
+#include "pool/state/volume_allocation.h"
+#include "replication/config_transitions.h"
+#include "replication/quorum.h"
+
+namespace fedpool::pool {
+namespace {
+
+// Each exceeds what the lost commits can have used without any member storing it.
+constexpr uint64_t kSkippedRevisionCount = 1 << 20;
+constexpr uint64_t kSkippedTermCount = uint64_t{1} << 32;
+constexpr uint64_t kSkippedConfigCount = 1 << 10;
+constexpr uint32_t kSkippedVolumeIdCount = 1 << 10;
+constexpr Duration kCollectionTimeout = 2s;
+
+// The grants of the lost commits are not known. The members report them, and release those that are not listed here.
+proto::ShardRecord make_shard_record(const proto::ShardConfig& config, const proto::Grant& replica_grant) {
+  proto::ShardRecord shard;
+  shard.set_shard_index(config.shard_index());
+  *shard.mutable_config() = replication::renew_config(config, kSkippedConfigCount);
+  if (is_moving(shard)) shard.set_move_cause(proto::MOVE_CAUSE_LOST);
+  const replication::ShardQuorum quorum(config);
+  for (size_t index = 0; index < quorum.get_members().size(); ++index) {
+    proto::GrantRecord& record = *shard.add_grants();
+    record.set_state(proto::GrantRecord::ACTIVE);
+    *record.mutable_server() = quorum.get_members()[index]->server();
+    *record.mutable_grant() = replica_grant;
+    record.mutable_grant()->set_grant_id(quorum.get_members()[index]->grant_id());
+    record.mutable_grant()->set_is_standby(quorum.get_standbys()[index]);
+  }
+  return shard;
+}
+
+proto::ShardPlan plan_collected_shards(const ReplicatedState& state, const proto::PoolLayout& collected) {
+  const size_t collected_count = collected.shards().empty() ? 1 : collected.shards().rbegin()->shard_index() + 1;
+  std::vector<uint64_t> min_bytes(std::max<size_t>(collected_count, state.get_shards().size()));
+  for (const proto::VolumeLayout& volume : collected.volumes()) {
+    for (const proto::VolumeSegment& segment : volume.segments()) {
+      min_bytes.resize(std::max<size_t>(min_bytes.size(), *segment.shard_indices().rbegin() + 1));
+    }
+    add_allocated_bytes(volume, min_bytes);
+  }
+  for (const proto::ShardConfig& config : collected.shards()) {
+    min_bytes[config.shard_index()] = std::max(min_bytes[config.shard_index()], kBlockBytes);
+  }
+  const size_t shard_count = min_bytes.size();
+  return plan_shards(collected.target().capacity_bytes(), shard_count, std::move(min_bytes));
+}
+
+using ServerField = google::protobuf::RepeatedPtrField<proto::ServerRef>;
+
+int64_t count_removed(const ServerContext& server, const ServerField& voters) {
+  return std::ranges::count_if(
+      voters, [&](const proto::ServerRef& voter) { return server.membership.is_forgotten(get_server_id(voter)); });
+}
+
+bool is_majority_removed(const ServerContext& server, const ServerField& voters) {
+  return 2 * count_removed(server, voters) > voters.size();
+}
+
+bool are_all_removed(const ServerContext& server, const ServerField& voters) {
+  return !voters.empty() && count_removed(server, voters) == voters.size();
+}
+
+// The manager would place a shard without a config anew, and its blocks would read as zeros. A replica on a removed
+// server makes it report the loss instead. One of `voters` must be removed.
+void add_lost_shards(const ServerContext& server, const ServerField& voters, CollectedLayout& collected) {
+  proto::ShardMember replica;
+  *replica.mutable_server() = *std::ranges::find_if(
+      voters, [&](const proto::ServerRef& voter) { return server.membership.is_forgotten(get_server_id(voter)); });
+  auto& shards = *collected.layout.mutable_shards();
+  for (const proto::ShardConfig& config : shards) collected.unlocated_shards.erase(config.shard_index());
+  for (const uint32_t shard_index : collected.unlocated_shards) {
+    replica.set_grant_id(to_number(server.runtime.get_random().draw_id<GrantId>()));
+    shards.Add(replication::make_initial_config(PoolId{collected.layout.pool_id()}, shard_index, {replica}, {}));
+  }
+  std::sort(shards.pointer_begin(), shards.pointer_end(),
+            [](const auto* first, const auto* second) { return first->shard_index() < second->shard_index(); });
+}
+
+}  // namespace
+
+proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected) {
+  proto::PoolCommand command;
+  const uint64_t revision = state.get_snapshot().revision();
+  command.set_skipped_revision_count(std::max(revision, collected.revision()) - revision + kSkippedRevisionCount);
+  proto::PoolHeader& header = *command.mutable_header() = state.get_header();
+  header.set_pool_id(collected.pool_id());
+  header.set_name(collected.name());
+  header.set_next_volume_id(collected.next_volume_id() + kSkippedVolumeIdCount);
+  *header.mutable_target() = collected.target();
+  *header.mutable_credentials() = collected.credentials();
+  // The end of the creation may be among the lost commits, and a failed creation would delete the data.
+  if (header.phase() == proto::PoolHeader::CREATING) header.set_phase(proto::PoolHeader::ACTIVE);
+  for (const auto& volume : state.get_snapshot().volumes()) command.add_deleted_volume_ids(volume.volume_id());
+  *command.mutable_volumes() = collected.volumes();
+
+  const proto::ShardPlan& plan = *command.mutable_plan() = plan_collected_shards(state, collected);
+  for (const proto::ShardConfig& config : collected.shards()) {
+    const uint32_t index = config.shard_index();
+    *command.add_shards() = make_shard_record(
+        config, market::make_replica_grant(PoolId{header.pool_id()}, index, header.target(), plan.capacity_bytes(index),
+                                           plan.traffic_fractions(index)));
+  }
+  add_event(command, "group_rebuilt", "rebuilt the pool's group, and merged the layout that the members store");
+  return command;
+}
+
+Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part, Result<proto::PoolRef> registered) {
+  // A roster may be a minute old, and name only former voters that still run.
+  const ServerField voters = registered.ok() ? registered->voters() : part.roster().voters();
+  if (!part.has_catalog() || count_removed(server, voters) == 0) co_return;
+  const PoolId pool_id{part.catalog().pool_id()};
+  if (registered.ok()) {
+    if (!is_majority_removed(server, registered->voters())) co_return;
+    // The entry may lag behind the roster. Its other servers must then confirm that they are no voters.
+    part.mutable_roster()->mutable_members()->MergeFrom(registered->voters());
+  } else if (!absl::IsFailedPrecondition(registered.status())) {
+    co_return;
+  }
+  CollectedLayout collected =
+      co_await collect_complete_layout(server, part.catalog(), part.roster(), kCollectionTimeout);
+  if (!collected.silent_servers.empty() || collected.has_voter ||
+      (!registered.ok() && !is_majority_removed(server, collected.layout.voters())) || collected.members.empty() ||
+      *collected.members.begin() != get_server_id(server.get_local_server())) {
+    co_return;
+  }
+  // The members and the directory may all have missed a move of the group.
+  const consensus::ReplicaSearchResult replicas = co_await consensus::search_replicas(
+      server.runtime, server.endpoint, server.membership,
+      {.group_id = get_group_id(pool_id),
+       .published_voters = {collected.layout.voters().begin(), collected.layout.voters().end()},
+       .trusts_published_voters = true});
+  if (!replicas.silent_servers.empty()) {
+    log_warning("pool {}: a silent server may hold its group; restart or remove {}", collected.layout.name(),
+                fmt::join(replicas.silent_servers, ", "));
+    co_return;
+  }
+  if (!replicas.holders.empty()) co_return;
+  FEDPOOL_COVER("pool.recreate_group");
+  add_lost_shards(server, voters, collected);
+  ReplicatedState state;
+  Status status = state.apply_command(make_recovery_command(state, collected.layout));
+  if (status.ok()) {
+    status = co_await server.group_host.create_group(
+        get_group_id(pool_id), consensus::GroupKind::kPool, state.get_snapshot().SerializeAsString(),
+        {server.get_local_server()}, {.first_position = collected.term + kSkippedTermCount});
+  }
+  log_warning("pool {}: every voter is removed; creating a new group: {}", collected.layout.name(), status.ToString());
+}
+
+ResponseTask<proto::DeleteVoterlessPoolRequest> delete_voterless_pool(const ServerContext& server,
+                                                                      std::string pool_name) {
+  const Result<proto::PoolRef> pool = co_await server.directory.find_pool(pool_name);
+  FEDPOOL_CO_RETURN_IF_ERROR(pool.status());
+  if (!are_all_removed(server, pool->voters())) {
+    co_return absl::FailedPreconditionError("pool " + pool_name + " has a voter that is not removed");
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await server.directory.unregister_pool(PoolId{pool->pool_id()}));
+  co_return proto::DeleteVoterlessPoolRequest::Response();
+}
+
+}  // namespace fedpool::pool

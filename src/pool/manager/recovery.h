@@ -1,0 +1,24 @@
+#pragma once
+
+// Recovers the state of a pool whose group has lost a majority of its voters, or all of them, for good.
+
+#include "pool/member.pb.h"
+#include "pool/server_context.h"
+#include "pool/state/replicated_state.h"
+
+namespace fedpool::pool {
+
+// Returns the command that adopts whatever `collected` has that is newer than `state`, and raises every revision,
+// config number and volume identifier above those that the lost commits may have used.
+proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected);
+
+// Creates the pool's group anew on this server if the operator has removed most of its last known voters, every other
+// member and voter answers, no server has a replica, and this server has the lowest identifier among the members.
+// `part` is this server's, and `registered` is the result of DirectoryClient::find_pool_by_id().
+Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part, Result<proto::PoolRef> registered);
+
+// Frees the name. Surviving members release their grants when the directory tells them that the pool is deleted.
+ResponseTask<proto::DeleteVoterlessPoolRequest> delete_voterless_pool(const ServerContext& server,
+                                                                      std::string pool_name);
+
+}  // namespace fedpool::pool

@@ -1,0 +1,164 @@
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "pool/reconciler/shard_rules.h"
+
+namespace fedpool::pool {
+namespace {
+
+// A server that returns later asks the manager about its grants, and so still releases them.
+constexpr Duration kReleaseTimeout = 10min;
+
+bool is_release_finished(const Observations& observations, const proto::GrantRecord& record) {
+  const MemberView& member = observations.get_member(record);
+  if (member.is_silent()) return member.is_gone() || observations.now - member.peer.silent_since >= kReleaseTimeout;
+  return member.has_report && !member.is_busy && !member.grants.contains(get_grant_id(record));
+}
+
+bool is_award_due(const Observations& observations, const proto::GrantRecord& record) {
+  const Backoff* rejection = observations.find_rejection(record);
+  return rejection == nullptr || observations.now >= rejection->retry_time;
+}
+
+LedgerSteps& get_ledger_steps(ShardEditor& editor, const proto::GrantRecord& record) {
+  return editor.get_context().steps.ledger_steps[get_server_id(record.server())];
+}
+
+struct AmountGoals {
+  GrantAmounts required;   // Less makes the pool degraded.
+  GrantAmounts requested;  // Acquired where it fits.
+  GrantAmounts limit;      // More is given back.
+};
+
+AmountGoals get_amount_goals(const ShardEditor& editor) {
+  const ReplicatedState& state = editor.get_state();
+  const proto::ShardPlan& plan = state.get_plan();
+  const int index = static_cast<int>(editor.get_index());
+  const double fraction = plan.traffic_fractions(index);
+  const double requested_fraction =
+      index < plan.requested_fractions_size() ? std::max(fraction, plan.requested_fractions(index)) : fraction;
+  const double carried_fraction = editor.get_context().get_carried_fraction(index);
+  return {get_amounts(state.make_grant(index, fraction)), get_amounts(state.make_grant(index, requested_fraction)),
+          get_amounts(state.make_grant(index, std::max(requested_fraction, carried_fraction)))};
+}
+
+// Applies the replica's shares of the reads, and its server's request for the provisional amounts.
+AmountGoals adjust_goals(const ShardEditor& editor, const proto::GrantRecord& record, AmountGoals goals) {
+  if (record.grant().is_standby()) return goals;
+  const Observations& observations = editor.get_observations();
+  if (observations.now < observations.get_member(record).reclaim_end_time) {
+    goals.limit = editor.get_context().get_guaranteed_amounts(editor.get_index());
+    goals.requested = goals.required = get_lower_amounts(goals.required, goals.limit);
+  }
+  const int32_t share_count = record.grant().read_share_count();
+  const proto::GrantRecord* receiver = find_read_share_receiver(editor);
+  const int32_t next_count =
+      share_count + (receiver != nullptr && get_grant_id(*receiver) == get_grant_id(record) ? 1 : 0);
+  return {add_read_shares(goals.required, share_count), add_read_shares(goals.requested, next_count),
+          add_read_shares(goals.limit, next_count)};
+}
+
+// Shrinks first, because a ledger rejects a resize as a whole if one dimension does not fit.
+void resize_grant(ShardEditor& editor, const proto::GrantRecord& record, const GrantAmounts& held,
+                  const AmountGoals& goals) {
+  const GrantAmounts retained = get_lower_amounts(held, goals.limit);
+  if (retained != held) {
+    get_ledger_steps(editor, record).repair_awards.push_back(replace_amounts(record.grant(), retained));
+  } else if (!covers_amounts(held, goals.requested) && is_award_due(editor.get_observations(), record)) {
+    const GrantAmounts repair_amounts = editor.get_own_repair_amounts(record);
+    const bool is_for_repair = !covers_amounts(held, repair_amounts);
+    const GrantAmounts& growth_amounts = covers_amounts(held, goals.required) ? goals.requested : goals.required;
+    const GrantAmounts raised = get_higher_amounts(held, is_for_repair ? repair_amounts : growth_amounts);
+    LedgerSteps& steps = get_ledger_steps(editor, record);
+    (is_for_repair ? steps.repair_awards : steps.growth_awards).push_back(replace_amounts(record.grant(), raised));
+  }
+  if (retained != get_amounts(record.grant())) editor.set_amounts(get_grant_id(record), retained);
+}
+
+void award_missing_grant(ShardEditor& editor, const proto::GrantRecord& record) {
+  if (!is_award_due(editor.get_observations(), record)) return;
+  bool is_growth = false;
+  if (record.state() == proto::GrantRecord::INTENDED) {
+    is_growth = !record.grant().is_standby() &&
+                market::get_priority(get_purpose(record.cause())) == proto::GRANT_PRIORITY_GROWTH;
+  } else {
+    // The disk is older than the grant. An only replica would come back empty and read as zeros.
+    FEDPOOL_COVER("pool.ledger_lacks_grant");
+    const RecordList replicas = list_replicas(editor.get_shard());
+    if (replicas.size() == 1 && has_record(replicas, get_grant_id(record))) return;
+  }
+  LedgerSteps& steps = get_ledger_steps(editor, record);
+  (is_growth ? steps.growth_awards : steps.repair_awards).push_back(record.grant());
+}
+
+}  // namespace
+
+void prune_grant_records(ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const proto::ShardRecord& committed = editor.get_shard();
+  for (const proto::GrantRecord& record : committed.grants()) {
+    if (record.state() == proto::GrantRecord::ACTIVE) continue;
+    const MemberView& member = observations.get_member(record);
+    const GrantId grant_id = get_grant_id(record);
+    if (record.state() == proto::GrantRecord::RELEASING) {
+      if (!editor.is_retained(record) && is_release_finished(observations, record)) editor.erase_record(grant_id);
+    } else if (member.is_silent()) {
+      FEDPOOL_COVER("pool.intent_on_silent_server");
+      editor.release_intent(grant_id);
+    } else if (member.rejections.contains(grant_id) && is_release_finished(observations, record)) {
+      editor.erase_record(grant_id);
+      proto::PoolCounters& counters = editor.get_counters();
+      counters.set_rejected_award_count(counters.rejected_award_count() + (record.grant().is_standby() ? 0 : 1));
+    }
+  }
+}
+
+void update_ledgers(ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const proto::ShardRecord& shard = editor.get_shard();
+  if (shard.grants().empty()) return;
+  const AmountGoals goals = get_amount_goals(editor);
+  for (const proto::GrantRecord& record : shard.grants()) {
+    const MemberView& member = observations.get_member(record);
+    if (!member.is_reachable() || member.is_busy) continue;
+    const proto::GrantReport* report = observations.find_report(record);
+    if (record.state() == proto::GrantRecord::RELEASING) {
+      if (editor.is_retained(record)) continue;
+      LedgerSteps& steps = get_ledger_steps(editor, record);
+      steps.releases.push_back(record.grant());
+      steps.is_abandoned |= record.is_abandoned();
+    } else if (report == nullptr) {
+      award_missing_grant(editor, record);
+    } else if (record.state() == proto::GrantRecord::ACTIVE) {
+      resize_grant(editor, record, get_amounts(report->grant()), adjust_goals(editor, record, goals));
+    }
+  }
+}
+
+void update_provisional_amounts(PoolContext& context) {
+  const ReplicatedState& state = context.state;
+  if (!state.get_header().has_previous_target()) return;
+  const bool is_met = std::ranges::all_of(state.get_shards(), [&](const proto::ShardRecord& shard) {
+    const GrantAmounts required = get_amounts(state.make_required_grant(shard.shard_index()));
+    return required.capacity_bytes == 0 || holds_amounts(shard, required);
+  });
+  // A command with shards may lower their amounts.
+  if (is_met && context.steps.command.shards().empty()) {
+    (*context.steps.command.mutable_header() = state.get_header()).clear_previous_target();
+    return;
+  }
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (!shard.has_config()) continue;
+    const GrantAmounts guaranteed = context.get_guaranteed_amounts(shard.shard_index());
+    for (const proto::GrantRecord* replica : list_final_replicas(shard)) {
+      const GrantAmounts held = get_amounts(replica->grant());
+      const GrantAmounts retained =
+          get_lower_amounts(held, add_read_shares(guaranteed, replica->grant().read_share_count()));
+      proto::Resources& sum = context.steps.provisional[get_server_id(replica->server())];
+      sum.set_capacity_bytes(sum.capacity_bytes() + held.capacity_bytes - retained.capacity_bytes);
+      sum.set_iops(sum.iops() + held.iops - retained.iops);
+    }
+  }
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,65 @@
+#include "pool/reconciler/observations.h"
+
+#include <algorithm>
+
+#include "base/backoff.h"
+
+namespace fedpool::pool {
+namespace {
+
+const proto::GrantReport* find_member_report(const Observations& observations, const proto::ShardMember& member) {
+  const Incarnation incarnation = observations.members.at(get_server_id(member.server())).peer.incarnation;
+  if (to_number(incarnation) != member.incarnation()) return nullptr;
+  return observations.find_report(member.server(), GrantId{member.grant_id()});
+}
+
+}  // namespace
+
+void Backoff::record_failure(TimePoint now, Duration first_delay, Duration max_delay) {
+  retry_time = now + compute_backoff(first_delay, max_delay, failure_count++);
+}
+
+const proto::GrantReport* Observations::find_report(const proto::ServerRef& server, GrantId grant_id) const {
+  const MemberView& member = members.at(get_server_id(server));
+  const auto entry = member.grants.find(grant_id);
+  return member.is_reachable() && entry != member.grants.end() ? &entry->second : nullptr;
+}
+
+const Backoff* Observations::find_rejection(const proto::GrantRecord& record) const {
+  const auto& rejections = get_member(record).rejections;
+  const auto entry = rejections.find(get_grant_id(record));
+  return entry == rejections.end() ? nullptr : &entry->second;
+}
+
+size_t Observations::count_usable(const RecordList& records) const {
+  return std::ranges::count_if(records, [&](const proto::GrantRecord* record) { return is_usable(*record); });
+}
+
+uint64_t Observations::estimate_used_bytes(const proto::ShardRecord& shard) const {
+  uint64_t used_bytes = 0;
+  for (const proto::GrantRecord* replica : list_replicas(shard)) {
+    if (const auto* report = find_report(*replica)) used_bytes = std::max(used_bytes, report->used_bytes());
+  }
+  return used_bytes;
+}
+
+uint64_t Observations::count_copied_bytes(const proto::ShardRecord& shard) const {
+  uint64_t copied_bytes = 0;
+  for (const proto::GrantRecord* replica : list_new_replicas(shard)) {
+    if (const auto* report = find_report(*replica)) copied_bytes += report->copied_bytes();
+  }
+  return copied_bytes;
+}
+
+replication::MemberSet Observations::select_usable(const replication::ShardQuorum& quorum) const {
+  return quorum.select_members([&](const auto& member) { return find_member_report(*this, member) != nullptr; });
+}
+
+replication::MemberSet Observations::select_current(const replication::ShardQuorum& quorum) const {
+  return quorum.select_members([&](const proto::ShardMember& member) {
+    const proto::GrantReport* report = find_member_report(*this, member);
+    return report != nullptr && report->is_current();
+  });
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,113 @@
+#pragma once
+
+// What a manager knows besides the committed state. None of it is durable: a new manager starts without it.
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "consensus/peer_monitor.h"
+#include "pool/member.pb.h"
+#include "pool/state/shard_queries.h"
+#include "replication/quorum.h"
+
+namespace fedpool::pool {
+
+// Consecutive failures of one kind of attempt.
+struct Backoff {
+  uint32_t failure_count = 0;
+  TimePoint retry_time = TimePoint::min();
+  std::string reason;
+
+  // Doubles the delay with each failure.
+  void record_failure(TimePoint now, Duration first_delay, Duration max_delay);
+};
+
+struct MemberView {
+  consensus::PeerState peer;
+  // Whether peer.incarnation has reported since it was last silent. The next five fields are from the last report.
+  bool has_report = false;
+  TimePoint report_time;
+  bool is_draining = false;
+  bool is_slow = false;
+  bool is_stopping = false;
+  std::map<GrantId, proto::GrantReport> grants;
+  // Awards or releases are in progress, so `grants` may not show their effect yet.
+  bool is_busy = false;
+  std::map<GrantId, Backoff> rejections;
+  TimePoint reclaim_end_time = TimePoint::min();  // Until then, a repair needs the provisional amounts.
+  // When the server last became responsive again, and how many recent silences were long enough to start moves.
+  TimePoint return_time = TimePoint::min();
+  uint32_t outage_count = 0;
+  Duration unobserved_time{};  // The part of the present silence during which the manager was stalled.
+
+  [[nodiscard]] bool is_gone() const { return peer.is_removed || peer.is_replaced; }
+  [[nodiscard]] bool is_silent() const { return !peer.is_responsive || is_gone(); }
+  [[nodiscard]] bool is_reachable() const { return !is_silent() && has_report; }
+};
+
+struct MoveSample {
+  TimePoint time;
+  uint64_t copied_bytes = 0;
+};
+
+struct ShardProgress {
+  bool is_bidding = false;
+  Backoff replica_auctions;  // Shortfalls and rejected awards.
+  Backoff standby_auctions;
+  TimePoint config_time = TimePoint::min();     // When this manager last changed the config.
+  TimePoint move_time = TimePoint::min();       // When it last saw a move in progress.
+  std::optional<TimePoint> repair_time;         // When it decided on the repair for which no grant is held yet.
+  std::optional<MoveSample> first_move_sample;  // Of the move in progress.
+};
+
+// A member's request to move one of its replicas.
+struct MoveRequest {
+  proto::MoveCause cause = proto::MOVE_CAUSE_EVICTION;
+  std::optional<proto::ServerRef> destination;  // Set for rebalancing.
+  TimePoint expiry_time;
+  bool may_borrow_capacity = false;
+};
+
+struct Observations {
+  TimePoint now;
+  TimePoint restart_time = TimePoint::min();  // See ServerContext.
+  bool is_fleet_starting = false;             // See ServerContext.
+  membership::FleetPolicy policy;
+  uint32_t server_count = 0;                // Those that are up, by gossip.
+  size_t rack_count = 0;                    // Racks with such a server.
+  uint64_t max_command_bytes = UINT64_MAX;  // See consensus::Group.
+  // Has every server with a grant record.
+  std::map<ServerId, MemberView> members;
+  std::vector<ShardProgress> shards;
+  std::map<GrantId, MoveRequest> move_requests;
+  // Until when a member's request counts that the replica should give a share of its reads to another.
+  std::map<GrantId, TimePoint> read_shift_requests;
+  // Until when a gateway's report counts that the grant blocks a write quorum.
+  std::map<GrantId, TimePoint> blocking_grants;
+
+  [[nodiscard]] const MemberView& get_member(const proto::GrantRecord& record) const {
+    return members.at(get_server_id(record.server()));
+  }
+  // Returns nullptr unless the server is reachable and holds the grant.
+  [[nodiscard]] const proto::GrantReport* find_report(const proto::ServerRef& server, GrantId grant_id) const;
+  [[nodiscard]] const proto::GrantReport* find_report(const proto::GrantRecord& record) const {
+    return find_report(record.server(), get_grant_id(record));
+  }
+  // Returns nullptr unless the ledger has rejected the grant's last award.
+  [[nodiscard]] const Backoff* find_rejection(const proto::GrantRecord& record) const;
+  [[nodiscard]] bool is_usable(const proto::GrantRecord& record) const { return find_report(record) != nullptr; }
+  [[nodiscard]] size_t count_usable(const RecordList& records) const;
+  [[nodiscard]] bool are_usable(const RecordList& records) const { return count_usable(records) == records.size(); }
+  // Returns the size of the shard's data, as its replicas last reported it.
+  [[nodiscard]] uint64_t estimate_used_bytes(const proto::ShardRecord& shard) const;
+  // Returns what the new replicas of the move in progress have fetched.
+  [[nodiscard]] uint64_t count_copied_bytes(const proto::ShardRecord& shard) const;
+
+  // Both consider only the incarnation that the config names.
+  [[nodiscard]] replication::MemberSet select_usable(const replication::ShardQuorum& quorum) const;
+  [[nodiscard]] replication::MemberSet select_current(const replication::ShardQuorum& quorum) const;
+};
+
+}  // namespace fedpool::pool

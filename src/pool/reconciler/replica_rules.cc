@@ -1,0 +1,299 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "pool/reconciler/shard_rules.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr uint32_t kRejectionsUntilMove = 2;
+constexpr Duration kRebalanceCooldown = 10min;
+
+// The replica set that a shard should move to.
+struct MovePlan {
+  RecordList replicas;
+  RecordList intents;  // Those of `replicas` that the config does not name yet.
+};
+
+void erase_grant(RecordList& records, GrantId grant_id) {
+  records = filter_records(records, [&](const auto& record) { return get_grant_id(record) != grant_id; });
+}
+
+// Removes replicas down to the target's copy count, the least valuable first.
+void drop_surplus_replicas(const ShardEditor& editor, RecordList& replicas) {
+  const size_t copies = editor.get_state().get_target().copies();
+  if (replicas.size() <= copies) return;
+  const RecordList complete_replicas = list_replicas(editor.get_shard());
+  std::ranges::sort(replicas, {}, [&](const proto::GrantRecord* replica) {
+    // Grant identifiers are random, so the last key spreads the releases over the servers.
+    return std::tuple(editor.has_failed(*replica), !editor.get_observations().is_usable(*replica),
+                      editor.is_evacuating(*replica), !has_record(complete_replicas, get_grant_id(*replica)),
+                      get_grant_id(*replica));
+  });
+  replicas.resize(copies);
+}
+
+bool meets_target(const ShardEditor& editor, const proto::GrantRecord& replica) {
+  return holds_amounts(replica, editor.get_required_amounts());
+}
+
+// The state may have changed since the auction that chose the intent.
+bool is_intent_needed(const ShardEditor& editor, const proto::GrantRecord& intent, RecordList replicas) {
+  const GrantId replaced_id{intent.replaced_grant_id()};
+  if (replaced_id != GrantId{}) {
+    if (!has_record(replicas, replaced_id)) return false;
+    const proto::GrantRecord& replaced = get_record(editor.get_shard(), replaced_id);
+    if (is_repair(intent.cause()) && editor.get_observations().is_usable(replaced)) return false;
+    if (is_undersized(intent.cause()) && meets_target(editor, replaced)) return false;
+    erase_grant(replicas, replaced_id);
+  }
+  return replicas.size() < editor.get_state().get_target().copies() && !has_rack(replicas, intent.server());
+}
+
+// A server that already has a replica, which the move in progress would drop, keeps that one instead of a second.
+const proto::GrantRecord* find_replica_on_server(const ShardEditor& editor, const proto::ServerRef& server) {
+  for (const proto::GrantRecord* replica : list_replicas(editor.get_shard())) {
+    if (replica->server().server_id() == server.server_id()) return replica;
+  }
+  return nullptr;
+}
+
+MovePlan plan_move(ShardEditor& editor) {
+  MovePlan plan{.replicas = list_final_replicas(editor.get_shard())};
+  drop_surplus_replicas(editor, plan.replicas);
+  for (const proto::GrantRecord* intent : list_replica_intents(editor.get_shard())) {
+    if (!is_intent_needed(editor, *intent, plan.replicas)) {
+      editor.release_intent(get_grant_id(*intent));
+    } else if (const proto::GrantRecord* replica = find_replica_on_server(editor, intent->server())) {
+      erase_grant(plan.replicas, GrantId{intent->replaced_grant_id()});
+      plan.replicas.push_back(replica);
+      editor.release_intent(get_grant_id(*intent));
+    } else if (editor.get_observations().is_usable(*intent)) {
+      erase_grant(plan.replicas, GrantId{intent->replaced_grant_id()});
+      plan.replicas.push_back(intent);
+      plan.intents.push_back(intent);
+    }
+  }
+  return plan;
+}
+
+bool is_same_set(const RecordList& left, const RecordList& right) {
+  return left.size() == right.size() &&
+         std::ranges::all_of(left, [&](const auto* record) { return has_record(right, get_grant_id(*record)); });
+}
+
+proto::MoveCause choose_move_cause(const ShardEditor& editor, const MovePlan& plan) {
+  // MOVE_CAUSE_SILENT makes the move cancellable, which is right only if no other cause is involved.
+  const proto::MoveCause present_cause = editor.get_shard().move_cause();
+  if (present_cause != proto::MOVE_CAUSE_NONE && present_cause != proto::MOVE_CAUSE_SILENT) return present_cause;
+  if (!plan.intents.empty()) return plan.intents.front()->cause();
+  return present_cause == proto::MOVE_CAUSE_NONE ? proto::MOVE_CAUSE_COPY_COUNT : present_cause;
+}
+
+void record_move_start(ShardEditor& editor, const MovePlan& plan) {
+  proto::PoolCounters& counters = editor.get_counters();
+  if (!is_moving(editor.get_shard())) counters.set_started_move_count(counters.started_move_count() + 1);
+  if (plan.intents.empty()) {
+    editor.record_event("move_started", fmt::format("keeping only the replicas on {}", format_servers(plan.replicas)));
+  }
+  for (const proto::GrantRecord* intent : plan.intents) {
+    const GrantId replaced_id{intent->replaced_grant_id()};
+    const std::string action =
+        replaced_id == GrantId{}
+            ? "adding a replica on"
+            : fmt::format("moving the replica from {} to", get_record(editor.get_shard(), replaced_id).server().name());
+    const std::string message =
+        fmt::format("{} {} because {}", action, intent->server().name(), describe_cause(intent->cause()));
+    *editor.record_event("move_started", message).mutable_bids() = intent->bids();
+    if (const auto repair_time = editor.get_progress().repair_time; repair_time && is_repair(intent->cause())) {
+      const uint64_t elapsed_ms = (editor.get_observations().now - *repair_time) / 1ms;
+      counters.set_max_repair_grant_ms(std::max(counters.max_repair_grant_ms(), elapsed_ms));
+    }
+  }
+}
+
+void start_move(ShardEditor& editor) {
+  // A standby that takes over the vote must join in the same config as the replica that displaces its predecessor.
+  if (editor.get_config().replicas_size() == 2 &&
+      !editor.get_observations().are_usable(list_standby_intents(editor.get_shard()))) {
+    return;
+  }
+  const MovePlan plan = plan_move(editor);
+  const proto::ShardRecord& shard = editor.get_shard();
+  const bool is_unchanged = is_same_set(plan.replicas, list_final_replicas(shard));
+  // After remove_lost_servers(), the config has fewer replicas than copies.
+  const bool has_outdated_copy_count = !is_moving(shard) && plan.replicas.size() != shard.config().copies() &&
+                                       plan.replicas.size() == editor.get_state().get_target().copies();
+  if (is_unchanged && !has_outdated_copy_count) return;
+  // Each remove_lost_servers() turns new replicas into standbys, which stay until the survivors have merged them.
+  const size_t member_count = shard.config().replicas_size() + plan.replicas.size() + shard.config().standbys_size();
+  if (member_count > replication::kMaxMembers) return;
+
+  record_move_start(editor, plan);
+  const proto::MoveCause cause = choose_move_cause(editor, plan);
+  proto::ShardConfig config = shard.config();
+  if (is_moving(shard)) {
+    FEDPOOL_COVER("pool.change_move");
+    config = replication::cancel_move(std::move(config));
+  }
+  editor.set_config(replication::begin_move(std::move(config), editor.make_members(plan.replicas)));
+  editor.set_move_cause(cause);
+}
+
+Vacancy make_vacancy(proto::MoveCause cause, const proto::GrantRecord& replaced) {
+  return {cause, get_grant_id(replaced), replaced.server().rack()};
+}
+
+std::vector<Vacancy> find_repair_vacancies(const ShardEditor& editor, const RecordList& replicas) {
+  std::vector<Vacancy> vacancies;
+  for (const proto::GrantRecord* replica : replicas) {
+    const proto::MoveCause cause = editor.find_failure(*replica);
+    if (cause != proto::MOVE_CAUSE_NONE) vacancies.push_back(make_vacancy(cause, *replica));
+  }
+  const size_t copies = std::min(editor.get_config().copies(), editor.get_state().get_target().copies());
+  for (size_t count = replicas.size(); count < copies; ++count) vacancies.push_back({proto::MOVE_CAUSE_LOST});
+  return vacancies;
+}
+
+proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::GrantRecord& replica) {
+  if (editor.is_evacuating(replica)) return editor.find_evacuation(replica);
+  const Observations& observations = editor.get_observations();
+  const Backoff* rejection = observations.find_rejection(replica);
+  if (rejection != nullptr && rejection->failure_count >= kRejectionsUntilMove && !meets_target(editor, replica)) {
+    return covers_amounts(get_amounts(replica.grant()), editor.get_own_repair_amounts(replica))
+               ? proto::MOVE_CAUSE_RESIZE
+               : proto::MOVE_CAUSE_REDUCED_REPAIR;
+  }
+  const auto request = observations.move_requests.find(get_grant_id(replica));
+  if (request == observations.move_requests.end()) return proto::MOVE_CAUSE_NONE;
+  const replication::ShardQuorum quorum(editor.get_config());
+  if ((quorum.get_replicas() & ~observations.select_current(quorum)).any()) return proto::MOVE_CAUSE_NONE;
+  const proto::MoveCause cause = request->second.cause;
+  const bool is_in_cooldown = observations.now < editor.get_progress().move_time + kRebalanceCooldown;
+  return is_in_cooldown && cause != proto::MOVE_CAUSE_EVICTION ? proto::MOVE_CAUSE_NONE : cause;
+}
+
+// Completing a move to a draining server would copy the data twice. A repair accepts that, to restore the copy sooner.
+std::vector<Vacancy> find_draining_destinations(const ShardEditor& editor) {
+  std::vector<Vacancy> vacancies;
+  if (!is_moving(editor.get_shard()) || is_repair(editor.get_shard().move_cause())) return vacancies;
+  for (const proto::GrantRecord* replica : list_new_replicas(editor.get_shard())) {
+    if (editor.find_evacuation(*replica) == proto::MOVE_CAUSE_DRAIN)
+      vacancies.push_back(make_vacancy(proto::MOVE_CAUSE_DRAIN, *replica));
+  }
+  return vacancies;
+}
+
+// Returns the additional copies, or one replica that should leave.
+std::vector<Vacancy> find_voluntary_vacancies(const ShardEditor& editor, const RecordList& replicas) {
+  std::vector<std::vector<Vacancy>> choices;
+  for (const proto::GrantRecord* replica : replicas) {
+    const proto::MoveCause cause = find_voluntary_cause(editor, *replica);
+    if (cause != proto::MOVE_CAUSE_NONE) choices.push_back({make_vacancy(cause, *replica)});
+  }
+  if (const size_t copies = editor.get_state().get_target().copies(); replicas.size() < copies) {
+    choices.emplace_back(copies - replicas.size(), Vacancy{proto::MOVE_CAUSE_COPY_COUNT});
+  }
+  if (choices.empty()) return {};
+  // Rotates, so that a choice that fits nowhere does not block the others.
+  return choices[editor.get_progress().replica_auctions.failure_count % choices.size()];
+}
+
+bool may_borrow_capacity(const ShardEditor& editor, const Vacancy& vacancy, size_t retained_count) {
+  if (vacancy.cause == proto::MOVE_CAUSE_EVICTION) {
+    return editor.get_observations().move_requests.at(vacancy.replaced_grant_id).may_borrow_capacity;
+  }
+  const ShardProgress& progress = editor.get_progress();
+  const uint32_t miss_count = progress.replica_auctions.failure_count;
+  // Without a repair_time, the misses are those of an earlier, voluntary move.
+  if (is_repair(vacancy.cause)) {
+    return progress.repair_time && miss_count >= (retained_count == 1 ? 1 : market::kMissesUntilBorrowing);
+  }
+  return (vacancy.cause == proto::MOVE_CAUSE_REDUCED_REPAIR || vacancy.cause == proto::MOVE_CAUSE_DRAIN) &&
+         miss_count >= market::kMissesUntilBorrowing;
+}
+
+void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies) {
+  const proto::ShardRecord& shard = editor.get_shard();
+  const Observations& observations = editor.get_observations();
+  RecordList retained = list_final_replicas(shard);
+  for (const Vacancy& vacancy : vacancies) erase_grant(retained, vacancy.replaced_grant_id);
+  const RecordList standbys =
+      filter_records(list_standbys(shard), [&](const auto& standby) { return observations.is_usable(standby); });
+  Demand& demand = editor.add_demand(vacancies, retained, standbys);
+  demand.shard.grant.set_backfill_bytes(observations.estimate_used_bytes(shard));
+
+  const Vacancy& first = vacancies.front();
+  if (first.replaced_grant_id == GrantId{}) return;
+  const proto::GrantRecord& replaced = get_record(shard, first.replaced_grant_id);
+  const proto::ServerRef& server = observations.get_member(replaced).peer.server;
+  if (is_undersized(first.cause)) {
+    demand.shard.undersized_replica = {server, replaced.grant()};
+  } else {
+    demand.shard.leaving_server = server;
+  }
+  if (first.cause == proto::MOVE_CAUSE_RESIZE) return;
+  if (first.cause == proto::MOVE_CAUSE_REBALANCE) {
+    demand.destination = observations.move_requests.at(first.replaced_grant_id).destination;
+  }
+  demand.may_borrow_capacity = may_borrow_capacity(editor, first, retained.size());
+  // A raised target that does not fit must neither block a repair nor gain the priority of one.
+  demand.shard.grant = replace_amounts(std::move(demand.shard.grant), editor.get_repair_amounts(replaced));
+}
+
+bool is_auction_due(const ShardEditor& editor) {
+  return editor.can_demand() && editor.get_observations().now >= editor.get_progress().replica_auctions.retry_time;
+}
+
+}  // namespace
+
+void place_shard(ShardEditor& editor) {
+  const ReplicatedState& state = editor.get_state();
+  const size_t copies = state.get_plan().capacity_bytes(editor.get_index()) == 0 ? 0 : state.get_target().copies();
+  RecordList replicas = list_replica_intents(editor.get_shard());
+  RecordList standbys = list_standby_intents(editor.get_shard());
+  for (; replicas.size() > copies; replicas.pop_back()) editor.release_intent(get_grant_id(*replicas.back()));
+  for (; standbys.size() > copies; standbys.pop_back()) editor.release_intent(get_grant_id(*standbys.back()));
+  if (copies == 0) return;
+
+  if (replicas.size() < copies) {
+    if (!is_auction_due(editor)) return;
+    Demand& demand = editor.add_demand(std::vector<Vacancy>(copies - replicas.size()), replicas, standbys);
+    demand.shard.standby_count = copies > 1 && standbys.empty() ? 1 : 0;
+  } else if (editor.get_observations().are_usable(replicas) && editor.get_observations().are_usable(standbys)) {
+    editor.set_config(replication::make_initial_config(state.get_pool_id(), editor.get_index(),
+                                                       editor.make_members(replicas), editor.make_members(standbys)));
+  }
+}
+
+void update_replicas(ShardEditor& editor) {
+  start_move(editor);
+  const proto::ShardRecord& shard = editor.get_shard();
+  const Observations& observations = editor.get_observations();
+  const bool has_source = observations.count_usable(list_replicas(shard)) > 0;
+  if (!editor.can_demand() || !has_source || !list_replica_intents(shard).empty()) return;
+
+  const RecordList replicas = list_final_replicas(shard);
+  if (const std::vector<Vacancy> vacancies = find_repair_vacancies(editor, replicas); !vacancies.empty()) {
+    // A new repair does not wait for the backoff of an earlier, voluntary move.
+    if (!editor.get_progress().repair_time || is_auction_due(editor)) demand_replicas(editor, vacancies);
+    return;
+  }
+  const std::vector<Vacancy> vacancies = find_voluntary_vacancies(editor, replicas);
+  const ShardProgress& progress = editor.get_progress();
+  if (progress.repair_time || (vacancies.empty() && progress.replica_auctions.failure_count > 0)) {
+    editor.get_context().steps.satisfied_shards.push_back(editor.get_index());
+  }
+  if (vacancies.empty() || !is_auction_due(editor) || !observations.are_usable(replicas)) return;
+  int& budget = editor.get_context().voluntary_move_budget;
+  if (const std::vector<Vacancy> destinations = find_draining_destinations(editor); !destinations.empty()) {
+    demand_replicas(editor, destinations);
+  } else if (budget > 0 && !is_moving(shard)) {
+    --budget;
+    demand_replicas(editor, vacancies);
+  }
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,202 @@
+#include "pool/reconciler/shard_editor.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::pool {
+namespace {
+
+// Replacing a standby copies no data, so it only has to outlast the restart of a process.
+constexpr Duration kStandbyGracePeriod = 3s;
+// The least grace periods of a replica whose server has stopped cleanly; the second if writes are waiting for it.
+constexpr Duration kRestartGracePeriod = 15s;
+constexpr Duration kBlockingRestartGracePeriod = 8s;
+// The first rejection may precede the release of the grants that an old ledger wrongly holds.
+constexpr uint32_t kRejectionsUntilLost = 3;
+
+// Staggers the repairs of the pools after a rack failure.
+Duration get_min_grace_period(const PoolContext& context) {
+  const membership::FleetPolicy& policy = context.observations.policy;
+  if (context.silent_servers.size() == 1 || policy.grace_period_spread == 0s) return policy.min_grace_period;
+  return policy.min_grace_period +
+         Duration(to_number(context.state.get_pool_id()) % policy.grace_period_spread.count());
+}
+
+auto find_record(proto::ShardRecord& shard, GrantId grant_id) {
+  return std::find_if(shard.mutable_grants()->begin(), shard.mutable_grants()->end(),
+                      [&](const proto::GrantRecord& record) { return get_grant_id(record) == grant_id; });
+}
+
+void set_state(proto::GrantRecord& record, proto::GrantRecord::State state) {
+  record.set_state(state);
+  record.clear_cause();
+  record.clear_replaced_grant_id();
+  record.clear_bids();
+  record.clear_required_converged_number();
+}
+
+}  // namespace
+
+GrantAmounts PoolContext::get_guaranteed_amounts(uint32_t shard_index) const {
+  GrantAmounts amounts = get_amounts(state.make_required_grant(shard_index));
+  if (!state.get_header().has_previous_target()) return amounts;
+  const proto::PoolTarget& target = state.get_header().previous_target();
+  const double capacity_bytes = static_cast<double>(amounts.capacity_bytes) *
+                                std::min(1.0, static_cast<double>(target.capacity_bytes()) /
+                                                  static_cast<double>(std::max(kBlockBytes, placed_bytes)));
+  const GrantAmounts previous = get_amounts(market::make_replica_grant(
+      state.get_pool_id(), shard_index, target, round_up(static_cast<uint64_t>(capacity_bytes), kBlockBytes),
+      get_carried_fraction(shard_index)));
+  amounts = get_lower_amounts(get_amounts(state.make_grant(shard_index, get_carried_fraction(shard_index))), previous);
+  amounts.capacity_bytes = std::max({amounts.capacity_bytes, kBlockBytes, state.get_allocated_bytes()[shard_index]});
+  return amounts;
+}
+
+double PoolContext::get_carried_fraction(uint32_t shard_index) const {
+  const double fraction = state.get_plan().traffic_fractions(static_cast<int>(shard_index));
+  return fraction / std::max(fraction, 1 - unplaced_traffic_fraction);
+}
+
+proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) const {
+  const Observations& observations = context_.observations;
+  const MemberView& member = observations.get_member(record);
+  const GrantId grant_id = get_grant_id(record);
+  if (member.is_gone()) return proto::MOVE_CAUSE_LOST;
+  if (!member.is_silent()) {
+    const Backoff* rejection = observations.find_rejection(record);
+    const bool is_lost =
+        rejection != nullptr && !member.grants.contains(grant_id) && rejection->failure_count >= kRejectionsUntilLost;
+    return is_lost ? proto::MOVE_CAUSE_LOST : proto::MOVE_CAUSE_NONE;
+  }
+  const Silence& silence = context_.silent_servers.at(get_server_id(record.server()));
+  const bool is_reported = observations.blocking_grants.contains(grant_id);
+  if (member.is_stopping && !record.grant().is_standby() &&
+      silence.duration < (is_reported || !has_write_quorum() ? kBlockingRestartGracePeriod : kRestartGracePeriod)) {
+    return proto::MOVE_CAUSE_NONE;
+  }
+  // A report that was queued during a stall of this process is outdated.
+  if (is_reported && member.unobserved_time == 0s) return proto::MOVE_CAUSE_SILENT;
+  if (silence.may_be_starting) return proto::MOVE_CAUSE_NONE;
+  // The standby of two replicas is their third voter.
+  const Duration standby_grace_period = get_config().replicas_size() == 2 ? 0s : kStandbyGracePeriod;
+  const Duration grace_period = std::max(record.grant().is_standby() ? standby_grace_period : silence.grace_period,
+                                         get_min_grace_period(context_));
+  return silence.duration >= grace_period || !has_write_quorum() ? proto::MOVE_CAUSE_SILENT : proto::MOVE_CAUSE_NONE;
+}
+
+bool ShardEditor::is_retained(const proto::GrantRecord& record) const {
+  return get_config().converged_number() < record.required_converged_number() &&
+         !context_.observations.get_member(record).is_gone();
+}
+
+bool ShardEditor::has_write_quorum() const {
+  const replication::ShardQuorum quorum(get_config());
+  return quorum.is_write_quorum(quorum.select_members(
+      [&](const auto& member) { return !context_.silent_servers.contains(get_server_id(member.server())); }));
+}
+
+proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) const {
+  const MemberView& member = context_.observations.get_member(record);
+  if (member.is_draining) return proto::MOVE_CAUSE_DRAIN;
+  return member.is_slow ? proto::MOVE_CAUSE_SLOW : proto::MOVE_CAUSE_NONE;
+}
+
+GrantAmounts ShardEditor::get_repair_amounts(const proto::GrantRecord& record) const {
+  GrantAmounts amounts = get_amounts(record.grant());
+  if (record.has_unreduced_grant()) amounts = get_higher_amounts(amounts, get_amounts(record.unreduced_grant()));
+  amounts = get_lower_amounts(get_lower_amounts(amounts, get_required_amounts()),
+                              context_.get_guaranteed_amounts(get_index()));
+  amounts.capacity_bytes = std::max(amounts.capacity_bytes, context_.state.get_allocated_bytes()[get_index()]);
+  return amounts;
+}
+
+GrantAmounts ShardEditor::get_own_repair_amounts(const proto::GrantRecord& record) const {
+  return pool::add_read_shares(get_repair_amounts(record), std::min(0, record.grant().read_share_count()));
+}
+
+replication::MemberList ShardEditor::make_members(const RecordList& records) const {
+  replication::MemberList members;
+  for (const proto::GrantRecord* record : records) {
+    const consensus::PeerState& peer = context_.observations.get_member(*record).peer;
+    proto::ShardMember& member = members.emplace_back();
+    member.set_grant_id(record->grant().grant_id());
+    *member.mutable_server() = peer.server;
+    member.set_incarnation(to_number(peer.incarnation));
+  }
+  return members;
+}
+
+void ShardEditor::set_config(proto::ShardConfig config) {
+  const replication::ShardQuorum quorum(config);
+  proto::ShardRecord& shard = edit_shard();
+  *shard.mutable_config() = std::move(config);
+  if (!is_moving(shard)) shard.clear_move_cause();
+  for (proto::GrantRecord& record : *shard.mutable_grants()) {
+    if (const std::optional<size_t> index = quorum.find_member(get_grant_id(record))) {
+      set_state(record, proto::GrantRecord::ACTIVE);
+      *record.mutable_server() = quorum.get_members()[*index]->server();
+    } else if (record.state() == proto::GrantRecord::ACTIVE) {
+      set_state(record, proto::GrantRecord::RELEASING);
+      record.set_is_abandoned(!record.grant().is_standby() && context_.observations.get_member(record).is_silent());
+      // A repair may need the capacity of an abandoned replica before the shard can converge.
+      if (shard.config().has_dropped_member() && !record.is_abandoned() && !FEDPOOL_PLANTED_BUG("pool.release_early")) {
+        record.set_required_converged_number(shard.config().number());
+      }
+    }
+  }
+}
+
+void ShardEditor::set_amounts(GrantId grant_id, const GrantAmounts& amounts) {
+  proto::Grant& grant = *edit_record(grant_id).mutable_grant();
+  grant = replace_amounts(grant, amounts);
+}
+
+void ShardEditor::add_read_shares(GrantId grant_id, int32_t share_count) {
+  proto::GrantRecord& record = edit_record(grant_id);
+  if (share_count < 0) *record.mutable_unreduced_grant() = replace_amounts({}, get_repair_amounts(record));
+  record.mutable_grant()->set_read_share_count(record.grant().read_share_count() + share_count);
+}
+
+void ShardEditor::release_intent(GrantId grant_id) {
+  proto::GrantRecord& record = edit_record(grant_id);
+  set_state(record, proto::GrantRecord::RELEASING);
+  if (!record.grant().is_standby()) get_counters().set_unused_grant_count(get_counters().unused_grant_count() + 1);
+}
+
+void ShardEditor::erase_record(GrantId grant_id) {
+  proto::ShardRecord& shard = edit_shard();
+  shard.mutable_grants()->erase(find_record(shard, grant_id));
+}
+
+proto::PoolEvent& ShardEditor::record_event(std::string kind, std::string_view message) {
+  return add_event(context_.steps.command, std::move(kind), fmt::format("shard {}: {}", get_index(), message));
+}
+
+Demand& ShardEditor::add_demand(std::vector<Vacancy> vacancies, const RecordList& replicas,
+                                const RecordList& standbys) {
+  has_demand_ = true;
+  Demand& demand = context_.steps.demands.emplace_back();
+  demand.shard.grant = context_.state.make_required_grant(get_index());
+  demand.shard.replica_count = vacancies.size();
+  demand.shard.allows_standby_per_rack = true;
+  demand.vacancies = std::move(vacancies);
+  for (const proto::GrantRecord* replica : replicas) demand.shard.replicas.push_back(replica->server());
+  for (const proto::GrantRecord* standby : standbys) demand.shard.standbys.push_back(standby->server());
+  return demand;
+}
+
+void ShardEditor::add_to_command() && {
+  if (changed_) *context_.steps.command.add_shards() = *std::move(changed_);
+}
+
+proto::ShardRecord& ShardEditor::edit_shard() {
+  if (!changed_) changed_ = committed_;
+  return *changed_;
+}
+
+proto::GrantRecord& ShardEditor::edit_record(GrantId grant_id) { return *find_record(edit_shard(), grant_id); }
+
+}  // namespace fedpool::pool

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "pool/reconciler/grace_period.h"
+#include "pool/reconciler/reconciler.h"
+#include "replication/config_transitions.h"
+
+namespace fedpool::pool {
+
+// The inputs and the output of one call of reconcile_pool().
+struct PoolContext {
+  const ReplicatedState& state;
+  const Observations& observations;
+  std::map<ServerId, Silence> silent_servers;
+  int voluntary_move_budget = 0;  // How many more moves other than repairs may start.
+  double unplaced_traffic_fraction = 0;
+  uint64_t placed_bytes = 0;  // The planned capacity of the shards that have a config, at most the target's.
+  Steps steps;
+
+  // Returns the shard's fraction of the traffic. Until the new shards of a grown pool are placed, the others carry
+  // theirs.
+  [[nodiscard]] double get_carried_fraction(uint32_t shard_index) const;
+  // Returns the part of a replica's required amounts that is not provisional (see proto::PoolHeader).
+  [[nodiscard]] GrantAmounts get_guaranteed_amounts(uint32_t shard_index) const;
+};
+
+// Accumulates the changes that the rules make to one shard, and keeps its grant records consistent with its config.
+// The record is copied on the first change. References to grant records stay valid until erase_record(), but those that
+// were taken before the first change show the committed values.
+class ShardEditor {
+ public:
+  ShardEditor(PoolContext& context, const proto::ShardRecord& shard) : context_(context), committed_(shard) {}
+
+  [[nodiscard]] PoolContext& get_context() const { return context_; }
+  [[nodiscard]] const ReplicatedState& get_state() const { return context_.state; }
+  [[nodiscard]] const Observations& get_observations() const { return context_.observations; }
+  [[nodiscard]] const proto::ShardRecord& get_shard() const { return changed_ ? *changed_ : committed_; }
+  [[nodiscard]] const proto::ShardConfig& get_config() const { return get_shard().config(); }
+  [[nodiscard]] uint32_t get_index() const { return committed_.shard_index(); }
+  [[nodiscard]] const ShardProgress& get_progress() const { return context_.observations.shards[get_index()]; }
+  [[nodiscard]] proto::PoolCounters& get_counters() const { return *context_.steps.command.mutable_counters(); }
+
+  // Returns MOVE_CAUSE_SILENT or MOVE_CAUSE_LOST if the member must be replaced, otherwise MOVE_CAUSE_NONE.
+  [[nodiscard]] proto::MoveCause find_failure(const proto::GrantRecord& record) const;
+  [[nodiscard]] bool has_failed(const proto::GrantRecord& record) const {
+    return find_failure(record) != proto::MOVE_CAUSE_NONE;
+  }
+  // Returns MOVE_CAUSE_DRAIN or MOVE_CAUSE_SLOW if the server asks to be emptied, otherwise MOVE_CAUSE_NONE.
+  [[nodiscard]] proto::MoveCause find_evacuation(const proto::GrantRecord& record) const;
+  // Whether the grant has left the config, but an acknowledged write may still count on it.
+  [[nodiscard]] bool is_retained(const proto::GrantRecord& record) const;
+  [[nodiscard]] bool is_evacuating(const proto::GrantRecord& record) const {
+    return find_evacuation(record) != proto::MOVE_CAUSE_NONE;
+  }
+  [[nodiscard]] GrantAmounts get_required_amounts() const {
+    return get_amounts(get_state().make_required_grant(get_index()));
+  }
+  // Returns the amounts that a replacement may acquire with the priority of a repair: what the replica had, within the
+  // guaranteed amounts.
+  [[nodiscard]] GrantAmounts get_repair_amounts(const proto::GrantRecord& record) const;
+  // Returns the same for the replica itself, which may have given reads away.
+  [[nodiscard]] GrantAmounts get_own_repair_amounts(const proto::GrantRecord& record) const;
+  // Returns the members, with their present addresses and incarnations.
+  [[nodiscard]] replication::MemberList make_members(const RecordList& records) const;
+
+  // Makes the records that `config` names ACTIVE, and those that it drops RELEASING.
+  void set_config(proto::ShardConfig config);
+  void set_move_cause(proto::MoveCause cause) { edit_shard().set_move_cause(cause); }
+  void set_amounts(GrantId grant_id, const GrantAmounts& amounts);
+  void add_read_shares(GrantId grant_id, int32_t share_count);
+  void release_intent(GrantId grant_id);
+  void erase_record(GrantId grant_id);
+  proto::PoolEvent& record_event(std::string kind, std::string_view message);
+
+  // Whether an auction for this shard is neither running nor requested.
+  [[nodiscard]] bool can_demand() const { return !has_demand_ && !get_progress().is_bidding; }
+  // Requests an auction. `replicas` and `standbys` are the members that stay.
+  Demand& add_demand(std::vector<Vacancy> vacancies, const RecordList& replicas, const RecordList& standbys);
+
+  void add_to_command() &&;
+
+ private:
+  proto::ShardRecord& edit_shard();
+  proto::GrantRecord& edit_record(GrantId grant_id);
+  [[nodiscard]] bool has_write_quorum() const;
+
+  PoolContext& context_;
+  const proto::ShardRecord& committed_;
+  std::optional<proto::ShardRecord> changed_;
+  bool has_demand_ = false;
+};
+
+}  // namespace fedpool::pool

@@ -1,0 +1,32 @@
+#pragma once
+
+// The rules that reconcile_pool() applies to each shard, in this order.
+
+#include "pool/reconciler/shard_editor.h"
+
+namespace fedpool::pool {
+
+// Drops the intents that a ledger rejected or whose server fell silent, and the records of finished releases.
+void prune_grant_records(ShardEditor& editor);
+// For a shard without a config: demands its first grants, and makes its first config once they are held.
+void place_shard(ShardEditor& editor);
+// Rejoins restarted servers, drops removed ones that block the others, and starts a sync after a silence.
+void admit_members(ShardEditor& editor);
+// Completes the pending sync or move, or cancels a move that cannot complete or is no longer needed.
+void finish_move(ShardEditor& editor);
+// Starts a move with the held intents, and demands replicas for those that are missing or must leave.
+void update_replicas(ShardEditor& editor);
+// Keeps one standby in a further rack or, without such a rack, one beside each replica.
+void update_standbys(ShardEditor& editor);
+// Gives a share of the reads to the replica that has acquired its IOPS, and keeps the sum of the shares at 0.
+void update_read_shares(ShardEditor& editor);
+// Awards, resizes and releases grants until each ledger agrees with the shard's records and the plan.
+void update_ledgers(ShardEditor& editor);
+
+// Returns the replica that should acquire the IOPS for a further share of the reads, or nullptr.
+const proto::GrantRecord* find_read_share_receiver(const ShardEditor& editor);
+
+// After all shards: drops the previous target once the present one is met, and until then sums the provisional amounts.
+void update_provisional_amounts(PoolContext& context);
+
+}  // namespace fedpool::pool

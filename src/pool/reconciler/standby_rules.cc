@@ -1,0 +1,137 @@
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "pool/reconciler/shard_rules.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr size_t kMaxStandbyCount = replication::kMaxMembers - 2 * replication::kMaxCopies;
+
+// Returns one candidate in a further rack or, if there is none, the first one beside each replica.
+RecordList select_standbys(const RecordList& candidates, const RecordList& replicas) {
+  RecordList selected;
+  if (replicas.size() < 2) return selected;
+  for (const proto::GrantRecord* candidate : candidates) {
+    if (!has_rack(replicas, candidate->server())) return {candidate};
+    if (!has_server(replicas, candidate->server()) && !has_rack(selected, candidate->server())) {
+      selected.push_back(candidate);
+    }
+  }
+  return selected;
+}
+
+// A standby may hold the only other copy of a write that a replica missed, or lost with an old disk.
+bool can_drop_standby(const ShardEditor& editor, const proto::GrantRecord& standby) {
+  if (FEDPOOL_PLANTED_BUG("pool.drop_standby_early")) return true;
+  const Observations& observations = editor.get_observations();
+  const proto::ShardConfig& config = editor.get_config();
+  if (config.has_lost_majority()) return false;
+  const replication::ShardQuorum quorum(config);
+  const replication::MemberSet current_replicas = observations.select_current(quorum) & quorum.get_replicas();
+  const bool are_all_current = current_replicas == quorum.get_replicas();
+  if (!editor.has_failed(standby)) return are_all_current && !replication::is_sync_pending(config);
+  const bool is_voter = config.is_standby_voter() && config.standbys(0).grant_id() == standby.grant().grant_id() &&
+                        (quorum.get_replicas().count() % 2 == 0 || quorum.get_next_replicas().count() % 2 == 0);
+  return is_voter ? are_all_current : quorum.is_sync_quorum(current_replicas);
+}
+
+// Whether `standby` and one of two replicas may be the only holders of a write. A gateway can write to a standby that
+// this manager cannot reach.
+bool may_hold_second_copy(const ShardEditor& editor, const proto::GrantRecord& standby) {
+  const proto::ShardConfig& config = editor.get_config();
+  if (config.replicas_size() != 2 || FEDPOOL_PLANTED_BUG("pool.drop_standby_early")) return false;
+  // Only a complete_sync() of this pass shows that the replicas have merged the writes of a standby without a vote.
+  const proto::ShardConfig& committed = editor.get_state().get_shards()[editor.get_index()].config();
+  if (!committed.is_standby_voter()) return config.converged_number() == committed.converged_number();
+  return !config.is_standby_voter() || config.standbys(0).grant_id() == standby.grant().grant_id();
+}
+
+bool needs_standby(const ShardEditor& editor, const RecordList& selected, const RecordList& replicas) {
+  if (replicas.size() < 2) return false;
+  // A new config restarts the synchronization, so a move continues with any standby, unless reads depend on its vote.
+  const bool accepts_any_rack = is_moving(editor.get_shard()) && replicas.size() > 2;
+  if (!selected.empty() && (accepts_any_rack || !has_rack(replicas, selected.front()->server()))) return false;
+  const Observations& observations = editor.get_observations();
+  if (observations.rack_count > observations.count_usable(replicas)) return true;
+  return std::ranges::any_of(replicas, [&](const proto::GrantRecord* replica) {
+    return observations.is_usable(*replica) && !has_rack(selected, replica->server());
+  });
+}
+
+// Whether `standby` has to leave even though the shard is short of standbys.
+bool must_leave(const ShardEditor& editor, const proto::GrantRecord& standby, const RecordList& selected) {
+  const MemberView& member = editor.get_observations().get_member(standby);
+  return member.is_gone() || !standby.grant().is_standby() ||
+         list_standbys(editor.get_shard()).size() == kMaxStandbyCount || has_rack(selected, standby.server()) ||
+         ((member.is_draining || has_server(list_final_replicas(editor.get_shard()), standby.server())) &&
+          editor.get_progress().standby_auctions.failure_count > 0);
+}
+
+// Makes the first of `selected` the second of `next`, if it should take over from the first standby of two replicas.
+bool order_for_hand_over(const proto::ShardConfig& config, const RecordList& selected, RecordList& next) {
+  if (config.replicas_size() != 2 || config.has_lost_majority() || config.standbys().empty() || selected.empty())
+    return false;
+  const GrantId first_id{config.standbys(0).grant_id()};
+  const auto successor = std::ranges::find(next, selected.front());
+  if (successor == next.end() || get_grant_id(*next.front()) != first_id || has_record(selected, first_id))
+    return false;
+  std::iter_swap(next.begin() + 1, successor);
+  return true;
+}
+
+}  // namespace
+
+void update_standbys(ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const RecordList replicas = list_final_replicas(editor.get_shard());
+  const RecordList present = list_standbys(editor.get_shard());
+  const RecordList intents = list_standby_intents(editor.get_shard());
+  if (!observations.are_usable(intents)) return;
+  if (!intents.empty() && replicas.size() == 2 && !observations.are_usable(list_replica_intents(editor.get_shard())))
+    return;
+
+  RecordList candidates = filter_records(present, [&](const proto::GrantRecord& standby) {
+    return standby.grant().is_standby() && !editor.has_failed(standby) && !editor.is_evacuating(standby);
+  });
+  candidates.insert(candidates.end(), intents.begin(), intents.end());
+  const RecordList selected = select_standbys(candidates, replicas);
+  const bool is_short = needs_standby(editor, selected, replicas);
+
+  bool needs_demotion = false;
+  // A standby that is silent or slow is better than none. One that has to go waits until an auction has had its turn.
+  RecordList next = filter_records(present, [&](const proto::GrantRecord& standby) {
+    if (has_record(selected, get_grant_id(standby)) || (is_short && !must_leave(editor, standby, selected)) ||
+        !can_drop_standby(editor, standby)) {
+      return true;
+    }
+    const bool is_retained = may_hold_second_copy(editor, standby);
+    needs_demotion |=
+        is_retained && (editor.get_config().is_standby_voter() || !replication::is_sync_pending(editor.get_config()));
+    return is_retained;
+  });
+  for (const proto::GrantRecord* intent : intents) {
+    if (has_record(selected, get_grant_id(*intent)) && next.size() < kMaxStandbyCount) {
+      next.push_back(intent);
+    } else {
+      editor.release_intent(get_grant_id(*intent));
+    }
+  }
+  const bool needs_hand_over = order_for_hand_over(editor.get_config(), selected, next);
+  if (next != present) editor.set_config(replication::set_standbys(editor.get_config(), editor.make_members(next)));
+  if (needs_hand_over && !editor.get_config().is_standby_leaving()) {
+    FEDPOOL_COVER("pool.hand_over_vote");
+    editor.set_config(replication::hand_over_vote(editor.get_config()));
+  } else if (needs_demotion && !needs_hand_over) {
+    FEDPOOL_COVER("pool.demote_standby");
+    editor.set_config(replication::demote_standby(editor.get_config()));
+  }
+
+  if (is_short && next.size() < kMaxStandbyCount && editor.can_demand() &&
+      list_replica_intents(editor.get_shard()).empty() &&
+      observations.now >= editor.get_progress().standby_auctions.retry_time) {
+    editor.add_demand({}, replicas, selected).shard.standby_count = 1;
+  }
+}
+
+}  // namespace fedpool::pool

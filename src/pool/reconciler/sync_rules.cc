@@ -1,0 +1,237 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/quantity.h"
+#include "base/test_hooks.h"
+#include "pool/reconciler/shard_rules.h"
+
+namespace fedpool::pool {
+namespace {
+
+using replication::MemberSet;
+
+// A server with this many recent outages is moved off even if it has returned.
+constexpr uint32_t kFlappingOutageCount = 2;
+
+// Returns the first member whose server has a new incarnation or address and holds all its grants of the shard.
+const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const proto::ShardConfig& config = editor.get_config();
+  const auto& records = editor.get_shard().grants();
+  for (const MemberField* members : {&config.replicas(), &config.next_replicas(), &config.standbys()}) {
+    for (const proto::ShardMember& member : *members) {
+      const consensus::PeerState& peer = observations.members.at(get_server_id(member.server())).peer;
+      if (to_number(peer.incarnation) == member.incarnation() && peer.server.address() == member.server().address()) {
+        continue;
+      }
+      const bool lacks_grant = std::any_of(records.begin(), records.end(), [&](const proto::GrantRecord& record) {
+        return record.state() == proto::GrantRecord::ACTIVE && record.server().server_id() == peer.server.server_id() &&
+               !observations.is_usable(record);
+      });
+      if (!lacks_grant) return &member;
+    }
+  }
+  return nullptr;
+}
+
+// Each config makes the replicas synchronize again, so in a cold start all members of a shard rejoin in one.
+bool is_first_report_pending(const ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  return observations.is_fleet_starting && std::ranges::any_of(editor.get_shard().grants(), [&](const auto& record) {
+           const MemberView& member = observations.get_member(record);
+           return !member.is_silent() && !member.has_report;
+         });
+}
+
+// Whether the replicas could synchronize if every server returned that is not removed.
+bool can_sync_without_removed(const Observations& observations, const replication::ShardQuorum& quorum) {
+  const MemberSet survivors = quorum.select_members(
+      [&](const auto& member) { return !observations.members.at(get_server_id(member.server())).peer.is_removed; });
+  // Only a member that reports so is known to need a recovery.
+  const MemberSet recovering = observations.select_usable(quorum) & ~observations.select_current(quorum);
+  MemberSet current = survivors & ~recovering;
+  for (size_t index = 0; index < quorum.get_members().size(); ++index) {
+    if (recovering[index] && quorum.is_recovery_quorum(index, survivors)) current.set(index);
+  }
+  return quorum.is_sync_quorum(current);
+}
+
+// A dropped member may have the only surviving copy of a write.
+void restore_dropped_members(ShardEditor& editor) {
+  const proto::ShardConfig& config = editor.get_config();
+  RecordList standbys = list_standbys(editor.get_shard());
+  for (const proto::GrantRecord& record : editor.get_shard().grants()) {
+    if (editor.is_retained(record) && editor.get_observations().is_usable(record) &&
+        config.replicas_size() + standbys.size() < replication::kMaxMembers) {
+      standbys.push_back(&record);
+    }
+  }
+  if (std::ssize(standbys) > config.standbys_size()) {
+    editor.set_config(replication::set_standbys(config, editor.make_members(standbys)));
+  }
+}
+
+void drop_removed_servers(ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  RecordList removed;
+  std::vector<ServerId> server_ids;
+  for (const proto::GrantRecord& record : editor.get_shard().grants()) {
+    if (record.state() != proto::GrantRecord::ACTIVE || !observations.get_member(record).peer.is_removed) continue;
+    removed.push_back(&record);
+    server_ids.push_back(get_server_id(record.server()));
+  }
+  if (removed.empty() || can_sync_without_removed(observations, replication::ShardQuorum(editor.get_config()))) return;
+  Result<proto::ShardConfig> config = replication::remove_lost_servers(editor.get_config(), server_ids);
+  if (!config.ok()) return;  // The pool's status reports the loss.
+  FEDPOOL_COVER("pool.lost_majority");
+  editor.record_event("servers_removed", fmt::format("continues without the removed {}", format_servers(removed)));
+  editor.set_config(*std::move(config));
+  restore_dropped_members(editor);
+}
+
+bool is_renewal_due(const ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const proto::ShardConfig& config = editor.get_config();
+  const TimePoint config_time = editor.get_progress().config_time;
+  bool needs_sync = false;
+  for (const proto::GrantRecord& record : editor.get_shard().grants()) {
+    const proto::GrantReport* report = observations.find_report(record);
+    if (record.state() != proto::GrantRecord::ACTIVE || report == nullptr) continue;
+    if (!record.grant().is_standby() && observations.get_member(record).return_time > config_time) return true;
+    needs_sync |= report->needs_sync() && report->config_number() == config.number();
+  }
+  return needs_sync && !replication::is_sync_pending(config) && observations.now >= config_time + kMinRenewalInterval &&
+         observations.are_usable(list_replicas(editor.get_shard()));
+}
+
+uint64_t get_synced_number(const ShardEditor& editor, GrantId grant_id) {
+  const proto::GrantReport* report = editor.get_observations().find_report(get_record(editor.get_shard(), grant_id));
+  return report == nullptr ? 0 : report->synced_number();
+}
+
+uint64_t record_copied_bytes(ShardEditor& editor) {
+  const uint64_t copied_bytes = editor.get_observations().count_copied_bytes(editor.get_shard());
+  editor.get_counters().set_moved_bytes(editor.get_counters().moved_bytes() + copied_bytes);
+  return copied_bytes;
+}
+
+void complete_sync(ShardEditor& editor) {
+  if (is_moving(editor.get_shard())) {
+    editor.record_event("move_completed", fmt::format("the replicas are on {}; copied {}",
+                                                      format_servers(list_final_replicas(editor.get_shard())),
+                                                      format_size(record_copied_bytes(editor))));
+    editor.get_counters().set_completed_move_count(editor.get_counters().completed_move_count() + 1);
+  }
+  editor.set_config(replication::complete_sync(editor.get_config()));
+}
+
+// Whether all replicas have rejoined since `committed_number`, and every member can report its digests.
+bool should_compare_members(const ShardEditor& editor, uint64_t committed_number) {
+  const proto::ShardConfig& config = editor.get_config();
+  const auto has_rejoined = [&](const auto& replica) { return replica.joined_number() > committed_number; };
+  if (!std::ranges::all_of(config.replicas(), has_rejoined)) return false;
+  if (config.replicas_size() == 1 || is_moving(editor.get_shard()) || config.has_lost_majority()) return false;
+  const replication::ShardQuorum quorum(config);
+  return editor.get_observations().select_usable(quorum) == quorum.get_all();
+}
+
+// If the replicas are equal and the standbys are empty, a synchronization with all members would change nothing.
+void finish_comparison(ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const replication::ShardQuorum quorum(editor.get_config());
+  const proto::GrantReport* first_report = nullptr;  // Of a replica, because those come first.
+  bool are_equal = true;
+  for (size_t index = 0; index < quorum.get_members().size() && are_equal; ++index) {
+    const proto::GrantRecord& record = get_record(editor.get_shard(), GrantId{quorum.get_members()[index]->grant_id()});
+    if (observations.get_member(record).is_silent())
+      return editor.set_config(replication::renew_config(editor.get_config()));
+    const proto::GrantReport* report = observations.find_report(record);
+    if (report == nullptr || report->config_number() != quorum.get_config().number()) return;
+    if (first_report == nullptr) first_report = report;
+    are_equal = report->seal_digest() != 0 && report->seal_digest() == first_report->seal_digest() &&
+                report->block_digest() == (quorum.get_replicas()[index] ? first_report->block_digest() : 0);
+  }
+  if (are_equal || FEDPOOL_PLANTED_BUG("pool.ignore_digests")) {
+    FEDPOOL_COVER("pool.digests_equal");
+    complete_sync(editor);
+  } else {
+    FEDPOOL_COVER("pool.digests_differ");
+    editor.set_config(replication::renew_config(editor.get_config()));
+  }
+}
+
+// A returned replica and its replacement synchronize at the same time. The first to finish had less to copy, and stays.
+bool has_leaving_replica_caught_up(const ShardEditor& editor) {
+  const proto::ShardConfig& config = editor.get_config();
+  if (editor.get_shard().move_cause() != proto::MOVE_CAUSE_SILENT) return false;
+  if (config.replicas_size() != config.next_replicas_size()) return false;
+  const auto should_leave = [&](const proto::GrantRecord* replica) {
+    return editor.is_evacuating(*replica) ||
+           editor.get_observations().get_member(*replica).outage_count >= kFlappingOutageCount;
+  };
+  const auto is_synced = [&](const proto::GrantRecord* replica) {
+    return get_synced_number(editor, get_grant_id(*replica)) == config.number();
+  };
+  return std::ranges::none_of(list_leaving_replicas(editor.get_shard()), should_leave) &&
+         std::ranges::all_of(list_replicas(editor.get_shard()), is_synced);
+}
+
+// Returns an empty string if the move should go on.
+std::string_view find_cancel_reason(const ShardEditor& editor) {
+  if (has_leaving_replica_caught_up(editor)) return "the previous replica has returned and caught up";
+  const Observations& observations = editor.get_observations();
+  const proto::ShardRecord& shard = editor.get_shard();
+  const auto has_failed = [&](const proto::GrantRecord* replica) { return editor.has_failed(*replica); };
+  const RecordList new_replicas = list_new_replicas(shard);
+  if (new_replicas.empty()) {
+    const bool has_better_choice = std::ranges::any_of(list_final_replicas(shard), has_failed) &&
+                                   observations.count_usable(list_leaving_replicas(shard)) > 0;
+    return has_better_choice ? "a retained replica has failed" : "";
+  }
+  // Otherwise the failed replica is replaced within the move, and the other new replicas keep their data.
+  const bool should_cancel =
+      std::ranges::all_of(new_replicas, has_failed) ||
+      (std::ranges::any_of(new_replicas, has_failed) && observations.are_usable(list_replicas(shard)));
+  return should_cancel ? "the destination has failed" : "";
+}
+
+}  // namespace
+
+void admit_members(ShardEditor& editor) {
+  const uint64_t committed_number = editor.get_config().number();
+  // Uses the reports of the incarnations that the committed config names, and so comes before the rejoins.
+  drop_removed_servers(editor);
+  if (is_first_report_pending(editor)) return;
+  while (const proto::ShardMember* member = find_restarted_member(editor)) {
+    FEDPOOL_COVER("pool.rejoin");
+    const consensus::PeerState& peer = editor.get_observations().members.at(get_server_id(member->server())).peer;
+    editor.set_config(replication::rejoin_server(editor.get_config(), peer.server, peer.incarnation));
+  }
+  if (should_compare_members(editor, committed_number)) {
+    editor.set_config(replication::request_comparison(editor.get_config()));
+  } else if (editor.get_config().number() == committed_number && is_renewal_due(editor)) {
+    editor.set_config(replication::renew_config(editor.get_config()));
+  }
+}
+
+void finish_move(ShardEditor& editor) {
+  const auto lookup = [&](GrantId grant_id) {
+    return FEDPOOL_PLANTED_BUG("pool.complete_before_sync") ? editor.get_config().number()
+                                                            : get_synced_number(editor, grant_id);
+  };
+  if (replication::can_complete_sync(editor.get_config(), lookup)) return complete_sync(editor);
+  if (replication::is_comparing(editor.get_config())) return finish_comparison(editor);
+  if (!is_moving(editor.get_shard())) return;
+  const std::string_view reason = find_cancel_reason(editor);
+  if (reason.empty()) return;
+  FEDPOOL_COVER("pool.cancel_move");
+  editor.record_event("move_cancelled", fmt::format("the move is cancelled after {} because {}",
+                                                    format_size(record_copied_bytes(editor)), reason));
+  proto::PoolCounters& counters = editor.get_counters();
+  counters.set_cancelled_move_count(counters.cancelled_move_count() + 1);
+  counters.set_unused_grant_count(counters.unused_grant_count() + list_new_replicas(editor.get_shard()).size());
+  editor.set_config(replication::cancel_move(editor.get_config()));
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,235 @@
+#include "pool/state/catalog_commands.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/credential_identity.h"
+#include "base/names.h"
+#include "base/quantity.h"
+#include "pool/state/shard_plan.h"
+#include "pool/state/shard_queries.h"
+#include "pool/state/validation.h"
+#include "pool/state/volume_allocation.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr int kRetainedRequestCount = 64;
+
+proto::PoolCommand make_header_command(const ReplicatedState& state, std::string kind, std::string message) {
+  proto::PoolCommand command;
+  *command.mutable_header() = state.get_header();
+  add_event(command, std::move(kind), std::move(message));
+  return command;
+}
+
+bool is_request_applied(const ReplicatedState& state, uint64_t request_id) {
+  const auto& request_ids = state.get_header().request_ids();
+  return request_id != 0 && std::count(request_ids.begin(), request_ids.end(), request_id) > 0;
+}
+
+void record_request(proto::PoolCommand& command, uint64_t request_id) {
+  auto& request_ids = *command.mutable_header()->mutable_request_ids();
+  request_ids.Add(request_id);
+  if (request_ids.size() > kRetainedRequestCount) request_ids.erase(request_ids.begin());
+}
+
+Status make_missing_volume_error(const ReplicatedState& state, const std::string& name) {
+  return absl::NotFoundError(fmt::format("volume {}/{} does not exist", state.get_header().name(), name));
+}
+
+size_t count_planned_shards(const proto::ShardPlan& plan) {
+  return plan.capacity_bytes_size() - std::count(plan.capacity_bytes().begin(), plan.capacity_bytes().end(), 0);
+}
+
+// Returns, by shard_index, the capacity that is planned and held but not allocated.
+std::vector<uint64_t> get_free_bytes(const ReplicatedState& state) {
+  std::vector<uint64_t> free_bytes;
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    const uint64_t usable_bytes = std::min(get_held_bytes(shard), state.get_plan().capacity_bytes(shard.shard_index()));
+    free_bytes.push_back(usable_bytes - std::min(usable_bytes, state.get_allocated_bytes()[shard.shard_index()]));
+  }
+  return free_bytes;
+}
+
+Status check_free_space(const ReplicatedState& state, uint64_t added_bytes, uint64_t held_bytes) {
+  const uint64_t capacity_bytes = round_up(state.get_target().capacity_bytes(), kBlockBytes);
+  const uint64_t spare_bytes = capacity_bytes - std::min(capacity_bytes, state.get_volume_bytes());
+  if (added_bytes > spare_bytes) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the volume needs {} more, but pool {} has {} of its capacity of {} unallocated; raise the pool's --capacity",
+        format_size(added_bytes), state.get_header().name(), format_size(spare_bytes), format_size(capacity_bytes)));
+  }
+  if (added_bytes <= held_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("the volume needs {} more, but pool {} holds grants for only {} of its unallocated capacity; `pool "
+                  "show` names the shortfall",
+                  format_size(added_bytes), state.get_header().name(), format_size(held_bytes)));
+}
+
+// Adds the grown volume to `command`, and raises the capacity of shards whose free space was less than a stripe.
+Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume, uint64_t size_bytes,
+                        proto::PoolCommand& command) {
+  std::vector<uint64_t> free_bytes = get_free_bytes(state);
+  FEDPOOL_RETURN_IF_ERROR(
+      check_free_space(state, size_bytes - volume.size_bytes(), std::reduce(free_bytes.begin(), free_bytes.end())));
+  std::vector<uint64_t> previous_bytes(free_bytes.size());
+  add_allocated_bytes(volume, previous_bytes);
+  grow_volume(volume, size_bytes, std::move(free_bytes));
+  std::vector<uint64_t> allocated_bytes = state.get_allocated_bytes();
+  add_allocated_bytes(volume, allocated_bytes);
+  for (size_t index = 0; index < allocated_bytes.size(); ++index) {
+    const uint64_t required_bytes = allocated_bytes[index] - previous_bytes[index];
+    if (required_bytes <= state.get_plan().capacity_bytes(index)) continue;
+    if (!command.has_plan()) *command.mutable_plan() = state.get_plan();
+    command.mutable_plan()->set_capacity_bytes(index, required_bytes);
+  }
+  *command.add_volumes() = std::move(volume);
+  return absl::OkStatus();
+}
+
+Result<uint64_t> round_volume_size(uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes <= kMaxCapacityBytes) return round_up(size_bytes, kBlockBytes);
+  return absl::InvalidArgumentError(fmt::format("--size must be above 0 and at most {}, but is {}",
+                                                format_size(kMaxCapacityBytes), format_size(size_bytes)));
+}
+
+}  // namespace
+
+proto::PoolTarget merge_target(proto::PoolTarget target, const proto::SetPoolTargetRequest& request) {
+  if (request.has_capacity_bytes()) target.set_capacity_bytes(request.capacity_bytes());
+  if (request.has_iops()) target.set_iops(request.iops());
+  if (request.has_p99_us()) target.set_p99_us(request.p99_us());
+  if (request.has_copies()) target.set_copies(request.copies());
+  if (request.has_write_percent()) target.set_write_percent(request.write_percent());
+  return target;
+}
+
+Result<proto::PoolCommand> make_target_command(const ReplicatedState& state, const proto::PoolTarget& target,
+                                               uint32_t ideal_shard_count) {
+  if (target.SerializeAsString() == state.get_target().SerializeAsString()) return proto::PoolCommand();
+  if (round_up(target.capacity_bytes(), kBlockBytes) < state.get_volume_bytes()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "--capacity {} is below the {} that the volumes of pool {} take; delete a volume first",
+        format_size(target.capacity_bytes()), format_size(state.get_volume_bytes()), state.get_header().name()));
+  }
+  proto::PoolCommand command =
+      make_header_command(state, "target_changed",
+                          fmt::format("the target is {}, {} IOPS, p99 {}, {} copies, {}% writes",
+                                      format_size(target.capacity_bytes()), format_count(target.iops()),
+                                      format_duration(target.p99_us() * 1us), target.copies(), target.write_percent()));
+  proto::PoolHeader& header = *command.mutable_header();
+  if (!header.has_previous_target()) *header.mutable_previous_target() = header.target();
+  *header.mutable_target() = target;
+  *command.mutable_plan() =
+      plan_shards(target.capacity_bytes(), ideal_shard_count, get_min_shard_bytes(state, state.get_allocated_bytes()));
+  return command;
+}
+
+std::optional<int> find_credential(const ReplicatedState& state, std::string_view identity) {
+  for (int index = 0; index < state.get_header().credentials_size(); ++index) {
+    if (state.get_header().credentials(index).identity() == identity) return index;
+  }
+  return std::nullopt;
+}
+
+Result<proto::PoolCommand> make_credential_command(const ReplicatedState& state,
+                                                   const proto::PoolCredential& credential) {
+  const std::string& pool_name = state.get_header().name();
+  const std::string& identity = credential.identity();
+  if (get_identity_pool_name(identity) != pool_name) {
+    return absl::InvalidArgumentError(fmt::format("a credential's identity must be {0} or {0}+LABEL", pool_name));
+  }
+  if (identity != pool_name) FEDPOOL_RETURN_IF_ERROR(validate_name(get_identity_label(identity)));
+  if (find_credential(state, identity)) return proto::PoolCommand();
+  if (state.get_header().credentials_size() >= kMaxCredentialCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("pool {} has the maximum of {} credentials", pool_name, kMaxCredentialCount));
+  }
+  proto::PoolCommand command = make_header_command(state, "credential_issued", "issued credential " + identity);
+  *command.mutable_header()->add_credentials() = credential;
+  return command;
+}
+
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::RevokeCredentialRequest& request) {
+  const std::optional<int> index = find_credential(state, request.identity());
+  if (!index) {
+    return absl::NotFoundError(
+        fmt::format("pool {} has no credential {}", state.get_header().name(), request.identity()));
+  }
+  proto::PoolCommand command =
+      make_header_command(state, "credential_revoked", "revoked credential " + request.identity());
+  command.mutable_header()->mutable_credentials()->DeleteSubrange(*index, 1);
+  return command;
+}
+
+proto::PoolCommand make_deletion_command(const ReplicatedState& state, const Status& failure) {
+  if (state.get_phase() == proto::PoolHeader::DELETING) return {};
+  proto::PoolCommand command = make_header_command(
+      state, "pool_deleted", failure.ok() ? "the pool is deleted" : "the creation failed: " + get_message(failure));
+  proto::PoolHeader& header = *command.mutable_header();
+  header.set_phase(proto::PoolHeader::DELETING);
+  header.set_failure_code(failure.raw_code());
+  header.set_failure_message(get_message(failure));
+  return command;
+}
+
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::CreateVolumeRequest& request) {
+  if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
+  FEDPOOL_RETURN_IF_ERROR(validate_name(request.name()));
+  const Result<uint64_t> size_bytes = round_volume_size(request.size_bytes());
+  FEDPOOL_RETURN_IF_ERROR(size_bytes.status());
+  const proto::PoolHeader& header = state.get_header();
+  if (state.find_volume(request.name()) != nullptr) {
+    return absl::AlreadyExistsError(fmt::format("volume {}/{} already exists", header.name(), request.name()));
+  }
+  if (state.get_snapshot().volumes_size() >= kMaxVolumeCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("pool {} has the maximum of {} volumes", header.name(), kMaxVolumeCount));
+  }
+  proto::VolumeLayout volume;
+  volume.set_volume_id(header.next_volume_id());
+  volume.set_name(request.name());
+  volume.set_stripe_blocks(
+      choose_stripe_bytes(*size_bytes, header.target().capacity_bytes(), count_planned_shards(state.get_plan())) /
+      kBlockBytes);
+  proto::PoolCommand command = make_header_command(
+      state, "volume_created", fmt::format("created volume {} with {}", request.name(), format_size(*size_bytes)));
+  command.mutable_header()->set_next_volume_id(header.next_volume_id() + 1);
+  record_request(command, request.request_id());
+  FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, std::move(volume), *size_bytes, command));
+  return command;
+}
+
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request) {
+  const proto::VolumeLayout* volume = state.find_volume(request.name());
+  if (volume == nullptr) return make_missing_volume_error(state, request.name());
+  const Result<uint64_t> size_bytes = round_volume_size(request.size_bytes());
+  FEDPOOL_RETURN_IF_ERROR(size_bytes.status());
+  if (*size_bytes < volume->size_bytes()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "volume {}/{} cannot shrink from {} to {}: that would discard data; copy it to a smaller volume, then delete "
+        "it",
+        state.get_header().name(), request.name(), format_size(volume->size_bytes()), format_size(*size_bytes)));
+  }
+  proto::PoolCommand command;
+  if (*size_bytes == volume->size_bytes()) return command;
+  add_event(command, "volume_resized",
+            fmt::format("resized volume {} to {}", request.name(), format_size(*size_bytes)));
+  FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, *volume, *size_bytes, command));
+  return command;
+}
+
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request) {
+  if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
+  const proto::VolumeLayout* volume = state.find_volume(request.name());
+  if (volume == nullptr) return make_missing_volume_error(state, request.name());
+  proto::PoolCommand command = make_header_command(state, "volume_deleted", "deleted volume " + request.name());
+  command.add_deleted_volume_ids(volume->volume_id());
+  record_request(command, request.request_id());
+  return command;
+}
+
+}  // namespace fedpool::pool

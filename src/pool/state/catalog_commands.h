@@ -1,0 +1,33 @@
+#pragma once
+
+// Translates the requests of administration tools into commands, as pure functions. An empty command means that the
+// request has already taken effect.
+
+#include <optional>
+
+#include "pool/pool.pb.h"
+#include "pool/state/replicated_state.h"
+
+namespace fedpool::pool {
+
+inline constexpr int kMaxVolumeCount = 1024;
+inline constexpr int kMaxCredentialCount = 256;
+
+// Returns the target with the changes of `request`, not yet validated.
+proto::PoolTarget merge_target(proto::PoolTarget target, const proto::SetPoolTargetRequest& request);
+Result<proto::PoolCommand> make_target_command(const ReplicatedState& state, const proto::PoolTarget& target,
+                                               uint32_t ideal_shard_count);
+Result<proto::PoolCommand> make_credential_command(const ReplicatedState& state,
+                                                   const proto::PoolCredential& credential);
+// Enters the DELETING phase. `failure` is the error of a failed creation, or OK.
+proto::PoolCommand make_deletion_command(const ReplicatedState& state, const Status& failure);
+
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::CreateVolumeRequest& request);
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request);
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request);
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::RevokeCredentialRequest& request);
+
+// Returns the index of the credential in the header.
+std::optional<int> find_credential(const ReplicatedState& state, std::string_view identity);
+
+}  // namespace fedpool::pool

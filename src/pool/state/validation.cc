@@ -1,0 +1,33 @@
+#include "pool/state/validation.h"
+
+#include <fmt/core.h>
+
+#include "base/quantity.h"
+#include "replication/quorum.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr uint64_t kMaxIops = 1'000'000'000;
+constexpr uint64_t kMaxP99Us = 3'600'000'000;
+
+Status check_range(std::string_view flag, uint64_t value, uint64_t minimum, uint64_t maximum,
+                   std::string (*format_value)(uint64_t)) {
+  if (value >= minimum && value <= maximum) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("{} must be from {} to {}, but is {}", flag, format_value(minimum),
+                                                format_value(maximum), format_value(value)));
+}
+
+}  // namespace
+
+Status validate_target(const proto::PoolTarget& target) {
+  const auto format_microseconds = [](uint64_t value) { return format_count(value) + " us"; };
+  FEDPOOL_RETURN_IF_ERROR(
+      check_range("--capacity", target.capacity_bytes(), kBlockBytes, kMaxCapacityBytes, format_size));
+  FEDPOOL_RETURN_IF_ERROR(check_range("--iops", target.iops(), 1, kMaxIops, format_count));
+  FEDPOOL_RETURN_IF_ERROR(check_range("--p99", target.p99_us(), 1, kMaxP99Us, format_microseconds));
+  FEDPOOL_RETURN_IF_ERROR(check_range("--copies", target.copies(), 1, replication::kMaxCopies, format_count));
+  return check_range("--write-percent", target.write_percent(), 0, 100, format_count);
+}
+
+}  // namespace fedpool::pool

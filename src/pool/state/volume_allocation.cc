@@ -1,0 +1,89 @@
+#include "pool/state/volume_allocation.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/check.h"
+#include "base/test_hooks.h"
+#include "base/units.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr uint64_t kMinStripeBytes = 64 * kKiB;
+constexpr uint64_t kMaxStripeBytes = kMiB;
+constexpr uint64_t kPreferredRowCount = 400;
+constexpr uint64_t kMinStripesPerShard = 4;
+
+uint64_t count_stripes(const proto::VolumeLayout& volume) {
+  uint64_t stripe_count = 0;
+  for (const auto& segment : volume.segments()) stripe_count += segment.row_count() * segment.shard_indices_size();
+  return stripe_count;
+}
+
+// Returns up to `max_count` shards that have `min_bytes` free, preferring those with the most. Sorted.
+std::vector<uint32_t> select_shards(const std::vector<uint64_t>& free_bytes, uint64_t min_bytes, uint64_t max_count) {
+  std::vector<uint32_t> indices;
+  for (uint32_t index = 0; index < free_bytes.size(); ++index) {
+    if (free_bytes[index] >= min_bytes) indices.push_back(index);
+  }
+  if (indices.size() > max_count) {
+    std::ranges::sort(indices, std::greater(), [&](uint32_t index) { return free_bytes[index]; });
+    indices.resize(max_count);
+    std::ranges::sort(indices);
+  }
+  return indices;
+}
+
+}  // namespace
+
+uint64_t choose_stripe_bytes(uint64_t volume_bytes, uint64_t capacity_bytes, size_t shard_count) {
+  const uint64_t min_bytes =
+      std::clamp(capacity_bytes / shard_count / kMinStripesPerShard, kBlockBytes, kMinStripeBytes);
+  return std::bit_floor(std::clamp(volume_bytes / shard_count / kPreferredRowCount, min_bytes, kMaxStripeBytes));
+}
+
+void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<uint64_t> free_bytes) {
+  const uint64_t stripe_bytes = volume.stripe_blocks() * kBlockBytes;
+  const auto take_bytes = [&](uint32_t index, uint64_t bytes) {
+    free_bytes[index] -= std::min(free_bytes[index], bytes);
+  };
+  if (!volume.segments().empty()) {
+    const uint64_t unused_bytes = round_up(volume.size_bytes(), stripe_bytes) - volume.size_bytes();
+    take_bytes(*volume.segments().rbegin()->shard_indices().rbegin(), unused_bytes);
+  }
+  uint64_t missing_count = divide_rounding_up(size_bytes, stripe_bytes) - count_stripes(volume);
+  while (missing_count > 0) {
+    std::vector<uint32_t> indices = select_shards(free_bytes, stripe_bytes, missing_count);
+    if (indices.empty()) {
+      FEDPOOL_COVER("pool.fragmented_allocation");
+      indices = select_shards(free_bytes, 1, missing_count);
+    }
+    FEDPOOL_CHECK(!indices.empty(), "no free space for missing_count={} stripes", missing_count);
+    uint64_t row_count = missing_count / indices.size();
+    for (const uint32_t index : indices) {
+      row_count = std::clamp<uint64_t>(free_bytes[index] / stripe_bytes, 1, row_count);
+    }
+    for (const uint32_t index : indices) take_bytes(index, row_count * stripe_bytes);
+    missing_count -= row_count * indices.size();
+    proto::VolumeSegment& segment = *volume.add_segments();
+    segment.set_row_count(row_count);
+    segment.mutable_shard_indices()->Assign(indices.begin(), indices.end());
+  }
+  volume.set_size_bytes(size_bytes);
+}
+
+void add_allocated_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> allocated_bytes) {
+  const uint64_t stripe_bytes = volume.stripe_blocks() * kBlockBytes;
+  // Only the last stripe can be partial, and it belongs to the last shard of the last segment.
+  uint64_t remaining_bytes = volume.size_bytes();
+  for (const proto::VolumeSegment& segment : volume.segments()) {
+    for (const uint32_t index : segment.shard_indices()) {
+      const uint64_t bytes = std::min(remaining_bytes, segment.row_count() * stripe_bytes);
+      allocated_bytes[index] += bytes;
+      remaining_bytes -= bytes;
+    }
+  }
+}
+
+}  // namespace fedpool::pool

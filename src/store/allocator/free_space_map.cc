@@ -1,0 +1,235 @@
+#include "store/allocator/free_space_map.h"
+
+#include <bit>
+#include <numeric>
+
+#include "base/check.h"
+
+namespace fedpool::store {
+namespace {
+
+int count_runs(uint64_t word) { return std::popcount(word & ~(word << 1)); }
+
+// Returns `words` as one number, shifted toward bit 0.
+template <size_t kWordCount>
+std::array<uint64_t, kWordCount> shift_right(const std::array<uint64_t, kWordCount>& words, size_t bit_count) {
+  std::array<uint64_t, kWordCount> result{};
+  for (size_t index = 0, source = bit_count / 64; source < kWordCount; ++index, ++source) {
+    result[index] = words[source] >> bit_count % 64;
+    if (source + 1 < kWordCount && bit_count % 64 != 0) result[index] |= words[source + 1] << (64 - bit_count % 64);
+  }
+  return result;
+}
+
+}  // namespace
+
+// Takes one step per class instead of one per run.
+uint32_t FreeSpaceMap::Group::compute_class_mask() const {
+  const uint32_t block_count = std::transform_reduce(free_bits.begin(), free_bits.end(), 0, std::plus(),
+                                                     [](uint64_t word) { return std::popcount(word); });
+  uint32_t mask = block_count > 0 && block_count <= kMaxDenseFreeBlocks ? 1U << kDenseClass : 0;
+  // The offsets at which kClassLengths[class_index] free blocks start.
+  auto starts = free_bits;
+  for (size_t class_index = 0; class_index + 1 < kClassLengths.size(); ++class_index) {
+    const auto shifted = shift_right(starts, kClassLengths[class_index + 1] - kClassLengths[class_index]);
+    uint64_t ended_runs = 0;
+    uint64_t longer_runs = 0;
+    for (size_t index = 0; index < starts.size(); ++index) {
+      const uint64_t follows_free_block = free_bits[index] << 1 | (index > 0 ? free_bits[index - 1] >> 63 : 0);
+      ended_runs |= starts[index] & ~shifted[index] & ~follows_free_block;
+      starts[index] &= shifted[index];
+      longer_runs |= starts[index];
+    }
+    if (ended_runs != 0) mask |= 1U << class_index;
+    if (longer_runs == 0) return mask;
+  }
+  return mask | 1U << (kClassLengths.size() - 1);
+}
+
+uint32_t FreeSpaceMap::Group::find_next_bit(uint32_t offset, bool is_free) const {
+  for (; offset < kGroupBlocks; offset += 64 - offset % 64) {
+    const uint64_t word = (is_free ? free_bits[offset / 64] : ~free_bits[offset / 64]) >> (offset % 64);
+    if (word != 0) return offset + std::countr_zero(word);
+  }
+  return kGroupBlocks;
+}
+
+BlockRun FreeSpaceMap::Group::find_next_run(uint32_t offset) const {
+  const uint32_t begin = find_next_bit(offset, true);
+  return {begin, find_next_bit(begin, false) - begin};
+}
+
+size_t FreeSpaceMap::get_class(uint32_t block_count) {
+  static constexpr auto kClassByLength = [] {
+    std::array<uint8_t, kGroupBlocks + 1> classes{};
+    for (size_t length = 1; length <= kGroupBlocks; ++length) {
+      classes[length] = std::ranges::upper_bound(kClassLengths, length) - kClassLengths.begin() - 1;
+    }
+    return classes;
+  }();
+  return kClassByLength[block_count];
+}
+
+bool FreeSpaceMap::set_blocks(BlockRun run, bool is_free) {
+  const uint64_t end = run.get_end() - region_.address;
+  for (uint64_t offset = run.address - region_.address; offset < end;) {
+    const uint64_t bit_count = std::min(end - offset, 64 - offset % 64);
+    const uint64_t mask = UINT64_MAX >> (64 - bit_count) << (offset % 64);
+    Group& group = groups_[offset / kGroupBlocks];
+    uint64_t& word = group.free_bits[offset % kGroupBlocks / 64];
+    if ((word & mask) != (is_free ? 0 : mask)) return false;
+    const int run_change = count_runs(word ^ mask) - count_runs(word);
+    run_count_ += run_change;
+    if (is_withheld(offset / kGroupBlocks)) {
+      withheld_.run_count += run_change;
+      withheld_.block_count += is_free ? bit_count : -bit_count;
+    }
+    word ^= mask;
+    mark_dirty(offset / kGroupBlocks);
+    offset += bit_count;
+  }
+  return true;
+}
+
+void FreeSpaceMap::mark_dirty(uint32_t group_index) {
+  if (!std::exchange(groups_[group_index].is_dirty, true)) dirty_groups_.push_back(group_index);
+}
+
+bool FreeSpaceMap::is_withheld(uint32_t group_index) const {
+  return withheld_zone_.contains({region_.address + group_index * kGroupBlocks, 1});
+}
+
+std::ranges::iota_view<uint32_t, uint32_t> FreeSpaceMap::list_groups(BlockRun zone) const {
+  if (zone.block_count == 0) return {};
+  const auto to_index = [&](uint64_t address) -> uint32_t {
+    return std::min<uint64_t>(groups_.size(), divide_rounding_up(address - region_.address, kGroupBlocks));
+  };
+  return {to_index(zone.address), to_index(zone.get_end())};
+}
+
+FreeSpaceMap::Counts FreeSpaceMap::count_free_space(BlockRun zone) const {
+  Counts counts;
+  for (const uint32_t group_index : list_groups(zone)) {
+    for (const uint64_t word : groups_[group_index].free_bits) {
+      counts.block_count += std::popcount(word);
+      counts.run_count += count_runs(word);
+    }
+  }
+  return counts;
+}
+
+void FreeSpaceMap::withhold_zone(BlockRun zone) {
+  FEDPOOL_CHECK(add_groups(zone.get_end()), "zone_end={} is outside the region", zone.get_end());
+  for (const BlockRun changed : {std::exchange(withheld_zone_, zone), zone}) {
+    for (const uint32_t group_index : list_groups(changed)) mark_dirty(group_index);
+  }
+  withheld_ = count_free_space(zone);
+}
+
+std::optional<BlockRun> FreeSpaceMap::find_fragmented_zone(uint64_t& searched_blocks) {
+  const uint32_t max_blocks = round_up(std::max(run_count_ / 2, free_block_count_ / 4) + 1, kGroupBlocks);
+  while (searched_blocks < region_.block_count) {
+    const BlockRun zone{region_.address + next_zone_offset_,
+                        std::min(max_blocks, region_.block_count - next_zone_offset_)};
+    next_zone_offset_ = (next_zone_offset_ + zone.block_count) % region_.block_count;
+    searched_blocks += zone.block_count;
+    if (count_free_space(zone).run_count * region_.block_count >= run_count_ * zone.block_count) return zone;
+  }
+  return std::nullopt;
+}
+
+bool FreeSpaceMap::add_group() {
+  const uint64_t offset = groups_.size() * kGroupBlocks;
+  if (offset >= region_.block_count) return false;
+  groups_.emplace_back();
+  const uint32_t block_count = std::min<uint64_t>(kGroupBlocks, region_.block_count - offset);
+  return set_blocks({static_cast<BlockAddress>(region_.address + offset), block_count}, true);
+}
+
+bool FreeSpaceMap::add_groups(uint64_t end_address) {
+  while (region_.address + groups_.size() * kGroupBlocks < end_address) {
+    if (!add_group()) return false;
+  }
+  return true;
+}
+
+bool FreeSpaceMap::mark_used(BlockRun run) {
+  if (!add_groups(run.get_end())) return false;
+  free_block_count_ -= run.block_count;
+  return set_blocks(run, false);
+}
+
+void FreeSpaceMap::mark_free(BlockRun run) {
+  FEDPOOL_CHECK(set_blocks(run, true), "double free of address={} block_count={}", run.address, run.block_count);
+  free_block_count_ += run.block_count;
+}
+
+void FreeSpaceMap::classify_dirty_groups() {
+  for (const uint32_t group_index : dirty_groups_) {
+    Group& group = groups_[group_index];
+    const uint32_t class_mask = is_withheld(group_index) ? 0 : group.compute_class_mask();
+    for (uint32_t changes = class_mask ^ group.class_mask; changes != 0; changes &= changes - 1) {
+      const int class_index = std::countr_zero(changes);
+      if ((class_mask >> class_index & 1) != 0) {
+        groups_by_class_[class_index].insert(group_index);
+      } else {
+        groups_by_class_[class_index].erase(group_index);
+      }
+    }
+    group.class_mask = class_mask;
+    group.is_dirty = false;
+  }
+  dirty_groups_.clear();
+}
+
+// Searches only the first group of the class.
+std::optional<BlockRun> FreeSpaceMap::find_run_in_class(size_t class_index, uint32_t min_blocks) const {
+  if (groups_by_class_[class_index].empty()) return std::nullopt;
+  const uint32_t group_index = *groups_by_class_[class_index].begin();
+  const Group& group = groups_[group_index];
+  for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
+    if (run.block_count >= min_blocks && (class_index == kDenseClass || get_class(run.block_count) == class_index)) {
+      return BlockRun{region_.address + group_index * kGroupBlocks + run.address, run.block_count};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<BlockRun> FreeSpaceMap::find_shortest_run(uint32_t min_blocks) {
+  if (min_blocks > kGroupBlocks) return std::nullopt;
+  do {
+    classify_dirty_groups();
+    for (size_t class_index = get_class(min_blocks); class_index < kClassLengths.size(); ++class_index) {
+      if (const std::optional<BlockRun> run = find_run_in_class(class_index, min_blocks)) return run;
+    }
+  } while (add_group());
+  return std::nullopt;
+}
+
+BlockRun FreeSpaceMap::take_prefix(BlockRun run, uint32_t max_blocks) {
+  run.block_count = std::min(run.block_count, max_blocks);
+  FEDPOOL_CHECK(mark_used(run), "address={} block_count={} is in use", run.address, run.block_count);
+  return run;
+}
+
+std::optional<BlockRun> FreeSpaceMap::find_first_run(uint32_t min_blocks) {
+  std::optional<BlockRun> first = find_shortest_run(min_blocks);
+  for (size_t class_index = get_class(min_blocks); first && class_index < kClassLengths.size(); ++class_index) {
+    first = std::min(*first, find_run_in_class(class_index, min_blocks).value_or(*first));
+  }
+  return first;
+}
+
+std::optional<BlockRun> FreeSpaceMap::find_run_in_dense_group() {
+  classify_dirty_groups();
+  return find_run_in_class(kDenseClass, 1);
+}
+
+BlockRun FreeSpaceMap::find_longest_run() {
+  std::optional<BlockRun> run = find_shortest_run(kGroupBlocks);
+  for (size_t class_index = kClassLengths.size(); !run && class_index-- > 0;) run = find_run_in_class(class_index, 1);
+  FEDPOOL_CHECK(run, "no run was found with free_block_count={}", free_block_count_);
+  return *run;
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,36 @@
+#include "store/format/journal_page.h"
+
+#include <cstring>
+
+#include "base/checksum.h"
+
+namespace fedpool::store {
+namespace {
+
+uint32_t compute_header_checksum(const PageHeader& header) {
+  return compute_crc32c(get_object_bytes(header).subspan(sizeof(header.header_checksum)));
+}
+
+}  // namespace
+
+void encode_page(PageHeader& header, ByteSpan payload, uint8_t* output) {
+  header.payload_bytes = payload.size();
+  header.payload_checksum = compute_crc32c(payload);
+  header.header_checksum = compute_header_checksum(header);
+  std::memcpy(output, &header, sizeof(header));
+  std::fill(std::copy(payload.begin(), payload.end(), output + sizeof(header)), output + kBlockBytes, 0);
+}
+
+std::optional<JournalPage> decode_page(const Buffer& block) {
+  JournalPage page;
+  std::memcpy(&page.header, block.data(), sizeof(page.header));
+  if (page.header.header_checksum != compute_header_checksum(page.header) ||
+      page.header.payload_bytes > kPagePayloadBytes || page.header.area_count > kMaxTailAreas) {
+    return std::nullopt;
+  }
+  Buffer payload = block.get_slice(sizeof(page.header), page.header.payload_bytes);
+  if (compute_crc32c(payload) == page.header.payload_checksum) page.payload = std::move(payload);
+  return page;
+}
+
+}  // namespace fedpool::store

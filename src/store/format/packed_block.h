@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "store/format/superblock.h"
+
+// A packed block holds one compressed data block and the journal records of its commit. That commit needs no tail, so
+// a single write is one request even if no two free blocks are adjacent.
+
+namespace fedpool::store {
+
+// A part of the journal stream within one page.
+struct JournalFragment {
+  JournalKey key{};
+  uint64_t position = 0;
+  ByteSpan bytes;
+};
+
+// Returns a block for finish_packed_block(), or nullopt if compressing `data` does not free `fragment_bytes`.
+std::optional<Buffer> start_packed_block(ByteSpan data, size_t fragment_bytes);
+// Ensures that the CRC-32C of `block` differs from that of its data, which distinguishes it from a plain block.
+void finish_packed_block(const JournalFragment& fragment, Buffer& block);
+
+// Returns nullopt unless `block` is an intact packed block. Tenant data can pass for one, but lacks the key. The result
+// refers to `block`.
+std::optional<JournalFragment> decode_fragment(ByteSpan block);
+// Returns whether `block` holds data with `data_checksum`, and decompresses that in place if it is packed.
+bool verify_and_unpack_block(std::span<uint8_t> block, uint32_t data_checksum);
+
+}  // namespace fedpool::store

@@ -1,0 +1,94 @@
+#include "store/format/superblock.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "store/device_io.h"
+
+namespace fedpool::store {
+namespace {
+
+constexpr std::array<char, 16> kMagic{"fedpool store\n"};
+// Covers the tail slots, and the signatures of partition tables, LVM and the common file systems.
+constexpr uint64_t kEmptyPrefixBytes = 128 * kKiB;
+constexpr size_t kChecksumOffset = offsetof(Superblock, checksum);
+
+bool has_valid_checksum(const Superblock& superblock, ByteSpan block) {
+  Buffer copy = Buffer::copy_from(block);
+  std::memset(copy.data() + kChecksumOffset, 0, sizeof(superblock.checksum));
+  return compute_crc32c(copy) == superblock.checksum;
+}
+
+Status check_compatibility(const Superblock& superblock, uint64_t device_bytes) {
+  if (superblock.format_version < kMinFormatVersion || superblock.format_version > kFormatVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("the store has format_version={}, but this program supports only versions {} to {}",
+                    superblock.format_version, kMinFormatVersion, kFormatVersion));
+  }
+  if (superblock.device_bytes != device_bytes) {
+    return absl::FailedPreconditionError(
+        fmt::format("the store was formatted with size_bytes={}, but the device has size_bytes={}",
+                    superblock.device_bytes, device_bytes));
+  }
+  return absl::OkStatus();
+}
+
+Task<Status> check_device_is_empty(Device& device) {
+  const Result<Buffer> prefix = co_await device.read(0, kEmptyPrefixBytes);
+  FEDPOOL_CO_RETURN_IF_ERROR(prefix.status());
+  if (is_all_zeros(*prefix)) co_return absl::OkStatus();
+  co_return absl::FailedPreconditionError(
+      fmt::format("the device holds foreign data: it has no fedpool superblock, and its first {} KiB are not zeros",
+                  kEmptyPrefixBytes / kKiB));
+}
+
+}  // namespace
+
+Buffer encode_superblock(Superblock superblock) {
+  superblock.magic = kMagic;
+  superblock.checksum = 0;
+  Buffer block = Buffer::allocate_zeroed(kBlockBytes);
+  std::ranges::copy(get_object_bytes(superblock), block.data());
+  std::ranges::copy(get_object_bytes(compute_crc32c(block)), block.data() + kChecksumOffset);
+  return block;
+}
+
+Task<Result<std::optional<Superblock>>> read_superblock(Device& device) {
+  std::optional<Superblock> latest;
+  Status damage;
+  for (BlockAddress address = 0; address < kSuperblockCount; ++address) {
+    const Result<Buffer> block = co_await read_run(device, {address, 1});
+    damage.Update(block.status());
+    if (!block.ok()) continue;
+    Superblock superblock;
+    std::memcpy(&superblock, block->data(), sizeof(superblock));
+    if (superblock.magic != kMagic) continue;
+    if (!has_valid_checksum(superblock, *block)) {
+      damage.Update(absl::DataLossError(fmt::format("the superblock at block_address={} is corrupt", address)));
+      continue;
+    }
+    FEDPOOL_CO_RETURN_IF_ERROR(check_compatibility(superblock, device.get_size_bytes()));
+    if (!latest || superblock.revision > latest->revision) latest = superblock;
+  }
+  if (!latest) {
+    FEDPOOL_CO_RETURN_IF_ERROR(damage);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await check_device_is_empty(device));
+  } else if (!damage.ok()) {
+    log_warning("using the other superblock copy: {}", get_message(damage));
+  }
+  co_return latest;
+}
+
+Task<Status> write_superblock(Device& device, Superblock& superblock) {
+  ++superblock.revision;
+  const Buffer block = encode_superblock(superblock);
+  for (BlockAddress address = 0; address < kSuperblockCount; ++address) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device, address, block));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/ids.h"
+#include "runtime/device.h"
+#include "store/format/geometry.h"
+
+namespace fedpool::store {
+
+// A secret that is drawn each time the store is opened and that marks the journal pages of that run. It never leaves
+// the device, so tenant data cannot contain it.
+using JournalKey = std::array<uint8_t, 16>;
+
+struct CheckpointLocation {
+  uint64_t region_index = 0;
+  uint64_t byte_count = 0;
+  uint64_t checksum = 0;
+  // Replay starts at the first of these journal positions, and must reach the second.
+  uint64_t start_position = 0;
+  uint64_t end_position = 0;
+};
+
+// The root of the on-disk state. It lies within one sector, so a write of it cannot be torn.
+struct Superblock {
+  std::array<char, 16> magic{};
+  uint32_t format_version = kFormatVersion;
+  uint32_t checksum = 0;  // Of the whole block, with this field as zero.
+  uint64_t revision = 0;
+  ServerId server_id{};
+  uint64_t device_bytes = 0;
+  CheckpointLocation checkpoint;
+  JournalKey journal_key{};
+  // The first journal page with journal_key. All earlier pages are complete and in the journal region.
+  uint64_t first_page_number = 0;
+};
+
+// Returns the latest intact copy, or nullopt if the device is empty. Fails as open_store() does.
+Task<Result<std::optional<Superblock>>> read_superblock(Device& device);
+// Increments the revision, and durably writes one copy after the other.
+Task<Status> write_superblock(Device& device, Superblock& superblock);
+
+// Returns the block that holds `superblock`, with its magic and checksum.
+Buffer encode_superblock(Superblock superblock);
+
+}  // namespace fedpool::store

@@ -1,0 +1,73 @@
+#include "store/index/checkpoint_loader.h"
+
+#include <fmt/core.h>
+
+#include "base/log.h"
+#include "store/format/checkpoint.h"
+#include "store/format/parity_group.h"
+
+namespace fedpool::store {
+namespace {
+
+constexpr uint64_t kGroupBytes = to_byte_count(ParityGroup::kMaxDataBlocks);
+
+bool load_record(ByteSpan bytes, BlockRun data_region, StoreState& state) {
+  std::optional<CheckpointRecord> record = decode_checkpoint_record(bytes, data_region);
+  if (!record) return false;
+  if (const auto* extents = std::get_if<ExtentsRecord>(&*record)) return state.index.load_extents(*extents);
+  state.metadata.apply_changes(std::get<MetadataRecord>(*std::move(record)));
+  return true;
+}
+
+// Returns whether the checkpoint is intact. Uses the parity only if `repairs` is not null.
+Task<Result<bool>> load_groups(Device& device, const Geometry& geometry, CheckpointLocation location, StoreState& state,
+                               std::vector<DeviceWrite>* repairs) {
+  if (location.region_index >= std::size(geometry.checkpoints)) co_return false;
+  const BlockRun region = geometry.checkpoints[location.region_index];
+  if (location.byte_count > to_byte_count(region.block_count)) co_return false;
+
+  RecordSplitter splitter;
+  uint64_t checksum = 0;
+  BlockRun remainder = region;
+  for (uint64_t offset = 0; offset < location.byte_count; offset += kGroupBytes) {
+    const uint64_t byte_count = std::min(kGroupBytes, location.byte_count - offset);
+    const BlockRun run = remainder.remove_prefix(divide_rounding_up(byte_count, kBlockBytes));
+    Result<Buffer> blocks = co_await read_run(device, run);
+    FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
+    if (repairs != nullptr) {
+      const Result<Buffer> parity = co_await read_run(device, get_parity_run(region, offset / kGroupBytes));
+      FEDPOOL_CO_RETURN_IF_ERROR(parity.status());
+      if (const std::optional<uint32_t> index = repair_block(*blocks, *parity)) {
+        repairs->push_back({run.address + *index, Buffer::copy_from(slice_blocks(*blocks, *index, 1))});
+      }
+    }
+    checksum = extend_checkpoint_checksum(checksum, *blocks);
+    splitter.append_bytes(ByteSpan(*blocks).first(byte_count));
+    while (const std::optional<ByteSpan> record = splitter.take_record()) {
+      if (!load_record(*record, geometry.data, state)) co_return false;
+    }
+  }
+  const bool is_intact = checksum == location.checksum && splitter.get_buffered_bytes() == 0;
+  co_return is_intact;
+}
+
+}  // namespace
+
+Task<Result<std::vector<DeviceWrite>>> load_checkpoint(Device& device, const Geometry& geometry,
+                                                       CheckpointLocation location, StoreState& state) {
+  std::vector<DeviceWrite> repairs;
+  for (const bool uses_parity : {false, true}) {
+    const Result<bool> is_intact =
+        co_await load_groups(device, geometry, location, state, uses_parity ? &repairs : nullptr);
+    FEDPOOL_CO_RETURN_IF_ERROR(is_intact.status());
+    if (*is_intact) {
+      if (uses_parity) log_warning("restored block_count={} of the checkpoint from parity", repairs.size());
+      co_return repairs;
+    }
+    state = {};
+  }
+  co_return absl::DataLossError(fmt::format("the checkpoint with region_index={} byte_count={} is corrupt",
+                                            location.region_index, location.byte_count));
+}
+
+}  // namespace fedpool::store

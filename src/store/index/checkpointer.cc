@@ -1,0 +1,131 @@
+#include "store/index/checkpointer.h"
+
+#include "base/test_hooks.h"
+#include "runtime/timeout.h"
+#include "store/format/checkpoint.h"
+#include "store/format/parity_group.h"
+
+namespace fedpool::store {
+namespace {
+
+constexpr uint64_t kMinThresholdBytes = 512 * kKiB;
+// Trades the checkpoint bytes per journal byte against the replay time.
+constexpr uint64_t kStateBytesPerJournalByte = 6;
+constexpr uint64_t kMaxPieceBytes = 128 * kKiB;
+constexpr uint64_t kTargetPieceCount = 1024;
+// As a multiple of the duration of the previous request.
+constexpr int kMaxPauseFactor = 16;
+constexpr Duration kMaxPause = 100ms;
+// Commits that wait for journal space may themselves delay a permit.
+constexpr Duration kPermitTimeout = 100ms;
+
+}  // namespace
+
+Checkpointer::Checkpointer(Scheduler& scheduler, Device& device, const Geometry& geometry, const Superblock& superblock,
+                           const StoreState& state, JournalWriter& journal, const BackgroundPacing& pacing,
+                           std::function<void(const Status&)> handle_result)
+    : scheduler_(scheduler),
+      device_(device),
+      geometry_(geometry),
+      superblock_(superblock),
+      state_(state),
+      journal_(journal),
+      pacing_(pacing),
+      handle_result_(std::move(handle_result)),
+      forced_(scheduler) {}
+
+uint64_t Checkpointer::get_threshold_bytes() const {
+  const uint64_t state_bytes = state_.index.get_encoded_bytes() + state_.metadata.get_encoded_bytes();
+  return std::min(std::max(kMinThresholdBytes, state_bytes / kStateBytesPerJournalByte),
+                  journal_.get_capacity_bytes() / 2);
+}
+
+// Reaches zero when the journal is at 1.5 times the threshold.
+Duration Checkpointer::scale_delay(Duration delay) const {
+  if (is_forced_) return 0s;
+  const double fill = static_cast<double>(journal_.get_used_bytes()) / static_cast<double>(get_threshold_bytes());
+  const double slack = std::clamp(3 - 2 * fill, 0.0, 1.0);
+  return from_seconds(slack * to_seconds(delay));
+}
+
+void Checkpointer::maybe_start_checkpoint() {
+  if (journal_.get_used_bytes() >= get_threshold_bytes()) start_checkpoint();
+}
+
+void Checkpointer::force_checkpoint() {
+  FEDPOOL_COVER("store.journal_full");
+  is_forced_ = true;
+  forced_.notify_all();
+  start_checkpoint();
+}
+
+void Checkpointer::start_checkpoint() {
+  if (std::exchange(is_running_, true)) return;
+  tasks_.spawn([this]() -> Task<> {
+    const Status status = co_await write_checkpoint();
+    is_running_ = !status.ok();
+    is_forced_ = false;
+    handle_result_(status);
+  });
+}
+
+Task<Status> Checkpointer::write_checkpoint() {
+  CheckpointLocation location{.region_index = 1 - superblock_.checkpoint.region_index};
+  // The state fits in a region at every instant, but pieces from different instants may not. The retries end at the
+  // latest when the journal is full, because the state then stops changing.
+  while (true) {
+    location.start_position = journal_.get_durable_commit().end_position;
+    const Result<bool> is_complete = co_await write_pieces(location);
+    FEDPOOL_CO_RETURN_IF_ERROR(is_complete.status());
+    location.end_position = journal_.get_durable_commit().end_position;
+    if (*is_complete) break;
+    if (location.end_position == location.start_position) {
+      co_return absl::InternalError("the index and the metadata exceed the checkpoint region");
+    }
+  }
+  superblock_.checkpoint = location;
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(device_, superblock_));
+  journal_.set_start_position(location.start_position);
+  FEDPOOL_COVER("store.checkpoint_written");
+  co_return absl::OkStatus();
+}
+
+Task<Status> Checkpointer::write_piece(BlockAddress address, Buffer piece) {
+  std::optional<BackgroundPermit> permit = co_await run_with_timeout(
+      scheduler_, scale_delay(kPermitTimeout), pacing_.acquire_permit(piece.size(), BackgroundPriority::kRequired));
+  const TimePoint start_time = scheduler_.get_time();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device_, address, std::move(piece)));
+  permit.reset();
+  const Duration pause = scale_delay(std::min(kMaxPause, kMaxPauseFactor * (scheduler_.get_time() - start_time)));
+  if (pause > 0s) co_await forced_.wait_for(pause);
+  co_return absl::OkStatus();
+}
+
+Task<Result<bool>> Checkpointer::write_pieces(CheckpointLocation& location) {
+  const BlockRun region = geometry_.checkpoints[location.region_index];
+  const uint64_t piece_bytes =
+      std::min(round_up(state_.index.get_encoded_bytes() / kTargetPieceCount + 1, kIoUnitBytes), kMaxPieceBytes);
+  CheckpointEncoder encoder(state_);
+  uint64_t address = region.address;
+  for (uint32_t group_index = 0;; ++group_index) {
+    ParityGroup group;
+    while (const uint64_t free_bytes = to_byte_count(ParityGroup::kMaxDataBlocks - group.get_block_count())) {
+      Buffer piece = encoder.encode_piece(std::min({piece_bytes, free_bytes, pacing_.get_max_request_bytes()}));
+      if (piece.empty()) break;
+      const uint64_t end_address = address + piece.size() / kBlockBytes;
+      if (end_address > region.get_end()) co_return false;
+      group.add_blocks(piece);
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await write_piece(std::exchange(address, end_address), std::move(piece)));
+    }
+    if (group.get_block_count() == 0) break;
+    // The region is sized for the longest encodings, which leaves room for the parity in all but contrived cases.
+    if (const BlockAddress parity_address = get_parity_run(region, group_index).address; parity_address >= address) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await write_piece(parity_address, group.get_parity()));
+    }
+  }
+  location.byte_count = encoder.get_byte_count();
+  location.checksum = encoder.get_checksum();
+  co_return true;
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,38 @@
+#include "store/journal/change.h"
+
+#include "store/device_io.h"
+
+namespace fedpool::store {
+
+bool Change::overlaps(const WriteRecord& write) const {
+  const auto overlaps_write = [&](const auto* other) {
+    return other != nullptr && other->object_id == write.object_id && other->blocks.overlaps(write.blocks);
+  };
+  return overlaps_write(std::get_if<WriteRecord>(&record)) || overlaps_write(std::get_if<DiscardRecord>(&record));
+}
+
+void Change::finish(const Status& status) const {
+  if (!completion) return;
+  completion->status = status;
+  completion->finished.notify_all();
+}
+
+Change Change::split_prefix(uint64_t end) {
+  Change prefix{.record = record};
+  if (auto* discard = std::get_if<DiscardRecord>(&record)) {
+    std::get<DiscardRecord>(prefix.record).blocks.end = discard->blocks.begin = end;
+    return prefix;
+  }
+  auto& first = std::get<WriteRecord>(prefix.record);
+  auto& second = std::get<WriteRecord>(record);
+  first.blocks.end = second.blocks.begin = end;
+  if (second.has_data()) {
+    first.checksums.resize(first.blocks.size());
+    second.checksums.erase(second.checksums.begin(), second.checksums.begin() + first.blocks.size());
+    prefix.data = slice_blocks(data, 0, first.blocks.size());
+    data = slice_blocks(data, first.blocks.size(), second.blocks.size());
+  }
+  return prefix;
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/condition.h"
+#include "store/format/records.h"
+
+namespace fedpool::store {
+
+// A journal record that is not yet durable, with its data.
+struct Change {
+  struct Completion {
+    Condition finished;
+    Status status;
+  };
+
+  JournalRecord record;
+  Buffer data;
+  std::shared_ptr<Completion> completion;  // Null in all parts of a split change but the last.
+
+  void finish(const Status& status) const;
+  [[nodiscard]] bool overlaps(const WriteRecord& write) const;
+  // Removes the blocks before `end` from a write or discard, and returns them as a change of their own.
+  Change split_prefix(uint64_t end);
+};
+
+}  // namespace fedpool::store

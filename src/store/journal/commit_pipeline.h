@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "store/admission.h"
+#include "store/allocator/defragmenter.h"
+#include "store/index/checkpointer.h"
+#include "store/journal/commit_encoder.h"
+#include "store/store.h"
+#include "store/write_back_controller.h"
+
+namespace fedpool::store {
+
+// Makes changes durable in the order of submission, and then applies them to the StoreState.
+//
+// The changes that are waiting at the end of an event-loop iteration form one commit. Its data and journal pages are
+// written concurrently; it completes once they are durable and all earlier commits have completed.
+class CommitPipeline {
+ public:
+  CommitPipeline(Scheduler& scheduler, Device& device, const Geometry& geometry, const Superblock& superblock,
+                 StoreState& state, FreeSpaceMap free_space, StoreOptions options);
+
+  // `data` belongs to a WriteRecord, whose runs are still empty. Cancellation does not withdraw the change.
+  Task<Status> submit_change(JournalRecord record, Buffer data = {});
+  [[nodiscard]] uint64_t get_max_record_bytes() const { return journal_.get_capacity_bytes(); }
+
+  BlockReclaimer& get_reclaimer() { return reclaimer_; }
+  const WriteBackCache& get_cache() { return write_back_.get_cache(); }
+
+ private:
+  struct Commit {
+    std::vector<Change> changes;
+    Growth growth;
+    uint64_t relocated_block_count = 0;  // Part of growth.data_blocks.
+    CommitLayout layout;
+    size_t pending_write_count = 0;
+  };
+
+  void advance_commits();
+  [[nodiscard]] bool can_start_commit() const;
+  [[nodiscard]] Growth sum_pending_growth() const;
+  void drop_cached_blocks();
+  // Returns whether `block_count` blocks are available now.
+  bool prepare_blocks(uint64_t block_count);
+  // Moves the first waiting change, or a prefix of it, to `commit`. Returns whether another may follow.
+  bool admit_change(Commit& commit);
+  // Returns where to split `record` to bound the work or the free space that one commit needs.
+  std::optional<uint64_t> find_split_point(const JournalRecord& record);
+  // Fails the first waiting change, with all its remaining parts.
+  void reject_change(const Status& status);
+  void add_relocations(Commit& commit);
+  void write_commit(Commit& commit);
+  bool needs_confirmation();
+  void maybe_write_confirmation();
+  Task<> run_write(Commit& commit, DeviceWrite write);
+  void complete_commit(Commit& commit);
+  void handle_background_result(const Status& status);
+  void fail_permanently(const Status& cause);
+
+  Scheduler& scheduler_;
+  Device& device_;
+  const Geometry& geometry_;
+  StoreState& state_;
+  StoreOptions options_;
+  Timer commit_timer_;
+  JournalWriter journal_;
+  BlockAllocator allocator_;
+  BlockReclaimer reclaimer_;
+  CommitEncoder encoder_{journal_, allocator_};
+
+  std::deque<Change> waiting_changes_;
+  std::deque<Commit> commits_;
+  TimePoint confirmation_deadline_;
+  BlockAddress durable_inline_tail_ = kNoAddress;
+  Status failure_;
+
+  // Reused to avoid allocations.
+  std::vector<DeviceWrite> writes_;
+  std::vector<BlockRun> freed_runs_;
+
+  Timer confirmation_timer_;
+  Timer failure_timer_;
+  Checkpointer checkpointer_;
+  WriteBackController write_back_;
+  std::optional<Defragmenter> defragmenter_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::store

@@ -11,7 +11,7 @@
 namespace fedpool::consensus {
 
 // The servers that one replica watches.
-class GroupPeers final : public FailureDetector {
+class GroupPeers final : public PeerView {
  public:
   GroupPeers(PeerMonitor& monitor, const membership::Membership& membership, std::function<void()> listener)
       : monitor_(monitor), membership_(membership), listener_(std::move(listener)) {}

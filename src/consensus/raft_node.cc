@@ -27,8 +27,8 @@ constexpr size_t kMaxQueuedMessageCount = 256;
 
 }  // namespace
 
-RaftNode::RaftNode(proto::ServerRef local_server, DurableRaftState state, const FailureDetector& detector,
-                   Random& random, TimePoint now)
+RaftNode::RaftNode(proto::ServerRef local_server, DurableRaftState state, const PeerView& detector, Random& random,
+                   TimePoint now)
     : local_server_(std::move(local_server)),
       local_id_(get_server_id(local_server_)),
       detector_(detector),

@@ -36,12 +36,12 @@ struct RaftOutput {
 // One replica's part of Raft, with pre-vote, check-quorum, snapshots, joint consensus, leadership transfer and read
 // index. It performs no I/O and reads no clock.
 //
-// It differs from the paper in two ways. An idle group is nearly silent, because a FailureDetector stands in for fast
+// It differs from the paper in two ways. An idle group is nearly silent, because a PeerView stands in for fast
 // heartbeats. And stored state is not trusted to be the latest: see session_vector.h and raft_recovery.h.
 class RaftNode {
  public:
   // Starts a new session. `state` has no log for a new replica. The references must outlive the node.
-  RaftNode(proto::ServerRef local_server, DurableRaftState state, const FailureDetector& detector, Random& random,
+  RaftNode(proto::ServerRef local_server, DurableRaftState state, const PeerView& detector, Random& random,
            TimePoint now);
 
   // Makes an empty replica the only voter and the leader of a new group.
@@ -155,7 +155,7 @@ class RaftNode {
 
   proto::ServerRef local_server_;
   ServerId local_id_;
-  const FailureDetector& detector_;
+  const PeerView& detector_;
   Random& random_;
   TimePoint now_;
 

@@ -9,9 +9,9 @@
 namespace fedpool::consensus {
 
 // What a replica may assume about servers, itself included.
-class FailureDetector {
+class PeerView {
  public:
-  virtual ~FailureDetector() = default;
+  virtual ~PeerView() = default;
 
   // Affects liveness only.
   [[nodiscard]] virtual bool is_responsive(ServerId server_id) const = 0;
@@ -25,7 +25,7 @@ class FailureDetector {
 // what earlier sessions can have helped to commit.
 class RaftRecovery {
  public:
-  RaftRecovery(ServerId local_id, const FailureDetector& detector, TimePoint now)
+  RaftRecovery(ServerId local_id, const PeerView& detector, TimePoint now)
       : local_id_(local_id), detector_(detector), start_time_(now) {}
 
   // `message` must have been sent after its sender had stored the local session number.
@@ -47,7 +47,7 @@ class RaftRecovery {
   };
 
   ServerId local_id_;
-  const FailureDetector& detector_;
+  const PeerView& detector_;
   TimePoint start_time_;
   std::map<ServerId, Report> reports_;
 };

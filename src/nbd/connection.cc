@@ -7,7 +7,7 @@
 
 namespace fedpool::nbd {
 
-Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
+Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
                        std::function<void()> destroy)
     : context_(context), channel_(context.runtime), destroy_timer_(context.runtime, std::move(destroy)) {
   if (requires_tls) context_.unauthenticated.push_back(*this);
@@ -16,7 +16,7 @@ Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream, b
   tasks_.spawn(run_connection(requires_tls));
 }
 
-Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream, TransferredConnection transferred,
+Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream, TransferredConnection transferred,
                        std::function<void()> destroy)
     : context_(context),
       channel_(context.runtime),

@@ -7,7 +7,7 @@ namespace fedpool::nbd {
 class Connection;
 
 // What the connections of one server share.
-struct ServerContext {
+struct ListenerContext {
   Runtime& runtime;
   client::VolumeCatalog& catalog;
   ServerOptions options;
@@ -19,9 +19,10 @@ struct ServerContext {
 class Connection : public ListHook {
  public:
   // `destroy` is called from the event loop when the connection has ended, and must destroy it.
-  Connection(ServerContext& context, std::unique_ptr<Stream> stream, bool requires_tls, std::function<void()> destroy);
+  Connection(ListenerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
+             std::function<void()> destroy);
   // Starts with transmission. `stream` is the result of `transferred.stream`.
-  Connection(ServerContext& context, std::unique_ptr<Stream> stream, TransferredConnection transferred,
+  Connection(ListenerContext& context, std::unique_ptr<Stream> stream, TransferredConnection transferred,
              std::function<void()> destroy);
 
   // Ends the connection and cancels its requests.
@@ -42,7 +43,7 @@ class Connection : public ListHook {
   // Counts a connection in the usage of its pool.
   class PoolReference {
    public:
-    PoolReference(const ServerContext& context, const std::string& pool_name)
+    PoolReference(const ListenerContext& context, const std::string& pool_name)
         : usage_(context.options.usage_by_pool.acquire_value(pool_name)) {
       ++usage_->connection_count;
     }
@@ -56,7 +57,7 @@ class Connection : public ListHook {
     std::shared_ptr<PoolUsage> usage_;
   };
 
-  ServerContext& context_;
+  ListenerContext& context_;
   Channel channel_;
   std::optional<Credential> credential_;
   std::optional<PoolReference> pool_;

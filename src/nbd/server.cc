@@ -54,7 +54,7 @@ class ListeningServer final : public Server {
     connection_closed_.notify_all();
   }
 
-  ServerContext context_;
+  ListenerContext context_;
   Condition connection_closed_;
   uint64_t accepted_count_ = 0;
   std::map<uint64_t, Connection> connections_;

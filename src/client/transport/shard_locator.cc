@@ -13,7 +13,7 @@ constexpr int kRoundTripCount = 8;
 
 }  // namespace
 
-ShardLocator::ShardLocator(PoolContext& pool, const proto::ShardConfig& config)
+ShardLocator::ShardLocator(SessionContext& pool, const proto::ShardConfig& config)
     : pool_(pool), route_(std::make_shared<const ShardRoute>(pool.gateway.router, config)) {}
 
 void ShardLocator::apply_config(const proto::ShardConfig& config) {

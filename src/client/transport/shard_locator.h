@@ -10,7 +10,7 @@
 namespace fedpool::client {
 
 // What the shards of one pool share.
-struct PoolContext {
+struct SessionContext {
   GatewayContext& gateway;
   HedgePolicy hedge_policy;
   // Asks for a new layout. May be called at any rate.
@@ -30,9 +30,9 @@ class RouteListener : public ListHook {
 class ShardLocator {
  public:
   // `config` must be valid.
-  ShardLocator(PoolContext& pool, const proto::ShardConfig& config);
+  ShardLocator(SessionContext& pool, const proto::ShardConfig& config);
 
-  [[nodiscard]] PoolContext& get_pool() const { return pool_; }
+  [[nodiscard]] SessionContext& get_pool() const { return pool_; }
   [[nodiscard]] const RoutePtr& get_route() const { return route_; }
   // Ignores a config that is invalid or not newer.
   void apply_config(const proto::ShardConfig& config);
@@ -53,7 +53,7 @@ class ShardLocator {
   [[nodiscard]] MemberSet find_silent_members() const;
   Task<> exchange_configs(RoutePtr route);
 
-  PoolContext& pool_;
+  SessionContext& pool_;
   RoutePtr route_;
   IntrusiveList<RouteListener> listeners_;
   TaskScope search_;

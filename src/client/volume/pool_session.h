@@ -34,7 +34,7 @@ class PoolSession {
   Task<> report_traffic();
   Task<> send_report(proto::ReportTrafficRequest report);
 
-  PoolContext context_;
+  SessionContext context_;
   proto::PoolLayout layout_;
   LayoutFetcher fetch_layout_;
   bool is_deleted_ = false;

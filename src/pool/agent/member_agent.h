@@ -61,7 +61,7 @@ class MemberAgent {
   ResponseTask<proto::GetDrainStatusRequest> handle_request(proto::GetDrainStatusRequest request);
 
   LayoutStore layout_store_;
-  MemberContext context_;
+  AgentContext context_;
   bool is_device_slow_ = false;
   market::OverheadMeter overhead_;
   Throttle load_shedding_throttle_{kLoadSheddingInterval};

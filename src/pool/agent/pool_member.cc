@@ -43,7 +43,7 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
 
 }  // namespace
 
-proto::MemberReport MemberContext::make_empty_report() {
+proto::MemberReport AgentContext::make_empty_report() {
   proto::MemberReport report;
   *report.mutable_server() = server.get_local_server();
   report.set_incarnation(to_number(server.monitor.get_local_state().incarnation));
@@ -54,7 +54,7 @@ proto::MemberReport MemberContext::make_empty_report() {
   return report;
 }
 
-bool MemberContext::try_acquire_directory_call() {
+bool AgentContext::try_acquire_directory_call() {
   const TimePoint now = server.runtime.get_time();
   const Duration interval =
       server.get_directory_call_interval(server.membership.get_policy().directory_lookups_per_second);
@@ -67,7 +67,7 @@ bool MemberContext::try_acquire_directory_call() {
   return true;
 }
 
-PoolMember::PoolMember(MemberContext& context, PoolId pool_id)
+PoolMember::PoolMember(AgentContext& context, PoolId pool_id)
     : context_(context), pool_id_(pool_id), report_scheduled_(context.server.runtime) {
   apply_catalog(context.layout_store.load_catalog(pool_id));
   tasks_.spawn(run_reports());

@@ -12,7 +12,7 @@
 namespace fedpool::pool {
 
 // What the memberships of one server share.
-struct MemberContext {
+struct AgentContext {
   const ServerContext& server;
   market::Ledger& ledger;
   replication::ReplicaHost& replica_host;
@@ -34,7 +34,7 @@ struct MemberContext {
 // grants that the manager disowns or whose pool the directory lists as deleted. A timeout never releases a grant.
 class PoolMember {
  public:
-  PoolMember(MemberContext& context, PoolId pool_id);
+  PoolMember(AgentContext& context, PoolId pool_id);
 
   void add_grant(GrantId grant_id) { grant_ids_.insert(grant_id); }
   // Forgets the grants that the ledger has released. Returns whether any remains.
@@ -72,7 +72,7 @@ class PoolMember {
   Task<Status> report_through_directory();
   Task<Status> release_grants(proto::ReleaseRequest request);
 
-  MemberContext& context_;
+  AgentContext& context_;
   PoolId pool_id_;
   std::set<GrantId> grant_ids_;
   std::string pool_name_;

@@ -9,7 +9,7 @@ namespace fedpool::pool {
 // moves and nothing else starts them, so a stable fleet moves no data and a new server is not overrun.
 class Rebalancer {
  public:
-  explicit Rebalancer(const MemberContext& context) : context_(context) {}
+  explicit Rebalancer(const AgentContext& context) : context_(context) {}
 
   // For a server with an empty disk, or whose drain was cancelled. Does nothing if the fleet has no grants yet.
   void handle_arrival();
@@ -27,7 +27,7 @@ class Rebalancer {
   [[nodiscard]] std::vector<proto::ServerRecord> find_loaded_servers() const;
   [[nodiscard]] size_t count_incomplete_replicas() const;
 
-  const MemberContext& context_;
+  const AgentContext& context_;
   uint32_t outage_count_ = 0;
   TimePoint abandonment_time_ = TimePoint::min();
   TaskScope task_;

@@ -6,7 +6,7 @@
 
 namespace fedpool::pool {
 
-uint64_t estimate_source_bytes(const MemberContext& context) {
+uint64_t estimate_source_bytes(const AgentContext& context) {
   if (!context.server.membership.get_policy().bids_source_load) return 0;
   std::set<std::string> silent_racks;
   double fleet_iops = 0;

@@ -135,7 +135,7 @@ void update_ledgers(ShardEditor& editor) {
   }
 }
 
-void update_provisional_amounts(PoolContext& context) {
+void update_provisional_amounts(ReconcileContext& context) {
   const ReplicatedState& state = context.state;
   if (!state.get_header().has_previous_target()) return;
   const bool is_met = std::ranges::all_of(state.get_shards(), [&](const proto::ShardRecord& shard) {

@@ -17,8 +17,8 @@ constexpr int kCommandsPerPool = 8;
 constexpr int kMinVoluntaryMoveLimit = 16;
 constexpr int kShardsPerVoluntaryMove = 8;
 
-PoolContext make_context(const ReplicatedState& state, const Observations& observations) {
-  PoolContext context{state, observations, find_silent_servers(state, observations)};
+ReconcileContext make_context(const ReplicatedState& state, const Observations& observations) {
+  ReconcileContext context{state, observations, find_silent_servers(state, observations)};
   for (const auto& [server_id, silence] : context.silent_servers) {
     if (silence.duration >= silence.grace_period) continue;
     context.steps.grace_end_time =
@@ -68,7 +68,7 @@ void reconcile_shard(ShardEditor& editor) {
 
 Steps reconcile_pool(const ReplicatedState& state, const Observations& observations) {
   if (state.get_phase() == proto::PoolHeader::DELETING) return release_all_grants(state, observations);
-  PoolContext context = make_context(state, observations);
+  ReconcileContext context = make_context(state, observations);
   for (const proto::ShardRecord& shard : state.get_shards()) {
     if (context.steps.command.shards_size() >= get_max_shards_per_command(state, observations)) break;
     ShardEditor editor(context, shard);

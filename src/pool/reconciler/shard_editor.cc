@@ -18,7 +18,7 @@ constexpr Duration kBlockingRestartGracePeriod = 8s;
 constexpr uint32_t kRejectionsUntilLost = 3;
 
 // Staggers the repairs of the pools after a rack failure.
-Duration get_min_grace_period(const PoolContext& context) {
+Duration get_min_grace_period(const ReconcileContext& context) {
   const membership::FleetPolicy& policy = context.observations.policy;
   if (context.silent_servers.size() == 1 || policy.grace_period_spread == 0s) return policy.min_grace_period;
   return policy.min_grace_period +
@@ -40,7 +40,7 @@ void set_state(proto::GrantRecord& record, proto::GrantRecord::State state) {
 
 }  // namespace
 
-GrantAmounts PoolContext::get_guaranteed_amounts(uint32_t shard_index) const {
+GrantAmounts ReconcileContext::get_guaranteed_amounts(uint32_t shard_index) const {
   GrantAmounts amounts = get_amounts(state.make_required_grant(shard_index));
   if (!state.get_header().has_previous_target()) return amounts;
   const proto::PoolTarget& target = state.get_header().previous_target();
@@ -55,7 +55,7 @@ GrantAmounts PoolContext::get_guaranteed_amounts(uint32_t shard_index) const {
   return amounts;
 }
 
-double PoolContext::get_carried_fraction(uint32_t shard_index) const {
+double ReconcileContext::get_carried_fraction(uint32_t shard_index) const {
   const double fraction = state.get_plan().traffic_fractions(static_cast<int>(shard_index));
   return fraction / std::max(fraction, 1 - unplaced_traffic_fraction);
 }

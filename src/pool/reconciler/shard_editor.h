@@ -10,7 +10,7 @@
 namespace fedpool::pool {
 
 // The inputs and the output of one call of reconcile_pool().
-struct PoolContext {
+struct ReconcileContext {
   const ReplicatedState& state;
   const Observations& observations;
   std::map<ServerId, Silence> silent_servers;
@@ -31,9 +31,9 @@ struct PoolContext {
 // were taken before the first change show the committed values.
 class ShardEditor {
  public:
-  ShardEditor(PoolContext& context, const proto::ShardRecord& shard) : context_(context), committed_(shard) {}
+  ShardEditor(ReconcileContext& context, const proto::ShardRecord& shard) : context_(context), committed_(shard) {}
 
-  [[nodiscard]] PoolContext& get_context() const { return context_; }
+  [[nodiscard]] ReconcileContext& get_context() const { return context_; }
   [[nodiscard]] const ReplicatedState& get_state() const { return context_.state; }
   [[nodiscard]] const Observations& get_observations() const { return context_.observations; }
   [[nodiscard]] const proto::ShardRecord& get_shard() const { return changed_ ? *changed_ : committed_; }
@@ -86,7 +86,7 @@ class ShardEditor {
   proto::GrantRecord& edit_record(GrantId grant_id);
   [[nodiscard]] bool has_write_quorum() const;
 
-  PoolContext& context_;
+  ReconcileContext& context_;
   const proto::ShardRecord& committed_;
   std::optional<proto::ShardRecord> changed_;
   bool has_demand_ = false;

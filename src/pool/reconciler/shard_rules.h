@@ -27,6 +27,6 @@ void update_ledgers(ShardEditor& editor);
 const proto::GrantRecord* find_read_share_receiver(const ShardEditor& editor);
 
 // After all shards: drops the previous target once the present one is met, and until then sums the provisional amounts.
-void update_provisional_amounts(PoolContext& context);
+void update_provisional_amounts(ReconcileContext& context);
 
 }  // namespace fedpool::pool

@@ -6,7 +6,7 @@ namespace fedpool::consensus {
 namespace {
 
 // Server 1 recovers in a group of servers 1 to 3.
-class RaftRecoveryTest : public testing::Test, protected FailureDetector {
+class RaftRecoveryTest : public testing::Test, protected PeerView {
  protected:
   [[nodiscard]] bool is_responsive(ServerId /*server_id*/) const override { return true; }
   [[nodiscard]] bool is_removed(ServerId /*server_id*/) const override { return false; }

@@ -32,7 +32,7 @@ void store_output(const RaftOutput& output, DurableRaftState& disk) {
   disk.snapshot = *changes.snapshot;
 }
 
-class RandomizedGroup final : private FailureDetector {
+class RandomizedGroup final : private PeerView {
  public:
   explicit RandomizedGroup(uint64_t seed) : random_(seed), loss_probability_(random_.draw_fraction() / 4) {
     for (uint64_t number = 1; number <= kServerCount; ++number) start_node(processes_.emplace_back(number));
@@ -103,7 +103,7 @@ class RandomizedGroup final : private FailureDetector {
   Process& draw_process() { return *std::next(processes_.begin(), random_.draw_below(processes_.size())); }
 
   void start_node(Process& process) {
-    const FailureDetector& detector = *this;
+    const PeerView& detector = *this;
     process.node.emplace(make_server(process.number), process.disk, detector, random_, now_);
   }
 

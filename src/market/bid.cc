@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "market/iops_rounding.h"
+
 namespace fedpool::market {
 namespace {
 
@@ -12,8 +14,6 @@ constexpr double kMaxIops = 1e10;
 constexpr uint64_t kMaxCapacityBytes = uint64_t{1} << 56;
 constexpr uint64_t kMaxP99Microseconds = uint64_t{1} << 42;
 constexpr int kMaxCoveredRacks = 16;
-// Absorbs the rounding errors of sums of IOPS.
-constexpr double kIopsTolerance = 1e-6;
 
 // The part of the IOPS reserve that repairs may take, at a surcharge.
 constexpr double kRepairReserveFraction = 0.6;

@@ -1,21 +1,19 @@
 #include "market/demand.h"
 
-#include <cmath>
+#include "market/iops_rounding.h"
 
 namespace fedpool::market {
 
 proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const proto::PoolTarget& target,
                                 uint64_t capacity_bytes, double traffic_fraction) {
-  // Multiples of a power of two add up without rounding errors.
-  const auto round_iops = [](double iops) { return std::ceil(iops * 1024) / 1024; };
   const double shard_iops = static_cast<double>(target.iops()) * traffic_fraction;
   const double write_iops = shard_iops * target.write_percent() / 100;
   proto::Grant grant;
   grant.set_pool_id(to_number(pool_id));
   grant.set_shard_index(shard_index);
   grant.set_capacity_bytes(capacity_bytes);
-  grant.set_iops(round_iops(write_iops + (shard_iops - write_iops) / target.copies()));
-  grant.set_write_iops(std::min(grant.iops(), round_iops(write_iops)));
+  grant.set_iops(round_iops_up(write_iops + (shard_iops - write_iops) / target.copies()));
+  grant.set_write_iops(std::min(grant.iops(), round_iops_up(write_iops)));
   grant.set_p99_us(target.p99_us());
   return grant;
 }

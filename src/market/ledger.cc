@@ -6,7 +6,9 @@
 #include <cmath>
 #include <set>
 
+#include "base/log.h"
 #include "base/test_hooks.h"
+#include "market/iops_rounding.h"
 
 namespace fedpool::market {
 namespace {
@@ -46,6 +48,23 @@ Rejection check_resize(const proto::Bid& bid, const proto::Grant& held, proto::G
   return check_admission(without_capacity, grant, priority);
 }
 
+// A server can restart with fewer IOPS than it has granted. Each manager then sees a reduced grant, and repairs it.
+void reduce_iops_to_limit(std::map<GrantId, proto::Grant>& grants, double iops_limit) {
+  double granted_iops = 0;
+  for (const auto& [grant_id, grant] : grants) granted_iops += grant.is_standby() ? 0 : grant.iops();
+  if (granted_iops <= iops_limit + kIopsTolerance) return;
+  FEDPOOL_COVER("market.lowered_iops");
+  log_warning(
+      "granted_iops={:.0f} exceeds the device's limit of {:.0f}; reducing the grants, whose pools then move replicas",
+      granted_iops, iops_limit);
+  const double factor = iops_limit / granted_iops;
+  for (auto& [grant_id, grant] : grants) {
+    if (grant.is_standby()) continue;
+    grant.set_iops(round_iops_down(factor * grant.iops()));
+    grant.set_write_iops(round_iops_down(factor * grant.write_iops()));
+  }
+}
+
 Status make_corruption_error(const std::string& key) {
   return absl::DataLossError(fmt::format("malformed ledger record: key={}", key));
 }
@@ -82,12 +101,15 @@ Status Ledger::load() {
       return make_corruption_error(key);
     }
   }
-  std::set<PoolId> pool_ids;
   for (const auto& [key, value] : metadata_.list_metadata(kGrantPrefix)) {
     proto::Grant grant;
     if (!grant.ParseFromString(value) || !validate_grant(grant).ok()) return make_corruption_error(key);
-    add_grant(bid_, grant);
     grants_[GrantId{grant.grant_id()}] = grant;
+  }
+  if (!FEDPOOL_PLANTED_BUG("market.keep_grants_above_limit")) reduce_iops_to_limit(grants_, get_iops_limit(bid_));
+  std::set<PoolId> pool_ids;
+  for (const auto& [grant_id, grant] : grants_) {
+    add_grant(bid_, grant);
     pool_ids.insert(PoolId{grant.pool_id()});
     if (hooks_.on_admit) hooks_.on_admit(grant);
   }
@@ -108,7 +130,9 @@ Task<Result<proto::AwardRequest::Response>> Ledger::award_grants(proto::AwardReq
     const Rejection rejection = try_admit(next_bid, grant, request.priority());
     response.add_rejection_reasons(std::string(describe_rejection(rejection)));
     store::MetadataChange change{make_key(kGrantPrefix, grant.grant_id()), grant.SerializeAsString()};
-    if (rejection != Rejection::kNone || metadata_.get_metadata(change.key) == change.value) continue;
+    const auto held = grants_.find(GrantId{grant.grant_id()});
+    const bool is_unchanged = held != grants_.end() && held->second.SerializeAsString() == change.value;
+    if (rejection != Rejection::kNone || is_unchanged) continue;
     changes.push_back(std::move(change));
     changed_grants.push_back(&grant);
   }

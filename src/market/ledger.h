@@ -54,6 +54,7 @@ class Ledger {
 
   void set_hooks(LedgerHooks hooks) { hooks_ = std::move(hooks); }
   // Reads the durable state. Call once, before any method below. Fails with kDataLoss on a malformed record.
+  // If LedgerOptions::profile has fewer IOPS than the grants, it reduces them all by one factor.
   Status load();
 
   // Admits each grant that fits, and returns once they are durable. Idempotent; a known grant_id is resized, and a

@@ -150,8 +150,12 @@ void ShardEditor::set_config(proto::ShardConfig config) {
 }
 
 void ShardEditor::set_amounts(GrantId grant_id, const GrantAmounts& amounts) {
-  proto::Grant& grant = *edit_record(grant_id).mutable_grant();
-  grant = replace_amounts(grant, amounts);
+  proto::GrantRecord& record = edit_record(grant_id);
+  // What a ledger has lost or reduced is restored with the priority of a repair.
+  if (!record.grant().is_standby() && amounts.iops < get_own_repair_amounts(record).iops) {
+    *record.mutable_unreduced_grant() = replace_amounts({}, get_repair_amounts(record));
+  }
+  *record.mutable_grant() = replace_amounts(record.grant(), amounts);
 }
 
 void ShardEditor::add_read_shares(GrantId grant_id, int32_t share_count) {

@@ -115,6 +115,19 @@ TEST_F(LedgerTest, RepeatedAndShrinkingAwardsSucceedOnADrainingServer) {
   EXPECT_EQ(ledger->get_bid().granted_iops(), 100);
 }
 
+TEST_F(LedgerTest, RestartWithFewerIopsReducesTheGrants) {
+  ASSERT_THAT(get_rejections(make_award({make_grant(1, 1, 600), make_grant(2, 1, 200)})), ElementsAre("", ""));
+  profile.iops = 400;
+  ASSERT_OK(restart_ledger());
+  EXPECT_EQ(ledger->get_bid().granted_iops(), 392);
+  EXPECT_EQ(ledger->get_grants().at(GrantId{2}).iops(), 98);
+  EXPECT_THAT(get_rejections(make_award({make_grant(2, 1, 200)})), ElementsAre("short of IOPS"));
+
+  ASSERT_OK(simulation.run_task(ledger->release_grants(make_release(1, 1))));
+  EXPECT_THAT(get_rejections(make_award({make_grant(2, 1, 200)})), ElementsAre(""));
+  EXPECT_EQ(ledger->get_bid().granted_iops(), 200);
+}
+
 TEST_F(LedgerTest, RejectedResizeKeepsTheOldAmounts) {
   get_rejections(make_award({make_grant(1, 50, 100)}));
   EXPECT_THAT(get_rejections(make_award({make_grant(1, 99, 100), make_grant(2, 49, 1)})),

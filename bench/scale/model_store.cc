@@ -85,6 +85,9 @@ class ModelStore final : public Store {
   Task<Result<BlockData>> read_blocks(ObjectId, BlockRange) override { std::abort(); }
   [[nodiscard]] ExtentList list_extents(ObjectId, BlockRange, VersionRange, size_t) const override { std::abort(); }
   [[nodiscard]] uint64_t get_digest(ObjectId, BlockRange) const override { std::abort(); }
+  Task<Result<ExtentList>> read_extents(ObjectId, BlockRange, VersionRange, size_t) override { std::abort(); }
+  Task<Result<uint64_t>> read_digest(ObjectId, BlockRange) override { std::abort(); }
+  [[nodiscard]] store::ObjectSummary get_summary(ObjectId) const override { std::abort(); }
   [[nodiscard]] Version get_watermark(ObjectId) const override { std::abort(); }
   Task<Status> discard_blocks(ObjectId, Version) override { std::abort(); }
   [[nodiscard]] std::vector<GrantId> list_grants() const override { std::abort(); }

@@ -45,6 +45,14 @@ struct BlockData {
   BlockChecksums checksums;  // One per block of `data`.
 };
 
+// What a store knows of an object without I/O. All fields are zero for an object that does not exist.
+struct ObjectSummary {
+  uint64_t digest = 0;     // Of all blocks; see BlockStore::read_digest.
+  Version version_bound;   // No block has a higher version.
+  uint64_t end_block = 0;  // No block at or after this index has a version.
+  uint64_t data_bytes = 0;
+};
+
 // Versioned, checksummed blocks on one device. Queries see a write from the time it is durable, and not before.
 // A cancelled operation may still take effect.
 class BlockStore {
@@ -65,6 +73,13 @@ class BlockStore {
   // Returns a hash of the (block index, version) pairs in `blocks`; 0 if there are none. It is equal on all servers for
   // equal pairs, however they are split into extents. Does no I/O.
   [[nodiscard]] virtual uint64_t get_digest(ObjectId object_id, BlockRange blocks) const = 0;
+  // As list_extents(), but reads the index pages that are not in memory, and fails if the device does. Each block has
+  // its version of some instant during the call. Suspends only for such reads and during a long scan.
+  virtual Task<Result<ExtentList>> read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
+                                                size_t max_count) = 0;
+  // As get_digest(), as of the instant at which it returns. Reads at most the index pages at the two ends of `blocks`.
+  virtual Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) = 0;
+  [[nodiscard]] virtual ObjectSummary get_summary(ObjectId object_id) const = 0;
   // Returns the highest BlockWrite::watermark among the writes that changed the object, also after a restart.
   [[nodiscard]] virtual Version get_watermark(ObjectId object_id) const = 0;
 

@@ -65,6 +65,27 @@ class DeviceStore final : public Store {
     return state_.index.get_object(object_id).extents.get_digest(blocks);
   }
 
+  Task<Result<ExtentList>> read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
+                                        size_t max_count) override {
+    co_return list_extents(object_id, blocks, versions, max_count);
+  }
+
+  Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
+    co_return get_digest(object_id, blocks);
+  }
+
+  [[nodiscard]] ObjectSummary get_summary(ObjectId object_id) const override {
+    const BlockIndex::Object& object = state_.index.get_object(object_id);
+    ObjectSummary summary{.digest = get_digest(object_id, kAllBlocks),
+                          .data_bytes = to_byte_count(object.data_block_count)};
+    object.extents.visit_extents(kAllBlocks, Version{}, [&](const StoredExtent& extent) {
+      summary.version_bound = std::max(summary.version_bound, extent.version);
+      summary.end_block = extent.blocks.end;
+      return true;
+    });
+    return summary;
+  }
+
   [[nodiscard]] Version get_watermark(ObjectId object_id) const override {
     return state_.index.get_object(object_id).watermark;
   }

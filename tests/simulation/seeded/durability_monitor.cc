@@ -61,6 +61,14 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   uint64_t get_digest(ObjectId object_id, BlockRange blocks) const override {
     return store_.get_digest(object_id, blocks);
   }
+  Task<Result<ExtentList>> read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
+                                        size_t max_count) override {
+    return store_.read_extents(object_id, blocks, versions, max_count);
+  }
+  Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
+    return store_.read_digest(object_id, blocks);
+  }
+  store::ObjectSummary get_summary(ObjectId object_id) const override { return store_.get_summary(object_id); }
   Version get_watermark(ObjectId object_id) const override { return store_.get_watermark(object_id); }
   std::vector<GrantId> list_grants() const override { return store_.list_grants(); }
   std::vector<VolumeId> list_volumes(GrantId grant_id) const override { return store_.list_volumes(grant_id); }

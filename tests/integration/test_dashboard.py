@@ -46,7 +46,7 @@ def wait_for_text(browser: Chrome, element_id: str, text: str) -> None:
 
 
 def move_pointer(browser: Chrome, selector: str) -> ActionChains:
-    """Point into the top left corner of an element, by coordinates, because each refresh replaces the element."""
+    """Point into the top left corner of an element."""
     corner = browser.execute_script("return document.querySelector(arguments[0]).getBoundingClientRect()", selector)
     actions = ActionChains(browser)
     actions.w3c_actions.pointer_action.move_to_location(corner["x"] + 2, corner["y"] + 2)
@@ -80,49 +80,146 @@ def test_shows_a_failure_as_it_happens(start_cluster: Callable[..., LocalCluster
     wait_for_text(browser, "tooltip", "server-0 (down)")
 
 
-def write_large_fleet(cluster: LocalCluster, api_directory: Path) -> None:
-    """Write synthetic API documents for 18,000 servers and 4,000 pools, with those of `cluster` as templates."""
+def test_shows_why_a_drain_is_blocked(start_cluster: Callable[..., LocalCluster], browser: Chrome) -> None:
+    cluster = start_cluster(3, 3)
     cluster.create_volume("db")
-    status, server = cluster.cli.run_json("cluster", "status"), cluster.cli.list_servers()["server-0"]
-    generator = random.Random(1)
-    servers = [
-        server
-        | {
-            "name": f"server-{index}",
-            "rack": f"rack-{index // 400}",
-            "state": "down" if index // 400 == 17 else "up",
-            "granted": {key: value * generator.betavariate(8, 2) for key, value in server["advertised"].items()},
+    browser.get(cluster.get_dashboard_url())
+    wait_for_text(browser, "servers", "All servers are up")
+    cluster.cli.run("server", "drain", "server-1")
+    wait_for_text(browser, "servers", "The drain is blocked for 1 pool. db:")
+
+
+class SyntheticApi:
+    """Serves the dashboard with documents for 18,000 servers and 4,000 pools, of which 92 are degraded."""
+
+    def __init__(self, directory: Path, status: dict, server: dict) -> None:
+        shutil.copytree(RESOURCE_DIRECTORY, directory, dirs_exist_ok=True)
+        self.api_directory = directory / "api/v1"
+        generator = random.Random(1)
+        self.servers = [
+            server
+            | {
+                "name": f"server-{index}",
+                "rack": f"rack-{index // 400}",
+                "state": "down" if index // 400 == 17 else "up",
+                "granted": {key: value * generator.betavariate(8, 2) for key, value in server["advertised"].items()},
+            }
+            for index in range(18000)
+        ]
+        healthy_pool = status["pools"][0] | {"state": "healthy", "warnings": []}
+        self.pools = [healthy_pool | {"name": f"pool-{index}"} for index in range(4000)]
+        for pool in self.pools[1200:1292]:
+            pool |= {"state": "degraded", "reasons": ["<b>rack-17</b> is unreachable"]}
+        self.status = status | {
+            "pools": self.pools,
+            "racks": status["racks"] * 15,
+            "server_counts": {"up": 17600, "down": 400},
+            "pool_counts": {"healthy": 3908, "degraded": 92},
         }
-        for index in range(18000)
-    ]
-    status["pools"] = [status["pools"][0] | {"name": f"pool-{index}", "state": "healthy"} for index in range(4000)]
-    status["pools"][1234] |= {"state": "degraded", "reasons": ["<b>rack-17</b> is unreachable"]}
-    status |= {
-        "racks": status["racks"] * 15,
-        "server_counts": {"up": 17600, "down": 400},
-        "pool_counts": {"healthy": 3999, "degraded": 1},
-    }
-    api_directory.mkdir(parents=True)
-    (api_directory / "cluster").write_text(json.dumps(status))
-    (api_directory / "servers").write_text(json.dumps(servers))
+        self.write_document("pools/pool-1200/events", [])
+        self.publish_documents()
+
+    def write_document(self, name: str, document: object) -> None:
+        path = self.api_directory / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.with_suffix(".new").write_text(json.dumps(document))
+        path.with_suffix(".new").replace(path)
+
+    def publish_documents(self) -> None:
+        self.write_document("cluster", self.status)
+        self.write_document("servers", self.servers)
 
 
-def test_page_size_is_bounded_with_18000_servers(
-    start_cluster: Callable[..., LocalCluster], browser: Chrome, tmp_path: Path
-) -> None:
-    shutil.copytree(RESOURCE_DIRECTORY, tmp_path, dirs_exist_ok=True)
-    write_large_fleet(start_cluster(3, 3), tmp_path / "api/v1")
-    with ThreadingHTTPServer(
-        ("127.0.0.1", 0), functools.partial(SimpleHTTPRequestHandler, directory=tmp_path)
-    ) as server:
+class UncachedFileHandler(SimpleHTTPRequestHandler):
+    def end_headers(self) -> None:
+        self.send_header("Cache-Control", "no-store")
+        super().end_headers()
+
+
+@pytest.fixture
+def api(start_cluster: Callable[..., LocalCluster], browser: Chrome, tmp_path: Path) -> Iterator[SyntheticApi]:
+    """Open the dashboard on a synthetic fleet, with the documents of a real cluster as templates."""
+    cluster = start_cluster(3, 3)
+    cluster.create_volume("db")
+    api = SyntheticApi(tmp_path, cluster.cli.run_json("cluster", "status"), cluster.cli.list_servers()["server-0"])
+    with ThreadingHTTPServer(("127.0.0.1", 0), functools.partial(UncachedFileHandler, directory=tmp_path)) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         browser.get(f"http://127.0.0.1:{server.server_port}/#token=any")
         wait_for_text(browser, "racks", "0/400")
         wait_for_text(browser, "pools", "<b>rack-17</b> is unreachable")
-        assert len(browser.find_elements(By.TAG_NAME, "canvas")) == 45
-        assert browser.execute_script("return document.querySelectorAll('*').length") < 2000
-        browser.find_element(By.ID, "pool-filter").send_keys("pool-399")
-        wait_for_text(browser, "pool-note", "11 of 4,000 pools")
-        move_pointer(browser, "figure:nth-child(3) canvas").perform()
-        wait_for_text(browser, "tooltip", "server-800 (up)")
+        yield api
         server.shutdown()
+
+
+def list_texts(browser: Chrome, selector: str) -> list[str]:
+    script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.textContent)"
+    return browser.execute_script(script, selector)
+
+
+def wait_for_refresh(browser: Chrome) -> None:
+    update_time = list_texts(browser, "#update-time")
+    wait_until(lambda: list_texts(browser, "#update-time") != update_time, "a refresh", 60)
+
+
+def test_finds_every_pool_and_server_of_a_large_fleet(api: SyntheticApi, browser: Chrome) -> None:
+    assert len(browser.find_elements(By.TAG_NAME, "canvas")) == 45
+    assert browser.execute_script("return document.querySelectorAll('*').length") < 2000
+
+    pool_filter = browser.find_element(By.ID, "pool-filter")
+    pool_filter.send_keys("degraded")
+    names = list_texts(browser, "tr.pool button")
+    while (next_button := browser.find_element(By.CSS_SELECTOR, "#pool-pager [data-step='1']")).is_enabled():
+        next_button.click()
+        names += list_texts(browser, "tr.pool button")
+    assert names == [pool["name"] for pool in api.pools if pool["state"] == "degraded"]
+
+    pool_filter.clear()
+    pool_filter.send_keys(" Pool-12")
+    wait_for_text(browser, "pool-pager", "1 to 25 of 111 pools")
+    assert list_texts(browser, "tr.pool button")[0] == "pool-12"
+
+    wait_for_text(browser, "server-pager", "of 400 servers")
+    browser.find_element(By.ID, "server-filter").send_keys("server-68")
+    assert list_texts(browser, "#servers strong")[:2] == ["server-68", "server-6800"]
+
+
+def test_refresh_keeps_clicks_selections_and_tooltips(api: SyntheticApi, browser: Chrome) -> None:
+    move_pointer(browser, "figure:nth-child(3) canvas").perform()
+    wait_for_text(browser, "tooltip", "server-800 (up)")
+    api.servers[800]["state"] = "down"
+    api.publish_documents()
+    wait_for_text(browser, "tooltip", "server-800 (down)")
+
+    ActionChains(browser).click_and_hold(browser.find_element(By.CSS_SELECTOR, "tr.pool button")).perform()
+    wait_for_refresh(browser)
+    ActionChains(browser).release().perform()
+    wait_for_text(browser, "event-title", "Events of pool-1200")
+
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('tr.reason td'))")
+    api.pools[0]["state"] = "unavailable"
+    api.publish_documents()
+    wait_for_text(browser, "pools", "unavailable")
+    assert browser.execute_script("return getSelection().toString()") == "<b>rack-17</b> is unreachable"
+
+
+def test_long_name_leaves_the_p99_in_view(api: SyntheticApi, browser: Chrome) -> None:
+    browser.set_window_size(1280, 1600)
+    api.pools[0] |= {"name": "w" * 63, "state": "unavailable"}
+    api.publish_documents()
+    wait_for_text(browser, "pools", "unavailable")
+    assert (
+        browser.execute_script(
+            "const box = document.querySelector('.scroll'); return box.scrollWidth - box.clientWidth"
+        )
+        == 0
+    )
+
+
+def test_outage_of_the_api_is_an_unknown_state_and_a_gap(api: SyntheticApi, browser: Chrome) -> None:
+    (api.api_directory / "cluster").unlink()
+    wait_for_text(browser, "health", "state unknown")
+    assert set(list_texts(browser, "tr.pool .badge")) == {"unknown"}
+    api.publish_documents()
+    wait_for_text(browser, "health", "92 pools degraded")
+    chart = browser.find_element(By.CSS_SELECTOR, ".chart")
+    assert len(chart.find_elements(By.TAG_NAME, "polyline")) >= 2

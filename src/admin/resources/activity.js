@@ -1,15 +1,11 @@
 // The moves in progress, and the event log of the selected pool.
 
 import {
-  createBar, createElement, formatDuration, formatPlural, formatSize, getElement, getFraction,
+  createBar, createElement, createEntry, formatDuration, formatPlural, formatSize, getElement, getFraction, setKey,
 } from "./elements.js";
+import { updateChildren } from "./update.js";
 
 const MAX_ENTRY_COUNT = 6;
-
-function createEntry(title, note, ...details) {
-  const heading = createElement("div", "split", createElement("strong", "", title), createElement("small", "", note));
-  return createElement("li", "", heading, ...details);
-}
 
 function createMoveEntry(move) {
   const timeLeft = move.remaining_ms === null ? "" : `, ${formatDuration(move.remaining_ms)}`;
@@ -18,7 +14,7 @@ function createMoveEntry(move) {
     createBar(getFraction(move.copied_bytes, move.copied_bytes + move.remaining_bytes)),
     createElement("small", "", `${move.sources.join(", ") || "none"} → ${move.destinations.join(", ") || "none"}`));
   entry.title = move.reason;
-  return entry;
+  return setKey(entry, `${move.poolName}/${move.shard_index}`);
 }
 
 export function renderMoves(pools) {
@@ -27,20 +23,21 @@ export function renderMoves(pools) {
   const remainingBytes = moves.reduce((sum, move) => sum + move.remaining_bytes, 0);
   const isCopying = (move) => move.copied_bytes > 0 && move.remaining_bytes > 0;
   moves.sort((left, right) => isCopying(right) - isCopying(left));
-  getElement("repair-summary").textContent =
-    moveCount > 0 ? `${formatPlural(moveCount, "move")}, ${formatSize(remainingBytes)} to copy` : "No data is moving";
-  getElement("moves").replaceChildren(...moves.slice(0, MAX_ENTRY_COUNT).map(createMoveEntry));
+  updateChildren(getElement("repair-summary"),
+    moveCount > 0 ? `${formatPlural(moveCount, "move")}, ${formatSize(remainingBytes)} to copy` : "No data is moving");
+  updateChildren(getElement("moves"), ...moves.slice(0, MAX_ENTRY_COUNT).map(createMoveEntry));
 }
 
 function createEventEntry(event) {
   const bids = event.bids.map((bid) => `${bid.server} at ${Number(bid.price).toPrecision(3)}${bid.won ? " (won)" : ""}`);
-  return createEntry(event.kind.replaceAll("_", " "), new Date(event.time).toLocaleTimeString(), event.message,
+  const entry = createEntry(event.kind.replaceAll("_", " "), new Date(event.time).toLocaleTimeString(), event.message,
     createElement("small", "", bids.length > 0 ? `Bids: ${bids.join(", ")}` : ""));
+  return setKey(entry, event.sequence);
 }
 
 // A null `poolName` hides the log.
 export function renderEvents(poolName, events) {
   getElement("event-card").hidden = poolName === null;
-  getElement("event-title").textContent = `Events of ${poolName}`;
-  getElement("events").replaceChildren(...events.slice(-MAX_ENTRY_COUNT).reverse().map(createEventEntry));
+  updateChildren(getElement("event-title"), `Events of ${poolName}`);
+  updateChildren(getElement("events"), ...events.slice(-MAX_ENTRY_COUNT).reverse().map(createEventEntry));
 }

@@ -2,23 +2,34 @@
 
 import { renderEvents, renderMoves } from "./activity.js";
 import { getElement } from "./elements.js";
-import { renderHeatMap } from "./heat_map.js";
+import { handlePointerEvent, renderHeatMap } from "./heat_map.js";
+import { PagedList } from "./paged_list.js";
 import { recordPoolHistory, renderPools } from "./pools.js";
-import { renderSummary } from "./summary.js";
+import { renderServers } from "./servers.js";
+import { renderHealth, renderSummary } from "./summary.js";
+import { updateChildren } from "./update.js";
 
 const MIN_POLL_DELAY_MS = 1000;
 // A large fleet is listed less often.
 const SERVER_POLL_DELAY_MS_PER_SERVER = 0.25;
 const REQUEST_TIMEOUT_MS = 30e3;
+// The state counts as unknown once a request for it has been pending this long.
+const MAX_STATE_DELAY_MS = 5e3;
+const POOL_PAGE_SIZE = 25;
+const SERVER_PAGE_SIZE = 5;
 
 let pools = [];
 let servers = [];
 let selectedPoolName = null;
+let listedServers = [];
+let drainsByName = new Map();
 const errorsByResource = new Map();
+const poolList = new PagedList("pool", POOL_PAGE_SIZE, renderPoolTable);
+const serverList = new PagedList("server", SERVER_PAGE_SIZE, renderFleet);
 
 function showLogin(isVisible) {
   getElement("login").hidden = !isVisible;
-  getElement("dashboard").hidden = isVisible;
+  getElement("dashboard").hidden = getElement("health").hidden = isVisible;
 }
 
 function setToken(token) {
@@ -51,12 +62,21 @@ async function fetchDocument(path) {
     return null;
   } finally {
     getElement("error").hidden = errorsByResource.size === 0;
-    getElement("error").textContent = `Cannot update: ${[...new Set(errorsByResource.values())].join("; ")}`;
+    updateChildren(getElement("error"), `Cannot update: ${[...new Set(errorsByResource.values())].join("; ")}`);
   }
 }
 
+function renderPoolTable() {
+  renderPools(poolList, pools, selectedPoolName);
+}
+
 function renderFleet() {
-  renderHeatMap(servers, new Set(pools.find((pool) => pool.name === selectedPoolName)?.members));
+  const { matches, page } = renderServers(serverList, servers, drainsByName);
+  listedServers = page;
+  const highlightedNames = serverList.filter === ""
+    ? pools.find((pool) => pool.name === selectedPoolName)?.members
+    : matches.map((server) => server.name);
+  renderHeatMap(servers, highlightedNames ? new Set(highlightedNames) : null);
 }
 
 async function refreshServers() {
@@ -64,15 +84,37 @@ async function refreshServers() {
   renderFleet();
 }
 
-async function refreshCluster() {
-  const cluster = await fetchDocument("cluster");
-  if (cluster === null) return;
-  pools = cluster.pools;
+async function refreshDrains() {
+  const names = listedServers.filter((server) => server.state === "draining").map((server) => server.name);
+  const drains = await Promise.all(names.map((name) => fetchDocument(`servers/${encodeURIComponent(name)}/drain`)));
+  drainsByName = new Map(names.map((name, index) => [name, drains[index]]));
+  if (names.length === 0) errorsByResource.delete("drain");
+  else renderServers(serverList, servers, drainsByName);
+}
+
+function setPools(latestPools) {
+  pools = latestPools;
   recordPoolHistory(pools);
   if (selectedPoolName !== null && !pools.some((pool) => pool.name === selectedPoolName)) selectPool(null);
-  renderSummary(cluster);
-  renderPools(pools, selectedPoolName);
+  renderPoolTable();
   renderMoves(pools);
+}
+
+function showUnknownState() {
+  renderHealth("state unknown", "unavailable");
+  if (pools.length > 0) setPools(pools.map((pool) => ({ ...pool, state: "unknown", manager: null, delivered: null })));
+}
+
+async function refreshCluster() {
+  const timer = setTimeout(showUnknownState, MAX_STATE_DELAY_MS);
+  const cluster = await fetchDocument("cluster");
+  clearTimeout(timer);
+  if (cluster === null) {
+    if (getElement("login").hidden) showUnknownState();
+    return;
+  }
+  renderSummary(cluster);
+  setPools(cluster.pools);
   getElement("update-time").textContent = `Updated ${new Date().toLocaleTimeString()}`;
 }
 
@@ -85,7 +127,7 @@ async function refreshEvents() {
 
 function selectPool(poolName) {
   selectedPoolName = poolName;
-  renderPools(pools, selectedPoolName);
+  renderPoolTable();
   renderFleet();
   refreshEvents();
 }
@@ -114,10 +156,10 @@ getElement("login").onsubmit = (event) => {
   refreshServers();
 };
 getElement("pools").onclick = (event) => {
-  const poolName = event.target.closest("tr.pool")?.dataset.pool;
+  const poolName = event.target.closest("tr.pool")?.dataset.key;
   if (poolName) selectPool(poolName === selectedPoolName ? null : poolName);
 };
-getElement("pool-filter").oninput = () => renderPools(pools, selectedPoolName);
+getElement("racks").onpointermove = getElement("racks").onpointerleave = handlePointerEvent;
 getElement("heat-metric").onchange = renderFleet;
 addEventListener("resize", renderFleet);
 addEventListener("hashchange", readTokenFromUrl);
@@ -126,4 +168,5 @@ readTokenFromUrl();
 showLogin(sessionStorage.getItem("token") === null);
 pollForever(refreshCluster);
 pollForever(refreshEvents);
+pollForever(refreshDrains);
 pollForever(refreshServers, () => servers.length * SERVER_POLL_DELAY_MS_PER_SERVER);

@@ -9,6 +9,17 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+// Gives `element` an identity for updateChildren().
+export function setKey(element, key) {
+  element.dataset.key = key;
+  return element;
+}
+
+export function createEntry(title, note, ...details) {
+  const heading = createElement("div", "split", createElement("strong", "", title), createElement("small", "", note));
+  return createElement("li", "", heading, ...details);
+}
+
 export function createBar(fraction) {
   const fill = createElement("div", "");
   fill.style.width = formatPercentage(Math.min(1, fraction));

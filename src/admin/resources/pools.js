@@ -1,23 +1,26 @@
 // The pool table, with each pool's delivered IOPS and p99 against its target over time.
 
 import {
-  compareNames, createElement, formatCount, formatDuration, formatPlural, formatSize, getElement,
+  compareNames, createElement, formatCount, formatDuration, formatSize, getElement, setKey,
 } from "./elements.js";
+import { updateChildren } from "./update.js";
 
-const MAX_ROW_COUNT = 25;
 const HISTORY_DURATION_MS = 300e3;
-const CHART_WIDTH = 170;
+// The chart has a gap where two samples are further apart than this.
+const MAX_SAMPLE_INTERVAL_MS = 5e3;
+const CHART_WIDTH = 140;
 const CHART_HEIGHT = 30;
 const STATE_RANKS = { unavailable: 0, degraded: 1, healthy: 2 };
 
 let historyByPool = new Map();
 
+// A sample without values, as of a pool without a manager, is a gap in the charts.
 export function recordPoolHistory(pools) {
   const time = performance.now();
   historyByPool = new Map(pools.map((pool) => {
     const history = historyByPool.get(pool.name) ?? [];
-    // Without a manager, the charts hold the last known values.
-    history.push({ iops: 0, p99_ms: 0, ...history.at(-1), ...pool.delivered, time });
+    if (time > history.at(-1)?.time + MAX_SAMPLE_INTERVAL_MS) history.push({ time });
+    history.push({ ...pool.delivered, time });
     while (history[0].time < time - HISTORY_DURATION_MS) history.shift();
     return [pool.name, history];
   }));
@@ -32,18 +35,32 @@ function createShape(tag, attributes, ...children) {
 
 const getTimeSpan = (history) => history.at(-1).time - history[0].time;
 
+// Returns the runs of consecutive samples that have `field`.
+function splitAtGaps(history, field) {
+  const runs = [[]];
+  for (const sample of history) {
+    if (field in sample) runs.at(-1).push(sample);
+    else runs.push([]);
+  }
+  return runs.filter((run) => run.length > 0);
+}
+
 function createChart(pool, field) {
   const history = historyByPool.get(pool.name);
   const target = pool.target[field];
-  const maximum = Math.max(target, ...history.map((sample) => sample[field])) || 1;
+  const maximum = Math.max(target, ...history.map((sample) => sample[field] ?? 0)) || 1;
+  const getX = (time) => CHART_WIDTH * (1 - (history.at(-1).time - time) / (getTimeSpan(history) || 1));
   const getY = (value) => CHART_HEIGHT * (1 - value / maximum);
-  const points = history.map((sample) =>
-    [CHART_WIDTH * (1 - (history.at(-1).time - sample.time) / (getTimeSpan(history) || 1)), getY(sample[field])]);
+  const shapes = splitAtGaps(history, field).flatMap((samples) => {
+    const points = samples.map((sample) => [getX(sample.time), getY(sample[field])]);
+    const area = [[points[0][0], CHART_HEIGHT], ...points, [points.at(-1)[0], CHART_HEIGHT]];
+    // With its first point repeated, a single sample is drawn as a dot.
+    return [createShape("polygon", { points: area.join(" ") }),
+      createShape("polyline", { points: [points[0], ...points].join(" ") })];
+  });
   const isMissed = field === "p99_ms" && pool.delivered?.[field] > target;
   return createShape("svg", { class: isMissed ? "chart missed" : "chart", width: CHART_WIDTH, height: CHART_HEIGHT },
-    createShape("polygon", { points: [[points[0][0], CHART_HEIGHT], ...points, [CHART_WIDTH, CHART_HEIGHT]].join(" ") }),
-    createShape("line", { x1: 0, x2: CHART_WIDTH, y1: getY(target), y2: getY(target) }),
-    createShape("polyline", { points: points.join(" ") }));
+    createShape("line", { x1: 0, x2: CHART_WIDTH, y1: getY(target), y2: getY(target) }), ...shapes);
 }
 
 function createRows(pool, isSelected) {
@@ -51,7 +68,7 @@ function createRows(pool, isSelected) {
   const createNote = (text) => createElement("small", "", text);
   const formatMeasurement = (formatValue) => (pool.manager === null ? "?" : formatValue());
   const cells = [
-    [createElement("button", "", pool.name)],
+    [Object.assign(createElement("button", "", pool.name), { title: pool.name })],
     [createElement("span", `badge ${pool.state}`, pool.state)],
     [`${formatMeasurement(() => pool.min_copy_count)} of ${target.copies}`],
     [formatMeasurement(() => formatSize(pool.used_bytes)), createNote(`of ${formatSize(target.capacity_bytes)}`)],
@@ -63,28 +80,24 @@ function createRows(pool, isSelected) {
   ];
   const row = createElement("tr", isSelected ? "pool selected" : "pool",
     ...cells.map((children) => createElement("td", "", ...children)));
-  row.dataset.pool = pool.name;
   const reasonRows = [...pool.reasons, ...pool.warnings].map((reason) =>
     createElement("tr", "reason degraded", Object.assign(createElement("td", "", reason), { colSpan: cells.length })));
-  return [row, ...reasonRows];
+  return [row, ...reasonRows].map((element) => setKey(element, pool.name));
 }
 
-function describeRows(poolCount, matches) {
+function describeRows(poolCount, page) {
   if (poolCount === 0) return "There are no pools yet. Create one with 'fedpool pool create'.";
-  if (matches.length === 0) return "No pool matches the filter.";
-  const timeSpan = formatDuration(1e3 * Math.ceil(getTimeSpan(historyByPool.get(matches[0].name)) / 1e3 + 0.001));
-  return `${Math.min(MAX_ROW_COUNT, matches.length)} of ${formatPlural(poolCount, "pool")}, least healthy first, ` +
-    `over the last ${timeSpan}. Select a pool to see its servers and events.`;
+  if (page.length === 0) return "No pool matches the filter.";
+  const timeSpan = formatDuration(1e3 * Math.ceil(getTimeSpan(historyByPool.get(page[0].name)) / 1e3 + 0.001));
+  return `Least healthy first, over the last ${timeSpan}. Select a pool to see its servers and events.`;
 }
 
-export function renderPools(pools, selectedName) {
-  const filter = getElement("pool-filter").value.trim().toLowerCase();
-  const matches = pools.filter((pool) => pool.name.toLowerCase().includes(filter) || pool.state === filter);
-  matches.sort((left, right) => STATE_RANKS[left.state] - STATE_RANKS[right.state] ||
-    right.target.iops - left.target.iops || compareNames(left.name, right.name));
-  const body = getElement("pools");
-  const focusedName = document.activeElement.closest("tr.pool")?.dataset.pool;
-  body.replaceChildren(...matches.slice(0, MAX_ROW_COUNT).flatMap((pool) => createRows(pool, pool.name === selectedName)));
-  if (focusedName) body.querySelector(`[data-pool="${CSS.escape(focusedName)}"] button`)?.focus({ preventScroll: true });
-  getElement("pool-note").textContent = describeRows(pools.length, matches);
+const comparePools = (left, right) => STATE_RANKS[left.state] - STATE_RANKS[right.state] ||
+  (right.warnings.length > 0) - (left.warnings.length > 0) || right.target.iops - left.target.iops ||
+  compareNames(left.name, right.name);
+
+export function renderPools(list, pools, selectedName) {
+  const page = list.selectPage(list.findMatches(pools, comparePools));
+  updateChildren(getElement("pools"), ...page.flatMap((pool) => createRows(pool, pool.name === selectedName)));
+  updateChildren(getElement("pool-note"), describeRows(pools.length, page));
 }

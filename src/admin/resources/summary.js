@@ -3,6 +3,7 @@
 import {
   createBar, createElement, formatCount, formatPercentage, formatPlural, formatSize, getElement, getFraction,
 } from "./elements.js";
+import { updateChildren } from "./update.js";
 
 function createCard(title, value, valueClass, ...details) {
   return createElement("div", "card", createElement("span", "muted", title), createElement("strong", valueClass, value),
@@ -31,14 +32,18 @@ function createHeadroomCard({ rack, absorbable, shortfalls }) {
     absorbable ? "healthy" : "degraded", createElement("small", "", details));
 }
 
+export function renderHealth(text, className) {
+  getElement("health").className = `badge ${className}`;
+  updateChildren(getElement("health"), text);
+  document.title = `fedpool: ${text}`;
+}
+
 export function renderSummary(cluster) {
   const { granted, advertised, pool_counts: poolCounts } = cluster;
   const worstState = ["unavailable", "degraded"].find((state) => poolCounts[state] > 0);
   const health = worstState ? `${formatPlural(poolCounts[worstState], "pool")} ${worstState}` : "healthy";
-  getElement("health").className = `badge ${worstState ?? "healthy"}`;
-  getElement("health").textContent = health;
-  document.title = `fedpool: ${health}`;
-  getElement("summary").replaceChildren(
+  renderHealth(health, worstState ?? "healthy");
+  updateChildren(getElement("summary"),
     createStateCard(`Servers in ${formatPlural(cluster.racks.length, "rack")}`, cluster.server_counts),
     createStateCard("Pools", poolCounts),
     createResourceCard("Capacity granted", granted.capacity_bytes, advertised.capacity_bytes, formatSize),

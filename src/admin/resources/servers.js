@@ -1,0 +1,54 @@
+// The list of the servers that match the filter, or of those that are not up.
+
+import {
+  compareNames, createElement, createEntry, formatCount, formatPercentage, formatPlural, formatSize, getElement,
+  getFraction, setKey,
+} from "./elements.js";
+import { updateChildren } from "./update.js";
+
+export const SERVER_METRICS = {
+  capacity: (server) => getFraction(server.granted.capacity_bytes, server.advertised.capacity_bytes),
+  iops: (server) => getFraction(server.granted.iops, server.advertised.iops),
+  used: (server) => getFraction(server.used_bytes, server.advertised.capacity_bytes),
+};
+
+// A failed rack must not push the few servers that need an operator off the first page.
+const STATE_RANKS = { down: 1, drained: 2, up: 3 };
+const compareServers = (left, right) =>
+  (STATE_RANKS[left.state] ?? 0) - (STATE_RANKS[right.state] ?? 0) || compareNames(left.name, right.name);
+
+export function describeServer(server) {
+  const formatMetric = (name) => formatPercentage(SERVER_METRICS[name](server));
+  return [
+    `${server.rack}, ${server.address}`,
+    `${formatSize(server.advertised.capacity_bytes)}: ${formatMetric("capacity")} granted, ${formatMetric("used")} used`,
+    `${formatCount(server.advertised.iops)} IOPS: ${formatMetric("iops")} granted`,
+  ];
+}
+
+function createDrainDetails({ pools }) {
+  const usedBytes = pools.reduce((sum, pool) => sum + pool.used_bytes, 0);
+  const progress = createElement("small", "", `${formatSize(usedBytes)} of ${formatPlural(pools.length, "pool")} left to move`);
+  const blockedPools = pools.filter((pool) => pool.blocked_reason !== null);
+  if (blockedPools.length === 0) return [progress];
+  const [{ name, blocked_reason: reason }] = blockedPools;
+  const message = `The drain is blocked for ${formatPlural(blockedPools.length, "pool")}. ${name}: ${reason}`;
+  return [progress, createElement("small", "degraded", message)];
+}
+
+function createServerEntry(server, drain) {
+  const details = describeServer(server).map((line) => createElement("small", "", line));
+  if (server.state === "draining" && drain) details.push(...createDrainDetails(drain));
+  return setKey(createEntry(server.name, server.state, ...details), server.name);
+}
+
+// Returns the servers that match the filter, and those of them on the present page.
+export function renderServers(list, servers, drainsByName) {
+  const candidates = list.filter === "" ? servers.filter((server) => server.state !== "up") : servers;
+  const matches = list.findMatches(candidates, compareServers);
+  const page = list.selectPage(matches);
+  const entries = page.map((server) => createServerEntry(server, drainsByName.get(server.name)));
+  const note = createElement("li", "muted", list.filter === "" ? "All servers are up." : "No server matches the filter.");
+  updateChildren(getElement("servers"), ...(entries.length > 0 || servers.length === 0 ? entries : [note]));
+  return { matches, page };
+}

@@ -85,7 +85,8 @@ Result<std::unique_ptr<Listener>> Node::listen(const Address& /*address*/, Accep
   return absl::UnimplementedError("the scale simulation has no streams");
 }
 
-Task<Result<std::unique_ptr<Stream>>> Node::connect(Address address, Duration /*timeout*/) {
+Task<Result<std::unique_ptr<Stream>>> Node::open_connection(Address address, Duration /*timeout*/,
+                                                            SegmentSize /*segment_size*/) {
   co_return listen(address, {}).status();
 }
 

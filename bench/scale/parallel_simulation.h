@@ -66,7 +66,8 @@ class Node : public Runtime, private Network {
   class Socket;
 
   Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler handler) override;
-  Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) override;
+  Task<Result<std::unique_ptr<Stream>>> open_connection(Address address, Duration timeout,
+                                                        SegmentSize segment_size) override;
   Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(const Address& address,
                                                                DatagramHandler handler) override;
   void handle_earlier_deadline() override;

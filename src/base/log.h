@@ -15,7 +15,7 @@ using LogSink = std::function<void(LogLevel, std::string_view)>;
 void set_log_level(LogLevel level);
 void set_log_sink(LogSink sink);
 
-// Escapes control characters, so that one call yields one line.
+// Escapes control characters, so that one call yields one line. Drops the line if standard error is full or closed.
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
 
 template <LogLevel kLevel>

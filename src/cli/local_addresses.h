@@ -17,6 +17,10 @@ std::string get_host_name();
 // is IPv6. Sends nothing to the peers.
 std::optional<std::string> find_external_host(const std::vector<Address>& peers);
 
+// Returns the address at which `peers` reach a server that listens on `listen_address`. For a wildcard address, it
+// blocks until one of `peers` resolves and has a route. Fails if they have only addresses of another family.
+Result<Address> find_advertised_address(const Address& listen_address, const std::vector<Address>& peers);
+
 // Fails with kAlreadyExists if a TCP socket listens at `address`, and with another code if it cannot be bound at all.
 Status check_address_is_free(const Address& address);
 

@@ -23,15 +23,6 @@ std::string get_server_name(const Arguments& arguments) {
          (arguments.contains("--instance") ? arguments.get_text("--instance") : address.substr(address.rfind(':') + 1));
 }
 
-Address get_advertised_address(const Arguments& arguments) {
-  if (arguments.contains("--advertise")) return arguments.get_text("--advertise");
-  const Address address = arguments.get_text("--listen");
-  const bool is_wildcard = address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
-  return is_wildcard ? find_external_host(arguments.get_items("--join")).value_or(get_host_name()) +
-                           address.substr(address.rfind(':'))
-                     : address;
-}
-
 Task<> follow_slowdown_file(Runtime& runtime, EmulatedDevice& device, DeviceProfile profile, std::string path) {
   for (;; co_await sleep_for(runtime, kSlowdownPollInterval)) {
     const int factor = std::clamp<uint64_t>(parse_count(read_small_file(path).value_or("")).value_or(1), 1, 100'000);
@@ -89,6 +80,10 @@ Status run_server(const Arguments& given_arguments) {
   }
   const Result<rpc::EndpointOptions> endpoint_options = load_endpoint_options(arguments);
   if (!endpoint_options.ok()) return endpoint_options.status();
+  const Result<Address> advertised_address =
+      find_advertised_address(arguments.get_text(arguments.contains("--advertise") ? "--advertise" : "--listen"),
+                              arguments.get_items("--join"));
+  if (!advertised_address.ok()) return advertised_address.status();
   const Result<std::unique_ptr<LinuxRuntime>> created_runtime =
       LinuxRuntime::create(arguments.get_duration("--busy-poll"));
   if (!created_runtime.ok()) return created_runtime.status();
@@ -107,7 +102,7 @@ Status run_server(const Arguments& given_arguments) {
   const server::ServerOptions options{.name = get_server_name(arguments),
                                       .rack = arguments.get_text("--rack"),
                                       .listen_address = arguments.get_text("--listen"),
-                                      .advertised_address = get_advertised_address(arguments),
+                                      .advertised_address = *advertised_address,
                                       .join_addresses = arguments.get_items("--join"),
                                       .secret = endpoint_options->secret,
                                       .profile = *profile,

@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "base/log.h"
+#include "rpc/black_hole_detector.h"
 #include "rpc/method_table.h"
 #include "runtime/memory_stream.h"
 
@@ -97,7 +98,8 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
 
   Task<Result<AuthenticatedStream>> connect_and_authenticate(Address address) {
     const Duration timeout = get_round_trip().extend_delay(kConnectTimeout, kConnectRoundTripCount);
-    auto stream = co_await runtime_.get_network().connect(std::move(address), timeout);
+    const SegmentSize segment_size = black_holes_.get_segment_size(address, runtime_.get_time());
+    auto stream = co_await runtime_.get_network().connect(std::move(address), timeout, segment_size);
     if (!stream.ok()) co_return absl::UnavailableError(stream.status().message());
     co_return co_await authenticate_stream(runtime_, options_, HandshakeRole::kClient, *std::move(stream));
   }
@@ -124,6 +126,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   void handle_link_close(const PeerLinkPtr& link) override {
     links_.erase(link->get_link_id());
     log_link_close(link->get_close_error());
+    if (link->has_timed_out()) black_holes_.record_timeout(link->get_peer_address(), runtime_.get_time());
     release_destination(*link);
     if (frame_handler_ != nullptr) frame_handler_->handle_link_close(link);
   }
@@ -155,6 +158,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   uint64_t last_link_id_ = 0;
   absl::btree_map<uint64_t, PeerLinkPtr> links_;
   absl::node_hash_map<Address, Destination> destinations_;
+  BlackHoleDetector black_holes_;
   TimePoint next_refusal_log_time_ = TimePoint::min();
   std::vector<std::unique_ptr<Listener>> listeners_;
 };

@@ -182,7 +182,8 @@ void PeerLink::check_liveness() {
     return liveness_timer_.start_after(kIdleTimeout);
   }
   if (silence >= kPingInterval) {
-    if (++silent_check_count_ >= kSilenceTimeout / kPingInterval) {
+    ++silent_check_count_;
+    if (has_timed_out()) {
       FEDPOOL_COVER("rpc.silent_link_closed");
       return close(absl::StatusCode::kUnavailable, "the peer does not respond");
     }

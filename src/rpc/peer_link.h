@@ -53,6 +53,8 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   [[nodiscard]] const Address& get_peer_address() const { return peer_address_; }
   [[nodiscard]] const Status& get_close_error() const { return close_error_; }
   [[nodiscard]] bool has_received_input() const { return last_input_time_ != TimePoint::min(); }
+  // Whether the link was established, and then closed after kSilenceTimeout.
+  [[nodiscard]] bool has_timed_out() const { return silent_check_count_ >= kSilenceTimeout / kPingInterval; }
 
  private:
   struct PendingCall {

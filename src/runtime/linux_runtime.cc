@@ -60,6 +60,7 @@ class SystemRuntime final : public EventLoop {
   }
 
   Task<> wait_for_termination_signal() override {
+    std::signal(SIGPIPE, SIG_IGN);
     sigset_t signals;
     sigemptyset(&signals);
     sigaddset(&signals, SIGTERM);
@@ -89,6 +90,9 @@ Result<std::unique_ptr<LinuxRuntime>> LinuxRuntime::create(Duration busy_poll_du
   FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   if (!epoll.is_open()) return absl::ErrnoToStatus(errno, "cannot create an event loop");
   raise_descriptor_limit();
+  // The kernel may write back an NBD device through this process, so its allocations must not wait for write-back.
+  // Has no effect without CAP_SYS_RESOURCE.
+  prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL);
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   return std::make_unique<SystemRuntime>(std::move(epoll), busy_poll_duration, io_thread_count);
 }

@@ -36,7 +36,7 @@ class LinuxRuntime : public Runtime {
   virtual Result<std::unique_ptr<Device>> open_device(const FileDeviceOptions& options) = 0;
 
   // From this call on, SIGTERM and SIGINT no longer end the process; the returned task completes once one has arrived.
-  // Call it before starting other threads.
+  // SIGPIPE is ignored from then on. Call it before starting other threads.
   virtual Task<> wait_for_termination_signal() = 0;
 
   virtual Task<> wait_until_readable(int descriptor) = 0;

@@ -76,6 +76,12 @@ class DatagramSocket {
   virtual void send_to(const Address& destination, ByteSpan datagram) = 0;
 };
 
+enum class SegmentSize {
+  kPathMtu,
+  kSmall,  // At most kSmallSegmentBytes in both directions, which fits the minimum MTU of IPv6 and any tunnel.
+};
+inline constexpr int kSmallSegmentBytes = 1024;
+
 // No method blocks the event loop, name resolution of remote addresses included.
 class Network {
  public:
@@ -86,9 +92,16 @@ class Network {
 
   // The socket "unix:PATH" gets mode 0600. Both ends of "abstract:NAME" refuse a process of another user.
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler handler) = 0;
-  virtual Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) = 0;
+  Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout,
+                                                SegmentSize segment_size = SegmentSize::kPathMtu) {
+    return open_connection(std::move(address), timeout, segment_size);
+  }
   virtual Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(const Address& address,
                                                                        DatagramHandler handler) = 0;
+
+ private:
+  virtual Task<Result<std::unique_ptr<Stream>>> open_connection(Address address, Duration timeout,
+                                                                SegmentSize segment_size) = 0;
 };
 
 }  // namespace fedpool

@@ -1,6 +1,7 @@
 #include "runtime/tls_stream.h"
 
 #include <openssl/err.h>
+#include <openssl/rand.h>
 #include <openssl/ssl.h>
 
 #include <array>
@@ -27,6 +28,13 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : "unknown error";
 }
 
+// Stands in for the key of an unknown identity, so that its handshake fails with the same alert as for a wrong key.
+std::string make_random_key() {
+  std::array<uint8_t, 32> key{};
+  FEDPOOL_CHECK(RAND_bytes(key.data(), key.size()) == 1, "cannot generate a key: {}", take_openssl_error());
+  return std::string(to_text(key));
+}
+
 class TlsStream final : public Stream, private StreamHandler {
  public:
   using Session = std::shared_ptr<SSL>;
@@ -44,9 +52,12 @@ class TlsStream final : public Stream, private StreamHandler {
     transport_->set_reading(true);
   }
 
+  ~TlsStream() override { maybe_send_close_notify(); }
+
   Task<Status> connect(const TlsClientOptions& options) {
     identity_ = options.identity;
     key_ = options.key;
+    records_per_key_ = options.records_per_key;
     SSL_set_connect_state(session_.get());
     return run_handshake();
   }
@@ -89,9 +100,10 @@ class TlsStream final : public Stream, private StreamHandler {
     const DetachedStream transport = transport_->detach_connection();
     if (!transport) return nullptr;
     const std::string input(to_text(ciphertext_input_.take_bytes(ciphertext_input_.size())));
-    return [transport, input, session = session_](Runtime& runtime) {
+    return [transport, input, session = std::move(session_), record_count = sent_record_count_](Runtime& runtime) {
       auto stream = std::make_unique<TlsStream>(runtime, transport(runtime), Duration::zero(), session);
       stream->ciphertext_input_.push_copy(to_bytes(input));
+      stream->sent_record_count_ = record_count;
       return stream;
     };
   }
@@ -216,7 +228,7 @@ class TlsStream final : public Stream, private StreamHandler {
     lookup.spawn([this]() -> Task<> {
       const Result<std::string> key = co_await find_key_(*identity_);
       key_status_ = key.status();
-      key_ = key.value_or("");
+      key_ = key.ok() ? *key : make_random_key();
       handshake_event_.notify_all();
     });
     while (!key_) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_transport());
@@ -310,6 +322,7 @@ class TlsStream final : public Stream, private StreamHandler {
   void encrypt_output() {
     while (!plaintext_output_.empty()) {
       const Buffer record = plaintext_output_.take_bytes(std::min(plaintext_output_.size(), kMaxRecordBytes));
+      maybe_update_key();
       if (SSL_write(session_.get(), record.data(), static_cast<int>(record.size())) <= 0) {
         plaintext_output_.clear();
         handle_close(absl::UnavailableError("cannot encrypt a TLS record: " + take_openssl_error()));
@@ -317,17 +330,36 @@ class TlsStream final : public Stream, private StreamHandler {
     }
   }
 
+  void maybe_update_key() {
+    if (++sent_record_count_ % records_per_key_ == 0 && SSL_version(session_.get()) >= TLS1_3_VERSION) {
+      SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    }
+  }
+
+  // The alert states that nothing was truncated, so it is omitted if pending writes are discarded.
+  void maybe_send_close_notify() {
+    if (!session_ || batching_transport_ == nullptr || SSL_is_init_finished(session_.get()) == 0 ||
+        get_pending_write_bytes() > 0 || (close_status_ && !close_status_->ok())) {
+      return;
+    }
+    SSL_shutdown(session_.get());
+    ERR_clear_error();
+    batching_transport_->send_final_output();
+  }
+
   std::unique_ptr<Stream> transport_;
   BatchingStream* batching_transport_ = dynamic_cast<BatchingStream*>(transport_.get());
-  Session session_;
+  Session session_;  // Null after detach_connection().
   ByteQueue ciphertext_input_;
   size_t readable_bytes_ = 0;  // How much of it OpenSSL may read: one record at a time during the handshake.
   ByteQueue plaintext_output_;
+  uint64_t sent_record_count_ = 0;
+  uint64_t records_per_key_ = kTlsRecordsPerKey;
 
   TimePoint handshake_deadline_;
   decltype(TlsServerOptions::find_key) find_key_;
   std::optional<std::string> identity_;
-  std::optional<std::string> key_;  // An empty string if find_key_ failed with key_status_.
+  std::optional<std::string> key_;  // Random if find_key_ failed with key_status_.
   Status key_status_;
 
   StreamHandler* handler_ = nullptr;

@@ -14,6 +14,9 @@
 
 namespace fedpool {
 
+// A TLS 1.3 sender changes its key after this many records. RFC 8446, section 5.5, allows 2^24.5 for AES-GCM.
+inline constexpr uint64_t kTlsRecordsPerKey = 1 << 22;
+
 struct TlsServerOptions {
   // Returns the raw key of `identity`, which is not yet authenticated. Called at most once per handshake.
   std::function<Task<Result<std::string>>(std::string identity)> find_key;
@@ -26,6 +29,7 @@ struct TlsClientOptions {
   std::string identity;
   std::string key;  // Raw bytes, at most 64.
   Duration timeout = 10s;
+  uint64_t records_per_key = kTlsRecordsPerKey;
 };
 
 struct AcceptedTlsStream {

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "base/task_scope.h"
 #include "runtime/condition.h"
 
 namespace fedpool {
@@ -17,6 +18,7 @@ constexpr unsigned kSubmissionQueueEntries = 64;
 constexpr unsigned kMaxOperationsInFlight = 256;
 // Per loop iteration, so that a task that reads in a loop does not block the others.
 constexpr size_t kMaxImmediateReadBytes = 256 * kKiB;
+constexpr Duration kRetryDelay = 1ms;
 
 enum class OperationType { kRead, kWrite, kSync };
 
@@ -33,6 +35,9 @@ struct Operation : boost::intrusive_ref_counter<Operation, boost::thread_unsafe_
 };
 
 using OperationPtr = boost::intrusive_ptr<Operation>;
+
+// Whether the negated errno `result` means that the kernel lacked a resource, and not that the device has failed.
+bool is_transient_error(ssize_t result) { return result == -EAGAIN || result == -EINTR || result == -ENOMEM; }
 
 class FileDevice final : public Device {
  public:
@@ -123,6 +128,13 @@ class FileDevice final : public Device {
     flush_.schedule();
   }
 
+  void retry_operation(OperationPtr operation) {
+    retries_.spawn([this, operation = std::move(operation)]() -> Task<> {
+      co_await sleep_for(loop_, kRetryDelay);
+      enqueue_operation(operation);
+    });
+  }
+
   OperationPtr dequeue_operation() {
     OperationPtr operation = std::move(queue_.front());
     queue_.pop_front();
@@ -153,7 +165,8 @@ class FileDevice final : public Device {
       ++in_flight_count_;
     }
     const int result = io_uring_submit(&ring_);
-    FEDPOOL_CHECK(result >= 0 || result == -EINTR || result == -EAGAIN, "io_uring_submit: {}", std::strerror(-result));
+    FEDPOOL_CHECK(result >= 0 || result == -EBUSY || is_transient_error(result), "io_uring_submit: {}",
+                  std::strerror(-result));
     reap_completions();
   }
 
@@ -183,6 +196,7 @@ class FileDevice final : public Device {
 
   // `result` is a byte count or a negated errno.
   void complete_operation(OperationPtr operation, ssize_t result) {
+    if (is_transient_error(result)) return retry_operation(std::move(operation));
     if (result == 0 && !operation->data.empty()) result = -EIO;  // The file was truncated.
     if (result < 0) {
       static constexpr std::array kVerbs{"read", "write", "sync"};
@@ -205,6 +219,7 @@ class FileDevice final : public Device {
   io_uring ring_{};
   unsigned in_flight_count_ = 0;
   std::optional<DescriptorWatch> ring_watch_;  // Set if ring_ is used.
+  TaskScope retries_;
 };
 
 }  // namespace

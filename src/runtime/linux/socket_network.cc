@@ -1,6 +1,8 @@
 #include "runtime/linux/socket_network.h"
 
 #include <fmt/core.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/stat.h>
 
 #include <cstring>
@@ -18,6 +20,9 @@ FileDescriptor open_socket(const SocketAddress& address, int type) {
   FileDescriptor result(socket(address.get_family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // Outgoing connections need it too, or their ephemeral ports would be unavailable to a server that starts later.
   if (result.is_open() && type == SOCK_STREAM) set_socket_option(result.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  // "[::]" includes the IPv4 addresses, whatever the value of net.ipv6.bindv6only.
+  if (result.is_open() && address.get_family() == AF_INET6)
+    set_socket_option(result.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   return result;
 }
 
@@ -182,25 +187,31 @@ Result<std::unique_ptr<DatagramSocket>> SocketNetwork::bind_datagram_socket(cons
   return std::make_unique<UdpSocket>(loop_, resolver_, std::move(socket->descriptor), std::move(handler));
 }
 
-Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect(Address address, Duration timeout) {
-  auto stream = co_await run_with_timeout(loop_, timeout, connect_to_host(std::move(address)));
+Task<Result<std::unique_ptr<Stream>>> SocketNetwork::open_connection(Address address, Duration timeout,
+                                                                     SegmentSize segment_size) {
+  auto stream = co_await run_with_timeout(loop_, timeout, connect_to_host(std::move(address), segment_size));
   if (stream) co_return *std::move(stream);
   co_return absl::DeadlineExceededError(fmt::format("cannot connect within {} ms", timeout / 1ms));
 }
 
-Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_host(Address address) {
+Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_host(Address address, SegmentSize segment_size) {
   const Result<SocketAddresses> candidates = co_await resolver_.resolve(std::move(address));
   if (!candidates.ok()) co_return candidates.status();
   Result<std::unique_ptr<Stream>> stream;
   for (const SocketAddress& candidate : *candidates) {
-    stream = co_await connect_to_socket(candidate);
+    stream = co_await connect_to_socket(candidate, segment_size);
     if (stream.ok()) break;
   }
   co_return stream;
 }
 
-Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_socket(const SocketAddress& address) {
+Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_socket(const SocketAddress& address,
+                                                                       SegmentSize segment_size) {
   FileDescriptor socket = open_socket(address, SOCK_STREAM);
+  // The SYN announces this limit, so it binds the peer too.
+  if (socket.is_open() && segment_size == SegmentSize::kSmall) {
+    set_socket_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, kSmallSegmentBytes);
+  }
   const bool is_ready = socket.is_open() && (!address.is_abstract() || bind_automatic_name(socket.get()));
   int error = is_ready && ::connect(socket.get(), address.get_pointer(), address.length) == 0 ? 0 : errno;
   if (error == EINPROGRESS) {

@@ -11,13 +11,14 @@ class SocketNetwork final : public Network {
   explicit SocketNetwork(EventLoop& loop) : loop_(loop), resolver_(loop) {}
 
   Result<std::unique_ptr<Listener>> listen(const Address& address, AcceptHandler handler) override;
-  Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) override;
+  Task<Result<std::unique_ptr<Stream>>> open_connection(Address address, Duration timeout,
+                                                        SegmentSize segment_size) override;
   Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(const Address& address,
                                                                DatagramHandler handler) override;
 
  private:
-  Task<Result<std::unique_ptr<Stream>>> connect_to_host(Address address);
-  Task<Result<std::unique_ptr<Stream>>> connect_to_socket(const SocketAddress& address);
+  Task<Result<std::unique_ptr<Stream>>> connect_to_host(Address address, SegmentSize segment_size);
+  Task<Result<std::unique_ptr<Stream>>> connect_to_socket(const SocketAddress& address, SegmentSize segment_size);
 
   EventLoop& loop_;
   Resolver resolver_;

@@ -17,11 +17,11 @@ constexpr size_t kMaxBuffersPerSend = 512;
 
 void configure_tcp_socket(int socket) {
   set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  // Frees the connection about one minute after its peer's host has failed.
+  // Frees the connection one minute after its peer's host has failed, with or without unacknowledged data.
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 1min / 1ms);
 }
 
 }  // namespace
@@ -70,6 +70,12 @@ bool SocketStream::try_call_before_send(std::function<void()> produce_output) {
   produce_output_ = std::move(produce_output);
   flush_.schedule();
   return true;
+}
+
+void SocketStream::send_final_output() {
+  handler_ = nullptr;
+  produce_output_ = nullptr;
+  send_output();
 }
 
 bool SocketStream::is_local() const {

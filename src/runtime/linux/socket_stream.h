@@ -20,6 +20,7 @@ class SocketStream final : public BatchingStream {
   void write(Buffer data) override;
   void write_copy(ByteSpan data) override;
   bool try_call_before_send(std::function<void()> produce_output) override;
+  void send_final_output() override;
   [[nodiscard]] size_t get_pending_write_bytes() const override { return output_.size(); }
   [[nodiscard]] bool is_peer_closed() const override { return is_socket_peer_closed(socket_.get()); }
   [[nodiscard]] bool is_local() const override;

@@ -62,6 +62,14 @@ bool SimulatedNetwork::is_reachable(const SimulatedProcess& source, const Simula
   return destination.has_power();
 }
 
+size_t SimulatedNetwork::get_path_mtu(const SimulatedProcess& source, const SimulatedProcess& destination) const {
+  const auto get_mtu = [&](const SimulatedProcess& process) {
+    const auto entry = mtu_by_process_.find(process.get_index());
+    return entry == mtu_by_process_.end() ? SIZE_MAX : entry->second;
+  };
+  return std::min(get_mtu(source), get_mtu(destination));
+}
+
 TrafficCounters& SimulatedNetwork::get_sent_traffic(const SimulatedProcess& process) {
   if (process.get_index() >= traffic_by_process_.size()) traffic_by_process_.resize(process.get_index() + 1);
   return traffic_by_process_[process.get_index()];

@@ -65,11 +65,14 @@ class SimulatedNetwork {
   PartitionId partition(const ProcessList& side, const ProcessList& other_side, Direction direction = Direction::kBoth);
   void heal(PartitionId partition_id) { partitions_.erase(partition_id); }
   void heal_all() { partitions_.clear(); }
+  // Drops the larger packets from and to `process` without an error, as a misconfigured switch port does.
+  void set_mtu(const SimulatedProcess& process, size_t mtu_bytes) { mtu_by_process_[process.get_index()] = mtu_bytes; }
   // Fails every open stream of `process` at both ends.
   void reset_connections(SimulatedProcess& process);
 
   // Whether a packet from `source` would reach the host of `destination` now.
   [[nodiscard]] bool is_reachable(const SimulatedProcess& source, const SimulatedProcess& destination) const;
+  [[nodiscard]] size_t get_path_mtu(const SimulatedProcess& source, const SimulatedProcess& destination) const;
   // Returns what `process` has sent.
   TrafficCounters& get_sent_traffic(const SimulatedProcess& process);
 
@@ -98,6 +101,7 @@ class SimulatedNetwork {
   Simulation& simulation_;
   NetworkConditions conditions_;
   std::map<PartitionId, Partition> partitions_;
+  std::map<size_t, size_t> mtu_by_process_;
   uint64_t partition_count_ = 0;
   uint64_t allocated_port_count_ = 0;
   std::deque<TrafficCounters> traffic_by_process_;

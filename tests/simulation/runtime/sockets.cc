@@ -66,8 +66,8 @@ class SimulatedListener final : public Listener, public BoundSocket {
 
   [[nodiscard]] Address get_address() const override { return address_; }
 
-  std::unique_ptr<Stream> accept_connection(SimulatedProcess& client) {
-    StreamPair streams = make_stream_pair(client, process_, address_);
+  std::unique_ptr<Stream> accept_connection(SimulatedProcess& client, SegmentSize segment_size) {
+    StreamPair streams = make_stream_pair(client, process_, address_, segment_size);
     queue_event([this, stream = std::move(streams.server)]() mutable { handler_(std::move(stream)); });
     return std::move(streams.client);
   }
@@ -138,7 +138,8 @@ class ProcessNetwork final : public Network {
     return std::make_unique<SimulatedDatagramSocket>(process_, network_, *bound_address, std::move(handler));
   }
 
-  Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) override {
+  Task<Result<std::unique_ptr<Stream>>> open_connection(Address address, Duration timeout,
+                                                        SegmentSize segment_size) override {
     const TimePoint deadline = process_.get_time() + timeout;
     ++network_.get_sent_traffic(process_).connection_count;
     TimePoint reply_time = process_.get_time() + network_.draw_latency() + network_.draw_latency();
@@ -148,7 +149,7 @@ class ProcessNetwork final : public Network {
       const auto binding = find_binding(network_.get_stream_bindings(), address);
       if (binding.process != nullptr && !try_handshake(*binding.process)) continue;
       if (binding.socket == nullptr) co_return absl::UnavailableError("connect to " + address + ": connection refused");
-      co_return static_cast<SimulatedListener*>(binding.socket)->accept_connection(process_);
+      co_return static_cast<SimulatedListener*>(binding.socket)->accept_connection(process_, segment_size);
     }
     co_await sleep_until(process_, deadline);
     co_return absl::DeadlineExceededError("connect to " + address + ": timed out");

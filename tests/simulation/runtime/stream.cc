@@ -14,12 +14,13 @@ Status make_reset_error() { return absl::UnavailableError("connection reset by p
 // The kernel state of one direction of a connection. It outlives either stream.
 class Pipe {
  public:
-  Pipe(SimulatedProcess& source, SimulatedProcess& destination, Pipe& reverse)
+  Pipe(SimulatedProcess& source, SimulatedProcess& destination, Pipe& reverse, SegmentSize segment_size)
       : source_(source),
         destination_(destination),
         simulation_(source.get_simulation()),
         network_(simulation_.get_network()),
         reverse_(reverse),
+        segment_size_(segment_size),
         arrival_timer_(simulation_, [this] { handle_arrival(); }) {}
 
   // `timer` is posted when data or the end of the stream arrives; nullptr closes the reading end.
@@ -81,14 +82,21 @@ class Pipe {
     in_flight_.push_back(std::move(segment));
   }
 
+  [[nodiscard]] bool exceeds_mtu(const Segment& segment) const {
+    return segment_size_ == SegmentSize::kPathMtu && segment.data.size() > network_.get_path_mtu(source_, destination_);
+  }
+
   void handle_arrival() {
-    if (!network_.is_reachable(source_, destination_) ||
+    if (!network_.is_reachable(source_, destination_) || exceeds_mtu(in_flight_.front()) ||
         network_.draw_event(network_.get_conditions().loss_probability)) {
       handle_loss();
       return;
     }
     retransmission_delay_ = kMinRetransmissionDelay;
-    while (!in_flight_.empty() && in_flight_.front().arrival_time <= simulation_.get_time()) receive_segment();
+    while (!in_flight_.empty() && in_flight_.front().arrival_time <= simulation_.get_time() &&
+           !exceeds_mtu(in_flight_.front())) {
+      receive_segment();
+    }
     if (!in_flight_.empty()) arrival_timer_.start_at(in_flight_.front().arrival_time);
     if (reader_ != nullptr) reader_->post();
   }
@@ -120,6 +128,7 @@ class Pipe {
   Simulation& simulation_;
   SimulatedNetwork& network_;
   Pipe& reverse_;
+  SegmentSize segment_size_;
   std::list<Segment> in_flight_;
   std::list<Segment> received_;
   size_t unread_bytes_ = 0;
@@ -132,8 +141,8 @@ class Pipe {
 };
 
 struct Connection {
-  Connection(SimulatedProcess& client, SimulatedProcess& server)
-      : to_server(client, server, to_client), to_client(server, client, to_server) {}
+  Connection(SimulatedProcess& client, SimulatedProcess& server, SegmentSize segment_size)
+      : to_server(client, server, to_client, segment_size), to_client(server, client, to_server, segment_size) {}
 
   Pipe to_server;
   Pipe to_client;
@@ -244,8 +253,9 @@ class SimulatedStream final : public Stream, public ProcessResource {
 
 }  // namespace
 
-StreamPair make_stream_pair(SimulatedProcess& client, SimulatedProcess& server, const Address& server_address) {
-  const auto connection = std::make_shared<Connection>(client, server);
+StreamPair make_stream_pair(SimulatedProcess& client, SimulatedProcess& server, const Address& server_address,
+                            SegmentSize segment_size) {
+  const auto connection = std::make_shared<Connection>(client, server, segment_size);
   auto& [to_server, to_client] = *connection;
   const Address client_address =
       fmt::format("{}:{}", client.get_name(), client.get_simulation().get_network().allocate_port());

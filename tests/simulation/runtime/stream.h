@@ -10,6 +10,7 @@ struct StreamPair {
 };
 
 // Returns both ends of an established connection with the ordering, flow control and retransmission of TCP.
-StreamPair make_stream_pair(SimulatedProcess& client, SimulatedProcess& server, const Address& server_address);
+StreamPair make_stream_pair(SimulatedProcess& client, SimulatedProcess& server, const Address& server_address,
+                            SegmentSize segment_size);
 
 }  // namespace fedpool::simulation

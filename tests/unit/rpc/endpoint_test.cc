@@ -212,6 +212,18 @@ TEST_P(EndpointTest, ReconnectsSoonAfterAPartitionOfAnyLength) {
   }
 }
 
+TEST_P(EndpointTest, UsesSmallSegmentsOnAPathThatDropsLargePackets) {
+  network.set_mtu(server_process, 1500);
+  const std::string text(64 * kKiB, 'x');
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_OK(call_server().status());
+    EXPECT_THAT(call_server(text), has_error(StatusCode::kUnavailable, "does not respond"));
+  }
+  EXPECT_OK(call_server(text).status());
+  simulation.advance_time(3 * PeerLink::kIdleTimeout);
+  EXPECT_OK(call_server(text).status());
+}
+
 TEST_P(EndpointTest, SilenceTimeoutGrowsDuringAnOverloadOnly) {
   const auto call_during_pause = [&](Duration duration) {
     server_process.pause();

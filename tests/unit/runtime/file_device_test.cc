@@ -1,3 +1,5 @@
+#include <sys/syscall.h>
+
 #include "runtime/linux_runtime.h"
 #include "runtime/parallel.h"
 #include "runtime/prezeroing_device.h"
@@ -5,6 +7,18 @@
 #include "simulation/runtime/status_matchers.h"
 #include "unit/runtime/stream_recorder.h"
 #include "unit/runtime/temporary_directory.h"
+
+namespace {
+int transient_error_count = 0;  // How many of the next calls of fdatasync() fail.
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fdatasync(int descriptor) {
+  if (transient_error_count == 0) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  --transient_error_count;
+  errno = EAGAIN;
+  return -1;
+}
 
 namespace fedpool {
 namespace {
@@ -64,6 +78,16 @@ TEST_P(FileDeviceTest, TaskThatReadsInALoopLetsTimersRun) {
     while (true) FEDPOOL_CO_RETURN_IF_ERROR((co_await device->read(0, kBlockBytes)).status());
   };
   EXPECT_EQ(runtime->run(run_with_timeout(*runtime, 1ms, read_forever())), std::nullopt);
+}
+
+// A file in memory uses blocking system calls, whose results are handled like those of io_uring.
+TEST(FileDevice, RetriesATransientError) {
+  const TemporaryDirectory directory("/dev/shm");
+  const std::unique_ptr<LinuxRuntime> runtime = *LinuxRuntime::create();
+  const std::unique_ptr<Device> device = runtime->open_device({directory.get_path("device"), kMiB}).value();
+  transient_error_count = 3;
+  EXPECT_OK(runtime->run(device->sync()));
+  EXPECT_EQ(std::exchange(transient_error_count, 0), 0);
 }
 
 TEST_P(FileDeviceTest, RefusesASecondUser) {

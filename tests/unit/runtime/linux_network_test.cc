@@ -1,3 +1,6 @@
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <csignal>
 #include <fstream>
 #include <future>
@@ -194,6 +197,32 @@ TEST_F(LinuxNetworkTest, EncryptedConnectionContinuesOnAnotherThread) {
   wait_until([&] { return tasks.is_empty() && client.stream->get_pending_write_bytes() == 0; });
   client.stream.reset();
   EXPECT_TRUE(received.get() == to_text(data));
+}
+
+TEST_F(LinuxNetworkTest, EncryptedConnectionEndsWithCloseNotify) {
+  ASSERT_OK(start_listening("127.0.0.1:0"));
+  ASSERT_OK(connect_client(get_listen_address()));
+  // Keeps the connection open, so that only the alert can end the server's stream.
+  const FileDescriptor client_socket(dup(client.stream->get_descriptor()));
+  TaskScope tasks;
+  tasks.spawn([&]() -> Task<> {
+    const auto find_key = [](std::string) -> Task<Result<std::string>> { co_return "key"; };
+    server.attach_stream((co_await accept_tls(*runtime, std::move(server.stream), {find_key})).value().stream);
+  });
+  client.attach_stream(runtime->run(connect_tls(*runtime, std::move(client.stream), {"identity", "key"})).value());
+  wait_until([&] { return tasks.is_empty(); });
+  client.stream.reset();
+  wait_until([&] { return server.close_status == absl::OkStatus(); });
+}
+
+TEST_F(LinuxNetworkTest, SmallSegmentSizeAppliesToThePeer) {
+  ASSERT_OK(start_listening("127.0.0.1:0"));
+  client.attach_stream(runtime->run(network.connect(get_listen_address(), 30s, SegmentSize::kSmall)).value());
+  wait_until([&] { return server.stream != nullptr; });
+  int segment_bytes = 0;
+  socklen_t length = sizeof(segment_bytes);
+  ASSERT_EQ(getsockopt(server.stream->get_descriptor(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &length), 0);
+  EXPECT_LE(segment_bytes, kSmallSegmentBytes);
 }
 
 TEST(LinuxRuntime, ReportsASignalThatPrecedesTheEventLoop) {

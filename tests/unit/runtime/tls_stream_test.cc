@@ -32,7 +32,8 @@ struct TlsStreamTest : testing::Test {
     server_relay.attach_stream(std::move(server_relay_end));
     tasks.spawn(run_relays());
     tasks.spawn(run_server(std::move(server_end)));
-    auto stream = simulation.run_task(connect_tls(simulation, std::move(client_end), {identity, key}));
+    auto stream =
+        simulation.run_task(connect_tls(simulation, std::move(client_end), {identity, key, 10s, records_per_key}));
     client_status = stream.status();
     if (stream.ok()) client.attach_stream(*std::move(stream));
     simulation.advance_time(1s);
@@ -63,6 +64,7 @@ struct TlsStreamTest : testing::Test {
 
   simulation::Simulation simulation;
   Duration lookup_delay = 100ms;
+  uint64_t records_per_key = kTlsRecordsPerKey;
   StreamRecorder client, server;
   Relay client_relay, server_relay;
   Status client_status, server_status;
@@ -114,6 +116,33 @@ TEST_F(TlsStreamTest, RefusesAnUnknownIdentity) {
   run_handshake("stranger", "the correct key");
   EXPECT_THAT(client_status, has_error(StatusCode::kUnauthenticated));
   EXPECT_THAT(server_status, has_error(StatusCode::kUnauthenticated, "no such credential"));
+}
+
+TEST_F(TlsStreamTest, AlertDoesNotRevealWhetherAnIdentityExists) {
+  run_handshake("tenant", "another key");
+  const std::string wrong_key_reply = server_relay.input;
+  tasks.cancel_all();
+  client_relay = {};
+  server_relay = {};
+  run_handshake("nobody", "another key");
+  EXPECT_EQ(server_relay.input, wrong_key_reply);
+}
+
+TEST_F(TlsStreamTest, UpdatesItsKeyAfterTheRecordLimit) {
+  records_per_key = 3;
+  run_handshake("tenant", "the correct key");
+  std::vector<size_t> sent_sizes;
+  for (int index = 0; index < 6; ++index) {
+    const size_t previous_size = client_relay.input.size();
+    client.stream->write_copy(to_bytes("x"));
+    simulation.advance_time(10ms);
+    sent_sizes.push_back(client_relay.input.size() - previous_size);
+  }
+  EXPECT_EQ(server.input, "xxxxxx");
+  constexpr size_t kRecordBytes = 23;
+  constexpr size_t kWithKeyUpdateBytes = kRecordBytes + 27;
+  EXPECT_THAT(sent_sizes, testing::ElementsAre(kRecordBytes, kRecordBytes, kWithKeyUpdateBytes, kRecordBytes,
+                                               kRecordBytes, kWithKeyUpdateBytes));
 }
 
 TEST_F(TlsStreamTest, TimeoutCoversTheKeyLookup) {

@@ -24,6 +24,7 @@ void SimulatedServer::start() {
 }
 
 void SimulatedServer::crash(CrashKind kind) {
+  if (kind == CrashKind::kPowerLoss) last_power_loss_time_ = process_.get_simulation().get_time();
   process_.crash(kind);
   exit_timer_.cancel();
   tasks_.cancel_all();

@@ -38,7 +38,9 @@ class SimulatedServer {
   // Returns the error with which the latest run stopped by itself, or OK.
   [[nodiscard]] const Status& get_exit_status() const { return exit_status_; }
 
-  [[nodiscard]] const std::string& get_name() const { return options_.name; }
+  // The name at construction. The server runs with get_options().name.
+  [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
+  [[nodiscard]] TimePoint get_last_power_loss_time() const { return last_power_loss_time_; }
   [[nodiscard]] const std::string& get_rack() const { return options_.rack; }
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
   server::ServerOptions& get_options() { return options_; }
@@ -58,6 +60,7 @@ class SimulatedServer {
   std::optional<EmulatedDevice> emulated_device_;
   consensus::CommitObserver commit_observer_;
   Status exit_status_;
+  TimePoint last_power_loss_time_ = TimePoint::min();
   Timer exit_timer_;
   std::unique_ptr<server::Server> instance_;
   TaskScope tasks_;

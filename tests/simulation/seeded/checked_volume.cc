@@ -53,14 +53,18 @@ bool has_sector_value(const StoredWrite& write, uint64_t block, uint64_t sector_
 
 }  // namespace
 
-CheckedVolume::CheckedVolume(RunContext& context, PoolId pool_id)
+CheckedVolume::CheckedVolume(RunContext& context, PoolId pool_id, const std::string& volume_name)
     : context_(context),
       pool_id_(pool_id),
-      layout_(context.control_plane.get_layouts().at(pool_id).volumes(0)),
+      layout_(*std::ranges::find(context.control_plane.get_layouts().at(pool_id).volumes(), volume_name,
+                                 &proto::VolumeLayout::name)),
       map_(client::VolumeMap::create(layout_).value()) {}
 
 Task<Status> CheckedVolume::run_request(SimulatedGateway& gateway, TenantRequest request) {
-  const auto volume = co_await gateway.get_open_volume(context_.pools.at(pool_id_).name, kDefaultVolumeName);
+  const auto volume = co_await gateway.get_open_volume(context_.pools.at(pool_id_).name, get_name());
+  FEDPOOL_CHECK(volume.ok() ? (*volume)->get_size_bytes() >= layout_.size_bytes() : !absl::IsNotFound(volume.status()),
+                "lost volume: {} is missing or smaller than size_bytes={} on {}: {}", get_name(), layout_.size_bytes(),
+                gateway.get_process().get_name(), volume.status().ToString());
   if (!volume.ok()) co_return volume.status();
   HistoryOperation operation{
       .first_sector = request.first_sector,
@@ -70,6 +74,15 @@ Task<Status> CheckedVolume::run_request(SimulatedGateway& gateway, TenantRequest
   if (request.is_write()) co_return co_await run_write(**volume, std::move(operation));
   if (request.type == TenantRequest::Type::kRead) co_return co_await run_read(**volume, std::move(operation));
   co_return co_await run_allocation_query(**volume, std::move(operation));
+}
+
+std::vector<uint64_t> CheckedVolume::list_first_blocks_of_shards() const {
+  std::set<uint32_t> shard_indices;
+  std::vector<uint64_t> blocks;
+  for (uint64_t block = 0; block < get_block_count(); block += map_.get_stripe_blocks()) {
+    if (shard_indices.insert(map_block(block).shard_index).second) blocks.push_back(block);
+  }
+  return blocks;
 }
 
 void CheckedVolume::check_history() {
@@ -239,6 +252,10 @@ void CheckedVolume::forget_rolled_back_reads(TimePoint rollback_time, const Simu
 CheckedVolume::Holders CheckedVolume::find_holders(const HistoryOperation& write, uint64_t sector,
                                                    TimePoint time) const {
   const auto [shard_index, blocks] = map_block(sector / kSectorsPerBlock);
+  const size_t required_count =
+      !context_.scenario.is_strict
+          ? 0
+          : context_.copy_counts.get_requirement(pool_id_).get_min_count_since(TimePoint(Duration(write.start_time)));
   Holders holders;
   std::map<Version, std::set<std::string_view>> racks_by_version;
   for (const SimulatedServer& server : context_.cluster.get_servers()) {
@@ -257,8 +274,8 @@ CheckedVolume::Holders CheckedVolume::find_holders(const HistoryOperation& write
       highest_version = std::max(highest_version, stored->version);
       if (!(quorum->get_next_replicas() | quorum->get_standbys())[*index]) continue;
       std::set<std::string_view>& racks = racks_by_version[stored->version];
-      racks.insert(server.get_rack());
-      const size_t copy_count = get_copy_count(quorum->get_config());
+      racks.insert(stored->rack);
+      const size_t copy_count = std::max(required_count, get_copy_count(quorum->get_config()));
       if (racks.size() >= copy_count) holders.quorum_version = std::max(holders.quorum_version, stored->version);
     }
   }

@@ -18,17 +18,19 @@ struct TenantRequest {
   [[nodiscard]] bool is_write() const { return type == Type::kWrite || type == Type::kWriteZeroes; }
 };
 
-// Sends requests to the default volume of a pool, and records their history. Checks at once that a read returns
-// well-formed data, and that an acknowledged write is durable in as many racks as its shard has copies.
+// Sends requests to one volume, and records their history. Checks at once that a read returns
+// well-formed data, and that an acknowledged write is durable in as many racks as its pool requires.
 class CheckedVolume {
  public:
-  CheckedVolume(RunContext& context, PoolId pool_id);
+  CheckedVolume(RunContext& context, PoolId pool_id, const std::string& volume_name);
 
   // May be cancelled.
   Task<Status> run_request(SimulatedGateway& gateway, TenantRequest request);
   void check_history();
 
   [[nodiscard]] PoolId get_pool_id() const { return pool_id_; }
+  [[nodiscard]] const std::string& get_name() const { return layout_.name(); }
+  [[nodiscard]] std::vector<uint64_t> list_first_blocks_of_shards() const;
   // The size at construction.
   [[nodiscard]] uint64_t get_block_count() const { return map_.get_size_bytes() / kBlockBytes; }
   [[nodiscard]] client::ShardRange map_block(uint64_t block) const { return map_.map_stripe({block, block + 1}); }

@@ -32,12 +32,6 @@ void check_ledger(SimulatedServer& server, const proto::Bid& first_bid) {
                 first_bid.sellable_bytes());
 }
 
-bool has_distinct_racks(const MemberField& members) {
-  std::set<std::string_view> racks;
-  for (const proto::ShardMember& member : members) racks.insert(member.server().rack());
-  return std::ssize(racks) == members.size();
-}
-
 std::string describe_members(const MemberField& members) {
   std::string text;
   for (const proto::ShardMember& member : members) {
@@ -81,6 +75,18 @@ const replication::ShardQuorum& ControlPlaneMonitor::get_latest_config(PoolId po
   return std::prev(configs_.upper_bound({pool_id, shard_index, UINT64_MAX}))->second;
 }
 
+std::vector<const replication::ShardQuorum*> ControlPlaneMonitor::list_unconverged_configs(
+    const proto::ShardConfig& last) const {
+  const PoolId pool_id{last.pool_id()};
+  std::vector<const replication::ShardQuorum*> configs;
+  const auto end = configs_.upper_bound({pool_id, last.shard_index(), last.number()});
+  for (auto entry = configs_.lower_bound({pool_id, last.shard_index(), last.converged_number()}); entry != end;
+       ++entry) {
+    configs.push_back(&entry->second);
+  }
+  return configs;
+}
+
 size_t ControlPlaneMonitor::get_min_copy_count(PoolId pool_id, uint32_t shard_index, uint64_t first_number) const {
   size_t copy_count = replication::kMaxCopies;
   const auto end = configs_.upper_bound({pool_id, shard_index, UINT64_MAX});
@@ -102,6 +108,7 @@ void ControlPlaneMonitor::check_server(SimulatedServer& server) {
   ServerView& view = view_by_process_[server.get_process().get_index()];
   if (view.incarnation != instance.get_incarnation()) {
     view = {.incarnation = instance.get_incarnation(), .first_bid = instance.get_ledger().get_bid()};
+    server_by_id_[instance.get_ref().server_id()] = &server;
   }
   check_ledger(server, view.first_bid);
   if (const auto* group = server.find_group(cluster_.get_directory_group_id())) check_leadership(*group, server);
@@ -131,6 +138,14 @@ void ControlPlaneMonitor::record_failed_destinations(consensus::Group& group) {
       if (record.is_abandoned() && !complete_replicas_.contains(grant_id)) failed_destinations_.insert(grant_id);
     }
   }
+}
+
+bool ControlPlaneMonitor::has_distinct_racks(const MemberField& members) const {
+  std::set<std::string_view> racks;
+  return std::all_of(members.begin(), members.end(), [&](const proto::ShardMember& member) {
+    const SimulatedServer& server = get_server(member.server());
+    return has_changed_rack(server) || racks.insert(server.get_rack()).second;
+  });
 }
 
 void ControlPlaneMonitor::record_layout(proto::PoolLayout layout) {

@@ -25,6 +25,18 @@ class ControlPlaneMonitor {
   [[nodiscard]] const replication::ShardQuorum* find_config(PoolId pool_id, uint32_t shard_index,
                                                             uint64_t number) const;
   [[nodiscard]] const replication::ShardQuorum& get_latest_config(PoolId pool_id, uint32_t shard_index) const;
+  // Returns the configs of a shard from the last convergence of `last` up to `last`.
+  [[nodiscard]] std::vector<const replication::ShardQuorum*> list_unconverged_configs(
+      const proto::ShardConfig& last) const;
+  // Returns the host on which `identity` has run. Its name may have changed since.
+  [[nodiscard]] SimulatedServer& get_server(const proto::ServerRef& identity) const {
+    return *server_by_id_.at(identity.server_id());
+  }
+  // Replicas may then share a rack with one on `server`.
+  void record_rack_change(const SimulatedServer& server) { moved_server_names_.insert(server.get_name()); }
+  [[nodiscard]] bool has_changed_rack(const SimulatedServer& server) const {
+    return moved_server_names_.contains(server.get_name());
+  }
   // Returns the lowest copy count among the configs from `first_number` on. After the loss of a majority, that is the
   // number of surviving replicas.
   [[nodiscard]] size_t get_min_copy_count(PoolId pool_id, uint32_t shard_index, uint64_t first_number) const;
@@ -45,11 +57,14 @@ class ControlPlaneMonitor {
   void check_server(SimulatedServer& server);
   void check_leadership(const consensus::Group& group, const SimulatedServer& server);
   void record_failed_destinations(consensus::Group& group);
+  [[nodiscard]] bool has_distinct_racks(const google::protobuf::RepeatedPtrField<proto::ShardMember>& members) const;
   void record_layout(proto::PoolLayout layout);
   void record_config(const proto::ShardConfig& config);
 
   SimulatedCluster& cluster_;
   std::map<size_t, ServerView> view_by_process_;
+  std::map<uint64_t, SimulatedServer*> server_by_id_;
+  std::set<std::string> moved_server_names_;
   std::map<PoolId, proto::PoolLayout> layouts_;
   std::map<std::tuple<PoolId, uint32_t, uint64_t>, replication::ShardQuorum> configs_;
   std::map<std::pair<consensus::GroupId, uint64_t>, const SimulatedServer*> leader_by_term_;

@@ -39,7 +39,7 @@ Status check_group(RunContext& context, GroupId group_id) {
   const consensus::Group& leader_group = *leader->find_group(group_id);
   if (leader_group.get_voters().size() < 3) return make_error("too few voters: group_id={:x}", to_number(group_id));
   for (const proto::ServerRef& voter : leader_group.get_voters()) {
-    const SimulatedServer& server = context.cluster.get_server(voter.name());
+    const SimulatedServer& server = context.control_plane.get_server(voter);
     const consensus::Group* group = server.find_group(group_id);
     if (group == nullptr || server.get_instance()->get_ref().server_id() != voter.server_id() ||
         group->is_recovering() || !group->get_leader() || group->get_term() != leader_group.get_term() ||
@@ -74,12 +74,13 @@ Status check_pool_health(RunContext& context, PoolId pool_id, const PoolOptions&
   if (status.state() != proto::POOL_STATE_HEALTHY) {
     return make_error("unhealthy pool: {}: {}", pool.name, fmt::join(status.reasons(), "; "));
   }
+  FEDPOOL_RETURN_IF_ERROR(
+      context.copy_counts.check_stored_copies(pool_id, pool.copy_count, [](const SimulatedServer&) { return true; }));
   uint64_t granted_bytes = 0;
   for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
     if (config.copies() != pool.copy_count) return make_error("wrong copy count: {}", describe_config(config));
     for (const proto::ShardMember& replica : config.replicas()) {
-      const auto& grants =
-          context.cluster.get_server(replica.server().name()).get_instance()->get_ledger().get_grants();
+      const auto& grants = context.control_plane.get_server(replica.server()).get_instance()->get_ledger().get_grants();
       const auto grant = grants.find(GrantId{replica.grant_id()});
       if (grant == grants.end()) return make_error("replica without a grant: {}", describe_config(config));
       granted_bytes += grant->second.capacity_bytes();
@@ -147,7 +148,7 @@ Status check_group_leaks(RunContext& context, const SimulatedServer& server) {
 }  // namespace
 
 std::optional<replication::ReplicaStatus> find_member_status(RunContext& context, const proto::ShardMember& member) {
-  const SimulatedServer& server = context.cluster.get_server(member.server().name());
+  const SimulatedServer& server = context.control_plane.get_server(member.server());
   if (!server.is_serving() || server.get_instance()->get_incarnation() != Incarnation{member.incarnation()}) {
     return std::nullopt;
   }
@@ -159,7 +160,7 @@ bool has_shard_without_majority(RunContext& context) {
     for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
       const replication::ShardQuorum quorum(config);
       const auto has_disk = [&](const proto::ShardMember& member) {
-        const server::Server* instance = context.cluster.get_server(member.server().name()).get_instance();
+        const server::Server* instance = context.control_plane.get_server(member.server()).get_instance();
         return instance == nullptr || instance->get_ref().server_id() == member.server().server_id();
       };
       if (!quorum.is_sync_quorum(quorum.select_members(has_disk))) return true;
@@ -210,6 +211,21 @@ Status check_recovery(RunContext& context) {
     }
   }
   return absl::OkStatus();
+}
+
+Task<> track_recovery(RunContext& context) {
+  while (true) {
+    co_await sleep_for(context.simulation, 250ms);
+    if (!context.durability.get_lost_copies().empty() && check_recovery(context).ok()) {
+      context.durability.clear_lost_copies();
+    }
+    for (const auto& [pool_id, pool] : context.pools) {
+      CopyRequirement& requirement = context.copy_counts.get_requirement(pool_id);
+      if (!requirement.is_raise_pending()) continue;
+      const proto::PoolStatus status = context.cluster.get_pool_status(pool_id);
+      if (status.state() == proto::POOL_STATE_HEALTHY) requirement.record_healthy_report(status.target().copies());
+    }
+  }
 }
 
 Status check_final_state(RunContext& context) {

@@ -14,6 +14,9 @@ Status check_recovery(RunContext& context);
 // a block or a group that these pools and the directory do not use.
 Status check_final_state(RunContext& context);
 
+// Tells context.durability when the cluster has recovered, and context.copy_counts when a pool is reported healthy.
+Task<> track_recovery(RunContext& context);
+
 // After a single failure, this is true only of a shard with two replicas and no voting standby.
 bool has_shard_without_majority(RunContext& context);
 

@@ -8,8 +8,8 @@
 namespace fedpool::simulation {
 
 CopyCountMonitor::CopyCountMonitor(SimulatedCluster& cluster, const ControlPlaneMonitor& control_plane,
-                                   DurabilityMonitor& durability)
-    : cluster_(cluster), control_plane_(control_plane), durability_(durability) {
+                                   DurabilityMonitor& durability, bool is_strict)
+    : cluster_(cluster), control_plane_(control_plane), durability_(durability), is_strict_(is_strict) {
   durability.set_discard_observer(std::bind_front(&CopyCountMonitor::check_discard, this));
 }
 
@@ -22,7 +22,7 @@ void CopyCountMonitor::check_discard(const std::string& server_name, store::Obje
                                      const std::vector<StoredCopy>& copies) const {
   const auto [grant_id, volume_id] = object_id;
   const auto shard = control_plane_.find_shard(grant_id);
-  if (!shard || control_plane_.is_failed_destination(grant_id)) return;
+  if (!shard || (!is_strict_ && control_plane_.is_failed_destination(grant_id))) return;
   const auto [pool_id, shard_index] = *shard;
   std::map<BlockAddress, Version> discarded_versions;
   for (const StoredCopy& copy : copies) {
@@ -33,32 +33,74 @@ void CopyCountMonitor::check_discard(const std::string& server_name, store::Obje
   }
   for (const auto& [address, version] : discarded_versions) {
     FEDPOOL_COVER("workload.discard_checked");
-    const size_t rack_count = count_racks(address, version);
-    const size_t copy_count =
-        control_plane_.get_min_copy_count(pool_id, shard_index, replication::get_config_number(version.epoch));
-    FEDPOOL_CHECK(rack_count >= copy_count,
+    std::set<std::string_view> racks = list_racks(address, version, [](const SimulatedServer&) { return true; });
+    if (racks.contains(cluster_.get_server(server_name).get_rack())) continue;
+    for (const LostCopies& lost : durability_.get_lost_copies()) {
+      if (has_copy(lost.copies, address, version)) racks.insert(lost.rack);
+    }
+    const size_t copy_count = std::max(
+        is_strict_ ? requirements_.at(pool_id).get_count() : 0,
+        control_plane_.get_min_copy_count(pool_id, shard_index, replication::get_config_number(version.epoch)));
+    FEDPOOL_CHECK(racks.size() >= copy_count,
                   "discarded copy: {} leaves version {:x}.{} of block={} in {} of {} racks: grant_id={:016x} {}",
-                  server_name, version.epoch, version.sequence, address.block, rack_count, copy_count,
+                  server_name, version.epoch, version.sequence, address.block, racks.size(), copy_count,
                   to_number(grant_id),
                   describe_config(control_plane_.get_latest_config(pool_id, shard_index).get_config()));
   }
 }
 
-size_t CopyCountMonitor::count_racks(const BlockAddress& address, Version version) const {
-  const auto is_copy = [&](const StoredCopy& copy) {
-    return copy.version >= version && copy.blocks.overlaps({address.block, address.block + 1});
-  };
-  std::set<std::string_view> racks;
-  for (const SimulatedServer& server : cluster_.get_servers()) {
-    for (const auto& [object_id, copies] : durability_.get_undiscarded_copies(server.get_name())) {
-      if (object_id.volume_id == address.volume_id &&
-          control_plane_.find_shard(object_id.grant_id) == std::pair(address.pool_id, address.shard_index) &&
-          std::any_of(copies.rbegin(), copies.rend(), is_copy)) {
-        racks.insert(server.get_rack());
+Status CopyCountMonitor::check_stored_copies(PoolId pool_id, size_t copy_count, ServerPredicate is_included) const {
+  for (const auto& [address, version] : acknowledged_versions_) {
+    if (address.pool_id != pool_id) continue;
+    if (const size_t rack_count = list_racks(address, version, is_included).size(); rack_count < copy_count) {
+      return absl::DataLossError(
+          fmt::format("missing copy: version {:x}.{} of block={} is in {} of {} racks: {}", version.epoch,
+                      version.sequence, address.block, rack_count, copy_count,
+                      describe_config(control_plane_.get_latest_config(pool_id, address.shard_index).get_config())));
+    }
+  }
+  return absl::OkStatus();
+}
+
+bool CopyCountMonitor::is_move_copied(const proto::ShardConfig& config) const {
+  for (const auto& [address, version] : acknowledged_versions_) {
+    if (address.pool_id != PoolId{config.pool_id()} || address.shard_index != config.shard_index()) continue;
+    for (const proto::ShardMember& replica : config.next_replicas()) {
+      const std::string& name = control_plane_.get_server(replica.server()).get_name();
+      const auto had_copy = [&](const LostCopies& lost) {
+        return lost.server_name == name && has_copy(lost.copies, address, version);
+      };
+      if (version < replication::get_config_start(replica.joined_number()) &&
+          !has_copy(durability_.get_copies(name), address, version) &&
+          std::ranges::none_of(durability_.get_lost_copies(), had_copy)) {
+        return false;
       }
     }
   }
-  return racks.size();
+  return true;
+}
+
+bool CopyCountMonitor::has_copy(const StoredCopies& copies, const BlockAddress& address, Version version) const {
+  const auto is_copy = [&](const StoredCopy& copy) {
+    return copy.version >= version && copy.blocks.overlaps({address.block, address.block + 1});
+  };
+  return std::ranges::any_of(copies, [&](const auto& entry) {
+    const auto& [object_id, object_copies] = entry;
+    return object_id.volume_id == address.volume_id &&
+           control_plane_.find_shard(object_id.grant_id) == std::pair(address.pool_id, address.shard_index) &&
+           std::any_of(object_copies.rbegin(), object_copies.rend(), is_copy);
+  });
+}
+
+std::set<std::string_view> CopyCountMonitor::list_racks(const BlockAddress& address, Version version,
+                                                        ServerPredicate is_included) const {
+  std::set<std::string_view> racks;
+  for (const SimulatedServer& server : cluster_.get_servers()) {
+    if (is_included(server) && has_copy(durability_.get_copies(server.get_name()), address, version)) {
+      racks.insert(server.get_rack());
+    }
+  }
+  return racks;
 }
 
 }  // namespace fedpool::simulation

@@ -34,9 +34,7 @@ void erase_disk(RunContext& context, SimulatedServer& server) {
 }
 
 Task<> install_empty_disk(Fault fault) {
-  if (!try_damage_disk(fault.context, fault.server)) co_return;
-  FEDPOOL_COVER("disk.erased");
-  erase_disk(fault.context, fault.server);
+  if (!try_erase_disk(fault.context, fault.server)) co_return;
   co_await fault.wait_for_end();
   restart_server(fault.server);
 }
@@ -165,6 +163,13 @@ void maybe_delete_filler(SimulatedServer& server) {
 }
 
 }  // namespace
+
+bool try_erase_disk(RunContext& context, SimulatedServer& server) {
+  if (!try_damage_disk(context, server)) return false;
+  FEDPOOL_COVER("disk.erased");
+  erase_disk(context, server);
+  return true;
+}
 
 DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server)
     : context_(context),

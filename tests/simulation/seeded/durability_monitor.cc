@@ -10,6 +10,19 @@ namespace fedpool::simulation {
 
 using store::ObjectId;
 
+namespace {
+
+// A later version counts too.
+bool has_copy(const store::BlockStore& store, ObjectId object_id, const StoredCopy& copy) {
+  uint64_t block_count = 0;
+  for (const Extent& extent : store.list_extents(object_id, copy.blocks, {}, SIZE_MAX)) {
+    if (extent.version >= copy.version) block_count += extent.blocks.size();
+  }
+  return block_count == copy.blocks.size();
+}
+
+}  // namespace
+
 class DurabilityMonitor::RecordingStore final : public store::BlockStore {
  public:
   RecordingStore(const Simulation& simulation, const DurabilityMonitor& monitor, Disk& disk, store::BlockStore& store)
@@ -29,6 +42,7 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
               record.blocks.begin, record.blocks.end, record.version.epoch, record.version.sequence,
               fmt::join(record.sector_values, " "));
     record.completion_time = simulation_.get_time();
+    record.rack = disk_.rack;
     disk_.copies[record.object_id].push_back({record.blocks, record.version});
     disk_.writes.push_back(std::move(record));
     co_return absl::OkStatus();
@@ -82,8 +96,7 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
     const auto tail = std::ranges::partition(copies, [&](const StoredCopy& copy) { return copy.version > through; });
     const std::vector<StoredCopy> discarded_copies(tail.begin(), tail.end());
     copies.erase(tail.begin(), tail.end());
-    if (discard_observer_ && !disk_.damaged_objects.contains(object_id))
-      discard_observer_(disk_.server_name, object_id, discarded_copies);
+    if (discard_observer_) discard_observer_(disk_.server_name, object_id, discarded_copies);
   }
 
   const Simulation& simulation_;
@@ -96,6 +109,7 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
 void DurabilityMonitor::attach_server(server::ServerOptions& options) {
   Disk& disk = disks_[options.name];
   disk.server_name = options.name;
+  disk.rack = options.rack;
   options.factories.make_replica_host = [this, &disk](Runtime& runtime, rpc::Endpoint& endpoint,
                                                       store::BlockStore& store, auto&&... arguments) {
     if (!disk.is_corrupt) check_recovered_store(disk, store);
@@ -106,20 +120,22 @@ void DurabilityMonitor::attach_server(server::ServerOptions& options) {
   };
 }
 
-void DurabilityMonitor::record_disk_damage(const std::string& server_name) {
-  Disk& disk = disks_.at(server_name);
-  disk.is_damaged = true;
-  for (const auto& [object_id, copies] : disk.copies) disk.damaged_objects.insert(object_id);
-}
-
 void DurabilityMonitor::record_replacement(const std::string& server_name, bool is_corrupt) {
   Disk& disk = disks_.at(server_name);
   disk.is_corrupt = is_corrupt;
   disk.replaced_write_count = disk.writes.size();
+  lost_copies_.push_back({server_name, disk.rack, std::exchange(disk.copies, {})});
 }
 
-// A write that a crash interrupted may be durable all the same.
+void DurabilityMonitor::record_rack_change(const std::string& server_name, const std::string& rack) {
+  Disk& disk = disks_.at(server_name);
+  lost_copies_.push_back({server_name, std::exchange(disk.rack, rack), disk.copies});
+}
+
+// A write that a crash interrupted may be durable all the same, and a corrupt journal may have lost any write.
 void DurabilityMonitor::record_recovered_copies(Disk& disk, const store::BlockStore& store) {
+  if (disk.is_corrupt) lost_copies_.push_back({disk.server_name, disk.rack, disk.copies});
+  disk.copies.clear();
   for (const GrantId grant_id : store.list_grants()) {
     for (const VolumeId volume_id : store.list_volumes(grant_id)) {
       for (const Extent& extent : store.list_extents({grant_id, volume_id}, kAllBlocks, {}, SIZE_MAX)) {
@@ -127,17 +143,20 @@ void DurabilityMonitor::record_recovered_copies(Disk& disk, const store::BlockSt
       }
     }
   }
+  for (LostCopies& lost : lost_copies_) {
+    if (lost.server_name != disk.server_name || lost.rack != disk.rack) continue;
+    for (auto& [object_id, copies] : lost.copies) {
+      std::erase_if(copies, [&](const StoredCopy& copy) { return has_copy(store, object_id, copy); });
+    }
+  }
 }
 
 void DurabilityMonitor::check_recovered_store(Disk& disk, const store::BlockStore& store) {
   for (const StoredWrite& write : std::span(disk.writes).subspan(disk.replaced_write_count)) {
     if (write.version <= disk.discarded_versions[write.object_id]) continue;
-    uint64_t block_count = 0;
-    for (const Extent& extent : store.list_extents(write.object_id, write.blocks, {}, SIZE_MAX)) {
-      if (extent.version >= write.version) block_count += extent.blocks.size();
-    }
-    FEDPOOL_CHECK(block_count == write.blocks.size(), "lost durable write: {} lacks version {:x}.{} of blocks [{}, {})",
-                  disk.server_name, write.version.epoch, write.version.sequence, write.blocks.begin, write.blocks.end);
+    FEDPOOL_CHECK(has_copy(store, write.object_id, {write.blocks, write.version}),
+                  "lost durable write: {} lacks version {:x}.{} of blocks [{}, {})", disk.server_name,
+                  write.version.epoch, write.version.sequence, write.blocks.begin, write.blocks.end);
   }
 }
 

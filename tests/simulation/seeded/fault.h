@@ -28,6 +28,7 @@ struct FaultKind {
   // Injects the fault, and undoes it after its duration. Faults may overlap, also on one process.
   Task<> (*run)(Fault fault);
   size_t weight = 1;
+  bool is_strict = false;  // Requires Scenario::is_strict.
 };
 
 // The durable contents of a disk at the time of construction.
@@ -52,7 +53,18 @@ std::vector<FaultKind> list_process_faults();
 std::vector<FaultKind> list_network_faults();
 std::vector<FaultKind> list_disk_faults();
 std::vector<FaultKind> list_quorum_faults();
+std::vector<FaultKind> list_declaration_faults();
 std::vector<FaultKind> list_operator_actions();
+
+// Each restarts the server with other options, which last until restore_declaration(). A new rack is the real location
+// of the disk, and a new name may be that of another server.
+void change_rack(RunContext& context, SimulatedServer& server);
+void change_name(RunContext& context, SimulatedServer& server);
+void lower_resources(RunContext& context, SimulatedServer& server);
+void restore_declaration(RunContext& context, SimulatedServer& server);
+
+// Stops the server and installs an empty disk, unless the fault model forbids it.
+bool try_erase_disk(RunContext& context, SimulatedServer& server);
 
 // Drains `server` for the duration of the fault.
 Task<> drain_server(Fault fault, const SimulatedServer& server);

@@ -12,8 +12,8 @@ constexpr Duration kPollInterval = 100ms;
 
 std::vector<FaultKind> list_fault_kinds() {
   std::vector<FaultKind> kinds;
-  for (const auto list_kinds :
-       {list_process_faults, list_network_faults, list_disk_faults, list_quorum_faults, list_operator_actions}) {
+  for (const auto list_kinds : {list_process_faults, list_network_faults, list_disk_faults, list_quorum_faults,
+                                list_declaration_faults, list_operator_actions}) {
     std::ranges::copy(list_kinds(), std::back_inserter(kinds));
   }
   return kinds;
@@ -50,6 +50,7 @@ class FaultInjector {
   std::vector<FaultKind> draw_kinds(const std::set<FaultScope>& scopes) {
     std::vector<FaultKind> kinds;
     for (const FaultKind& kind : list_fault_kinds()) {
+      if (kind.is_strict && !scenario_.is_strict) continue;
       if (scopes.contains(kind.scope)) kinds.insert(kinds.end(), kind.weight, kind);
     }
     const auto is_focused = [&](const FaultKind& kind) { return scenario_.focused_faults.contains(kind.name); };
@@ -132,7 +133,7 @@ class FaultInjector {
     }
     const proto::ShardConfig& config = context_.control_plane.get_latest_config(pool_id, shard_index).get_config();
     const proto::ShardMember& replica = draw_element(random_, config.replicas());
-    SimulatedServer* const replica_server = &context_.cluster.get_server(replica.server().name());
+    SimulatedServer* const replica_server = &context_.control_plane.get_server(replica.server());
     previous_server_ = draw_value<SimulatedServer*>(random_, {context_.cluster.find_manager(pool_id), replica_server,
                                                               replica_server, previous_server_, nullptr, nullptr});
     if (previous_server_ == nullptr) previous_server_ = &draw_element(random_, context_.cluster.get_servers());

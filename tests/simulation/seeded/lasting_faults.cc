@@ -6,6 +6,7 @@
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault.h"
 #include "simulation/seeded/random_choices.h"
+#include "simulation/seeded/service_checks.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -32,34 +33,18 @@ std::vector<SimulatedServer*> choose_pool_voters(RunContext& context) {
     }
   }
   std::vector<SimulatedServer*> servers;
-  for (const proto::ServerRef& voter : layout.voters()) servers.push_back(&context.cluster.get_server(voter.name()));
+  for (const proto::ServerRef& voter : layout.voters()) servers.push_back(&context.control_plane.get_server(voter));
   return servers;
-}
-
-size_t get_tolerated_loss_count(const RunContext& context) {
-  size_t min_copy_count = replication::kMaxCopies;
-  for (const auto& [pool_id, pool] : context.pools) min_copy_count = std::min<size_t>(min_copy_count, pool.copy_count);
-  return context.has_latent_corruption ? 0 : min_copy_count - 1;
-}
-
-void silence_server(RunContext& context, SimulatedServer& server) {
-  log_info("silencing {}", server.get_name());
-  if (context.random.draw_bool(0.5)) {
-    server.crash(draw_value(context.random, {CrashKind::kKill, CrashKind::kPowerLoss}));
-  } else if (context.random.draw_bool(0.5)) {
-    server.pause();
-  } else {
-    context.cluster.get_network().isolate({&server.get_process()});
-  }
 }
 
 bool has_majority(RunContext& context, const SimulatedGateway& gateway, const proto::ShardConfig& config) {
   const auto count_members = [&](const auto& members, bool must_be_current) {
     return std::count_if(members.begin(), members.end(), [&](const proto::ShardMember& member) {
       const auto status = find_member_status(context, member);
-      const SimulatedServer& server = context.cluster.get_server(member.server().name());
+      const SimulatedServer& server = context.control_plane.get_server(member.server());
       const bool is_corrupt = context.has_latent_corruption && &server == context.damaged_server;
-      return status && (status->is_current || !must_be_current) && !is_corrupt && context.is_reachable(gateway, server);
+      return status && (status->is_current || !must_be_current) && !is_corrupt &&
+             context.is_reachable(gateway.get_process(), server);
     });
   };
   auto voters = config.replicas();
@@ -82,7 +67,7 @@ proto::ShardConfig get_delivered_config(RunContext& context, const SimulatedGate
   if (context.cluster.find_manager(pool_id) != nullptr) return config;
   uint64_t number = 0;
   for (const SimulatedServer* server : context.list_servers()) {
-    if (!context.is_reachable(gateway, *server)) continue;
+    if (!context.is_reachable(gateway.get_process(), *server)) continue;
     const proto::PoolLayout layout = server->get_instance()->get_pool_layout(pool_id).value_or(proto::PoolLayout());
     for (const proto::ShardConfig& applied : layout.shards()) {
       if (applied.shard_index() == config.shard_index()) number = std::max(number, applied.number());
@@ -91,7 +76,7 @@ proto::ShardConfig get_delivered_config(RunContext& context, const SimulatedGate
   const replication::ShardQuorum quorum(config);
   for (const proto::ShardMember* member : quorum.get_members()) {
     const auto status = find_member_status(context, *member);
-    if (status && context.is_reachable(gateway, context.cluster.get_server(member->server().name()))) {
+    if (status && context.is_reachable(gateway.get_process(), context.control_plane.get_server(member->server()))) {
       number = std::max(number, status->config_number);
     }
   }
@@ -122,11 +107,30 @@ void check_majority_read(RunContext& context, SimulatedGateway& gateway, Checked
 
 }  // namespace
 
+size_t get_tolerated_loss_count(const RunContext& context) {
+  size_t min_copy_count = replication::kMaxCopies;
+  for (const auto& [pool_id, pool] : context.pools) min_copy_count = std::min<size_t>(min_copy_count, pool.copy_count);
+  return context.has_latent_corruption ? 0 : min_copy_count - 1;
+}
+
+std::optional<PartitionId> silence_server(RunContext& context, SimulatedServer& server) {
+  log_info("silencing {}", server.get_name());
+  if (context.random.draw_bool(0.5)) {
+    server.crash(draw_value(context.random, {CrashKind::kKill, CrashKind::kPowerLoss}));
+  } else if (context.random.draw_bool(0.5)) {
+    server.pause();
+  } else {
+    return context.cluster.get_network().isolate({&server.get_process()});
+  }
+  return std::nullopt;
+}
+
 void check_majority_reads(RunContext& context, std::list<Workload>& workloads) {
   const std::vector<SimulatedServer*> servers = draw_servers(context, context.list_servers().size() * 2 / 3);
   for (SimulatedServer* server : servers) silence_server(context, *server);
   context.cluster.advance_time(draw_log_uniform(context.random, 100ms, 5s));
   SimulatedGateway& gateway = context.choose_gateway();
+  if (context.scenario.is_strict) check_required_reads(context, gateway, workloads);
   for (Workload& workload : workloads) {
     for (const BlockRange range : workload.get_hot_ranges()) {
       for (uint64_t block = range.begin; block < range.end; ++block) {
@@ -188,16 +192,26 @@ void restore_former_voter(RunContext& context, absl::FunctionRef<void()> wait_fo
   wait_for_recovery();
 }
 
+void destroy_server(RunContext& context, SimulatedServer& server) {
+  log_info("destroying {}", server.get_name());
+  server.crash(CrashKind::kPowerLoss);
+  context.removed_server_names.insert(server.get_name());
+  context.durability.record_replacement(server.get_name(), false);
+  context.rollbacks.emplace_back(context.simulation.get_time(), &server);
+}
+
 void replace_servers(RunContext& context, const std::vector<SimulatedServer*>& servers) {
-  constexpr Duration kRemovalTimeout = 120s;
+  for (SimulatedServer* server : servers) destroy_server(context, *server);
   for (SimulatedServer* server : servers) {
-    log_info("destroying {}", server->get_name());
-    server->crash(CrashKind::kPowerLoss);
-    context.removed_server_names.insert(server->get_name());
+    context.cluster.add_server(server->get_rack());
+    remove_servers(context, {server});
   }
+}
+
+void remove_servers(RunContext& context, const std::vector<SimulatedServer*>& servers) {
+  constexpr Duration kRemovalTimeout = 120s;
   for (const SimulatedServer* server : servers) {
     FEDPOOL_COVER("lasting.server_removed");
-    context.cluster.add_server(server->get_rack());
     const TimePoint deadline = context.simulation.get_time() + kRemovalTimeout;
     // A server that no survivor knows of needs no removal.
     for (Status status = absl::UnavailableError(""); !status.ok() && !absl::IsNotFound(status);) {

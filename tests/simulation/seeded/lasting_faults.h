@@ -6,6 +6,14 @@
 
 namespace fedpool::simulation {
 
+// Kills, pauses or isolates `server`. Returns the partition that isolates it.
+std::optional<PartitionId> silence_server(RunContext& context, SimulatedServer& server);
+void destroy_server(RunContext& context, SimulatedServer& server);
+// Repeats `server remove` until it succeeds for each of `servers`.
+void remove_servers(RunContext& context, const std::vector<SimulatedServer*>& servers);
+// Returns in how many racks a recovered cluster may lose its disks.
+size_t get_tolerated_loss_count(const RunContext& context);
+
 // Silences any number of servers. Meanwhile, an old or a new gateway must read each shard that has a majority of
 // reachable replicas that have caught up.
 void check_majority_reads(RunContext& context, std::list<Workload>& workloads);

@@ -100,7 +100,14 @@ int main(int argument_count, char** arguments) {
                                                                {"damaged_blocks", kDamagedBlocks},
                                                                {"removals", kRemovals},
                                                                {"silence_in_moves", kSilenceInMoves},
-                                                               {"single_failures", kSingleFailures}};
+                                                               {"single_failures", kSingleFailures},
+                                                               {"strict", kStrict},
+                                                               {"absent_racks", kAbsentRacks},
+                                                               {"slow_repairs", kSlowRepairs},
+                                                               {"lost_racks", kLostRacks},
+                                                               {"declarations", kDeclarations},
+                                                               {"many_gateways", kManyGateways},
+                                                               {"large_volumes", kLargeVolumes}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));
   app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));

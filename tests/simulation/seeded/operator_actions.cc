@@ -15,36 +15,40 @@ bool log_result(std::string_view action, const Status& status) {
   return status.ok();
 }
 
-Task<> set_target(RunContext& context, PoolOptions pool) {
+Task<> set_target(RunContext& context, PoolId pool_id, PoolOptions pool) {
   admin::TargetChange change;
   change.set_capacity_bytes(pool.capacity_bytes);
   change.set_iops(pool.iops);
   change.set_p99_us(pool.p99 / 1us);
   change.set_copies(pool.copy_count);
+  CopyRequirement& requirement = context.copy_counts.get_requirement(pool_id);
+  requirement.record_request(pool.copy_count);
+  const Status status = (co_await context.cluster.get_admin().set_pool_target(pool.name, change)).status();
+  if (status.ok()) requirement.record_confirmation(pool.copy_count);
   log_result(fmt::format("set {} to capacity_bytes={} iops={} p99_us={} copies={}", pool.name, pool.capacity_bytes,
                          pool.iops, change.p99_us(), pool.copy_count),
-             (co_await context.cluster.get_admin().set_pool_target(pool.name, change)).status());
+             status);
 }
 
 Task<> change_copy_count(Fault fault) {
   RunContext& context = fault.context;
-  PoolOptions& pool = draw_element(context.random, context.pools).second;
+  auto& [pool_id, pool] = draw_element(context.random, context.pools);
   pool.copy_count = draw_between(context.random, context.scenario.allows_single_copy ? 1 : 2,
                                  std::min(context.scenario.cluster.rack_count, replication::kMaxCopies));
-  return set_target(context, pool);
+  return set_target(context, pool_id, pool);
 }
 
 // The temporary target may be infeasible.
 Task<> change_resources(Fault fault) {
   Random& random = fault.context.random;
-  const PoolOptions& pool = draw_element(random, fault.context.pools).second;
+  const auto& [pool_id, pool] = draw_element(random, fault.context.pools);
   PoolOptions changed_pool = pool;
   changed_pool.capacity_bytes *= draw_value(random, {1, 2, 4, 30});
   changed_pool.iops = pool.iops * draw_value(random, {1, 2, 4, 10, 200}) / 2;
   changed_pool.p99 = draw_value<Duration>(random, {pool.p99, pool.p99, 2ms, 1s});
-  co_await set_target(fault.context, changed_pool);
+  co_await set_target(fault.context, pool_id, changed_pool);
   co_await fault.wait_for_end();
-  co_await set_target(fault.context, pool);
+  co_await set_target(fault.context, pool_id, pool);
 }
 
 Task<> add_server(Fault fault) {
@@ -123,7 +127,7 @@ Task<> undo_operator_actions(RunContext& context) {
     if (context.control_plane.get_layouts().at(pool_id).volumes_size() > 1) {
       log_result("delete volume", co_await admin.delete_volume(pool.name, kScratchName));
     }
-    co_await set_target(context, pool);
+    co_await set_target(context, pool_id, pool);
   }
 }
 

@@ -15,7 +15,7 @@ using ServerList = std::vector<SimulatedServer*>;
 ServerList list_shard_members(const Fault& fault) {
   ServerList servers;
   for (const proto::ShardMember* member : fault.get_config().get_members()) {
-    servers.push_back(&fault.context.cluster.get_server(member->server().name()));
+    servers.push_back(&fault.context.control_plane.get_server(member->server()));
   }
   return servers;
 }
@@ -23,7 +23,7 @@ ServerList list_shard_members(const Fault& fault) {
 ServerList list_voters(const Fault& fault) {
   ServerList servers;
   for (const proto::ServerRef& voter : fault.context.control_plane.get_layouts().at(fault.get_pool_id()).voters()) {
-    servers.push_back(&fault.context.cluster.get_server(voter.name()));
+    servers.push_back(&fault.context.control_plane.get_server(voter));
   }
   return servers;
 }
@@ -105,6 +105,36 @@ Task<> leave_unacknowledged_writes(Fault fault) {
   co_await send_burst(fault, 0, 50ms, 2s);
 }
 
+// The gateway's writes of a whole volume reach only fault.server, and so stay above the watermark.
+Task<> leave_long_tail(Fault fault) {
+  if (!fault.gateway.get_process().is_running()) co_return;
+  fault.workload.start_burst(fault.gateway, 6, 0);
+  co_await sleep_for(fault.context.simulation, 20ms);
+  {
+    const auto isolation = isolate_some(fault, list_shard_members(fault), SIZE_MAX);
+    if (!fault.gateway.get_process().is_running()) co_return;
+    fault.gateway.get_tasks().spawn(fault.workload.write_cold_blocks(fault.gateway, 1, SIZE_MAX));
+    co_await sleep_for(fault.context.simulation, draw_log_uniform(fault.context.random, 200ms, 3s));
+    fault.gateway.crash(CrashKind::kPowerLoss);
+  }
+  restart_gateway(fault.gateway);
+  co_await send_burst(fault, 0, 50ms, 2s);
+}
+
+// Each read takes the ownership from another gateway.
+Task<> read_through_all_gateways(Fault fault) {
+  const auto start_bursts = [&](size_t request_count) {
+    for (const SimulatedGateway& gateway : fault.context.cluster.get_gateways()) {
+      fault.workload.start_burst(gateway, request_count, 0);
+    }
+  };
+  const TimePoint end_time = fault.context.simulation.get_time() + std::min<Duration>(fault.duration, 12s);
+  while (fault.context.simulation.get_time() < end_time) {
+    start_bursts(1);
+    co_await sleep_for(fault.context.simulation, 10ms);
+  }
+}
+
 // The next owner cannot see the writes that the crashed gateway left on fault.server.
 Task<> hide_unacknowledged_writes(Fault fault) {
   co_await crash_gateway_while_writing(fault);
@@ -132,6 +162,8 @@ std::vector<FaultKind> list_quorum_faults() {
        [](Fault fault) { return shift_quorum(fault, list_voters(fault), list_voters(fault).size() == 5 ? 2 : 1); }, 2},
       {"hidden_unacknowledged_writes", kOneServer, hide_unacknowledged_writes, 5},
       {"gateway_crash_while_writing", kGateway, leave_unacknowledged_writes},
+      {"long_tail", kManyServers, leave_long_tail, 1, true},
+      {"contending_readers", kOperator, read_through_all_gateways, 1, true},
   };
 }
 

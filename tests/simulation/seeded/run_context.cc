@@ -29,6 +29,7 @@ RunContext::RunContext(uint64_t seed, Focus focus)
     const PoolId pool_id = cluster.create_pool(pool);
     pools[pool_id] = pool;
     control_plane.add_pool(pool_id);
+    copy_counts.add_pool(pool_id, pool.copy_count);
   }
   cluster.get_network().get_conditions() = scenario.network;
 }
@@ -41,14 +42,14 @@ std::vector<SimulatedServer*> RunContext::list_servers() {
   return servers;
 }
 
-bool RunContext::is_reachable(const SimulatedGateway& gateway, const SimulatedServer& server) {
-  return server.is_serving() && cluster.get_network().is_reachable(gateway.get_process(), server.get_process());
+bool RunContext::is_reachable(const SimulatedProcess& client, const SimulatedServer& server) {
+  return server.is_serving() && cluster.get_network().is_reachable(client, server.get_process());
 }
 
 SimulatedGateway& RunContext::choose_gateway() {
   SimulatedGateway& gateway = draw_element(random, cluster.get_gateways());
   const bool can_join = std::ranges::any_of(list_servers(), [&](SimulatedServer* server) {
-    return is_reachable(gateway, *server) &&
+    return is_reachable(gateway.get_process(), *server) &&
            std::ranges::count(gateway.get_join_addresses(), server->get_options().listen_address) > 0;
   });
   return can_join && random.draw_bool(0.6) ? gateway : cluster.add_gateway();

@@ -16,7 +16,10 @@ struct RunContext {
 
   // Returns the servers that are not removed.
   std::vector<SimulatedServer*> list_servers();
-  bool is_reachable(const SimulatedGateway& gateway, const SimulatedServer& server);
+  bool is_reachable(const SimulatedProcess& client, const SimulatedServer& server);
+  [[nodiscard]] bool has_rebooted(const SimulatedServer& server) const {
+    return server.get_last_power_loss_time() >= convergence_time;
+  }
   // Returns a new gateway, or an old one that can reach one of its join addresses.
   SimulatedGateway& choose_gateway();
 
@@ -27,7 +30,7 @@ struct RunContext {
   SimulatedCluster cluster;
   Simulation& simulation = cluster.get_simulation();
   ControlPlaneMonitor control_plane{cluster};
-  CopyCountMonitor copy_counts{cluster, control_plane, durability};
+  CopyCountMonitor copy_counts{cluster, control_plane, durability, scenario.is_strict};
 
   // The tested pools, each with the feasible target that it must reach in the end.
   std::map<PoolId, PoolOptions> pools;
@@ -40,6 +43,10 @@ struct RunContext {
   // The servers that have had an empty disk installed, and so have former identities.
   std::set<std::string> erased_server_names;
   std::set<std::string> removed_server_names;
+  // By server name, while a fault has changed them.
+  std::map<std::string, server::ServerOptions> original_options;
+  // When check_final_state() last held.
+  TimePoint convergence_time;
   // By process index: when the latest fault of a gateway ended.
   std::map<size_t, TimePoint> gateway_fault_end_times;
   // Notified shortly before a fault starts, and when it ends.

@@ -28,10 +28,116 @@ void limit_copy_counts(Scenario& scenario, uint32_t min_count, uint32_t max_coun
   for (PoolOptions& pool : scenario.pools) pool.copy_count = std::clamp(pool.copy_count, min_count, max_count);
 }
 
-void apply_focus(Scenario& scenario, Focus focus) {
+// Appends one of `choices` to the outage.
+void add_step(Scenario& scenario, Random& random, std::initializer_list<OutageStep> choices, double probability = 1) {
+  if (random.draw_bool(probability)) scenario.outage_steps.push_back(draw_value(random, choices));
+}
+
+// Leaves most of a seed's time to its outage.
+void shorten_fault_phase(Scenario& scenario, Random& random) {
+  scenario.overlap = FaultOverlap::kAny;
+  scenario.fault_phase_duration = draw_value<Duration>(random, {1ms, 2s});
+  scenario.max_fault_duration = 1s;
+  limit_copy_counts(scenario, 2, 5);
+}
+
+void slow_down_repairs(Scenario& scenario, Random& random) {
+  scenario.device_bytes_per_second = draw_value(random, {256, 512, 1024}) * kKiB;
+  scenario.min_device_bytes = 64 * kMiB;
+  scenario.prefill_request_blocks = 8;
+  scenario.pools.resize(1);
+  scenario.pools[0].iops = 2;
+  scenario.pools[0].p99 = 1s;
+  scenario.fault_phase_duration = 1ms;
+}
+
+void plan_absent_rack(Scenario& scenario, Random& random) {
+  using enum OutageStep;
+  shorten_fault_phase(scenario, random);
+  scenario.cluster.rack_count = draw_value(random, {3, 3, 4, 6});
+  scenario.cluster.servers_per_rack = draw_between(random, 1, 12 / scenario.cluster.rack_count);
+  limit_copy_counts(scenario, 2, scenario.cluster.rack_count);
+  if (random.draw_bool(0.4)) return add_step(scenario, random, {kCutPowerAndLoseRack});
+  add_step(scenario, random, {kSilenceRack});
+  for (const double probability : {1.0, 0.3}) {
+    add_step(scenario, random, {kRestartServer, kRestartRack, kRestartFleet}, probability);
+  }
+}
+
+void plan_interrupted_repair(Scenario& scenario, Random& random) {
+  using enum OutageStep;
+  shorten_fault_phase(scenario, random);
+  slow_down_repairs(scenario, random);
+  ++scenario.cluster.rack_count;
+  add_step(scenario, random, {kEraseDisk, kEraseDisk, kDrainReplica, kSilenceReplica});
+  for (const double probability : {1.0, 0.5, 0.3}) {
+    add_step(scenario, random, {kRestartServer, kRestartRack, kRestartFleet, kSilenceSubstitute, kSilenceServer},
+             probability);
+  }
+}
+
+void plan_rack_loss(Scenario& scenario, Random& random) {
+  using enum OutageStep;
+  shorten_fault_phase(scenario, random);
+  if (random.draw_bool(0.5)) slow_down_repairs(scenario, random);
+  scenario.cluster.rack_count += draw_value(random, {0, 0, 3});
+  add_step(scenario, random, {kSilenceReplica, kSilenceServer}, 0.8);
+  add_step(scenario, random, {kSilenceSubstitute, kCreateVolume}, 0.9);
+  add_step(scenario, random, {kDestroyServers, kDestroyRacks});
+  add_step(scenario, random, {kRestoreServers, kRestoreServers, kRestartFleet}, 0.8);
+  add_step(scenario, random, {kRemoveServers});
+}
+
+void plan_declarations(Scenario& scenario, Random& random) {
+  using enum OutageStep;
+  scenario.overlap = FaultOverlap::kAny;
+  scenario.focused_faults = {"new_rack", "new_name", "lower_resources", "rack_power_loss", "empty_disk", "drain"};
+  add_step(scenario, random, {kChangeRack, kChangeName, kLowerResources});
+  add_step(scenario, random, {kChangeRack, kChangeName, kLowerResources, kSilenceRack}, 0.5);
+}
+
+void plan_random_outage(Scenario& scenario, Random& random) {
+  for (uint64_t count = draw_between(random, 1, 5); count > 0; --count) {
+    scenario.outage_steps.push_back(
+        static_cast<OutageStep>(draw_between(random, 0, to_number(OutageStep::kRemoveServers))));
+  }
+}
+
+void apply_focus(Scenario& scenario, Focus focus, Random& random) {
   ClusterOptions& cluster = scenario.cluster;
   switch (focus) {
     case Focus::kNone:
+      break;
+    case Focus::kStrict:
+      if (random.draw_bool(0.1)) cluster.gateway_count = draw_between(random, 4, 6);
+      if (!scenario.is_single_failure() && random.draw_bool(0.3)) plan_random_outage(scenario, random);
+      break;
+    case Focus::kAbsentRacks:
+      return plan_absent_rack(scenario, random);
+    case Focus::kSlowRepairs:
+      return plan_interrupted_repair(scenario, random);
+    case Focus::kLostRacks:
+      return plan_rack_loss(scenario, random);
+    case Focus::kDeclarations:
+      return plan_declarations(scenario, random);
+    case Focus::kManyGateways:
+      cluster.rack_count = 5;
+      cluster.gateway_count = draw_between(random, 4, 6);
+      limit_copy_counts(scenario, 3, 4);
+      scenario.overlap = std::min(scenario.overlap, FaultOverlap::kOneServer);
+      scenario.max_fault_duration = 40s;
+      scenario.mean_fault_interval = scenario.fault_phase_duration / 8;
+      scenario.focused_faults = {"contending_readers"};
+      break;
+    case Focus::kLargeVolumes:
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.pools.resize(1);
+      limit_copy_counts(scenario, 2, 3);
+      scenario.pools[0].volume_bytes = scenario.pools[0].capacity_bytes = draw_between(random, 5, 10) * kMiB;
+      scenario.pools[0].iops = 100;
+      scenario.min_device_bytes = 512 * kMiB;
+      scenario.prefill_request_blocks = 1;
+      scenario.focused_faults = {"long_tail", "empty_disk", "old_disk", "shard_quorum_shift", "pause", "drain"};
       break;
     case Focus::kSmallGroups:
       cluster.rack_count = 3;
@@ -164,11 +270,16 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   }
   scenario.cluster.concurrent_init_count = draw_value(random, {1, 1, 1, 3});
   scenario.is_large_fleet = random.draw_bool(0.15);
-  apply_focus(scenario, focus);
-  scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes](
+  scenario.is_strict = focus >= Focus::kStrict;
+  apply_focus(scenario, focus, random);
+  scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes,
+                                       bytes_per_second = scenario.device_bytes_per_second](
                                           size_t, server::ServerOptions&, ServerHardware& hardware) mutable {
     hardware = draw_hardware(random);
     hardware.device_bytes = std::max(hardware.device_bytes, min_device_bytes);
+    if (bytes_per_second == 0) return;
+    hardware.profile.bandwidth_bytes_per_second = bytes_per_second;
+    hardware.emulates_device = true;
   };
   return scenario;
 }

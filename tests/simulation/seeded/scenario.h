@@ -31,6 +31,35 @@ enum class Focus {
   kRemovals,        // Servers are destroyed and removed soon after other faults.
   kSilenceInMoves,  // The lasting faults start at the commit of a config of a move.
   kSingleFailures,  // Long faults of one server, under which three gateways must serve every request.
+  kStrict,          // All scenarios, with Scenario::is_strict.
+  kAbsentRacks,     // Restarts and staggered power losses while a rack stays down.
+  kSlowRepairs,     // Faults that interrupt a repair or a drain on slow, full disks.
+  kLostRacks,       // Servers or racks are destroyed and removed while others are silent.
+  kDeclarations,    // Restarts with another rack, name or declared resources.
+  kManyGateways,    // Four to six gateways that read one block.
+  kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
+};
+
+// One fault of an outage. Each lasts until the outage ends.
+enum class OutageStep {
+  kSilenceServer,
+  kSilenceReplica,
+  kSilenceSubstitute,  // A standby, or the destination of a move.
+  kSilenceRack,
+  kRestoreServers,  // Ends the silence of some.
+  kRestartServer,
+  kRestartRack,
+  kRestartFleet,
+  kCutPowerAndLoseRack,
+  kEraseDisk,
+  kDrainReplica,
+  kCreateVolume,
+  kChangeRack,
+  kChangeName,
+  kLowerResources,
+  kDestroyServers,
+  kDestroyRacks,
+  kRemoveServers,  // The destroyed ones, without replacements.
 };
 
 // The parameters that a seed draws before its run starts.
@@ -54,6 +83,14 @@ struct Scenario {
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
   bool is_large_fleet = false;
   uint64_t min_device_bytes = 0;
+  // If nonzero, every device is limited to it, so that a repair takes seconds.
+  uint64_t device_bytes_per_second = 0;
+  // If nonzero, the first volume is filled with requests of this size before the faults start.
+  uint64_t prefill_request_blocks = 0;
+  // Follows the fault phase and the recovery from it.
+  std::vector<OutageStep> outage_steps;
+  // Enables the faults and checks that the product does not pass yet.
+  bool is_strict = false;
   // Between two requests of a tenant, outside bursts.
   Duration max_idle_interval = 10s;
   // If it names fault kinds of a scope, the run draws only these.

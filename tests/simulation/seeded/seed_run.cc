@@ -2,9 +2,11 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "simulation/seeded/availability.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault_injector.h"
 #include "simulation/seeded/lasting_faults.h"
+#include "simulation/seeded/outage.h"
 #include "simulation/seeded/random_choices.h"
 
 namespace fedpool::simulation {
@@ -16,12 +18,16 @@ class SeedRun {
  public:
   SeedRun(uint64_t seed, Focus focus) : context_(seed, focus) {
     for (const auto& [pool_id, pool] : context_.pools) workloads_.emplace_back(context_, pool_id);
+    if (const uint64_t request_blocks = context_.scenario.prefill_request_blocks) {
+      cluster_.run_task(workloads_.front().write_cold_blocks(cluster_.get_gateways().front(), request_blocks, 16));
+    }
     for (SimulatedGateway& gateway : cluster_.get_gateways()) {
       gateway.run_at_each_start([this, &gateway] {
         for (Workload& workload : workloads_) workload.start_tenants(gateway);
       });
     }
     tasks_.spawn(supervise_servers(context_));
+    tasks_.spawn(track_recovery(context_));
   }
 
   ~SeedRun() {
@@ -42,6 +48,11 @@ class SeedRun {
       check_majority_reads(context_, workloads_);
     }
     wait_for_final_state();
+    if (!context_.scenario.outage_steps.empty()) {
+      run_outage(context_, workloads_);
+      for (Workload& workload : workloads_) workload.get_volume().check_history();
+      wait_for_final_state();
+    }
     if (!context_.scenario.is_single_failure() && context_.random.draw_bool(context_.scenario.removal_probability)) {
       if (context_.scenario.removes_all_voters) synchronize_replicas();
       replace_servers(context_, choose_lost_servers(context_));
@@ -86,6 +97,7 @@ class SeedRun {
       read_volumes();
     }
     log_info("the cluster has converged");
+    context_.convergence_time = context_.simulation.get_time();
   }
 
   // Afterwards each replica has every write, including those for which a standby stood in.
@@ -99,7 +111,10 @@ class SeedRun {
 
   // The directory and the tested pools must recover from a single failure unaided, unless a shard has lost its
   // majority.
-  bool may_need_operator() { return !context_.scenario.is_single_failure() || has_shard_without_majority(context_); }
+  bool may_need_operator() {
+    if (context_.scenario.is_strict) return find_permitted_operator_step(context_) != OperatorStep::kNone;
+    return !context_.scenario.is_single_failure() || has_shard_without_majority(context_);
+  }
 
   // Only a gateway resolves an unacknowledged write, and so a corrupt block that no other member holds.
   void read_volumes() {

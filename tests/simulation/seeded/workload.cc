@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "runtime/parallel.h"
 #include "runtime/timeout.h"
 #include "simulation/seeded/random_choices.h"
 
@@ -29,10 +30,10 @@ bool tolerates_one_failure(const proto::PoolLayout& layout) {
 
 }  // namespace
 
-Workload::Workload(RunContext& context, PoolId pool_id)
+Workload::Workload(RunContext& context, PoolId pool_id, const std::string& volume_name)
     : context_(context),
       random_(context.random),
-      volume_(context, pool_id),
+      volume_(context, pool_id, volume_name),
       write_probability_(draw_value(random_, {0.05, 0.2, 0.5, 0.8})),
       partial_probability_(draw_value(random_, {0.0, 0.2, 0.6})),
       cancel_probability_(draw_value(random_, {0.0, 0.0, 0.01, 0.1})),
@@ -66,6 +67,16 @@ void Workload::start_tenants(SimulatedGateway& gateway) {
 void Workload::start_burst(const SimulatedGateway& gateway, size_t request_count, double write_probability) {
   burst_by_gateway_[gateway.get_process().get_name()] = {request_count, write_probability};
   burst_started_.notify_all();
+}
+
+Task<> Workload::write_cold_blocks(SimulatedGateway& gateway, uint64_t request_blocks, size_t max_concurrent_requests) {
+  const auto write_blocks = [&](size_t index) -> Task<> {
+    const BlockRange blocks{index * request_blocks, (index + 1) * request_blocks};
+    if (std::ranges::any_of(hot_ranges_, [&](BlockRange range) { return range.overlaps(blocks); })) co_return;
+    (co_await volume_.run_request(gateway, TenantRequest::cover_blocks(Type::kWrite, blocks))).IgnoreError();
+  };
+  co_await run_in_parallel(gateway.get_process(), volume_.get_block_count() / request_blocks, max_concurrent_requests,
+                           write_blocks);
 }
 
 Task<> Workload::run_tenant(SimulatedGateway& gateway, bool is_read_only) {

@@ -8,12 +8,15 @@ namespace fedpool::simulation {
 // are nearly idle except for bursts around each fault and config change.
 class Workload {
  public:
-  Workload(RunContext& context, PoolId pool_id);
+  Workload(RunContext& context, PoolId pool_id, const std::string& volume_name = kDefaultVolumeName);
 
   // The tenants run in gateway.get_tasks().
   void start_tenants(SimulatedGateway& gateway);
   // Replaces the present burst of `gateway`.
   void start_burst(const SimulatedGateway& gateway, size_t request_count, double write_probability);
+
+  // Writes the blocks outside the hot ranges, with one request per `request_blocks`.
+  Task<> write_cold_blocks(SimulatedGateway& gateway, uint64_t request_blocks, size_t max_concurrent_requests);
 
   CheckedVolume& get_volume() { return volume_; }
   [[nodiscard]] const std::vector<BlockRange>& get_hot_ranges() const { return hot_ranges_; }

@@ -1,0 +1,213 @@
+#include "simulation/seeded/availability.h"
+
+#include <fmt/format.h>
+
+#include "base/server_ref.h"
+#include "base/test_hooks.h"
+#include "simulation/seeded/convergence.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using MemberField = google::protobuf::RepeatedPtrField<proto::ShardMember>;
+
+enum class Presence {
+  kAbsent,    // Unreachable, or without its data.
+  kRebooted,  // Nothing on the server shows that its disk is not an old copy.
+  kPresent,
+};
+
+std::string_view get_name(Presence presence) {
+  return std::array{"absent", "rebooted", "present"}.at(to_number(presence));
+}
+
+MemberField add_voting_standby(MemberField replicas, const proto::ShardConfig& config, int standby_index) {
+  if (replicas.size() % 2 == 0) *replicas.Add() = config.standbys(standby_index);
+  return replicas;
+}
+
+MemberField list_voters(const proto::ShardConfig& config) {
+  return config.is_standby_voter() ? add_voting_standby(config.replicas(), config, 0) : config.replicas();
+}
+
+MemberField list_next_voters(const proto::ShardConfig& config) {
+  const MemberField& replicas = config.next_replicas().empty() ? config.replicas() : config.next_replicas();
+  if (config.is_standby_leaving()) return add_voting_standby(replicas, config, 1);
+  return config.is_standby_voter() ? add_voting_standby(replicas, config, 0) : replicas;
+}
+
+bool is_majority(const auto& range, const auto& is_included) {
+  return 2 * std::count_if(range.begin(), range.end(), is_included) > std::ssize(range);
+}
+
+// The servers as one process can reach them.
+class ReachableFleet {
+ public:
+  ReachableFleet(RunContext& context, const SimulatedProcess& client) : context_(context), client_(client) {}
+
+  [[nodiscard]] Presence get_presence(const proto::ShardMember& member) const {
+    const SimulatedServer* server = find_running_server(member.server());
+    if (server == nullptr || !server->get_instance()->get_ledger().get_grants().contains(GrantId{member.grant_id()})) {
+      return Presence::kAbsent;
+    }
+    const auto status = find_member_status(context_, member);
+    const bool has_caught_up = status && status->is_current;
+    if (server == context_.damaged_server && context_.has_latent_corruption) return Presence::kAbsent;
+    return has_caught_up || !context_.has_rebooted(*server) ? Presence::kPresent : Presence::kRebooted;
+  }
+
+  [[nodiscard]] Presence get_presence(const proto::ServerRef& voter, consensus::GroupId group_id) const {
+    const SimulatedServer* server = find_running_server(voter);
+    const consensus::Group* group = server == nullptr ? nullptr : server->find_group(group_id);
+    if (group == nullptr) return Presence::kAbsent;
+    return group->is_recovering() && context_.has_rebooted(*server) ? Presence::kRebooted : Presence::kPresent;
+  }
+
+  [[nodiscard]] bool has_majority(const MemberField& members) const {
+    return is_majority(members, [&](const auto& member) { return get_presence(member) != Presence::kAbsent; });
+  }
+
+  // Whether a write may have been acknowledged by absent members and one rebooted server alone.
+  [[nodiscard]] bool may_hide_write(const proto::ShardConfig& config) const {
+    const auto configs = context_.control_plane.list_unconverged_configs(config);
+    for (const proto::ShardMember* member : configs.back()->get_members()) {
+      if (get_presence(*member) == Presence::kRebooted && std::ranges::any_of(configs, [&](const auto* earlier) {
+            return may_have_acknowledged(*earlier, get_server_id(member->server()));
+          })) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Judges each voter list that a reachable replica of the group has.
+  [[nodiscard]] OperatorStep find_step_for_election(consensus::GroupId group_id) const {
+    std::optional<OperatorStep> step;
+    for (const SimulatedServer* server : context_.list_servers()) {
+      const consensus::Group* group = is_reachable(*server) ? server->find_group(group_id) : nullptr;
+      if (group == nullptr || group->get_voters().empty()) continue;
+      step = std::max(step, std::optional(find_step_for_voters(group->get_voters(), group_id)));
+    }
+    return step.value_or(OperatorStep::kRemoval);
+  }
+
+  // Returns the newest config of the shard of `latest` that a reachable voter or member has.
+  [[nodiscard]] const proto::ShardConfig& get_delivered_config(const replication::ShardQuorum& latest) const {
+    const PoolId pool_id{latest.get_config().pool_id()};
+    const uint32_t shard_index = latest.get_config().shard_index();
+    uint64_t number = 0;
+    for (const SimulatedServer* server : context_.list_servers()) {
+      if (!is_reachable(*server)) continue;
+      const proto::PoolLayout layout = server->get_instance()->get_pool_layout(pool_id).value_or(proto::PoolLayout());
+      for (const proto::ShardConfig& applied : layout.shards()) {
+        if (applied.shard_index() == shard_index) number = std::max(number, applied.number());
+      }
+    }
+    for (const proto::ShardMember* member : latest.get_members()) {
+      if (find_running_server(member->server()) == nullptr) continue;
+      if (const auto status = find_member_status(context_, *member)) number = std::max(number, status->config_number);
+    }
+    const replication::ShardQuorum* delivered = context_.control_plane.find_config(pool_id, shard_index, number);
+    return (delivered == nullptr ? latest : *delivered).get_config();
+  }
+
+ private:
+  [[nodiscard]] bool is_reachable(const SimulatedServer& server) const {
+    return context_.is_reachable(client_, server);
+  }
+
+  [[nodiscard]] const SimulatedServer* find_running_server(const proto::ServerRef& identity) const {
+    const SimulatedServer& server = context_.control_plane.get_server(identity);
+    return is_reachable(server) && server.get_instance()->get_ref().server_id() == identity.server_id() ? &server
+                                                                                                        : nullptr;
+  }
+
+  [[nodiscard]] bool may_have_acknowledged(const replication::ShardQuorum& placement, ServerId rebooted_id) const {
+    const auto is_hidden = [&](const proto::ShardMember& member) {
+      return get_server_id(member.server()) == rebooted_id || get_presence(member) == Presence::kAbsent;
+    };
+    const proto::ShardConfig& config = placement.get_config();
+    std::set<std::string_view> racks;
+    for (const MemberField* members : {&config.replicas(), &config.next_replicas(), &config.standbys()}) {
+      for (const proto::ShardMember& member : *members) {
+        const SimulatedServer& server = context_.control_plane.get_server(member.server());
+        const bool has_moved = context_.control_plane.has_changed_rack(server);
+        if (is_hidden(member)) racks.insert(has_moved ? server.get_name() : server.get_rack());
+      }
+    }
+    return racks.size() >= std::min<size_t>(config.copies(), get_copy_count(config)) &&
+           is_majority(list_voters(config), is_hidden);
+  }
+
+  [[nodiscard]] OperatorStep find_step_for_voters(const std::vector<proto::ServerRef>& voters,
+                                                  consensus::GroupId group_id) const {
+    std::map<Presence, size_t> counts;
+    for (const proto::ServerRef& voter : voters) ++counts[get_presence(voter, group_id)];
+    if (2 * counts[Presence::kAbsent] >= voters.size()) return OperatorStep::kRemoval;
+    const bool may_hide_commit = counts[Presence::kRebooted] > 0 && 2 * (counts[Presence::kAbsent] + 1) > voters.size();
+    return may_hide_commit ? OperatorStep::kConfirmation : OperatorStep::kNone;
+  }
+
+  RunContext& context_;
+  const SimulatedProcess& client_;
+};
+
+}  // namespace
+
+bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id, uint32_t shard_index) {
+  const ReachableFleet fleet(context, gateway.get_process());
+  const replication::ShardQuorum& latest = context.control_plane.get_latest_config(pool_id, shard_index);
+  if (!fleet.has_majority(list_voters(latest.get_config()))) return false;
+  if (fleet.may_hide_write(latest.get_config())) {
+    FEDPOOL_COVER("exception.write_hidden_by_reboot");
+    return false;
+  }
+  if (fleet.find_step_for_election(consensus::GroupId{to_number(pool_id)}) == OperatorStep::kNone) return true;
+  for (const proto::ShardConfig* config : {&latest.get_config(), &fleet.get_delivered_config(latest)}) {
+    if (!fleet.has_majority(list_voters(*config)) || fleet.may_hide_write(*config) ||
+        (!fleet.has_majority(list_next_voters(*config)) && context.copy_counts.is_move_copied(*config))) {
+      FEDPOOL_COVER("exception.unknown_end_of_move");
+      return false;
+    }
+  }
+  return true;
+}
+
+std::string describe_servers(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id,
+                             uint32_t shard_index) {
+  const ReachableFleet fleet(context, gateway.get_process());
+  const consensus::GroupId group_id{to_number(pool_id)};
+  std::string text = context.cluster.find_manager(pool_id) != nullptr                ? "manager"
+                     : fleet.find_step_for_election(group_id) == OperatorStep::kNone ? "no manager"
+                                                                                     : "no voter quorum";
+  text += ": members";
+  for (const proto::ShardMember* member : context.control_plane.get_latest_config(pool_id, shard_index).get_members()) {
+    const SimulatedServer& server = context.control_plane.get_server(member->server());
+    const bool is_admitted = !server.is_serving() || find_member_status(context, *member);
+    text += fmt::format(" {}/{}={}{}", server.get_name(), server.get_rack(), get_name(fleet.get_presence(*member)),
+                        is_admitted ? "" : ",unadmitted");
+  }
+  text += "; voters";
+  for (const proto::ServerRef& voter : context.control_plane.get_layouts().at(pool_id).voters()) {
+    text += fmt::format(" {}={}", voter.name(), get_name(fleet.get_presence(voter, group_id)));
+  }
+  return text;
+}
+
+OperatorStep find_permitted_operator_step(RunContext& context) {
+  const ReachableFleet fleet(context, context.cluster.get_admin_process());
+  OperatorStep step = OperatorStep::kNone;
+  for (const consensus::GroupId group_id : context.cluster.get_log_monitor().list_groups()) {
+    if (std::ranges::any_of(context.list_servers(), [&](auto* server) { return server->find_group(group_id); })) {
+      step = std::max(step, fleet.find_step_for_election(group_id));
+    }
+  }
+  for (const auto& [pool_id, pool] : context.pools) {
+    for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
+      if (fleet.may_hide_write(config)) step = std::max(step, OperatorStep::kConfirmation);
+    }
+  }
+  return step;
+}
+
+}  // namespace fedpool::simulation

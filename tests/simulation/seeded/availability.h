@@ -1,0 +1,25 @@
+#pragma once
+
+// Decides when a read must succeed, and when the cluster may need an operator. It judges by the placement of the
+// members and by what has really happened to their servers, and calls no quorum function of the product.
+// docs/guarantees.md proves each exception.
+
+#include "simulation/seeded/run_context.h"
+
+namespace fedpool::simulation {
+
+bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id, uint32_t shard_index);
+// Describes the real state of each member and voter.
+std::string describe_servers(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id,
+                             uint32_t shard_index);
+
+enum class OperatorStep {
+  kNone,
+  kConfirmation,  // A rebooted server and the lost disks may have been a quorum.
+  kRemoval,       // A Raft group has no majority without the erased disks.
+};
+
+// Returns the strongest step that the cluster may need while all its servers run.
+OperatorStep find_permitted_operator_step(RunContext& context);
+
+}  // namespace fedpool::simulation

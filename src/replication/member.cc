@@ -220,12 +220,15 @@ Task<Result<store::BlockData>> Member::read_blocks(shaper::IoClass io_class, Vol
     const auto is_handed_off = [&](const Extent& extent) { return extent.version <= get_handed_off_version(); };
     data->extents.erase(std::remove_if(data->extents.begin(), data->extents.end(), is_handed_off), data->extents.end());
   }
-  if (absl::IsDataLoss(data.status()) && suspect_blocks_.size() < kMaxSuspectBlocks) {
-    const size_t previous_count = suspect_blocks_.size();
-    for (uint64_t block = blocks.begin; block < blocks.end; ++block) suspect_blocks_.emplace(volume_id, block);
-    if (suspect_blocks_.size() != previous_count) notify_change();
-  }
+  if (absl::IsDataLoss(data.status())) add_suspect_blocks(volume_id, blocks);
   co_return data;
+}
+
+void Member::add_suspect_blocks(VolumeId volume_id, BlockRange blocks) {
+  const size_t previous_count = suspect_blocks_.size();
+  if (previous_count >= kMaxSuspectBlocks) return;
+  for (uint64_t block = blocks.begin; block < blocks.end; ++block) suspect_blocks_.emplace(volume_id, block);
+  if (suspect_blocks_.size() != previous_count) notify_change();
 }
 
 ReplicaStatus Member::get_status() const {

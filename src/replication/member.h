@@ -111,6 +111,8 @@ class Member {
   Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeId volume_id, BlockRange blocks);
   // The blocks of failed reads. The caller removes those that it has verified or repaired.
   std::set<std::pair<VolumeId, uint64_t>>& get_suspect_blocks() { return suspect_blocks_; }
+  void add_suspect_blocks(VolumeId volume_id, BlockRange blocks);
+  void set_corrupt_ranges(std::vector<CorruptRange> ranges) { status_.corrupt_ranges = std::move(ranges); }
 
   // The latest config under which this standby stored a write that a replica did not receive.
   [[nodiscard]] uint64_t get_skipped_number() const { return skipped_number_; }

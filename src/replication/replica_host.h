@@ -7,18 +7,31 @@
 #include "base/ids.h"
 #include "base/task.h"
 #include "replication/layout.pb.h"
+#include "store/extent.h"
 
 namespace fedpool::replication {
 
+// Blocks that a member cannot read, and has failed to repair.
+struct CorruptRange {
+  VolumeId volume_id{};
+  BlockRange blocks;
+  bool is_lost = false;  // No other replica can read them either.
+
+  bool operator==(const CorruptRange&) const = default;
+};
+
 struct ReplicaStatus {
+  static constexpr size_t kMaxCorruptRanges = 16;
+
   uint64_t config_number = 0;  // 0 until a config names this incarnation.
   uint64_t synced_number = 0;  // The latest config under which this replica has synchronized. 0 on a standby.
   bool is_current = false;     // Counts in read quorums.
   bool needs_sync = false;     // Asks for renew_config(): a standby has writes to hand off or space to free.
   uint64_t used_bytes = 0;
-  uint64_t copied_bytes = 0;         // Fetched from peers since the process started.
-  uint64_t remaining_bytes = 0;      // Estimate for the synchronization in progress.
-  uint64_t corrupt_block_count = 0;  // Detected and not yet repaired.
+  uint64_t copied_bytes = 0;                 // Fetched from peers since the process started.
+  uint64_t remaining_bytes = 0;              // Estimate for the synchronization in progress.
+  uint64_t corrupt_block_count = 0;          // Detected and not yet repaired.
+  std::vector<CorruptRange> corrupt_ranges;  // The first of those.
   // Both are 0 unless is_comparing() holds for the config, and describe the member when it received that config.
   uint64_t block_digest = 0;  // Of the versions in all volumes; 0 if there are none.
   uint64_t seal_digest = 0;   // Of their commit states without the watermarks; 0 if the member cannot be compared.

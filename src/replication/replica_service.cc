@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/log.h"
+#include "replication/corruption_repair.h"
 #include "replication/owner_requests.h"
 #include "replication/replica_sync.h"
 #include "replication/scrub.h"

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/lost_block.h"
+
 namespace fedpool::replication {
 namespace {
 
@@ -37,6 +39,7 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
   FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(io_class, false, blocks, [&](BlockRange piece) -> Task<Status> {
     Result<store::BlockData> part = co_await store_.read_blocks(object_id, piece);
     if (!part.ok()) co_return part.status();
+    FEDPOOL_CO_RETURN_IF_ERROR(check_for_lost_blocks(object_id, piece, *part));
     if (piece == blocks) {
       whole = *std::move(part);
     } else {

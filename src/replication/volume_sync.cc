@@ -6,6 +6,7 @@
 
 #include "base/stop_point.h"
 #include "base/test_hooks.h"
+#include "replication/lost_block.h"
 
 namespace fedpool::replication {
 namespace {
@@ -116,7 +117,7 @@ Task<Status> VolumeSync::copy_differences() {
   for (const uint64_t region : differing_regions_) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_range(get_region_blocks(region), sources_));
   }
-  co_return absl::OkStatus();
+  co_return postponed_status_;
 }
 
 Task<Status> VolumeSync::copy_range(BlockRange blocks, SyncSources sources) {
@@ -181,13 +182,28 @@ Task<Status> VolumeSync::copy_corrupt_batch(const MergedExtents& batch, SyncSour
   if (blocks.size() == 1) {
     sources.members &= ~get_common_holders(batch);
     if (may_have_majority(sources) && (!sources.can_recover() || sources.can_sync() != sources_.can_sync())) {
-      co_return absl::DataLossError(fmt::format("block {} of volume_id={} has no reachable intact copy", blocks.begin,
-                                                to_number(object_id_.volume_id)));
+      co_return co_await mark_block_lost(batch.front());
     }
   }
   for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_range({block, block + 1}, sources));
   }
+  co_return absl::OkStatus();
+}
+
+Task<Status> VolumeSync::mark_block_lost(const MergedExtent& extent) {
+  if (FEDPOOL_PLANTED_BUG("skip_lost_block")) co_return absl::OkStatus();
+  const uint64_t block = extent.blocks.begin;
+  if ((sources_.quorum->get_all() & ~sources_.members).reset(sources_.own_index).any() &&
+      !FEDPOOL_PLANTED_BUG("lose_block_of_silent_member")) {
+    postponed_status_ = absl::DataLossError(
+        fmt::format("block {} of volume_id={} has no reachable intact copy", block, to_number(object_id_.volume_id)));
+    co_return absl::OkStatus();
+  }
+  FEDPOOL_COVER("replication.block_lost");
+  const Buffer marker = make_lost_block_marker(object_id_, block, extent.version);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await store_batch({extent}, {{extent}, marker, compute_block_checksums(marker)}));
+  member_.add_suspect_blocks(object_id_.volume_id, extent.blocks);
   co_return absl::OkStatus();
 }
 

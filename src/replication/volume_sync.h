@@ -37,6 +37,7 @@ class VolumeSync {
   Task<Result<MergedExtents>> list_missing_extents(BlockRange blocks, const SyncSources& sources);
   Task<Status> copy_batch(MergedExtents batch, SyncSources sources);
   Task<Status> copy_corrupt_batch(const MergedExtents& batch, SyncSources sources);
+  Task<Status> mark_block_lost(const MergedExtent& extent);
   Task<Status> store_batch(const MergedExtents& batch, const store::BlockData& data);
   Task<Status> write_batch(const MergedExtents& batch, const store::BlockData& data);
 
@@ -45,6 +46,7 @@ class VolumeSync {
   SyncSources sources_;
   PeerMembers peers_;
   store::ObjectId object_id_;
+  Status postponed_status_;  // The failure of a block that the other blocks do not wait for.
   std::set<uint64_t> differing_regions_;
   std::array<size_t, kMaxMembers> pending_fetch_counts_{};  // By member index.
 };

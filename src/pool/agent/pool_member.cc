@@ -39,6 +39,13 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
   report.set_used_bytes(status.used_bytes);
   report.set_copied_bytes(status.copied_bytes);
   report.set_corrupt_block_count(status.corrupt_block_count);
+  for (const replication::CorruptRange& range : status.corrupt_ranges) {
+    proto::CorruptRange& message = *report.add_corrupt_ranges();
+    message.set_volume_id(to_number(range.volume_id));
+    message.set_begin_block(range.blocks.begin);
+    message.set_end_block(range.blocks.end);
+    message.set_is_lost(range.is_lost);
+  }
 }
 
 }  // namespace

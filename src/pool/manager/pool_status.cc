@@ -8,6 +8,7 @@
 
 #include "base/name_list.h"
 #include "base/quantity.h"
+#include "pool/manager/corruption_status.h"
 
 namespace fedpool::pool {
 namespace {
@@ -176,13 +177,9 @@ void add_member_problems(proto::PoolStatus& status, const ReplicatedState& state
       if (!blocked_reason.empty())
         status.add_warnings(fmt::format("cannot leave the {} {}: {}", condition, name, blocked_reason));
     }
-    uint64_t corrupt_count = 0;
-    for (const auto& [grant_id, report] : member.grants) corrupt_count += report.corrupt_block_count();
-    if (corrupt_count > 0) {
-      add_reason(status, proto::POOL_STATE_DEGRADED,
-                 fmt::format("{} corrupt blocks on {} are not repaired yet; overwrite those that have no intact copy",
-                             corrupt_count, name));
-    }
+  }
+  for (const CorruptionReason& reason : list_corruption_reasons(state, observations)) {
+    add_reason(status, reason.state, reason.text);
   }
 }
 

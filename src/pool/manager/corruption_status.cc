@@ -1,0 +1,97 @@
+#include "pool/manager/corruption_status.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace fedpool::pool {
+namespace {
+
+constexpr size_t kMaxListedRanges = 8;
+constexpr size_t kMaxListedBlocks = 4096;
+
+// Blocks by volume name and by index within the volume.
+class VolumeBlocks {
+ public:
+  void add_range(const ReplicatedState& state, uint32_t shard_index, const proto::CorruptRange& range) {
+    const auto& volumes = state.get_snapshot().volumes();
+    const auto volume = std::find_if(volumes.begin(), volumes.end(),
+                                     [&](const auto& candidate) { return candidate.volume_id() == range.volume_id(); });
+    if (volume == volumes.end()) return;
+    for (uint64_t block = range.begin_block(); block < range.end_block() && blocks_.size() < kMaxListedBlocks;
+         ++block) {
+      if (const auto index = find_volume_block(*volume, shard_index, block)) blocks_.emplace(volume->name(), *index);
+    }
+  }
+
+  [[nodiscard]] bool is_empty() const { return blocks_.empty(); }
+
+  [[nodiscard]] std::string format_ranges() const {
+    std::vector<std::string> ranges;
+    auto block = blocks_.begin();
+    while (block != blocks_.end() && ranges.size() < kMaxListedRanges) {
+      const auto [name, begin] = *block;
+      uint64_t end = begin;
+      for (; block != blocks_.end() && *block == std::pair(name, end); ++block) ++end;
+      ranges.push_back(
+          fmt::format("volume {} offset {} length {}", name, begin * kBlockBytes, (end - begin) * kBlockBytes));
+    }
+    if (block != blocks_.end() || blocks_.size() == kMaxListedBlocks) ranges.emplace_back("and more");
+    return fmt::to_string(fmt::join(ranges, ", "));
+  }
+
+ private:
+  std::set<std::pair<std::string_view, uint64_t>> blocks_;
+};
+
+}  // namespace
+
+std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& state, const Observations& observations) {
+  std::vector<CorruptionReason> reasons;
+  VolumeBlocks lost_blocks;
+  for (const auto& [server_id, member] : observations.members) {
+    if (!member.is_reachable()) continue;
+    uint64_t corrupt_count = 0;
+    VolumeBlocks repairable_blocks;
+    for (const auto& [grant_id, report] : member.grants) {
+      corrupt_count += report.corrupt_block_count();
+      for (const proto::CorruptRange& range : report.corrupt_ranges()) {
+        (range.is_lost() ? lost_blocks : repairable_blocks).add_range(state, report.grant().shard_index(), range);
+      }
+    }
+    if (corrupt_count == 0) continue;
+    std::string text =
+        fmt::format("{} corrupt blocks on {} are not repaired yet", corrupt_count, member.peer.server.name());
+    if (!repairable_blocks.is_empty()) text += ": " + repairable_blocks.format_ranges();
+    reasons.push_back({proto::POOL_STATE_DEGRADED, std::move(text)});
+  }
+  if (!lost_blocks.is_empty()) {
+    reasons.push_back(
+        {proto::POOL_STATE_UNAVAILABLE,
+         "blocks with no intact copy fail reads until they are overwritten: " + lost_blocks.format_ranges()});
+  }
+  return reasons;
+}
+
+std::optional<uint64_t> find_volume_block(const proto::VolumeLayout& volume, uint32_t shard_index,
+                                          uint64_t shard_block) {
+  uint64_t row_index = shard_block / volume.stripe_blocks();
+  uint64_t first_stripe_index = 0;
+  for (const proto::VolumeSegment& segment : volume.segments()) {
+    const int column_count = segment.shard_indices_size();
+    for (int column_index = 0; column_index < column_count; ++column_index) {
+      if (segment.shard_indices(column_index) != shard_index) continue;
+      if (row_index < segment.row_count()) {
+        const uint64_t stripe_index = first_stripe_index + row_index * column_count + column_index;
+        return stripe_index * volume.stripe_blocks() + shard_block % volume.stripe_blocks();
+      }
+      row_index -= segment.row_count();
+    }
+    first_stripe_index += segment.row_count() * column_count;
+  }
+  return std::nullopt;
+}
+
+}  // namespace fedpool::pool

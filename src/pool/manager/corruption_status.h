@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "pool/manager/pool_status.h"
+
+namespace fedpool::pool {
+
+struct CorruptionReason {
+  proto::PoolState state{};
+  std::string text;
+};
+
+// Describes the corrupt blocks that the reachable members report, by volume name and byte offset.
+std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& state, const Observations& observations);
+
+// Returns the index within the volume of the block that the shard stores at `shard_block`.
+std::optional<uint64_t> find_volume_block(const proto::VolumeLayout& volume, uint32_t shard_index,
+                                          uint64_t shard_block);
+
+}  // namespace fedpool::pool

@@ -1,0 +1,156 @@
+#include "replication/corruption_repair.h"
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "replication/config_transitions.h"
+#include "replication/epoch.h"
+#include "replication/sync_requests.h"
+#include "replication/version_merge.h"
+
+namespace fedpool::replication {
+namespace {
+
+constexpr Duration kRetryDelay = 2s;
+
+enum class BlockState {
+  kIntact,
+  kCorrupt,
+  kLost,  // Corrupt on every replica.
+};
+
+// One attempt to repair one corrupt block of an active member.
+class BlockRepair {
+ public:
+  BlockRepair(Member& member, VolumeId volume_id, uint64_t block)
+      : member_(member),
+        quorum_(member.get_quorum()),
+        own_index_(member.get_index()),
+        volume_id_(volume_id),
+        blocks_{block, block + 1},
+        copies_(quorum_->get_members().size()) {}
+
+  Task<BlockState> repair_block() {
+    PeerMembers peers(member_.get_context().endpoint, quorum_);
+    MemberSet corrupt_members;
+    MemberSet intact_members;
+    for (const size_t index : MemberIndices(quorum_->get_all().reset(own_index_))) {
+      Result<store::BlockData> copy = co_await peers.fetch_blocks(index, volume_id_, blocks_);
+      corrupt_members[index] = absl::IsDataLoss(copy.status());
+      if (!copy.ok()) continue;
+      intact_members.set(index);
+      copies_[index] = *std::move(copy);
+      const Version version = get_copy_extent(index).version;
+      if (version == get_stored_version() || (version > get_stored_version() && !get_commit_state().is_void(version))) {
+        co_return co_await store_copy(index, version);
+      }
+    }
+    const MemberSet other_replicas = quorum_->get_replicas().reset(own_index_);
+    if ((other_replicas & ~corrupt_members).none()) co_return BlockState::kLost;
+    if ((other_replicas & ~intact_members).any()) co_return BlockState::kCorrupt;
+    co_return co_await undo_unacknowledged_write(other_replicas);
+  }
+
+ private:
+  [[nodiscard]] Extent get_copy_extent(size_t index) const {
+    Extent extent = find_extent(copies_[index].extents, blocks_.begin);
+    extent.blocks = blocks_;
+    return extent;
+  }
+
+  [[nodiscard]] Version get_stored_version() const {
+    return find_extent(member_.list_extents(volume_id_, blocks_), blocks_.begin).version;
+  }
+
+  [[nodiscard]] const CommitState& get_commit_state() const {
+    return member_.get_volume_state(volume_id_).commit_state;
+  }
+
+  // No other replica has the corrupt version. If one still has a lower version after a convergence, the write never
+  // reached a majority and no longer can, so the version gets the contents that the write replaced.
+  Task<BlockState> undo_unacknowledged_write(MemberSet other_replicas) {
+    const Version stored_version = get_stored_version();
+    VersionReports reports;
+    bool has_lower_version = false;
+    for (const size_t index : MemberIndices(other_replicas)) {
+      reports.add_report(index, copies_[index].extents);
+      has_lower_version |= get_copy_extent(index).version < stored_version;
+    }
+    const proto::ShardConfig& config = quorum_->get_config();
+    if (!has_lower_version || is_sync_pending(config)) co_return BlockState::kCorrupt;
+    if (stored_version > get_config_start(config.converged_number())) {
+      member_.request_sync();
+      co_return BlockState::kCorrupt;
+    }
+    FEDPOOL_COVER("replication.corrupt_unacknowledged_write_undone");
+    const MergedExtents previous = resolve_versions(blocks_, reports, get_commit_state(), *quorum_, other_replicas);
+    co_return co_await store_copy(*MemberIndices(previous.front().holders).begin(), stored_version);
+  }
+
+  Task<BlockState> store_copy(size_t source_index, Version version) {
+    store::BlockWrite write = make_extent_write(member_.get_object_id(volume_id_), copies_[source_index], blocks_,
+                                                get_copy_extent(source_index));
+    write.version = version;
+    write.is_repair = true;
+    const Status status = co_await member_.get_shaped_store().run_with_permit(
+        shaper::IoClass::kRepair, true, kBlockBytes, write_block(std::move(write)));
+    if (!status.ok()) co_return BlockState::kCorrupt;
+    FEDPOOL_COVER("replication.corrupt_block_repaired");
+    log_warning("repaired corrupt block {} of volume_id={} shard_index={} from {}", blocks_.begin,
+                to_number(volume_id_), quorum_->get_config().shard_index(),
+                quorum_->get_members()[source_index]->server().name());
+    co_return BlockState::kIntact;
+  }
+
+  Task<Status> write_block(store::BlockWrite write) {
+    if (!member_.has_config(quorum_->get_config().number()) || member_.is_deleted(volume_id_) ||
+        write.version <= member_.get_handed_off_version()) {
+      co_return absl::AbortedError("the config or the volume changed");
+    }
+    co_return co_await member_.write_detached({std::move(write)});
+  }
+
+  Member& member_;
+  std::shared_ptr<const ShardQuorum> quorum_;
+  size_t own_index_;
+  VolumeId volume_id_;
+  BlockRange blocks_;
+  std::vector<store::BlockData> copies_;  // By member index.
+};
+
+Task<BlockState> verify_block(Member& member, VolumeId volume_id, uint64_t block) {
+  const Status status = (co_await member.read_blocks(shaper::IoClass::kRepair, volume_id, {block, block + 1})).status();
+  if (status.ok()) co_return BlockState::kIntact;
+  if (!absl::IsDataLoss(status) || !member.is_active()) co_return BlockState::kCorrupt;
+  co_return co_await BlockRepair(member, volume_id, block).repair_block();
+}
+
+// Requires calls in ascending order.
+void add_corrupt_block(std::vector<CorruptRange>& ranges, VolumeId volume_id, uint64_t block, bool is_lost) {
+  if (!ranges.empty() && ranges.back().volume_id == volume_id && ranges.back().blocks.end == block &&
+      ranges.back().is_lost == is_lost) {
+    ++ranges.back().blocks.end;
+  } else if (ranges.size() < ReplicaStatus::kMaxCorruptRanges) {
+    ranges.push_back({volume_id, {block, block + 1}, is_lost});
+  }
+}
+
+}  // namespace
+
+Task<> run_corruption_repair(Member& member) {
+  auto& suspects = member.get_suspect_blocks();
+  while (true) {
+    while (suspects.empty()) co_await member.get_change_condition().wait();
+    std::vector<CorruptRange> ranges;
+    for (auto suspect = suspects.begin(); suspect != suspects.end();) {
+      const auto [volume_id, block] = *suspect;
+      const BlockState state = co_await verify_block(member, volume_id, block);
+      if (state != BlockState::kIntact) add_corrupt_block(ranges, volume_id, block, state == BlockState::kLost);
+      suspect = state == BlockState::kIntact ? suspects.erase(suspect) : std::next(suspect);
+    }
+    member.set_corrupt_ranges(std::move(ranges));
+    member.notify_change();
+    if (!suspects.empty()) co_await sleep_for(member.get_context().runtime, kRetryDelay);
+  }
+}
+
+}  // namespace fedpool::replication

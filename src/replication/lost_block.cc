@@ -1,0 +1,44 @@
+#include "replication/lost_block.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace fedpool::replication {
+namespace {
+
+// Zeros follow.
+struct MarkerHeader {
+  uint64_t magic = 0x4B4C4254534F4C00;  // "\0LOSTBLK"
+  GrantId grant_id{};
+  uint64_t block = 0;
+  Version version;
+};
+
+}  // namespace
+
+Buffer make_lost_block_marker(store::ObjectId object_id, uint64_t block, Version version) {
+  const MarkerHeader header{.grant_id = object_id.grant_id, .block = block, .version = version};
+  Buffer marker = Buffer::allocate_zeroed(kBlockBytes);
+  std::ranges::copy(get_object_bytes(header), marker.data());
+  return marker;
+}
+
+Status check_for_lost_blocks(store::ObjectId object_id, BlockRange blocks, const store::BlockData& data) {
+  for (const Extent& extent : data.extents) {
+    if (extent.is_zero) continue;
+    for (uint64_t block = extent.blocks.begin; block < extent.blocks.end; ++block) {
+      const MarkerHeader header{.grant_id = object_id.grant_id, .block = block, .version = extent.version};
+      const ByteSpan stored(data.data.data() + (block - blocks.begin) * kBlockBytes, sizeof(header));
+      if (std::ranges::equal(stored, get_object_bytes(header))) {
+        return absl::DataLossError(fmt::format("lost block in grant_id={:016x} volume_id={} block_index={}",
+                                               to_number(object_id.grant_id), to_number(object_id.volume_id), block));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace fedpool::replication

@@ -1,0 +1,61 @@
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+class LostBlock : public testing::Test {
+ protected:
+  static constexpr uint64_t kBlockIndex = 9001;
+
+  // Writes the value 2 to kBlockIndex and the value 1 to its neighbours.
+  void create_pool(uint32_t copy_count) {
+    pool_id = cluster.create_pool({.iops = 100, .p99 = 60s, .copy_count = copy_count});
+    ASSERT_GT(cluster.get_pool_layout(pool_id).shards_size(), 1);
+    ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(2)));
+    for (const uint64_t index : {kBlockIndex - 1, kBlockIndex + 1}) {
+      ASSERT_OK(cluster.write_block(pool_id, index, make_block(1)));
+    }
+    cluster.advance_time(5s);
+  }
+
+  // Returns each server that stores kBlockIndex, with the block's offset on the device.
+  std::vector<std::pair<SimulatedServer*, uint64_t>> find_copies() {
+    std::vector<std::pair<SimulatedServer*, uint64_t>> copies;
+    Block block(kBlockBytes);
+    for (SimulatedServer& server : cluster.get_servers()) {
+      const DiskImage image = server.get_device().get_image();
+      for (const uint64_t index : image.list_nonzero_blocks()) {
+        image.read_bytes(index * kBlockBytes, block);
+        if (block == make_block(2)) copies.emplace_back(&server, index * kBlockBytes);
+      }
+    }
+    return copies;
+  }
+
+  void expect_lost_block() {
+    EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE,
+                               fmt::format("volume disk offset {} length 4096", kBlockIndex * kBlockBytes), 30s));
+    EXPECT_THAT(cluster.read_block(pool_id, kBlockIndex), has_error(absl::StatusCode::kDataLoss));
+    EXPECT_EQ(cluster.read_block(pool_id, kBlockIndex + 1).value_or(Block()), make_block(1));
+  }
+
+  LoadedCluster cluster{{.rack_count = 6, .servers_per_rack = 1}};
+  PoolId pool_id{};
+};
+
+TEST_F(LostBlock, DrainEndsAndTheStatusNamesTheVolumeAndTheOffset) {
+  create_pool(1);
+  const auto [server, offset] = find_copies().at(0);
+  server->get_device().corrupt_bytes(offset, 1);
+  ASSERT_OK(set_drain(cluster, *server));
+  const market::Ledger& ledger = server->get_instance()->get_ledger();
+  ASSERT_TRUE(cluster.wait_until([&] { return ledger.get_grants().empty(); }, 2min));
+  expect_lost_block();
+
+  ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(3)));
+  EXPECT_EQ(cluster.read_block(pool_id, kBlockIndex).value_or(Block()), make_block(3));
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min));
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

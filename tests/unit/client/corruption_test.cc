@@ -1,0 +1,107 @@
+#include "unit/client/shard_fixture.h"
+
+namespace fedpool::client {
+namespace {
+
+class Corruption : public ShardFixture {
+ protected:
+  static constexpr uint64_t kBlockCount = kVolumeBytes / kBlockBytes;
+  static constexpr uint64_t kCorruptBlock = 5;
+
+  // Writes the value 1 to every block, and then the value 2 to kCorruptBlock.
+  Gateway& fill_shard(size_t copies) {
+    create_shard(copies, copies > 1 ? 1 : 0);
+    Gateway& gateway = add_gateway();
+    EXPECT_OK(write_blocks(gateway, 0, 1, kBlockCount));
+    EXPECT_OK(write_blocks(gateway, kCorruptBlock, 2));
+    EXPECT_OK(write_blocks(gateway, 0, 1));  // Carries the watermark.
+    simulation.advance_time(5s);
+    return gateway;
+  }
+
+  // Damages the blocks on the server's device that are filled with `value`.
+  void corrupt_blocks(size_t server_index, uint8_t value) {
+    simulation::SimulatedDevice& device = servers[server_index].device;
+    std::vector<uint8_t> bytes(kBlockBytes);
+    size_t corrupted_count = 0;
+    for (const uint64_t block : device.get_image().list_nonzero_blocks()) {
+      device.get_image().read_bytes(block * kBlockBytes, bytes);
+      if (std::ranges::count(bytes, value) != kBlockBytes) continue;
+      device.corrupt_bytes(block * kBlockBytes, 1);
+      ++corrupted_count;
+    }
+    EXPECT_GT(corrupted_count, 0);
+  }
+
+  void move_shard(const std::vector<size_t>& server_indices) {
+    commit_config(replication::begin_move(config, make_members(server_indices)));
+    converge_shard();
+  }
+
+  void expect_one_lost_block(Gateway& gateway) {
+    EXPECT_EQ(read_block(gateway, kCorruptBlock), kFailedRead);
+    for (const uint64_t block : {kCorruptBlock - 1, kCorruptBlock + 1, kBlockCount - 1}) {
+      EXPECT_EQ(read_block(gateway, block), 1);
+    }
+  }
+};
+
+TEST_F(Corruption, LostBlockFailsReadsThroughMovesAndRestartsUntilItIsOverwritten) {
+  Gateway& gateway = fill_shard(1);
+  corrupt_blocks(0, 2);
+  move_shard({1});
+  expect_one_lost_block(gateway);
+  move_shard({2});
+  stop_server(2);
+  rejoin_server(2);
+  converge_shard();
+  expect_one_lost_block(gateway);
+  simulation.advance_time(5s);
+  EXPECT_THAT(servers[2].get_status().corrupt_ranges,
+              testing::ElementsAre(replication::CorruptRange{VolumeId{1}, {kCorruptBlock, kCorruptBlock + 1}, true}));
+
+  ASSERT_OK(write_blocks(gateway, kCorruptBlock, 3));
+  EXPECT_EQ(read_block(gateway, kCorruptBlock), 3);
+  simulation.advance_time(5s);
+  EXPECT_EQ(servers[2].get_status().corrupt_block_count, 0);
+  EXPECT_THAT(servers[2].get_status().corrupt_ranges, testing::IsEmpty());
+}
+
+TEST_F(Corruption, MoveEndsAlthoughEveryCopyOfABlockIsCorrupt) {
+  Gateway& gateway = fill_shard(3);
+  for (const size_t index : {0, 1, 2}) corrupt_blocks(index, 2);
+  move_shard({0, 1, 4});
+  expect_one_lost_block(gateway);
+}
+
+TEST_F(Corruption, RepairCopiesTheOtherBlocksWhileTheOnlyIntactCopyIsUnreachable) {
+  Gateway& gateway = fill_shard(2);
+  servers[1].process.pause();
+  corrupt_blocks(0, 2);
+  commit_config(replication::begin_move(config, make_members({0, 3})));
+  EXPECT_TRUE(
+      simulation.wait_until([&] { return servers[3].get_status().used_bytes >= kVolumeBytes - kBlockBytes; }, 20s));
+  servers[1].process.resume();
+  converge_shard();
+  stop_server(1);
+  EXPECT_EQ(read_block(gateway, kCorruptBlock), 2);
+}
+
+TEST_F(Corruption, OnlyCopyOfAnUnacknowledgedWriteIsRepairedWithoutAGateway) {
+  Gateway& crashed = fill_shard(3);
+  cut_links(crashed, {1, 2, 3});
+  start_write(crashed, kCorruptBlock, 3);
+  simulation.advance_time(2ms);
+  crashed.process.crash(simulation::CrashKind::kPowerLoss);
+  simulation.advance_time(5s);
+  corrupt_blocks(0, 3);
+  ASSERT_TRUE(simulation.wait_until([&] { return servers[0].get_status().needs_sync; }, 10min));
+  commit_config(replication::renew_config(config));
+  converge_shard();
+  EXPECT_TRUE(simulation.wait_until([&] { return servers[0].get_status().corrupt_block_count == 0; }, 10s));
+  stop_server(1);
+  EXPECT_EQ(read_block(add_gateway(), kCorruptBlock), 2);
+}
+
+}  // namespace
+}  // namespace fedpool::client

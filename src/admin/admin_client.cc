@@ -28,10 +28,10 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kLayoutWindowSize = 32;
 constexpr size_t kRemovalWindowSize = 8;
 
-std::vector<VolumeInfo> make_volume_infos(const std::string& pool_name, const auto& volumes) {
+std::vector<VolumeInfo> make_volume_infos(const auto& pool) {
   std::vector<VolumeInfo> infos;
-  infos.reserve(volumes.size());
-  for (const auto& volume : volumes) infos.push_back({pool_name, volume.name(), volume.size_bytes()});
+  infos.reserve(pool.volumes_size());
+  for (const auto& volume : pool.volumes()) infos.push_back(make_volume_info(pool, volume));
   std::ranges::sort(infos);
   return infos;
 }
@@ -314,13 +314,19 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
   const Status status = (co_await call_manager(pool_name, request)).status();
   if (status.ok()) co_return CreateOutcome::kCreated;
   if (!absl::IsAlreadyExists(status)) co_return status;
-  for (const VolumeInfo& volume : (co_await list_volumes(pool_name)).value_or(std::vector<VolumeInfo>())) {
-    if (volume.volume_name != volume_name) continue;
-    if (volume.size_bytes == round_up(size_bytes, kBlockBytes)) co_return CreateOutcome::kAlreadyExists;
-    co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with another size ({})", pool_name,
-                                                   volume_name, format_size(volume.size_bytes)));
-  }
-  co_return status;
+  const Result<VolumeInfo> volume = co_await get_volume(pool_name, volume_name);
+  if (!volume.ok()) co_return status;
+  if (volume->size_bytes == round_up(size_bytes, kBlockBytes)) co_return CreateOutcome::kAlreadyExists;
+  co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with another size ({})", pool_name,
+                                                 volume_name, format_size(volume->size_bytes)));
+}
+
+Task<Result<VolumeInfo>> AdminClient::get_volume(std::string pool_name, std::string volume_name) {
+  const Result<std::vector<VolumeInfo>> volumes = co_await list_volumes(pool_name);
+  if (!volumes.ok()) co_return volumes.status();
+  const auto volume = std::ranges::find(*volumes, volume_name, &VolumeInfo::volume_name);
+  if (volume != volumes->end()) co_return *volume;
+  co_return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool_name, volume_name));
 }
 
 Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes) {
@@ -340,7 +346,7 @@ Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volum
 Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool_name) {
   const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name);
   if (!layout.ok()) co_return layout.status();
-  co_return make_volume_infos(pool_name, layout->volumes());
+  co_return make_volume_infos(*layout);
 }
 
 Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
@@ -351,8 +357,9 @@ Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
   std::vector<std::string> unconfirmed_names;
   for (const proto::PoolStatus& pool :
        co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.requests_confirmation = true})) {
-    if (pool.is_confirmed() && pool.state() != proto::POOL_STATE_UNAVAILABLE) {
-      std::ranges::move(make_volume_infos(pool.name(), pool.volumes()), std::back_inserter(listing.volumes));
+    const bool has_volume_ids = pool.volumes().empty() || pool.volumes(0).volume_id() != 0;
+    if (has_volume_ids && pool.is_confirmed() && pool.state() != proto::POOL_STATE_UNAVAILABLE) {
+      std::ranges::move(make_volume_infos(pool), std::back_inserter(listing.volumes));
     } else {
       unconfirmed_names.push_back(pool.name());
     }

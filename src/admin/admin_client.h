@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/export_name.h"
 #include "directory/cluster_init.h"
 #include "directory/directory_client.h"
 #include "membership/fleet_client.h"
@@ -25,9 +26,17 @@ struct VolumeInfo {
   std::string pool_name;
   std::string volume_name;
   uint64_t size_bytes = 0;
+  std::string export_name;  // The form that is never reused. Empty if the source lacks the volume's identifier.
 
   auto operator<=>(const VolumeInfo&) const = default;
 };
+
+// Takes a PoolLayout or a PoolStatus, and one of its volumes.
+VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
+  const ExportName name{pool.name(), volume.name(),
+                        make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()})};
+  return {pool.name(), volume.name(), volume.size_bytes(), volume.volume_id() != 0 ? name.to_string() : ""};
+}
 
 struct VolumeListing {
   std::vector<VolumeInfo> volumes;
@@ -86,6 +95,7 @@ class AdminClient {
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
   Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
   Task<Status> delete_volume(std::string pool_name, std::string volume_name);
+  Task<Result<VolumeInfo>> get_volume(std::string pool_name, std::string volume_name);
   Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);
   Task<Result<VolumeListing>> list_all_volumes();
 

@@ -91,9 +91,7 @@ Json make_json(const proto::MoveStatus& move) {
 }
 
 Json make_json(const proto::PoolStatus& pool) {
-  const auto make_volume = [&](const proto::VolumeStatus& volume) {
-    return make_json(VolumeInfo{pool.name(), volume.name(), volume.size_bytes()});
-  };
+  const auto make_volume = [&](const proto::VolumeStatus& volume) { return make_json(make_volume_info(pool, volume)); };
   Json document = {
       {"name", pool.name()},
       {"state", get_state_name(pool.state())},
@@ -139,6 +137,7 @@ Json make_json(const VolumeInfo& volume) {
   return {{"name", volume.pool_name + "/" + volume.volume_name},
           {"pool", volume.pool_name},
           {"volume", volume.volume_name},
+          {"export", volume.export_name.empty() ? Json() : Json(volume.export_name)},
           {"size_bytes", volume.size_bytes}};
 }
 

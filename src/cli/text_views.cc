@@ -262,9 +262,9 @@ std::string format_text(const std::vector<proto::PoolEvent>& events) {
 }
 
 std::string format_text(const std::vector<admin::VolumeInfo>& volumes) {
-  Table table({"NAME", ">SIZE"});
+  Table table({"NAME", ">SIZE", "EXPORT"});
   for (const admin::VolumeInfo& volume : volumes) {
-    table.add_row({volume.pool_name + "/" + volume.volume_name, format_size(volume.size_bytes)});
+    table.add_row({volume.pool_name + "/" + volume.volume_name, format_size(volume.size_bytes), volume.export_name});
   }
   return table.format_rows();
 }

@@ -11,10 +11,12 @@ Task<Status> create_volume(Session session) {
   const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
   const uint64_t size_bytes = session.arguments.get_number("--size");
   const Result<admin::CreateOutcome> outcome = co_await session.admin.create_volume(names[0], names[1], size_bytes);
-  if (outcome.ok()) {
-    print_line("Volume {}/{} {}: {}", names[0], names[1], describe_outcome(*outcome), format_size(size_bytes));
+  FEDPOOL_CO_RETURN_IF_ERROR(outcome.status());
+  print_line("Volume {}/{} {}: {}", names[0], names[1], describe_outcome(*outcome), format_size(size_bytes));
+  if (const auto volume = co_await session.admin.get_volume(names[0], names[1]); volume.ok()) {
+    print_line("Export: {}", volume->export_name);
   }
-  co_return outcome.status();
+  co_return absl::OkStatus();
 }
 
 Task<Status> resize_volume(Session session) {
@@ -43,10 +45,8 @@ Task<Status> delete_volume(Session session) {
 }  // namespace
 
 CommandGroup make_volume_commands() {
-  const Parameter name{.name = kVolumeArgument,
-                       .type = ValueType::kQualifiedName,
-                       .help = "Name of the volume, and of its NBD export",
-                       .is_required = true};
+  const Parameter name{
+      .name = kVolumeArgument, .type = ValueType::kQualifiedName, .help = "Name of the volume", .is_required = true};
   const Parameter size{.name = "--size",
                        .type = ValueType::kSize,
                        .help = "Size, rounded up to a multiple of 4 KiB",

@@ -12,9 +12,11 @@ constexpr Duration kEvictionInterval = 60s;
 // A revoked credential is accepted for up to this long.
 constexpr Duration kKeyLifetime = 1s;
 
-const proto::VolumeLayout* find_volume(const proto::PoolLayout& layout, const std::string& volume_name) {
-  const auto volume = std::ranges::find(layout.volumes(), volume_name, &proto::VolumeLayout::name);
-  return volume != layout.volumes().end() ? &*volume : nullptr;
+const proto::VolumeLayout* find_volume(const proto::PoolLayout& layout, const ExportName& name) {
+  const auto volume = std::ranges::find(layout.volumes(), name.volume_name, &proto::VolumeLayout::name);
+  if (volume == layout.volumes().end()) return nullptr;
+  const std::string unique_id = make_unique_volume_id(PoolId{layout.pool_id()}, VolumeId{volume->volume_id()});
+  return name.unique_id.empty() || name.unique_id == unique_id ? &*volume : nullptr;
 }
 
 const proto::PoolCredential* find_credential(const proto::PoolLayout& layout, const std::string& identity) {
@@ -30,14 +32,12 @@ class ClusterCatalog final : public VolumeCatalog {
     tasks_.spawn(evict_unused_sessions());
   }
 
-  Task<Result<std::shared_ptr<Volume>>> open_volume(std::string pool_name, std::string volume_name) override {
+  Task<Result<std::shared_ptr<Volume>>> open_volume(ExportName name) override {
     const Result<std::shared_ptr<PoolSession>> pool = co_await open_pool(
-        pool_name, [&](const proto::PoolLayout& layout) { return find_volume(layout, volume_name) != nullptr; });
+        name.pool_name, [&](const proto::PoolLayout& layout) { return find_volume(layout, name) != nullptr; });
     if (!pool.ok()) co_return pool.status();
-    const proto::VolumeLayout* layout = find_volume((*pool)->get_layout(), volume_name);
-    if (layout == nullptr) {
-      co_return absl::NotFoundError(fmt::format("pool '{}' has no volume '{}'", pool_name, volume_name));
-    }
+    const proto::VolumeLayout* layout = find_volume((*pool)->get_layout(), name);
+    if (layout == nullptr) co_return absl::NotFoundError(fmt::format("volume '{}' does not exist", name.to_string()));
     const Result<VolumeMap> map = VolumeMap::create(*layout);
     if (!map.ok()) co_return map.status();
     const VolumeId volume_id{layout->volume_id()};

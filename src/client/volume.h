@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/export_name.h"
 #include "base/status.h"
 #include "base/task.h"
 
@@ -50,6 +51,8 @@ class Volume {
  public:
   virtual ~Volume() = default;
 
+  // Returns ExportName::unique_id.
+  [[nodiscard]] virtual std::string get_unique_id() const = 0;
   // May grow when the volume is opened again.
   [[nodiscard]] virtual uint64_t get_size_bytes() const = 0;
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t length) = 0;
@@ -72,7 +75,7 @@ class VolumeCatalog {
   virtual ~VolumeCatalog() = default;
 
   // Waits during a cold start or an election. Fails with kNotFound only if the pool or the volume does not exist.
-  virtual Task<Result<std::shared_ptr<Volume>>> open_volume(std::string pool_name, std::string volume_name) = 0;
+  virtual Task<Result<std::shared_ptr<Volume>>> open_volume(ExportName name) = 0;
   virtual Task<Result<std::vector<std::string>>> list_pools() = 0;
   virtual Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name) = 0;
   // Returns the pre-shared key of a credential of the pool, or kNotFound if there is none or it is revoked.

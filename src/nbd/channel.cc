@@ -81,9 +81,9 @@ void Channel::handle_data(Buffer data) {
   input_changed_.notify_all();
 }
 
-void Channel::handle_close(Status status) {
+void Channel::handle_close(Status /*status*/) {
+  // The input stays valid after a reset, which a client causes by closing with unread replies, also after DISC.
   is_closed_ = true;
-  if (!status.ok()) input_.clear();
   progress_.notify_all();
   input_changed_.notify_all();
 }

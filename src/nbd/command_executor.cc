@@ -128,7 +128,7 @@ void CommandExecutor::send_extents(const Request& request, std::span<const clien
 
 void CommandExecutor::log_failure(const Request& request, const Status& status) {
   if (!failure_log_.try_acquire(scheduler_.get_time())) return;
-  log_warning("NBD request failed: export={} command={} offset={} length={}: {}", attachment_.export_name,
+  log_warning("NBD request failed: export={} command={} offset={} length={}: {}", attachment_.name.to_string(),
               request.command.value(), request.offset.value(), request.length.value(), get_message(status));
 }
 

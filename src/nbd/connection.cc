@@ -1,11 +1,18 @@
 #include "nbd/connection.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/credential_identity.h"
 #include "base/log.h"
 #include "base/names.h"
 #include "runtime/tls_stream.h"
 
 namespace fedpool::nbd {
+namespace {
+
+constexpr Duration kOrphanPollInterval = 1ms;
+
+}  // namespace
 
 Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
                        std::function<void()> destroy)
@@ -44,7 +51,7 @@ void Connection::close_when_idle() {
 Task<> Connection::run_connection(bool requires_tls) {
   if (std::optional<Attachment> attachment = co_await run_handshake(requires_tls)) {
     const auto& route_export = context_.options.route_export;
-    const TransferFunction transfer = route_export ? route_export(attachment->export_name) : nullptr;
+    const TransferFunction transfer = route_export ? route_export(attachment->name.to_string()) : nullptr;
     co_await (transfer ? transfer_connection(*std::move(attachment), transfer)
                        : run_transmission(*std::move(attachment)));
   }
@@ -52,26 +59,41 @@ Task<> Connection::run_connection(bool requires_tls) {
 }
 
 Task<> Connection::run_adopted_connection(Attachment attachment) {
-  const size_t connection_count = pool_.emplace(context_, attachment.pool_name).get_usage().connection_count;
+  const size_t connection_count = pool_.emplace(context_, attachment.name.pool_name).get_usage().connection_count;
   Result<std::shared_ptr<client::Volume>> volume = absl::ResourceExhaustedError("the pool has too many connections");
   if (!credential_ || connection_count <= context_.options.max_connections_per_pool) {
-    volume = co_await context_.catalog.open_volume(attachment.pool_name, attachment.volume_name);
+    volume = co_await context_.catalog.open_volume(attachment.name);
   }
   if (volume.ok()) {
     attachment.volume = *std::move(volume);
     co_await run_transmission(std::move(attachment));
   } else if (context_.refusal_log.try_acquire(context_.runtime.get_time())) {
-    log_warning("closing an NBD connection to export={}: {}", attachment.export_name, get_message(volume.status()));
+    log_warning("closing an NBD connection to export={}: {}", attachment.name.to_string(),
+                get_message(volume.status()));
   }
   close_now();
 }
 
 Task<> Connection::run_transmission(Attachment attachment) {
-  if (!pool_) pool_.emplace(context_, attachment.pool_name);
+  if (!pool_) pool_.emplace(context_, attachment.name.pool_name);
+  const client::Volume* volume = attachment.volume.get();
+  co_await wait_for_orphaned_requests(volume);
   channel_.allow_offload(context_.runtime);
   transmission_.emplace(context_.runtime, channel_, std::move(attachment), context_.options,
                         pool_->get_usage().in_flight_bytes);
+  const auto entry = context_.transmissions_by_volume.emplace(volume, &*transmission_);
+  const absl::Cleanup erase_entry = [&] { context_.transmissions_by_volume.erase(entry); };
   co_await transmission_->serve_requests();
+}
+
+// A client may close after DISC without waiting for its replies, and connect again. Its new requests must not overtake
+// the old ones.
+Task<> Connection::wait_for_orphaned_requests(const client::Volume* volume) {
+  while (true) {
+    const auto [first, last] = context_.transmissions_by_volume.equal_range(volume);
+    if (std::none_of(first, last, [](const auto& entry) { return entry.second->has_orphaned_requests(); })) co_return;
+    co_await sleep_for(context_.runtime, kOrphanPollInterval);
+  }
 }
 
 Task<> Connection::transfer_connection(Attachment attachment, TransferFunction transfer) {

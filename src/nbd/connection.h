@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "nbd/transmission.h"
 
 namespace fedpool::nbd {
@@ -12,6 +14,7 @@ struct ListenerContext {
   client::VolumeCatalog& catalog;
   ServerOptions options;
   IntrusiveList<Connection> unauthenticated;  // The oldest first.
+  std::multimap<const client::Volume*, const Transmission*> transmissions_by_volume;
   Throttle refusal_log{10s};
 };
 
@@ -34,6 +37,7 @@ class Connection : public ListHook {
   Task<> run_connection(bool requires_tls);
   Task<> run_adopted_connection(Attachment attachment);
   Task<> run_transmission(Attachment attachment);
+  Task<> wait_for_orphaned_requests(const client::Volume* volume);
   Task<> transfer_connection(Attachment attachment, TransferFunction transfer);
   Task<std::optional<Attachment>> run_handshake(bool requires_tls);
   // Returns the pool of the client's credential.

@@ -1,6 +1,5 @@
 #include "nbd/negotiation.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "base/names.h"
@@ -49,8 +48,8 @@ ExportDescription describe_export(const Attachment& attachment) {
 }
 
 Status make_missing_export_error(std::string_view export_name) {
-  return absl::NotFoundError(
-      fmt::format("export {} does not exist; an export name is POOL/VOLUME", quote_text(export_name)));
+  return absl::NotFoundError(fmt::format("export {} does not exist; an export name is POOL/VOLUME/ID or POOL/VOLUME",
+                                         quote_text(export_name)));
 }
 
 }  // namespace
@@ -152,18 +151,15 @@ Task<Value> Negotiation::wait_for_catalog(Task<Value> query) {
 }
 
 Task<Result<Attachment>> Negotiation::open_export(std::string export_name) {
-  const std::pair<std::string, std::string> names = absl::StrSplit(export_name, absl::MaxSplits('/', 1));
-  const auto& [pool_name, volume_name] = names;
-  const bool is_permitted = permitted_pool_.value_or(pool_name) == pool_name;
-  if (!is_permitted || !validate_name(pool_name).ok() || !validate_name(volume_name).ok()) {
+  Result<ExportName> name = ExportName::parse(export_name);
+  if (!name.ok() || permitted_pool_.value_or(name->pool_name) != name->pool_name) {
     co_return make_missing_export_error(export_name);
   }
-  const auto volume = co_await wait_for_catalog(catalog_.open_volume(pool_name, volume_name));
+  const auto volume = co_await wait_for_catalog(catalog_.open_volume(*name));
   if (!volume.ok())
     co_return absl::IsNotFound(volume.status()) ? make_missing_export_error(export_name) : volume.status();
-  co_return Attachment{.export_name = export_name,
-                       .pool_name = pool_name,
-                       .volume_name = volume_name,
+  name->unique_id = (*volume)->get_unique_id();
+  co_return Attachment{.name = *std::move(name),
                        .volume = *volume,
                        .size_bytes = (*volume)->get_size_bytes(),
                        .has_structured_replies = has_structured_replies_,

@@ -8,9 +8,7 @@ namespace fedpool::nbd {
 
 // The outcome of a negotiation.
 struct Attachment {
-  std::string export_name;
-  std::string pool_name;
-  std::string volume_name;
+  ExportName name;  // With its unique_id, also if the client gave none.
   std::shared_ptr<client::Volume> volume;
   uint64_t size_bytes = 0;  // As announced to the client.
   bool has_structured_replies = false;

@@ -39,7 +39,8 @@ struct ServerOptions {
   RouteFunction route_export;
 };
 
-// Exports each volume of a catalog as "POOL/VOLUME". Destruction closes all connections and cancels their requests.
+// Exports each volume of a catalog under both forms of its ExportName. Destruction closes all connections and cancels
+// their requests.
 class Server {
  public:
   virtual ~Server() = default;

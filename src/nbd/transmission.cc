@@ -62,9 +62,16 @@ void Transmission::set_state(State state) {
   channel_.set_deadline(scheduler_.get_time());  // Interrupts a read.
 }
 
-bool Transmission::is_disconnected() const {
-  if (has_disconnect_request_ && scheduler_.get_time() < last_open_time_ + kDisconnectGracePeriod) return false;
-  return channel_.is_peer_closed();
+bool Transmission::is_disconnected() const { return !is_within_grace_period() && channel_.is_peer_closed(); }
+
+bool Transmission::is_within_grace_period() const {
+  return has_disconnect_request_ &&
+         scheduler_.get_time() < std::max(last_open_time_, last_completion_time_) + kDisconnectGracePeriod;
+}
+
+bool Transmission::has_orphaned_requests() const {
+  return state_ != State::kAborted && (request_count_ > 0 || !channel_.get_input().empty()) &&
+         channel_.is_peer_closed();
 }
 
 // The peer has closed, so read_requests() soon reaches either DISC or the end of the input, which cancels the caller.
@@ -86,7 +93,7 @@ void Transmission::poll_peer() {
 
 bool Transmission::check_peer_closed() {
   const TimePoint now = scheduler_.get_time();
-  if (now < last_open_time_ + kMaxOpenCheckAge) return false;
+  if (now < last_open_time_ + kMaxOpenCheckAge) return channel_.is_closed();
   if (channel_.is_peer_closed()) return true;
   last_open_time_ = now;
   return false;
@@ -153,7 +160,8 @@ Task<> Transmission::read_requests() {
     update_charge();
     std::optional<Buffer> payload =
         input.size() >= payload_bytes ? input.take_bytes(payload_bytes) : co_await channel_.read_bytes(payload_bytes);
-    if (payload && request.command != kCommandRead && check_peer_closed()) co_await inspect_final_input(0);
+    const bool requires_check = request.command != kCommandRead || channel_.is_closed();
+    if (payload && requires_check && check_peer_closed()) co_await inspect_final_input(0);
     if (!payload || state_ != State::kReading) break;
     requests_.spawn(run_request(request, *std::move(payload)));
   }
@@ -167,6 +175,7 @@ Task<> Transmission::run_request(Request request, Buffer payload) {
   ++request_count_;
   if (!co_await executor_.execute_request(request, std::move(payload))) set_state(State::kAborted);
   --request_count_;
+  if (is_within_grace_period()) last_completion_time_ = scheduler_.get_time();
   request_bytes_ -= get_buffer_bytes(request);
   update_charge();
   if (is_waiting_for_completion_) channel_.get_progress_condition().notify_all();

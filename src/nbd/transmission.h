@@ -10,7 +10,7 @@ namespace fedpool::nbd {
 // The request loop of an attached connection: reads requests within the in-flight bounds and runs them concurrently.
 //
 // A client that has closed the connection may have resent its writes elsewhere, so they must not take effect late.
-// Its requests are cancelled, unless it ended with a DISC request and did so recently.
+// Its requests are cancelled, unless it ended with a DISC request and they have made progress ever since.
 class Transmission final : private client::RequestOrigin {
  public:
   // `pool_bytes` is the in-flight total that all connections to the pool share.
@@ -22,12 +22,15 @@ class Transmission final : private client::RequestOrigin {
   Task<> serve_requests();
   // Makes serve_requests() return once the requests that have started are answered.
   void stop_reading();
+  // Whether the client has closed the connection, but some of its requests may still take effect.
+  [[nodiscard]] bool has_orphaned_requests() const;
 
  private:
   enum class State { kReading, kFinishing, kAborted };
 
   [[nodiscard]] bool is_disconnected() const override;
   Task<> wait_for_final_input() const override;
+  [[nodiscard]] bool is_within_grace_period() const;
   void poll_peer();
   [[nodiscard]] bool check_peer_closed();
   Task<> inspect_final_input(uint64_t unread_payload_bytes);
@@ -49,7 +52,8 @@ class Transmission final : private client::RequestOrigin {
   State state_ = State::kReading;
 
   bool has_disconnect_request_ = false;
-  TimePoint last_open_time_;  // When the peer was last seen not to have closed.
+  TimePoint last_open_time_;                           // When the peer was last seen not to have closed.
+  TimePoint last_completion_time_ = TimePoint::min();  // Of a request after DISC. Extends the grace period.
   Timer poll_timer_;
 
   SerialClientDetector serial_detector_{options_.serial_poll_duration / 2};

@@ -19,7 +19,8 @@ class StreamHandler {
   virtual void handle_data(Buffer data) = 0;
   // Stream::get_pending_write_bytes() has dropped to zero.
   virtual void handle_drain() {}
-  // The last callback. `status` is OK after an orderly end of stream.
+  // The last callback. It follows all received data, so it waits while reading is paused, also after a failed send.
+  // `status` is OK after an orderly end of stream.
   virtual void handle_close(Status status) = 0;
 };
 

@@ -280,16 +280,12 @@ class TlsStream final : public Stream, private StreamHandler {
 
   // Makes at most one callback, because the handler may destroy this stream.
   void deliver_input() {
-    if (handler_ == nullptr) return;
-    if (is_reading_) {
-      transport_->set_reading(true);
-      Buffer plaintext = decrypt_input();
-      if (close_status_) read_timer_.post();
-      if (!plaintext.empty()) return handler_->handle_data(std::move(plaintext));
-    }
-    if (close_status_ && (is_reading_ || !close_status_->ok())) {
-      std::exchange(handler_, nullptr)->handle_close(*close_status_);
-    }
+    if (handler_ == nullptr || !is_reading_) return;
+    transport_->set_reading(true);
+    Buffer plaintext = decrypt_input();
+    if (close_status_) read_timer_.post();
+    if (!plaintext.empty()) return handler_->handle_data(std::move(plaintext));
+    if (close_status_) std::exchange(handler_, nullptr)->handle_close(*close_status_);
   }
 
   Buffer decrypt_input() {

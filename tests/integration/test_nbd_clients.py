@@ -4,6 +4,8 @@ import errno
 import json
 import random
 import signal
+import socket
+import struct
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -166,3 +168,45 @@ def test_qemu_reconnects_after_gateway_restart(start_cluster: Callable[..., Loca
         cluster.kill_processes("gateway", signal_number=signal_number)
         cluster.start_processes()
         assert "failed" not in output.result()
+
+
+@pytest.mark.parametrize("write_bytes", [4096, 256 * 1024])
+def test_writes_before_disconnect_request_survive_close(uri: str, write_bytes: int) -> None:
+    write_count, request_magic, write_command, disconnect_command = 200, 0x25609513, 1, 2
+    data = random.Random(1).randbytes(write_count * write_bytes)
+    request = struct.Struct(">IHHQQI")
+    with socket.socket(socket.AF_UNIX) as client:
+        client.connect(uri.split("socket=")[1])
+        client.sendall(struct.pack(">I8sII12s", 3, b"IHAVEOPT", 1, 12, b"clients/disk"))
+        client.recv(28, socket.MSG_WAITALL)
+        for offset in range(0, len(data), write_bytes):
+            header = request.pack(request_magic, 0, write_command, offset, offset, write_bytes)
+            client.sendall(header + data[offset : offset + write_bytes])
+            client.recv(1, socket.MSG_PEEK)  # An unread reply makes close() reset the connection.
+        client.sendall(request.pack(request_magic, 0, disconnect_command, 0, 0, 0))
+    with connect_libnbd(uri) as handle:
+        for offset in reversed(range(0, len(data), write_bytes)):
+            assert handle.pread(write_bytes, offset) == data[offset : offset + write_bytes], offset
+
+
+def test_unique_export_name_never_matches_a_recreated_volume(cluster: LocalCluster) -> None:
+    def get_unique_uri() -> str:
+        return short_uri.replace("reused/disk", cluster.cli.run_json("volume", "list", "reused")[0]["export"])
+
+    def expect_refusal(stale_uri: str) -> None:
+        with pytest.raises(nbd.Error, match="no export"), connect_libnbd(stale_uri):
+            pass
+
+    short_uri = cluster.create_volume("reused", "8MiB", iops=100)
+    first_uri = get_unique_uri()
+    cluster.cli.run("pool", "delete", "reused")
+    cluster.create_volume("reused", "8MiB", iops=100)
+    expect_refusal(first_uri)
+
+    second_uri = get_unique_uri()
+    cluster.cli.run("volume", "delete", "reused/disk")
+    output = cluster.cli.run("volume", "create", "reused/disk", "--size=8MiB")
+    expect_refusal(second_uri)
+    assert cluster.cli.run_json("pool", "show", "reused")["volumes"][0]["export"] in output
+    with connect_libnbd(get_unique_uri()) as handle:
+        assert handle.pread(512, 0) == bytes(512)

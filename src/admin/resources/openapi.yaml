@@ -246,9 +246,10 @@ components:
         size_bytes: {type: integer, format: int64, description: "Rounded up to a multiple of 4096."}
     Volume:
       type: object
-      required: [name, pool, volume, size_bytes]
+      required: [name, pool, volume, export, size_bytes]
       properties:
-        name: {type: string, description: "POOL/VOLUME, the NBD export name."}
+        name: {type: string, description: "POOL/VOLUME. As an NBD export name, it also matches a later volume of that name."}
+        export: {type: string, nullable: true, description: "POOL/VOLUME/ID, the NBD export name that is never reused."}
         pool: {type: string}
         volume: {type: string}
         size_bytes: {type: integer, format: int64}

@@ -21,6 +21,9 @@ class StripedVolume final : public Volume {
   // Ignores a map that is not larger.
   void grow_map(VolumeMap map);
 
+  [[nodiscard]] std::string get_unique_id() const override {
+    return make_unique_volume_id(PoolId{pool_->get_layout().pool_id()}, volume_id_);
+  }
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
   Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;

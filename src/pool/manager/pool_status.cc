@@ -214,6 +214,7 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state) {
     proto::VolumeStatus& volume_status = *status.add_volumes();
     volume_status.set_name(volume.name());
     volume_status.set_size_bytes(volume.size_bytes());
+    volume_status.set_volume_id(volume.volume_id());
   }
   NameSet members;
   NameSet standbys;

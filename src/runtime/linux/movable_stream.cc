@@ -202,10 +202,10 @@ void MovableStream::record_sent_bytes(size_t byte_count) {
 
 // Makes at most one callback, because the handler may destroy this stream.
 void MovableStream::deliver_input() {
-  if (handler_ == nullptr) return;
+  if (handler_ == nullptr || !is_reading_) return;
   Queues& queues = *queues_;
-  if (!is_reading_ || queues.input.empty()) {
-    if (queues.close_status && (is_reading_ || !queues.close_status->ok())) handle_close(*queues.close_status);
+  if (queues.input.empty()) {
+    if (queues.close_status) handle_close(*queues.close_status);
     return;
   }
   Buffer data = queues.input.take_buffer();

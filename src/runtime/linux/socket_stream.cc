@@ -135,13 +135,9 @@ void SocketStream::send_output() {
     }
   }
   update_watch();
-  if (send_error_ != 0) {
-    output_.clear();
-    // A reading handler first receives what the peer sent before it closed.
-    if (handler_ != nullptr && !is_reading_) report_close(send_error_);
-  } else if (output_.empty() && handler_ != nullptr) {
-    handler_->handle_drain();
-  }
+  // The handler learns of the error after it has received what the peer sent before it closed.
+  if (send_error_ != 0) output_.clear();
+  if (output_.empty() && handler_ != nullptr) handler_->handle_drain();
 }
 
 void SocketStream::report_close(int error_number) {

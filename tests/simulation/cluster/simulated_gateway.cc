@@ -33,7 +33,7 @@ void SimulatedGateway::crash(CrashKind kind) {
 }
 
 Task<Result<client::Volume*>> SimulatedGateway::open_volume(std::string pool_name, std::string volume_name) {
-  const Result<std::shared_ptr<client::Volume>> volume = co_await catalog_->open_volume(pool_name, volume_name);
+  const Result<std::shared_ptr<client::Volume>> volume = co_await catalog_->open_volume({pool_name, volume_name});
   if (!volume.ok()) co_return volume.status();
   volumes_.insert({{pool_name, volume_name}, *volume});
   co_return volume->get();

@@ -67,7 +67,7 @@ Task<> use_scratch_volume(Fault fault, std::string pool_name) {
   log_result("resize volume", co_await admin.resize_volume(pool_name, kScratchName, kSizeBytes));
   if (SimulatedGateway& gateway = fault.gateway; gateway.get_process().is_running()) {
     gateway.get_tasks().spawn([&gateway, pool_name]() -> Task<> {
-      const auto volume = co_await gateway.get_catalog().open_volume(pool_name, kScratchName);
+      const auto volume = co_await gateway.get_catalog().open_volume({pool_name, kScratchName});
       const TenantConnection connection;
       for (uint64_t offset = 0; volume.ok() && offset < (*volume)->get_size_bytes(); offset += kSizeBytes / 8) {
         (co_await (*volume)->write(offset, Buffer::copy_from(make_block(0xEE)), connection)).IgnoreError();

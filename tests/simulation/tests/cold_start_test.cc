@@ -10,8 +10,9 @@ namespace fedpool::simulation {
 namespace {
 
 using absl::StatusCode;
-using admin::VolumeInfo;
 using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::StartsWith;
 
 class ColdStart : public testing::TestWithParam<uint64_t> {
  protected:
@@ -84,7 +85,8 @@ TEST_P(ColdStart, ListingHasNewPoolAndVolume) {
   const auto listing = cluster.run_task(admin.list_all_volumes());
   ASSERT_OK(listing);
   EXPECT_OK(listing->status);
-  EXPECT_THAT(listing->volumes, ElementsAre(VolumeInfo("db", "disk", kMiB), VolumeInfo("logs", "new", kMiB)));
+  EXPECT_THAT(listing->volumes, ElementsAre(FieldsAre("db", "disk", kMiB, StartsWith("db/disk/")),
+                                            FieldsAre("logs", "new", kMiB, StartsWith("logs/new/"))));
 }
 
 TEST_P(ColdStart, ListingHasNewPool) {
@@ -115,7 +117,7 @@ TEST(VolumeListing, OmitsOnlyTheUnreachablePool) {
   const auto listing = cluster.run_task(cluster.get_admin().list_all_volumes());
   ASSERT_OK(listing);
   EXPECT_THAT(listing->status, has_error(StatusCode::kUnavailable, "omits 1 of 2 pools"));
-  EXPECT_THAT(listing->volumes, ElementsAre(VolumeInfo("db", "disk", kMiB)));
+  EXPECT_THAT(listing->volumes, ElementsAre(FieldsAre("db", "disk", kMiB, StartsWith("db/disk/"))));
 }
 
 TEST(PoolListing, KeepsTheMembersOfALargePoolWithSilentVoters) {

@@ -16,6 +16,7 @@ using testing::SizeIs;
 // Serves only get_allocation().
 class FirstExtent : public testing::Test, public client::Volume {
  public:
+  [[nodiscard]] std::string get_unique_id() const override { return "1"; }
   [[nodiscard]] uint64_t get_size_bytes() const override { return is_block_written.size() * kBlockBytes; }
   Task<Result<Buffer>> read(uint64_t, uint64_t) override { std::abort(); }
   Task<Status> write(uint64_t, Buffer, const client::RequestOrigin&) override { std::abort(); }

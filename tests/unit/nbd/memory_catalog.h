@@ -12,6 +12,7 @@ namespace fedpool::nbd {
 struct MemoryVolume final : client::Volume {
   MemoryVolume(Scheduler& scheduler, size_t size_bytes) : scheduler(scheduler), content(size_bytes, '\0') {}
 
+  [[nodiscard]] std::string get_unique_id() const override { return "1"; }
   [[nodiscard]] uint64_t get_size_bytes() const override { return content.size(); }
 
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override {
@@ -66,9 +67,11 @@ struct MemoryCatalog final : client::VolumeCatalog {
       volume_by_pool[pool_name] = std::make_shared<MemoryVolume>(scheduler, volume_bytes);
   }
 
-  Task<Result<std::shared_ptr<client::Volume>>> open_volume(std::string pool_name, std::string volume_name) override {
-    if (volume_name != "disk" || !volume_by_pool.contains(pool_name)) co_return absl::NotFoundError("no such volume");
-    co_return volume_by_pool[pool_name];
+  Task<Result<std::shared_ptr<client::Volume>>> open_volume(ExportName name) override {
+    if (name.volume_name != "disk" || !volume_by_pool.contains(name.pool_name)) {
+      co_return absl::NotFoundError("no such volume");
+    }
+    co_return volume_by_pool[name.pool_name];
   }
 
   Task<Result<std::vector<std::string>>> list_pools() override { co_return std::vector<std::string>{"a", "b"}; }

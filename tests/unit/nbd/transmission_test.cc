@@ -174,6 +174,22 @@ TEST_F(TransmissionTest, WriteBeforeDisconnectRequestAndCloseIsApplied) {
   EXPECT_EQ(server->get_connection_count(), 0);
 }
 
+TEST_F(TransmissionTest, SlowWritesBeforeDisconnectRequestAndResetPrecedeTheNextConnection) {
+  constexpr int kWriteCount = 30;
+  options.max_in_flight_requests = 1;
+  volume.checks_origin = true;
+  volume.write_latency = 1s;
+  TestClient& client = attach_client();
+  client.stream->set_reading(false);  // The unread reply turns the close into a reset.
+  for (int index = 0; index < kWriteCount; ++index) client.send_request(kCommandWrite, index, 1);
+  client.send_request(kCommandDisconnect, 0, 0);
+  simulation.advance_time(1500ms);
+  client.stream.reset();
+  TestClient& next_client = attach_client();
+  ASSERT_EQ(next_client.run_request(kCommandRead, 0, kWriteCount), kSuccess);
+  EXPECT_EQ(next_client.receive_bytes(kWriteCount), std::string(kWriteCount, 'x'));
+}
+
 TEST_F(TransmissionTest, ShutdownAnswersStartedRequestsUntilItsTimeout) {
   volume.write_latency = 2s;
   catalog.volume_by_pool["b"]->write_latency = 1min;

@@ -67,7 +67,10 @@ TEST_F(LinuxNetworkTest, DetectsAClosedPeerBehindUnreadData) {
   client.stream.reset();
   EXPECT_TRUE(server.stream->is_peer_closed());
   server.stream->write_copy(to_bytes("reply"));
+  wait_until([&] { return server.drain_count == 1; });
+  server.stream->set_reading(true);
   wait_until([&] { return server.close_status.has_value(); });
+  EXPECT_EQ(server.input, "unread");
   EXPECT_THAT(*server.close_status, has_error(StatusCode::kUnavailable));
 }
 

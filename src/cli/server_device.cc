@@ -6,6 +6,7 @@
 #include "base/quantity.h"
 #include "cli/device_measurement.h"
 #include "cli/files.h"
+#include "cli/foreign_signature.h"
 #include "store/store.h"
 
 namespace fedpool::cli {
@@ -13,12 +14,24 @@ namespace {
 
 using Path = std::filesystem::path;
 
-std::string serialize_profile(const DeviceProfile& profile) {
-  return fmt::format("iops={:.0f}\nbandwidth={:.0f}B/s\nlatency={}ns\n", profile.iops,
-                     profile.bandwidth_bytes_per_second, profile.latency.count());
+struct SavedProfile {
+  DeviceProfile profile;
+  std::string device_id;  // Empty in a file of version 0.3.0 or earlier.
+};
+
+std::string format_device_id(ServerId server_id) { return fmt::format("{:016x}", to_number(server_id)); }
+
+Path get_profile_path(const Arguments& arguments) {
+  return Path(arguments.get_text("--data-dir")) / "measured-profile";
 }
 
-Result<DeviceProfile> read_profile(const Path& path) {
+Status save_profile(const Path& path, const DeviceProfile& profile, ServerId server_id) {
+  return replace_file(
+      path, fmt::format("iops={:.0f}\nbandwidth={:.0f}B/s\nlatency={}ns\ndevice={}\n", profile.iops,
+                        profile.bandwidth_bytes_per_second, profile.latency.count(), format_device_id(server_id)));
+}
+
+Result<SavedProfile> read_profile(const Path& path) {
   const Result<std::string> text = read_small_file(path);
   if (!text.ok()) return text.status();
   std::map<std::string, std::string> fields = absl::StrSplit(*text, absl::ByAnyChar("=\n"));
@@ -28,24 +41,53 @@ Result<DeviceProfile> read_profile(const Path& path) {
   if (iops.value_or(0) == 0 || bandwidth.value_or(0) == 0 || !latency.ok()) {
     return absl::DataLossError(path.string() + " is malformed: pass --iops, --bandwidth and --latency");
   }
-  return DeviceProfile{static_cast<double>(*iops), static_cast<double>(*bandwidth), *latency};
+  return SavedProfile{{static_cast<double>(*iops), static_cast<double>(*bandwidth), *latency}, fields["device"]};
 }
 
-Task<Status> check_device_is_unused(Runtime& runtime, Device& device) {
+Task<Result<ServerId>> open_unused_store(Runtime& runtime, Device& device) {
   const auto store = co_await store::open_store(runtime, device, {.handle_fatal_error = [](const Status&) {}});
-  if (!store.ok() || (*store)->get_used_bytes() == 0) co_return store.status();
+  if (!store.ok()) co_return store.status();
+  if ((*store)->get_used_bytes() == 0) co_return (*store)->get_server_id();
   co_return absl::FailedPreconditionError(
-      "the device holds tenant data, so it is not measured: pass --iops, --bandwidth and --latency");
+      "--data-dir has no measurement of this device, and the device holds tenant data, so it is not measured: pass "
+      "--iops, --bandwidth and --latency");
 }
 
 Task<Result<DeviceProfile>> load_or_measure_profile(Runtime& runtime, Device& device, Path path) {
-  Result<DeviceProfile> profile = read_profile(path);
-  if (!absl::IsNotFound(profile.status())) co_return profile;
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await check_device_is_unused(runtime, device));
+  const Result<std::optional<store::StoreLabel>> label = co_await store::read_label(device);
+  FEDPOOL_CO_RETURN_IF_ERROR(label.status());
+  const Result<SavedProfile> saved = read_profile(path);
+  if (!saved.ok() && !absl::IsNotFound(saved.status())) co_return saved.status();
+  if (saved.ok() && *label) {
+    if (saved->device_id.empty()) FEDPOOL_CO_RETURN_IF_ERROR(save_profile(path, saved->profile, (*label)->server_id));
+    if (saved->device_id.empty() || saved->device_id == format_device_id((*label)->server_id)) co_return saved->profile;
+  }
+  const Result<ServerId> server_id = co_await open_unused_store(runtime, device);
+  FEDPOOL_CO_RETURN_IF_ERROR(server_id.status());
   log_info("measuring the device; the result is saved in {}", path.string());
-  profile = co_await measure_device(runtime, device);
-  if (profile.ok()) FEDPOOL_CO_RETURN_IF_ERROR(replace_file(path, serialize_profile(*profile)));
+  const Result<DeviceProfile> profile = co_await measure_device(runtime, device);
+  if (profile.ok()) FEDPOOL_CO_RETURN_IF_ERROR(save_profile(path, *profile, *server_id));
   co_return profile;
+}
+
+// Prepares for formatting the device at `path`, which has no store.
+Status prepare_new_device(const std::string& path, const Arguments& arguments) {
+  FEDPOOL_RETURN_IF_ERROR(check_no_foreign_signature(path));
+  // A profile that names no device would otherwise pass for that of this one.
+  const Path profile_path = get_profile_path(arguments);
+  std::error_code error;
+  std::filesystem::remove(profile_path, error);
+  return error ? absl::ErrnoToStatus(error.value(), "cannot remove " + profile_path.string()) : absl::OkStatus();
+}
+
+// A data file that has grown since it was formatted matches both of its sizes.
+Status check_file_capacity(const Arguments& arguments, const std::string& path, uint64_t file_bytes,
+                           uint64_t formatted_bytes) {
+  const uint64_t capacity_bytes = arguments.get_number("--capacity") / kBlockBytes * kBlockBytes;
+  if (capacity_bytes == 0 || capacity_bytes == file_bytes || capacity_bytes == formatted_bytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("--capacity {} differs from the {} bytes of {}; to resize a server, drain it and erase its data",
+                  arguments.get_text("--capacity"), file_bytes, path));
 }
 
 }  // namespace
@@ -88,27 +130,25 @@ Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const 
       return absl::InvalidArgumentError("missing --capacity, the size of the new data file " + options.path);
     }
   }
-  if (std::error_code error; options.size_bytes != 0 && std::filesystem::is_regular_file(options.path, error)) {
-    const uint64_t file_bytes = std::filesystem::file_size(options.path, error);
-    if (file_bytes != 0 && file_bytes / kBlockBytes != options.size_bytes / kBlockBytes) {
-      return absl::InvalidArgumentError(
-          fmt::format("--capacity {} differs from the {} bytes of {}; to resize a server, drain it and erase its data",
-                      arguments.get_text("--capacity"), file_bytes, options.path));
-    }
-  }
   if (arguments.is_enabled("--emulate-device")) options.allocation = FileDeviceOptions::Allocation::kSparse;
   if (arguments.contains("--allocation")) {
     options.allocation = static_cast<FileDeviceOptions::Allocation>(arguments.get_number("--allocation"));
   }
   FEDPOOL_RETURN_IF_ERROR(make_directory(directory));
-  return runtime.open_device(options);
+  Result<std::unique_ptr<Device>> device = runtime.open_device(options);
+  FEDPOOL_RETURN_IF_ERROR(device.status());
+  const Result<std::optional<store::StoreLabel>> label = runtime.run(store::read_label(**device));
+  FEDPOOL_RETURN_IF_ERROR(label.status());
+  FEDPOOL_RETURN_IF_ERROR(
+      check_file_capacity(arguments, options.path, (*device)->get_size_bytes(), *label ? (*label)->size_bytes : 0));
+  if (!*label) FEDPOOL_RETURN_IF_ERROR(prepare_new_device(options.path, arguments));
+  return device;
 }
 
 Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, const Arguments& arguments) {
   Result<DeviceProfile> profile = DeviceProfile();
   if (!arguments.contains("--iops") || !arguments.contains("--bandwidth") || !arguments.contains("--latency")) {
-    profile =
-        co_await load_or_measure_profile(runtime, device, Path(arguments.get_text("--data-dir")) / "measured-profile");
+    profile = co_await load_or_measure_profile(runtime, device, get_profile_path(arguments));
     if (!profile.ok()) co_return profile;
   }
   if (arguments.contains("--iops")) profile->iops = arguments.get_number("--iops");

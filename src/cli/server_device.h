@@ -13,10 +13,11 @@ std::vector<Parameter> make_device_parameters(const std::string& profile_default
 Status validate_device_capacity(const Arguments& arguments);
 
 // Opens --device, or else the data file in --data-dir, which is created with the size --capacity if it is absent.
+// A device with foreign data is refused before any write.
 Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const Arguments& arguments);
 
 // Returns --iops, --bandwidth and --latency. Absent values come from a measurement, which runs once, while the device
-// holds no tenant data, and is saved in --data-dir. A device with foreign data is refused before any write.
+// holds no tenant data, and is saved in --data-dir with the identity of the device.
 Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, const Arguments& arguments);
 
 }  // namespace fedpool::cli

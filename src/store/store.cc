@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/log.h"
+#include "base/quantity.h"
 #include "store/block_reader.h"
 #include "store/journal/commit_pipeline.h"
 #include "store/state_recovery.h"
@@ -154,14 +156,22 @@ class DeviceStore final : public Store {
 
 }  // namespace
 
+Task<Result<std::optional<StoreLabel>>> read_label(Device& device) {
+  const Result<std::optional<Superblock>> superblock = co_await read_superblock(device);
+  FEDPOOL_CO_RETURN_IF_ERROR(superblock.status());
+  if (!*superblock) co_return std::nullopt;
+  co_return StoreLabel{(*superblock)->server_id, (*superblock)->device_bytes};
+}
+
 Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device, StoreOptions options) {
-  const uint64_t device_bytes = device.get_size_bytes();
-  if (device_bytes < kMinDeviceBytes || device_bytes > kMaxDeviceBytes) {
-    co_return absl::InvalidArgumentError(fmt::format("the device has size_bytes={}, but a store needs from {} to {}",
-                                                     device_bytes, kMinDeviceBytes, kMaxDeviceBytes));
-  }
   const Result<std::optional<Superblock>> existing = co_await read_superblock(device);
   FEDPOOL_CO_RETURN_IF_ERROR(existing.status());
+  const uint64_t device_bytes = *existing ? (*existing)->device_bytes : device.get_size_bytes();
+  if (device_bytes < device.get_size_bytes()) {
+    log_warning(
+        "the device has grown to {}, but the server keeps its size of {}; to use all, drain it and erase its data",
+        format_size(device.get_size_bytes()), format_size(device_bytes));
+  }
 
   StoreState state;
   FreeSpaceMap free_space(compute_geometry(device_bytes).data);

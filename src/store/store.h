@@ -44,10 +44,18 @@ class Store : public BlockStore, public MetadataStore {
   [[nodiscard]] virtual bool is_newly_formatted() const = 0;
 };
 
+struct StoreLabel {
+  ServerId server_id;
+  uint64_t size_bytes;  // Of the device when it was formatted. A store uses no more than this.
+};
+
+// Returns nullopt if open_store() would format `device`. Reads only the start of it, and fails as open_store() does.
+Task<Result<std::optional<StoreLabel>>> read_label(Device& device);
+
 // Recovers the store on `device`, or formats the device if it is empty. `runtime` and `device` must outlive the store.
 // Writes nothing if it fails with one of these codes:
 //   kInvalidArgument     the device size is outside [kMinDeviceBytes, kMaxDeviceBytes];
-//   kFailedPrecondition  foreign data, an unknown format version, or a size other than the formatted one;
+//   kFailedPrecondition  foreign data, an unknown format version, or a size below the formatted one;
 //   kDataLoss            corrupt metadata that has no intact copy.
 Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device, StoreOptions options);
 

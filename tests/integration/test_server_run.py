@@ -1,7 +1,9 @@
 """`server run` on files and block devices."""
 
+import os
+import struct
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -12,6 +14,9 @@ from harness.ports import reserve_ports
 from harness.waiting import wait_until
 
 DEVICE_BYTES = 32 << 20
+MD_MAGIC = 0xA92B4EFC
+PROFILE_FLAGS = ("--iops=1000", "--bandwidth=24MiB/s", "--latency=700us")
+UNLABELED_PROFILE = "iops=7\nbandwidth=1000000B/s\nlatency=1000ns\n"
 
 
 class SingleServer:
@@ -68,8 +73,42 @@ def test_device_is_measured_once(server: SingleServer, device: Path) -> None:
     assert server.log_path.read_text().count("measuring") == 1
 
 
-def test_foreign_data_is_refused_and_left_unchanged(server: SingleServer, device: Path) -> None:
+def test_profile_belongs_to_one_device(server: SingleServer, tmp_path: Path) -> None:
+    first_device, second_device = tmp_path / "first", tmp_path / "second"
+    profile_path = tmp_path / "data/measured-profile"
+    profile_path.parent.mkdir()
+    # This profile names no device. A new device does not get it, not even in a later run.
+    for path in (first_device, second_device):
+        path.write_bytes(bytes(DEVICE_BYTES))
+        profile_path.write_text(UNLABELED_PROFILE)
+        with server.run_process("--device", path, *PROFILE_FLAGS):
+            assert not profile_path.exists()
+    profile_path.write_text(UNLABELED_PROFILE)
+    with server.run_process("--device", first_device) as entry:
+        assert entry["advertised"]["iops"] == 7
+    assert "measuring" not in server.log_path.read_text()
+    with server.run_process("--device", second_device) as entry:
+        assert entry["advertised"]["iops"] != 7
+    assert "measuring" in server.log_path.read_text()
+
+
+def make_file_system(device: Path) -> None:
     subprocess.run(["/sbin/mkfs.ext4", "-q", device], check=True)
+
+
+def make_raid_member(device: Path) -> None:
+    """Write an md superblock of version 1.0, which lies 8 KiB before the end of the device."""
+    offset = DEVICE_BYTES - 8192
+    with device.open("r+b") as file:
+        file.seek(offset)
+        file.write(struct.pack("<II136xQ", MD_MAGIC, 1, offset // 512))
+
+
+@pytest.mark.parametrize("write_foreign_data", [make_file_system, make_raid_member])
+def test_foreign_data_is_refused_and_left_unchanged(
+    server: SingleServer, device: Path, write_foreign_data: Callable[[Path], None]
+) -> None:
+    write_foreign_data(device)
     expected_contents = device.read_bytes()
     with pytest.raises(CommandError, match=r"exited 1.*foreign data"):
         server.cli.run(*server.command, "--device", device)
@@ -77,11 +116,19 @@ def test_foreign_data_is_refused_and_left_unchanged(server: SingleServer, device
 
 
 def test_data_file_is_exclusive_and_keeps_its_size(server: SingleServer) -> None:
-    flags = ("--capacity=32MiB", "--iops=1000", "--bandwidth=24MiB/s", "--latency=700us")
+    flags = ("--capacity=32MiB", *PROFILE_FLAGS)
     with server.run_process(*flags), pytest.raises(CommandError, match=r"exited 1.*in use"):
         server.cli.run(*server.command, *flags)
     with pytest.raises(CommandError, match=r"exited 2.*--capacity 16MiB differs"):
         server.cli.run(*server.command, "--capacity=16MiB")
+
+
+def test_restarts_on_an_enlarged_data_file(server: SingleServer, tmp_path: Path) -> None:
+    flags = ("--capacity=32MiB", *PROFILE_FLAGS)
+    with server.run_process(*flags) as first_run:
+        os.truncate(tmp_path / "data/device", 2 * DEVICE_BYTES)
+    with server.run_process(*flags) as second_run:
+        assert second_run["advertised"] == first_run["advertised"]
 
 
 @pytest.mark.parametrize("flags", [(), ("--capacity=1kB",), ("--capacity=1PB",)])

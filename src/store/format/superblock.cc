@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "store/device_io.h"
+#include "store/store.h"
 
 namespace fedpool::store {
 namespace {
@@ -22,21 +23,28 @@ bool has_valid_checksum(const Superblock& superblock, ByteSpan block) {
   return compute_crc32c(copy) == superblock.checksum;
 }
 
+Status check_size(uint64_t size_bytes) {
+  if (size_bytes >= kMinDeviceBytes && size_bytes <= kMaxDeviceBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("the device has size_bytes={}, but a store needs from {} to {}",
+                                                size_bytes, kMinDeviceBytes, kMaxDeviceBytes));
+}
+
 Status check_compatibility(const Superblock& superblock, uint64_t device_bytes) {
   if (superblock.format_version < kMinFormatVersion || superblock.format_version > kFormatVersion) {
     return absl::FailedPreconditionError(
         fmt::format("the store has format_version={}, but this program supports only versions {} to {}",
                     superblock.format_version, kMinFormatVersion, kFormatVersion));
   }
-  if (superblock.device_bytes != device_bytes) {
+  if (superblock.device_bytes > device_bytes) {
     return absl::FailedPreconditionError(
         fmt::format("the store was formatted with size_bytes={}, but the device has size_bytes={}",
                     superblock.device_bytes, device_bytes));
   }
-  return absl::OkStatus();
+  return check_size(superblock.device_bytes);
 }
 
 Task<Status> check_device_is_empty(Device& device) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_size(device.get_size_bytes()));
   const Result<Buffer> prefix = co_await device.read(0, kEmptyPrefixBytes);
   FEDPOOL_CO_RETURN_IF_ERROR(prefix.status());
   if (is_all_zeros(*prefix)) co_return absl::OkStatus();
@@ -57,6 +65,7 @@ Buffer encode_superblock(Superblock superblock) {
 }
 
 Task<Result<std::optional<Superblock>>> read_superblock(Device& device) {
+  if (device.get_size_bytes() < kMinDeviceBytes) co_return check_size(device.get_size_bytes());
   std::optional<Superblock> latest;
   Status damage;
   for (BlockAddress address = 0; address < kSuperblockCount; ++address) {

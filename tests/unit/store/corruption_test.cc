@@ -45,10 +45,23 @@ TEST_F(StoreCorruptionTest, RefusesPageNumberWhosePositionOverflows) {
   expect_refusal(StatusCode::kDataLoss, "page_number");
 }
 
-TEST_F(StoreCorruptionTest, RefusesResizedDevice) {
-  ASSERT_OK(open());
+TEST_F(StoreCorruptionTest, RefusesShrunkDevice) {
   device.get_options().size_bytes *= 2;
-  expect_refusal(StatusCode::kFailedPrecondition, "formatted with size_bytes=4194304");
+  ASSERT_OK(open());
+  device.get_options().size_bytes -= kBlockBytes;
+  expect_refusal(StatusCode::kFailedPrecondition, "formatted with size_bytes=8388608");
+}
+
+TEST_F(StoreCorruptionTest, KeepsItsDataAndCapacityOnAnEnlargedDevice) {
+  ASSERT_OK(open());
+  const uint64_t capacity_bytes = store->get_capacity_bytes();
+  ASSERT_OK(write(make_write({0, 4}, {1, 1})));
+  for (const uint64_t size_bytes : {2 * kMinDeviceBytes, 2 * kMaxDeviceBytes}) {
+    device.get_options().size_bytes = size_bytes;
+    ASSERT_OK(restart());
+    EXPECT_EQ(store->get_capacity_bytes(), capacity_bytes);
+    EXPECT_TRUE(has_data({0, 4}, {1, 1}));
+  }
 }
 
 TEST_F(StoreCorruptionTest, RepairsOneSuperblockAndRefusesTwo) {

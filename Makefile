@@ -8,7 +8,7 @@ CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
 PYTEST_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 5 + 2 )))
 
-.PHONY: bench-scale build build-test test simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench package clean
+.PHONY: bench-scale bench-size build build-test test simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -63,6 +63,11 @@ bench-scale: build
 	cmake --build build/release --target scale_benchmark
 	@scripts/install_packages.sh bench-scale
 	LD_PRELOAD=libmimalloc.so.2 MIMALLOC_LARGE_OS_PAGES=1 build/release/scale_benchmark $(SCALE_FLAGS)
+
+bench-size: build
+	cmake --build build/release --target store_inflater
+	@scripts/install_packages.sh test
+	PYTHONPATH=tools $(PYTHON) -u bench/measure_sizes.py build/release/fedpool $(SIZE_FLAGS)
 
 package: build
 	@scripts/install_packages.sh package

@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import signal
 import subprocess
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -27,6 +28,8 @@ class Workload:
     idle_fraction: float = 1
     block_sizes: Sequence[Sequence[int]] = ((4096, 70), (8192, 15), (16384, 15))
     max_in_flight_count: int = 1024
+    is_sparse: bool = False
+    first_sparse_block: int = 0
 
 
 @dataclass(frozen=True)
@@ -74,6 +77,10 @@ class LoadProcess:
 
     def start_workload(self) -> None:
         print(file=self._process.stdin)
+
+    def stop_workload(self) -> None:
+        """Optional: end the workload before its duration_s."""
+        self._process.send_signal(signal.SIGUSR1)
 
     def wait_for_workload(self) -> None:
         self._read_line("workload")

@@ -11,6 +11,7 @@ constexpr uint64_t kMaxPrintedViolations = 3;
 // scenario/disk_faults.py recognizes tenant blocks by this generator.
 Block BlockVerifier::make_block(uint64_t block_index, uint64_t write_id) const {
   Block block{write_id};
+  if (write_id == kPrefillWriteId && !has_prefill_) return block;
   uint64_t state = (seed_ * 0x9E3779B97F4A7C15 + block_index) * 0xD1342543DE82EF95 + write_id;
   for (size_t index = 1; index < block.size(); ++index) {
     state = state * 6364136223846793005 + 1442695040888963407;

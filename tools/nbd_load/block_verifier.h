@@ -15,7 +15,9 @@ class BlockVerifier {
  public:
   static constexpr uint64_t kPrefillWriteId = 0;
 
-  BlockVerifier(uint64_t seed, uint64_t block_count) : seed_(seed), floor_times_(block_count) {}
+  // Without a prefill, each block initially holds zeros.
+  BlockVerifier(uint64_t seed, uint64_t block_count, bool has_prefill)
+      : seed_(seed), has_prefill_(has_prefill), floor_times_(block_count) {}
 
   [[nodiscard]] Block make_block(uint64_t block_index, uint64_t write_id) const;
 
@@ -39,6 +41,7 @@ class BlockVerifier {
   };
 
   uint64_t seed_;
+  bool has_prefill_;
   std::vector<WriteInterval> writes_{WriteInterval{0, 0}};
   std::vector<double> floor_times_;
   uint64_t violation_count_ = 0;

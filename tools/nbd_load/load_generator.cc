@@ -73,7 +73,7 @@ struct LoadGenerator::Request {
 LoadGenerator::LoadGenerator(Workload workload)
     : workload_(std::move(workload)),
       block_count_(workload_.working_set_mib * kBlocksPerMiB),
-      verifier_(workload_.seed, block_count_) {
+      verifier_(workload_.seed, block_count_, !workload_.is_sparse) {
   statistics_.windows.resize(static_cast<size_t>(std::ceil(workload_.duration_s / kWindowSeconds)));
 }
 
@@ -85,10 +85,16 @@ bool LoadGenerator::open_connections() {
       return false;
     }
   }
+  if (workload_.is_sparse) block_stride_ = nbd_get_size(connections_.front().get()) / kBlockBytes / block_count_;
+  if (workload_.first_sparse_block >= block_stride_) {
+    std::cerr << "first_sparse_block=" << workload_.first_sparse_block
+              << " must be below block_stride=" << block_stride_ << '\n';
+    return false;
+  }
   return true;
 }
 
-void LoadGenerator::run_workload() {
+void LoadGenerator::run_workload(const std::atomic<bool>& is_stopped) {
   std::mt19937_64 random(workload_.seed);
   RangeDistribution ranges(workload_, block_count_, random);
   std::exponential_distribution<> draw_interval(workload_.request_rate);
@@ -96,7 +102,7 @@ void LoadGenerator::run_workload() {
   const double burst_phase = draw_fraction(random);
   start_time_ = get_time();
   double offset = 0;
-  while ((offset += draw_interval(random)) < workload_.duration_s) {
+  while ((offset += draw_interval(random)) < workload_.duration_s && !is_stopped) {
     const bool is_idle = std::fmod(offset / workload_.burst_period_s + burst_phase, 1) >= workload_.burst_duty;
     if (is_idle && draw_fraction(random) >= workload_.idle_fraction) continue;
     const double scheduled_time = start_time_ + offset;
@@ -124,8 +130,10 @@ bool LoadGenerator::scan_working_set(bool is_write) {
   const uint64_t& error_count = (is_write ? statistics_.writes : statistics_.reads).error_count;
   const uint64_t initial_error_count = error_count;
   const uint64_t initial_in_flight = count_in_flight();
-  for (uint64_t block = 0; block < block_count_; block += kScanRequestBlocks) {
-    submit_request(is_write, block, kScanRequestBlocks, nullptr, get_time());
+  const uint64_t request_blocks = workload_.is_sparse ? 1 : kScanRequestBlocks;
+  for (uint64_t block = 0; block < block_count_; block += request_blocks) {
+    if (workload_.is_sparse && verifier_.get_floor_time(block) == 0) continue;  // Never written.
+    submit_request(is_write, block, request_blocks, nullptr, get_time());
     if (!wait_for_in_flight(initial_in_flight + kScanQueueDepth)) return false;
   }
   return wait_for_in_flight(initial_in_flight) && error_count == initial_error_count;
@@ -152,7 +160,7 @@ void LoadGenerator::submit_request(bool is_write, uint64_t first_block, uint64_t
   const nbd_completion_callback callback{handle_completion, request, free_request};
   nbd_handle* connection = connections_[submit_count_++ % connections_.size()].get();
   const uint64_t length = block_count * kBlockBytes;
-  const uint64_t offset = first_block * kBlockBytes;
+  const uint64_t offset = (first_block * block_stride_ + workload_.first_sparse_block) * kBlockBytes;
   ++statistics.in_flight_count;
   const int64_t cookie = is_write ? nbd_aio_pwrite(connection, request->blocks.data(), length, offset, callback, 0)
                                   : nbd_aio_pread(connection, request->blocks.data(), length, offset, callback, 0);

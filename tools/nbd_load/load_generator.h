@@ -3,6 +3,7 @@
 #include <libnbd.h>
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <string>
 #include <utility>
@@ -33,6 +34,10 @@ struct Workload {
   std::vector<std::pair<uint64_t, double>> block_sizes;
   // Of reads and of writes separately, so that reads are still sent while writes are blocked.
   uint64_t max_in_flight_count = 0;
+  // Spreads the working set's blocks evenly over the export, from first_sparse_block on. They must read as zeros and
+  // are not prefilled. Requires requests of one block.
+  bool is_sparse = false;
+  uint64_t first_sparse_block = 0;
 };
 
 // The requests that were scheduled in one 10 s interval.
@@ -68,7 +73,8 @@ class LoadGenerator {
   bool write_working_set() { return scan_working_set(true); }
   bool read_working_set() { return scan_working_set(false); }
 
-  void run_workload();
+  // Returns after duration_s, or once `is_stopped` is set.
+  void run_workload(const std::atomic<bool>& is_stopped);
 
   [[nodiscard]] const LoadStatistics& get_statistics() const { return statistics_; }
   [[nodiscard]] uint64_t get_violation_count() const { return verifier_.get_violation_count(); }
@@ -86,6 +92,7 @@ class LoadGenerator {
 
   Workload workload_;
   uint64_t block_count_;
+  uint64_t block_stride_ = 1;
   BlockVerifier verifier_;
   LoadStatistics statistics_;
   double start_time_ = 0;

@@ -1,8 +1,10 @@
 // Usage: nbd_load WORKLOAD_JSON
 // Writes the working set, prints "ready", waits for a line on standard input, runs the workload, prints "done", waits
 // again, reconnects, reads the working set and prints one JSON object. harness/load.py drives this program.
+// SIGUSR1 ends the workload early.
 
 #include <algorithm>
+#include <csignal>
 #include <iostream>
 #include <nlohmann/json.hpp>
 
@@ -12,10 +14,12 @@ namespace fedpool::nbd_load {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, uri, seed, working_set_mib, duration_s, request_rate, read_percent,
                                    zipf_theta, hot_fraction, connection_count, p99_ms, burst_period_s, burst_duty,
-                                   idle_fraction, block_sizes, max_in_flight_count)
+                                   idle_fraction, block_sizes, max_in_flight_count, is_sparse, first_sparse_block)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Window, request_count, on_time_count, success_count)
 
 namespace {
+
+std::atomic<bool> is_workload_stopped = false;
 
 // Returns false if the runner has exited.
 bool wait_for_runner(const char* phase) {
@@ -44,9 +48,10 @@ nlohmann::json make_result(const LoadGenerator& generator, bool is_readable) {
 }
 
 bool run_phases(Workload workload) {
+  std::signal(SIGUSR1, [](int) { is_workload_stopped = true; });
   LoadGenerator generator(std::move(workload));
   if (!generator.open_connections() || !generator.write_working_set() || !wait_for_runner("ready")) return false;
-  generator.run_workload();
+  generator.run_workload(is_workload_stopped);
   if (!wait_for_runner("done")) return false;
   const bool is_readable = generator.open_connections() && generator.read_working_set();
   std::cout << make_result(generator, is_readable) << '\n';

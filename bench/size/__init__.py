@@ -1,0 +1,1 @@
+"""The fixtures and cases of measure_sizes.py."""

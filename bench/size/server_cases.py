@@ -1,0 +1,135 @@
+"""The cases whose cost could grow with the data on a server."""
+
+import signal
+import time
+from collections.abc import Callable
+
+import nbd
+
+from size.full_cluster import BYSTANDER_REQUEST_RATE, TENANT_REQUEST_RATE, FullCluster, run_full_cluster
+from size.suite import GIB, MIB, Figure, Suite
+from size.tenant import P99_MS
+
+MAX_FENCED_REQUEST_MS = 20
+# Below the shortest grace period.
+PAUSE_S = 4.5
+MAX_MEMORY_MIB = 7.1 * 1024
+
+
+def measure_steady_load(cluster: FullCluster) -> list[Figure]:
+    with cluster.run_loads():
+        time.sleep(5)
+    memory_bytes = max(map(cluster.fleet.read_peak_memory_bytes, cluster.fleet.server_names))
+    return [
+        Figure("p99_ms", cluster.tenant.p99_ms, P99_MS),
+        Figure("longest_request_ms", cluster.tenant.longest_request_ms),
+        Figure("server_memory_mib", memory_bytes / MIB, MAX_MEMORY_MIB),
+    ]
+
+
+def measure_gateway_restart(cluster: FullCluster) -> list[Figure]:
+    with cluster.bystander.run_load(BYSTANDER_REQUEST_RATE):
+        cluster.fleet.stop_processes("gateway")
+        cluster.fleet.start_gateway()
+        with cluster.tenant.run_load(TENANT_REQUEST_RATE):
+            time.sleep(2)
+    return [
+        Figure("longest_request_ms", cluster.tenant.longest_request_ms, MAX_FENCED_REQUEST_MS),
+        Figure("bystander_longest_request_ms", cluster.bystander.longest_request_ms, MAX_FENCED_REQUEST_MS),
+    ]
+
+
+def measure_takeover(cluster: FullCluster) -> list[Figure]:
+    """A second gateway reads from every shard, and the tenant's gateway takes each back."""
+    cluster.fleet.start_gateway("second-gateway")
+    connection = nbd.NBD()
+    connection.connect_uri(cluster.fleet.get_uri("main/disk", "second-gateway"))
+    latencies_ms = []
+    with cluster.run_loads():
+        for offset in range(0, 64 * MIB, MIB // 4):
+            start_time = time.monotonic()
+            connection.pread(4096, offset)
+            latencies_ms.append(1e3 * (time.monotonic() - start_time))
+        time.sleep(1)
+    cluster.fleet.stop_processes("second-gateway")
+    return [Figure("longest_request_ms", max(*latencies_ms, cluster.tenant.longest_request_ms), MAX_FENCED_REQUEST_MS)]
+
+
+def measure_pause(cluster: FullCluster) -> list[Figure]:
+    process = cluster.fleet.processes["server-1"]
+    with cluster.run_loads():
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(PAUSE_S)
+        process.send_signal(signal.SIGCONT)
+        resume_time = time.monotonic()
+        cluster.wait_for_redundancy()
+        recovery_s = time.monotonic() - resume_time
+        time.sleep(max(0, 4.5 - recovery_s))  # Completes one window.
+    return [
+        Figure("missed_window_count", cluster.tenant.missed_window_count + cluster.bystander.missed_window_count, 0),
+        Figure("longest_request_ms", cluster.tenant.longest_request_ms),
+        Figure("healthy_after_s", recovery_s, 2),
+    ]
+
+
+def measure_rolling_restart(cluster: FullCluster) -> list[Figure]:
+    """Each restart also changes the config of every shard on the server twice."""
+    move_count = cluster.count_started_moves()
+    start_durations_s = []
+    with cluster.run_loads():
+        for name in cluster.fleet.server_names:
+            cluster.fleet.stop_processes(name, signal_number=signal.SIGTERM)
+            start_time = time.monotonic()
+            cluster.fleet.start_server(name)
+            cluster.fleet.wait_for_server(name)
+            start_durations_s.append(time.monotonic() - start_time)
+            time.sleep(2)  # The maximum age of a listed status.
+            cluster.wait_for_redundancy()
+    return [
+        Figure("serves_after_s", max(start_durations_s), 5),
+        Figure("started_move_count", cluster.count_started_moves() - move_count, 0),
+        Figure("longest_request_ms", cluster.tenant.longest_request_ms, MAX_FENCED_REQUEST_MS),
+    ]
+
+
+def measure_freeing(cluster: FullCluster, free_space: Callable[[], object]) -> list[Figure]:
+    with cluster.run_loads():
+        start_time = time.monotonic()
+        free_space()
+        duration_s = time.monotonic() - start_time
+        time.sleep(4)
+    longest_request_ms = max(cluster.tenant.longest_request_ms, cluster.bystander.longest_request_ms)
+    return [Figure("other_pool_longest_request_ms", longest_request_ms, P99_MS), Figure("duration_s", duration_s)]
+
+
+def measure_trim(cluster: FullCluster) -> list[Figure]:
+    def trim_volume() -> None:
+        connection = nbd.NBD()
+        connection.connect_uri(cluster.fleet.get_uri("trimmed/disk"))
+        for offset in range(0, connection.get_size(), 2 * GIB):
+            connection.trim(min(2 * GIB, connection.get_size() - offset), offset)
+
+    return measure_freeing(cluster, trim_volume)
+
+
+def measure_volume_deletion(cluster: FullCluster) -> list[Figure]:
+    return measure_freeing(cluster, lambda: cluster.cli.run("volume", "delete", "single/disk"))
+
+
+def measure_pool_deletion(cluster: FullCluster) -> list[Figure]:
+    return measure_freeing(cluster, lambda: cluster.cli.run("pool", "delete", "deleted"))
+
+
+SUITE = Suite(
+    run_full_cluster,
+    {
+        "steady_load": measure_steady_load,
+        "gateway_restart": measure_gateway_restart,
+        "takeover": measure_takeover,
+        "pause": measure_pause,
+        "rolling_restart": measure_rolling_restart,
+        "trim": measure_trim,
+        "volume_deletion": measure_volume_deletion,
+        "pool_deletion": measure_pool_deletion,
+    },
+)

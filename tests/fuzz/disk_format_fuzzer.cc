@@ -114,11 +114,11 @@ void run_input(FuzzedDataProvider input) {
   if (!store.ok()) return;
   server.simulation.run_task((*store)->read_blocks(kObject, {0, kBlockCount})).IgnoreError();
   server.run_changes(**store, 100, 10);
-  const uint64_t digest = (*store)->get_digest(kObject, kAllBlocks);
+  const uint64_t digest = (*store)->get_summary(kObject).digest;
   store->reset();
   store = server.open();
   FEDPOOL_CHECK(store.ok(), "a store that opened once must open again: {}", store.status().ToString());
-  FEDPOOL_CHECK((*store)->get_digest(kObject, kAllBlocks) == digest, "the blocks changed across a restart");
+  FEDPOOL_CHECK((*store)->get_summary(kObject).digest == digest, "the blocks changed across a restart");
 }
 
 }  // namespace

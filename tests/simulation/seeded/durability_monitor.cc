@@ -12,13 +12,29 @@ using store::ObjectId;
 
 namespace {
 
-// A later version counts too.
-bool has_copy(const store::BlockStore& store, ObjectId object_id, const StoredCopy& copy) {
+// A later version counts too. The copies of each object in `recovered` are sorted and disjoint.
+bool has_copy(const StoredCopies& recovered, ObjectId object_id, const StoredCopy& copy) {
+  const auto object = recovered.find(object_id);
+  if (object == recovered.end()) return false;
   uint64_t block_count = 0;
-  for (const Extent& extent : store.list_extents(object_id, copy.blocks, {}, SIZE_MAX)) {
-    if (extent.version >= copy.version) block_count += extent.blocks.size();
+  for (auto other = std::ranges::upper_bound(object->second, copy.blocks.begin, {},
+                                             [](const StoredCopy& stored) { return stored.blocks.end; });
+       other != object->second.end() && other->blocks.overlaps(copy.blocks); ++other) {
+    if (other->version >= copy.version) block_count += other->blocks.intersect(copy.blocks).size();
   }
   return block_count == copy.blocks.size();
+}
+
+Task<Result<StoredCopies>> read_copies(store::BlockStore& store) {
+  StoredCopies copies;
+  for (const GrantId grant_id : store.list_grants()) {
+    for (const VolumeId volume_id : store.list_volumes(grant_id)) {
+      const Result<ExtentList> extents = co_await store.read_extents({grant_id, volume_id}, kAllBlocks, {}, SIZE_MAX);
+      FEDPOOL_CO_RETURN_IF_ERROR(extents.status());
+      for (const Extent& extent : *extents) copies[{grant_id, volume_id}].push_back({extent.blocks, extent.version});
+    }
+  }
+  co_return copies;
 }
 
 }  // namespace
@@ -60,12 +76,11 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
     Version& discarded_version = disk_.discarded_versions[object_id];
     discarded_version = std::max(discarded_version, through);
     record_discard(object_id, through);
-    const Status status = co_await store_.discard_blocks(object_id, through);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await store_.discard_blocks(object_id, through));
     // The discard also covers the writes that were in progress.
-    if (status.ok() && store_.list_extents(object_id, kAllBlocks, {.through = through}, 1).empty()) {
-      record_discard(object_id, through);
-    }
-    co_return status;
+    const Result<ExtentList> remaining = co_await store_.read_extents(object_id, kAllBlocks, {.through = through}, 1);
+    if (!remaining.ok() || remaining->empty()) record_discard(object_id, through);
+    co_return absl::OkStatus();
   }
 
   ExtentList list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
@@ -110,10 +125,9 @@ void DurabilityMonitor::attach_server(server::ServerOptions& options) {
   Disk& disk = disks_[options.name];
   disk.server_name = options.name;
   disk.rack = options.rack;
+  options.factories.open_store = std::bind_front(&DurabilityMonitor::open_store, this, std::ref(disk));
   options.factories.make_replica_host = [this, &disk](Runtime& runtime, rpc::Endpoint& endpoint,
                                                       store::BlockStore& store, auto&&... arguments) {
-    if (!disk.is_corrupt) check_recovered_store(disk, store);
-    record_recovered_copies(disk, store);
     const Simulation& simulation = static_cast<SimulatedProcess&>(runtime).get_simulation();
     disk.recording_store = std::make_unique<RecordingStore>(simulation, *this, disk, store);
     return replication::make_replica_host(runtime, endpoint, *disk.recording_store, arguments...);
@@ -132,29 +146,33 @@ void DurabilityMonitor::record_rack_change(const std::string& server_name, const
   lost_copies_.push_back({server_name, std::exchange(disk.rack, rack), disk.copies});
 }
 
+Task<Result<std::unique_ptr<store::Store>>> DurabilityMonitor::open_store(Disk& disk, Runtime& runtime, Device& device,
+                                                                          store::StoreOptions options) {
+  Result<std::unique_ptr<store::Store>> store = co_await store::open_store(runtime, device, std::move(options));
+  FEDPOOL_CO_RETURN_IF_ERROR(store.status());
+  Result<StoredCopies> recovered = co_await read_copies(**store);
+  FEDPOOL_CO_RETURN_IF_ERROR(recovered.status());
+  if (!disk.is_corrupt) check_recovered_copies(disk, *recovered);
+  record_recovered_copies(disk, *std::move(recovered));
+  co_return store;
+}
+
 // A write that a crash interrupted may be durable all the same, and a corrupt journal may have lost any write.
-void DurabilityMonitor::record_recovered_copies(Disk& disk, const store::BlockStore& store) {
+void DurabilityMonitor::record_recovered_copies(Disk& disk, StoredCopies recovered) {
   if (disk.is_corrupt) lost_copies_.push_back({disk.server_name, disk.rack, disk.copies});
-  disk.copies.clear();
-  for (const GrantId grant_id : store.list_grants()) {
-    for (const VolumeId volume_id : store.list_volumes(grant_id)) {
-      for (const Extent& extent : store.list_extents({grant_id, volume_id}, kAllBlocks, {}, SIZE_MAX)) {
-        disk.copies[{grant_id, volume_id}].push_back({extent.blocks, extent.version});
-      }
-    }
-  }
+  disk.copies = std::move(recovered);
   for (LostCopies& lost : lost_copies_) {
     if (lost.server_name != disk.server_name || lost.rack != disk.rack) continue;
     for (auto& [object_id, copies] : lost.copies) {
-      std::erase_if(copies, [&](const StoredCopy& copy) { return has_copy(store, object_id, copy); });
+      std::erase_if(copies, [&](const StoredCopy& copy) { return has_copy(disk.copies, object_id, copy); });
     }
   }
 }
 
-void DurabilityMonitor::check_recovered_store(Disk& disk, const store::BlockStore& store) {
+void DurabilityMonitor::check_recovered_copies(Disk& disk, const StoredCopies& recovered) {
   for (const StoredWrite& write : std::span(disk.writes).subspan(disk.replaced_write_count)) {
     if (write.version <= disk.discarded_versions[write.object_id]) continue;
-    FEDPOOL_CHECK(has_copy(store, write.object_id, {write.blocks, write.version}),
+    FEDPOOL_CHECK(has_copy(recovered, write.object_id, {write.blocks, write.version}),
                   "lost durable write: {} lacks version {:x}.{} of blocks [{}, {})", disk.server_name,
                   write.version.epoch, write.version.sequence, write.blocks.begin, write.blocks.end);
   }

@@ -81,8 +81,10 @@ class DurabilityMonitor {
     std::unique_ptr<store::BlockStore> recording_store;
   };
 
-  void record_recovered_copies(Disk& disk, const store::BlockStore& store);
-  static void check_recovered_store(Disk& disk, const store::BlockStore& store);
+  Task<Result<std::unique_ptr<store::Store>>> open_store(Disk& disk, Runtime& runtime, Device& device,
+                                                         store::StoreOptions options);
+  void record_recovered_copies(Disk& disk, StoredCopies recovered);
+  static void check_recovered_copies(Disk& disk, const StoredCopies& recovered);
 
   const SectorCodec& codec_;
   std::map<std::string, Disk> disks_;

@@ -1,4 +1,5 @@
 #include <gtest/gtest-spi.h>
+#include <xxhash.h>
 
 #include <deque>
 #include <map>
@@ -28,6 +29,17 @@ struct BlockState {
 
 constexpr std::array<ObjectId, 3> kObjects{
     {{GrantId{1}, VolumeId{1}}, {GrantId{1}, VolumeId{2}}, {GrantId{UINT64_MAX}, VolumeId{1}}}};
+
+// Servers of different versions compare digests, so this function never changes.
+uint64_t compute_model_digest(const std::vector<BlockState>& blocks, BlockRange range) {
+  const auto hash_value = [](const auto& value) { return XXH3_64bits(&value, sizeof(value)); };
+  uint64_t digest = 0;
+  for (uint64_t index = range.begin; index < range.end; ++index) {
+    const Version version = blocks[index].version;
+    if (version != Version{}) digest += (hash_value(version) | 1) * (hash_value(index + 1) - hash_value(index));
+  }
+  return digest;
+}
 
 // The specification of a store, block by block.
 struct Model {
@@ -155,7 +167,7 @@ class CrashTester : StoreHarness {
   }
 
   Task<> check_read(ObjectId object_id, BlockRange blocks) {
-    const ExtentList extents = store->list_extents(object_id, blocks, {}, SIZE_MAX);
+    const ExtentList extents = (co_await store->read_extents(object_id, blocks, {}, SIZE_MAX)).value_or(ExtentList());
     const Result<BlockData> result = co_await store->read_blocks(object_id, blocks);
     EXPECT_OK(result.status());
     if (!result.ok()) co_return;
@@ -224,17 +236,41 @@ class CrashTester : StoreHarness {
     check_and_adopt_state();
   }
 
+  // Checks the queries that use summaries of the index instead of its extents.
+  void check_queries(ObjectId object_id, const std::vector<BlockState>& blocks) {
+    const ObjectSummary summary = store->get_summary(object_id);
+    EXPECT_EQ(summary.digest, compute_model_digest(blocks, {0, blocks.size()}));
+    const auto [begin, end] = std::minmax({random_.draw_below(blocks.size()), random_.draw_below(blocks.size())});
+    EXPECT_EQ(simulation.run_task(store->read_digest(object_id, {begin, end})).value_or(1),
+              compute_model_digest(blocks, {begin, end}));
+
+    const VersionRange versions{.after = blocks[random_.draw_below(blocks.size())].version};
+    std::vector<bool> is_listed(blocks.size());
+    for (const Extent& extent : list_extents(object_id, kAllBlocks, versions)) {
+      std::fill_n(is_listed.begin() + extent.blocks.begin, extent.blocks.size(), true);
+    }
+    uint64_t data_bytes = 0;
+    for (uint64_t index = 0; index < blocks.size(); ++index) {
+      ASSERT_EQ(is_listed[index], versions.contains(blocks[index].version));
+      if (blocks[index].version == Version{}) continue;
+      ASSERT_TRUE(blocks[index].version <= summary.version_bound && index < summary.end_block);
+      if (!blocks[index].is_zero) data_bytes += kBlockBytes;
+    }
+    EXPECT_EQ(summary.data_bytes, data_bytes);
+  }
+
   Model read_state() {
     Model actual;
     uint64_t used_bytes = 0;
     for (const ObjectId object_id : kObjects) {
       std::vector<BlockState>& blocks = actual.objects[object_id];
       blocks.resize(object_blocks_);
-      for (const Extent& extent : store->list_extents(object_id, kAllBlocks, {}, SIZE_MAX)) {
+      for (const Extent& extent : list_extents(object_id)) {
         std::fill_n(&blocks.at(extent.blocks.begin), extent.blocks.size(), BlockState{extent.version, extent.is_zero});
         if (!extent.is_zero) used_bytes += extent.blocks.size() * kBlockBytes;
       }
       actual.watermarks[object_id] = store->get_watermark(object_id);
+      check_queries(object_id, blocks);
       for (uint64_t begin = 0; begin < object_blocks_; begin += 16) {
         simulation.run_task(check_read(object_id, {begin, begin + 16}));
       }

@@ -80,7 +80,12 @@ struct StoreHarness {
     return absl::OkStatus();
   }
 
-  [[nodiscard]] ExtentList list_extents() const { return store->list_extents(kObject, kAllBlocks, {}, SIZE_MAX); }
+  ExtentList list_extents(ObjectId object_id = kObject, BlockRange blocks = kAllBlocks, VersionRange versions = {},
+                          size_t max_count = SIZE_MAX) {
+    const Result<ExtentList> extents = simulation.run_task(store->read_extents(object_id, blocks, versions, max_count));
+    EXPECT_OK(extents);
+    return extents.value_or(ExtentList());
+  }
 
   testing::AssertionResult has_data(BlockRange blocks, Version version) {
     const Result<BlockData> result = read(blocks);

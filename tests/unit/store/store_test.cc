@@ -143,9 +143,9 @@ TEST(StoreTest, ZeroesAndDiscardsAFragmentedObjectByVersion) {
   }));
   ASSERT_OK(harness.write(make_zero_write(kAllBlocks, {1, 2})));
   EXPECT_EQ(harness.list_extents().size(), kExtentCount + 1);
-  EXPECT_THAT(harness.store->list_extents(kObject, {4, 100}, {.after = {1, 2}}, 2),
+  EXPECT_THAT(harness.list_extents(kObject, {4, 100}, {.after = {1, 2}}, 2),
               ElementsAre(Extent{{9, 10}, {1, 3}, true}, Extent{{15, 16}, {1, 3}, true}));
-  EXPECT_THAT(harness.store->list_extents(kObject, {8, 12}, {.through = {1, 2}}, 9),
+  EXPECT_THAT(harness.list_extents(kObject, {8, 12}, {.through = {1, 2}}, 9),
               ElementsAre(Extent{{8, 9}, {1, 2}, true}, Extent{{10, 12}, {1, 2}, true}));
   ASSERT_OK(harness.discard({1, 2}));
   ASSERT_OK(harness.restart());

@@ -9,7 +9,6 @@
 #include "base/quantity.h"
 #include "base/server_ref.h"
 #include "consensus/leader_client.h"
-#include "directory/cluster_record.h"
 #include "pool/status_relay.h"
 #include "rpc/call_errors.h"
 #include "rpc/hedged_call.h"
@@ -20,8 +19,6 @@ namespace {
 
 constexpr Duration kManagerTimeout = 20s;
 constexpr Duration kServerTimeout = 5s;
-constexpr int kMaxProbeAttemptCount = 3;
-constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
@@ -53,7 +50,8 @@ AdminClient::AdminClient(Runtime& runtime, rpc::Endpoint& endpoint, const std::v
       endpoint_(endpoint),
       join_addresses_(join_addresses),
       fleet_(runtime, endpoint, join_addresses),
-      directory_(runtime, endpoint, join_addresses) {}
+      directory_(runtime, endpoint, join_addresses),
+      resolver_(runtime, endpoint, fleet_, directory_) {}
 
 template <typename Request>
 Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request) {
@@ -85,28 +83,9 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
 
 template <typename Request>
 Task<Result<typename Request::Response>> AdminClient::call_server(std::string server_name, Request request) {
-  const Result<std::vector<proto::ServerRecord>> identities = co_await fleet_.find_servers_by_name(server_name);
-  std::vector<proto::ServerRef> servers;
-  if (identities.ok()) servers = {identities->front().server()};
-  // After a cold start, gossip lacks the servers that have not yet joined.
-  if (absl::IsNotFound(identities.status())) servers = co_await find_referenced_identities(server_name);
-  if (servers.empty()) co_return identities.status();
-  const proto::ServerRef& server = servers.front();
-  if (!co_await probe_server(server)) {
-    co_return absl::UnavailableError(fmt::format(
-        "server '{}' does not answer at {}; its pools replace it without a drain", server_name, server.address()));
-  }
-  co_return co_await endpoint_.call(server.address(), request, kServerTimeout);
-}
-
-Task<bool> AdminClient::probe_server(proto::ServerRef server) {
-  // The first call after the server's host has rebooted fails on the stale link.
-  for (int attempt_count = 0; attempt_count < kMaxProbeAttemptCount; ++attempt_count) {
-    const auto response = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest(), kProbeTimeout);
-    if (absl::IsUnavailable(response.status())) continue;
-    co_return response.ok() && response->server().server_id() == server.server_id();
-  }
-  co_return false;
+  const Result<proto::ServerRef> server = co_await resolver_.find_running_server(server_name);
+  if (!server.ok()) co_return server.status();
+  co_return co_await endpoint_.call(server->address(), request, kServerTimeout);
 }
 
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
@@ -155,74 +134,12 @@ Task<Status> AdminClient::remove_servers(std::vector<std::string> server_names) 
   std::vector<ServerId> server_ids;
   Status status;
   co_await run_in_parallel(runtime_, server_names.size(), kRemovalWindowSize, [&](size_t index) -> Task<> {
-    const Result<std::set<ServerId>> identities = co_await find_removable_identities(server_names[index]);
+    const Result<std::set<ServerId>> identities = co_await resolver_.find_removable_identities(server_names[index]);
     status.Update(identities.status());
     if (identities.ok()) server_ids.insert(server_ids.end(), identities->begin(), identities->end());
   });
   FEDPOOL_CO_RETURN_IF_ERROR(status);
   co_return co_await fleet_.forget_servers(server_ids);
-}
-
-Task<Result<std::set<ServerId>>> AdminClient::find_removable_identities(std::string server_name) {
-  const Result<std::vector<proto::ServerRecord>> identities = co_await fleet_.find_servers_by_name(server_name);
-  if (!identities.ok() && !absl::IsNotFound(identities.status())) co_return identities.status();
-  // Gossip may lack a running identity that a pool or the directory refers to.
-  std::vector<proto::ServerRef> servers = co_await find_referenced_identities(server_name);
-  for (const auto& record : identities.value_or(std::vector<proto::ServerRecord>())) servers.push_back(record.server());
-  std::set<ServerId> server_ids;
-  for (const proto::ServerRef& server : servers) server_ids.insert(get_server_id(server));
-  co_await run_in_parallel(runtime_, servers.size(), servers.size(), [&](size_t index) -> Task<> {
-    const proto::ServerRef& server = servers[index];
-    if (!co_await probe_server(server)) co_return;
-    const auto drain = co_await endpoint_.call(server.address(), proto::GetDrainStatusRequest(), kServerTimeout);
-    if (!drain.ok() || !drain->is_drained()) server_ids.erase(get_server_id(server));
-  });
-  if (!server_ids.empty()) co_return server_ids;
-  FEDPOOL_CO_RETURN_IF_ERROR(identities.status());
-  co_return absl::FailedPreconditionError(
-      fmt::format("server '{0}' is running and not drained: run 'fedpool server drain {0} --wait' first", server_name));
-}
-
-Task<std::vector<proto::ServerRef>> AdminClient::find_referenced_identities(std::string server_name) {
-  std::vector<proto::ServerRef> matches;
-  std::set<std::string> serialized_matches;
-  const auto add_matches = [&](const auto& servers) {
-    for (const proto::ServerRef& server : servers) {
-      if (server.name() == server_name && serialized_matches.insert(server.SerializeAsString()).second) {
-        matches.push_back(server);
-      }
-    }
-  };
-  std::map<consensus::GroupId, std::vector<proto::ServerRef>> voters_by_group;
-  const auto add_voters = [&](consensus::GroupId group_id, const auto& voters) {
-    std::ranges::copy(voters, std::back_inserter(voters_by_group[group_id]));
-  };
-  if (const auto record = co_await fleet_.get_cluster_record(); record.ok()) {
-    add_voters(directory::get_directory_group_id(record->cluster()), record->cluster().directory_voters());
-  }
-  std::vector<std::string> pool_names;
-  const auto pools = co_await directory_.list_pools(/*accepts_partial_list=*/true);
-  for (const proto::PoolRef& pool : pools.value_or(std::vector<proto::PoolRef>())) {
-    pool_names.push_back(pool.name());
-    add_voters(consensus::GroupId{pool.pool_id()}, pool.voters());
-  }
-  co_await run_paced_queries(runtime_, pool_names.size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
-    const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_names[index]);
-    // A removal is the remedy for an unavailable pool or directory, so it must not depend on them.
-    if (!layout.ok()) co_return;
-    add_voters(consensus::GroupId{layout->pool_id()}, layout->voters());
-    for (const proto::ShardConfig& shard : layout->shards()) {
-      for (const auto* members : {&shard.replicas(), &shard.next_replicas(), &shard.standbys()}) {
-        add_matches(*members | std::views::transform(&proto::ShardMember::server));
-      }
-    }
-  });
-  auto next_group = voters_by_group.begin();
-  co_await run_paced_queries(runtime_, voters_by_group.size(), kLayoutWindowSize, [&](size_t /*index*/) -> Task<> {
-    const auto group = next_group++;
-    add_matches(co_await consensus::collect_voters(runtime_, endpoint_, group->first, group->second));
-  });
-  co_return matches;
 }
 
 Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/server_resolver.h"
 #include "base/export_name.h"
 #include "directory/cluster_init.h"
 #include "directory/directory_client.h"
@@ -61,6 +62,7 @@ proto::PoolTarget make_target(const TargetChange& fields);
 
 // Every administrative operation, for the command line, the HTTP API and the simulator. Calls may run concurrently;
 // the client must outlive them. Each may be repeated after kUnavailable or kDeadlineExceeded. Lists are sorted by name.
+// A `server_name` may also be a server's ID.
 class AdminClient {
  public:
   // `runtime` and `endpoint` must outlive the client. `join_addresses` may contain dead and silent addresses.
@@ -110,12 +112,6 @@ class AdminClient {
   Task<Result<typename Request::Response>> call_manager(std::string pool_name, Request request);
   template <typename Request>
   Task<Result<typename Request::Response>> call_server(std::string server_name, Request request);
-  // Returns whether this identity answers at its address.
-  Task<bool> probe_server(proto::ServerRef server);
-  // Returns the identities with this name that are drained or do not answer. Fails if there is none.
-  Task<Result<std::set<ServerId>>> find_removable_identities(std::string server_name);
-  // Returns the identities with this name that the directory and the pools refer to; gossip may not know them.
-  Task<std::vector<proto::ServerRef>> find_referenced_identities(std::string server_name);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   Task<Status> send_pool_creation(proto::CreatePoolRequest request);
 
@@ -124,6 +120,7 @@ class AdminClient {
   std::vector<Address> join_addresses_;
   membership::FleetClient fleet_;
   directory::DirectoryClient directory_;
+  ServerResolver resolver_;
 };
 
 }  // namespace fedpool::admin

@@ -21,6 +21,15 @@ std::string get_state_name(proto::PoolState state) {
   return state == proto::POOL_STATE_DEGRADED ? "degraded" : "unavailable";
 }
 
+std::set<std::string> find_duplicate_names(const std::vector<proto::ServerRecord>& servers) {
+  std::set<std::string> names;
+  for (size_t index = 1; index < servers.size(); ++index) {
+    const std::string& name = servers[index].server().name();
+    if (name == servers[index - 1].server().name()) names.insert(name);
+  }
+  return names;
+}
+
 proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks) {
   proto::RackSummary sum;
   for (const proto::RackSummary& rack : racks) {

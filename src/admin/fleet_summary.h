@@ -7,11 +7,14 @@ namespace fedpool::admin {
 inline constexpr std::array kPoolStates{proto::POOL_STATE_HEALTHY, proto::POOL_STATE_DEGRADED,
                                         proto::POOL_STATE_UNAVAILABLE};
 
-// Returns "healthy", "degraded" or "unavailable".
 // If false, only the name, target, voters and members are known.
 inline bool is_from_voter(const proto::PoolStatus& pool) { return pool.has_counters(); }
 
+// Returns "healthy", "degraded" or "unavailable".
 std::string get_state_name(proto::PoolState state);
+
+// Returns the names that several of `servers` have. `servers` is sorted by name.
+std::set<std::string> find_duplicate_names(const std::vector<proto::ServerRecord>& servers);
 
 // Returns the sums of the counts and resources of `racks`.
 proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks);

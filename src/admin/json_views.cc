@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "admin/fleet_summary.h"
+#include "base/server_ref.h"
 
 namespace fedpool::admin {
 namespace {
@@ -52,7 +53,7 @@ Json make_json(const proto::ServerRecord& record) {
           {"rack", record.server().rack()},
           {"state", membership::get_state_name(record)},
           {"address", record.server().address()},
-          {"id", fmt::format("{:016x}", record.server().server_id())},
+          {"id", format_server_id(record.server())},
           {"advertised", make_resources(offer.advertised_capacity_bytes(), offer.advertised_iops())},
           {"granted", make_resources(offer.granted_capacity_bytes(), offer.granted_iops())},
           {"used_bytes", offer.used_bytes()},

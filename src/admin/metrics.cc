@@ -5,6 +5,7 @@
 
 #include "admin/fleet_summary.h"
 #include "admin/json_views.h"
+#include "base/server_ref.h"
 
 namespace fedpool::admin {
 namespace {
@@ -69,8 +70,10 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   metrics.add_sample("pool_moves_in_progress", "Replica moves in progress.", labels, pool.move_count());
 }
 
-void add_server_metrics(MetricSet& metrics, const proto::ServerRecord& record) {
-  const Labels labels{{"server", record.server().name()}, {"rack", record.server().rack()}};
+void add_server_metrics(MetricSet& metrics, const proto::ServerRecord& record, bool has_duplicate_name) {
+  // Prometheus drops a series whose labels equal those of another.
+  const std::string suffix = has_duplicate_name ? "/" + format_server_id(record.server()) : "";
+  const Labels labels{{"server", record.server().name() + suffix}, {"rack", record.server().rack()}};
   const proto::ServerOffer& offer = record.offer();
   metrics.add_sample("server_state", "1, labelled with the current state.",
                      {labels[0], labels[1], {"state", std::string(membership::get_state_name(record))}}, 1);
@@ -94,7 +97,11 @@ std::string format_metrics(const ClusterStatus& status) {
 
 std::string format_metrics(const std::vector<proto::ServerRecord>& servers) {
   MetricSet metrics;
-  for (const proto::ServerRecord& record : servers) add_server_metrics(metrics, record);
+  const std::set<std::string> duplicate_names = find_duplicate_names(servers);
+  metrics.add_sample("duplicate_server_names", "Names that several running servers have.", {}, duplicate_names.size());
+  for (const proto::ServerRecord& record : servers) {
+    add_server_metrics(metrics, record, duplicate_names.contains(record.server().name()));
+  }
   return metrics.serialize_text();
 }
 

@@ -1,6 +1,9 @@
 #include "cli/files.h"
 
 #include <fcntl.h>
+#include <grp.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <array>
 
@@ -37,6 +40,15 @@ Status make_directory(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
   return absl::ErrnoToStatus(error.value(), "cannot create directory " + path.string());
+}
+
+Status grant_group_access(const std::string& path, const std::string& group_name) {
+  const group* entry = getgrnam(group_name.c_str());
+  if (entry == nullptr) return absl::InvalidArgumentError("the group '" + group_name + "' does not exist");
+  if (chown(path.c_str(), static_cast<uid_t>(-1), entry->gr_gid) != 0 || chmod(path.c_str(), 0660) != 0) {
+    return absl::ErrnoToStatus(errno, "cannot give " + path + " to the group '" + group_name + "'");
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace fedpool::cli

@@ -14,4 +14,7 @@ Status replace_file(const std::filesystem::path& path, std::string_view contents
 // Also creates the parents. Succeeds if the directory exists.
 Status make_directory(const std::filesystem::path& path);
 
+// Gives the file at `path` the group `group_name` and mode 0660.
+Status grant_group_access(const std::string& path, const std::string& group_name);
+
 }  // namespace fedpool::cli

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
+#include "cli/files.h"
 #include "cli/session.h"
 #include "client/cluster_catalog.h"
 #include "nbd/export_router.h"
@@ -94,6 +95,10 @@ Task<Status> serve_volumes(Session session) {
     if (!address.ok()) co_return address.status();
     log_info("serving NBD at {}", *address);
   }
+  if (arguments.contains("--nbd-socket-group")) {
+    FEDPOOL_CO_RETURN_IF_ERROR(
+        grant_group_access(arguments.get_text("--nbd-socket"), arguments.get_text("--nbd-socket-group")));
+  }
 
   std::list<std::future<Status>> threads;
   for (Mailbox& mailbox : mailboxes) {
@@ -116,6 +121,9 @@ Status run_gateway(const Arguments& given_arguments) {
       !arguments.contains("--http-listen")) {
     return absl::InvalidArgumentError("missing --nbd-socket, --nbd-listen or --http-listen");
   }
+  if (arguments.contains("--nbd-socket-group") && !arguments.contains("--nbd-socket")) {
+    return absl::InvalidArgumentError("--nbd-socket-group requires --nbd-socket");
+  }
   const unsigned default_thread_count = std::min(std::thread::hardware_concurrency() / 4, 4U);
   arguments.set_default("--threads", {.number = std::max(default_thread_count, 1U)});
   arguments.set_default("--io-threads", {.number = default_thread_count});
@@ -135,6 +143,10 @@ Command make_gateway_run_command() {
       .parameters = {{.name = "--nbd-socket",
                       .type = ValueType::kPath,
                       .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME"},
+                     {.name = "--nbd-socket-group",
+                      .type = ValueType::kName,
+                      .help = "Let this group open the Unix socket too; the gateway's user must be a member",
+                      .value_name = "GROUP"},
                      {.name = "--nbd-listen",
                       .type = ValueType::kAddress,
                       .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},

@@ -49,7 +49,8 @@ Task<Status> remove_servers(Session session) {
 }  // namespace
 
 CommandGroup make_server_commands() {
-  const Parameter names{.name = "NAME", .type = ValueType::kNameList, .help = "Names of servers", .is_required = true};
+  const Parameter names{
+      .name = "NAME", .type = ValueType::kNameList, .help = "Names or IDs of servers", .is_required = true};
   return {"server",
           "Run, list, drain and remove servers",
           {make_server_run_command(),

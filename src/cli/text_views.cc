@@ -9,6 +9,7 @@
 #include "admin/json_views.h"
 #include "base/name_list.h"
 #include "base/quantity.h"
+#include "base/server_ref.h"
 #include "cli/output.h"
 #include "membership/server_record.h"
 
@@ -161,7 +162,13 @@ std::string format_text(const std::vector<proto::ServerRecord>& servers) {
   std::ranges::sort(records, compare_names,
                     [](const proto::ServerRecord& record) -> const std::string& { return record.server().name(); });
   Table table({"NAME", "RACK", "STATE", "ADDRESS", ">CAPACITY", ">GRANTED", ">USED", ">IOPS", ">GRANTED", ">LATENCY"});
+  const std::set<std::string> duplicate_names = admin::find_duplicate_names(servers);
+  std::string notes;
   for (const proto::ServerRecord& record : records) {
+    if (duplicate_names.contains(record.server().name())) {
+      notes += fmt::format("{}: warning: duplicate name; the server at {} has the ID {}\n", record.server().name(),
+                           record.server().address(), format_server_id(record.server()));
+    }
     const proto::ServerOffer& offer = record.offer();
     table.add_row({record.server().name(), record.server().rack(), std::string(membership::get_state_name(record)),
                    record.server().address(), format_size(offer.advertised_capacity_bytes()),
@@ -171,7 +178,7 @@ std::string format_text(const std::vector<proto::ServerRecord>& servers) {
                    format_percentage(offer.granted_iops(), offer.advertised_iops()),
                    format_microseconds(offer.latency_us())});
   }
-  return table.format_rows();
+  return table.format_rows() + (notes.empty() ? "" : "\n" + notes);
 }
 
 std::string format_text(const admin::DrainStatus& status) {

@@ -113,6 +113,7 @@ class HeartbeatMonitor final : public PeerMonitor {
 
   void report_contact(const proto::ServerRef& server, Incarnation incarnation) override {
     if (const auto peer = peers_.find(get_server_id(server)); peer != peers_.end()) {
+      if (incarnation == peer->second.state.incarnation) update_labels(peer->second, server);
       handle_contact(peer->second, server.address(), incarnation);
     }
   }
@@ -249,6 +250,12 @@ class HeartbeatMonitor final : public PeerMonitor {
       }
     }
     co_return response;
+  }
+
+  static void update_labels(Peer& peer, const proto::ServerRef& server) {
+    if (FEDPOOL_PLANTED_BUG("consensus.ignore_changed_rack")) return;
+    update_field(peer, *peer.state.server.mutable_name(), server.name());
+    update_field(peer, *peer.state.server.mutable_rack(), server.rack());
   }
 
   void handle_contact(Peer& peer, const Address& address, Incarnation incarnation) {

@@ -12,7 +12,7 @@ namespace fedpool::consensus {
 
 // A hint: nothing may depend on it for safety, except on is_removed.
 struct PeerState {
-  proto::ServerRef server;    // With the latest known address.
+  proto::ServerRef server;    // With the latest known name, rack and address.
   Incarnation incarnation{};  // Zero until the first heartbeat succeeds.
   // False after about 1.2 s without a heartbeat, not counting pauses of this process, and while the peer's disk is
   // stalled. A peer starts as responsive when it is first watched.
@@ -48,7 +48,8 @@ class PeerMonitor {
                                                               std::function<void()> listener) = 0;
   // Returns nullptr if nothing watches the server. Valid until the caller's next suspension point.
   [[nodiscard]] virtual const PeerState* find_state(ServerId server_id) const = 0;
-  // Reports that a message came from `server`. A silent peer or a new incarnation gets a heartbeat at once.
+  // Reports that a message came from `server`. A silent peer or a new incarnation gets a heartbeat at once. If the
+  // state has `incarnation`, it has the name and rack of `server` on return.
   virtual void report_contact(const proto::ServerRef& server, Incarnation incarnation) = 0;
   // Reports that a watched server may have failed. It gets a heartbeat at once.
   virtual void check_peer(ServerId server_id) = 0;

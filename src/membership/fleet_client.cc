@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/names.h"
+#include "base/server_ref.h"
 #include "membership/fleet_policy.h"
 #include "membership/rack_mirror.h"
 #include "membership/server_record.h"
@@ -185,7 +186,7 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::s
   FEDPOOL_CO_RETURN_IF_ERROR(listings.status());
   std::vector<ServerRecord> identities;
   for (const ServerRecord* record : list_all_records(*listings)) {
-    if (record->server().name() == name) identities.push_back(*record);
+    if (has_name_or_id(record->server(), name)) identities.push_back(*record);
   }
   if (identities.empty()) co_return absl::NotFoundError(fmt::format("server {} does not exist", quote_text(name)));
   std::ranges::sort(identities, is_newer_identity);

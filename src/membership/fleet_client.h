@@ -21,12 +21,12 @@ class FleetClient {
 
   // The cluster_id is zero if no join address that answers knows of an initialized cluster.
   Task<Result<proto::GetClusterRecordRequest::Response>> get_cluster_record();
-  // Returns one record per name, sorted by name: the newest identity. Each live server is queried for this call.
+  // Returns the servers of select_newest_identities(), sorted by name. Each live server is queried for this call.
   // A silent server has its last known values, and a liveness other than ALIVE.
   Task<Result<std::vector<proto::ServerRecord>>> list_servers();
   // Returns a summary of each rack, sorted by rack, without transferring the servers' records.
   Task<Result<std::vector<proto::RackSummary>>> list_racks();
-  // Returns every known identity with this name, the newest first, or kNotFound.
+  // Returns every known identity with this name or format_server_id(), the newest first, or kNotFound.
   Task<Result<std::vector<proto::ServerRecord>>> find_servers_by_name(std::string name);
   // Returns the address of each of `servers` that its rack knows, or else the given one. Calls only these racks.
   Task<std::vector<Address>> locate_servers(std::vector<proto::ServerRef> servers);

@@ -59,11 +59,13 @@ RecordPointers select_newest_identities(RecordPointers records) {
     const int order = left->server().name().compare(right->server().name());
     return order != 0 ? order < 0 : is_newer_identity(*left, *right);
   });
-  const auto has_same_name = [](const auto* left, const auto* right) {
-    return left->server().name() == right->server().name();
-  };
-  records.erase(std::unique(records.begin(), records.end(), has_same_name), records.end());
-  return records;
+  RecordPointers selected;
+  for (const proto::ServerRecord* record : records) {
+    if (selected.empty() || is_alive(*record) || selected.back()->server().name() != record->server().name()) {
+      selected.push_back(record);
+    }
+  }
+  return selected;
 }
 
 proto::RackSummary summarize_rack(const std::string& rack, RecordPointers records) {

@@ -9,6 +9,7 @@
 #include "pool/pool_service.h"
 #include "pool/status_relay.h"
 #include "replication/replica_service.h"
+#include "server/name_guard.h"
 #include "shaper/store_pacing.h"
 
 namespace fedpool::server {
@@ -152,6 +153,8 @@ class StorageServer final : public Server {
     pool_service_.emplace(*context_, *agent_);
     status_relay_ = pool::serve_status_relay(runtime_, *endpoint_);
     market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
+    name_guard_.emplace(runtime_, *endpoint_, *membership_,
+                        NameGuardOptions{ref_, [this] { return agent_->is_empty(); }, options_.handle_fatal_error});
     publish_offer();
     return absl::OkStatus();
   }
@@ -204,6 +207,7 @@ class StorageServer final : public Server {
   std::optional<pool::PoolService> pool_service_;
   std::vector<rpc::Registration> market_registrations_;
   rpc::Registration status_relay_;
+  std::optional<NameGuard> name_guard_;
   Timer offer_timer_;
 };
 

@@ -38,8 +38,8 @@ struct ServerOptions {
   bool encrypts_local_links = false;         // See rpc::EndpointOptions.
   bool uses_unix_links = false;              // See rpc::EndpointOptions.
   uint64_t index_memory_bytes = UINT64_MAX;  // See market::LedgerOptions.
-  // Called at most once, from the event loop, after a device write or sync has failed. The caller must then destroy the
-  // server, and may do so inside the callback.
+  // Called at most once, from the event loop, after a device write or sync has failed or if another server has the
+  // name. The caller must then destroy the server, and may do so inside the callback.
   std::function<void(const Status&)> handle_fatal_error;
   ComponentFactories factories;
 };

@@ -1,8 +1,11 @@
 """Authentication and isolation, as seen by stock clients and by processes with the wrong keys."""
 
+import grp
 import json
+import os
 import random
 import socket
+import stat
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
@@ -185,3 +188,17 @@ def test_server_of_another_cluster_with_the_same_secret_is_ignored(
             wait_for_log_text(cluster.directory / "logs/server-1.log", "cluster_id=")
             assert "outsider" not in cluster.cli.list_servers()
             assert list(outsider.list_servers()) == ["outsider"]
+
+
+def test_socket_group_gets_access_to_the_socket_only(cluster: LocalCluster, tmp_path: Path) -> None:
+    group = grp.getgrnam("nogroup") if os.geteuid() == 0 else grp.getgrgid(os.getegid())
+    path = tmp_path / "nbd.sock"
+    flags = (f"--nbd-socket={path}", f"--nbd-socket-group={group.gr_name}")
+    with cluster.cli.start_process(tmp_path / "gateway.log", "gateway", "run", *flags) as gateway:
+        try:
+            wait_until(lambda: path.exists() and stat.S_IMODE(path.stat().st_mode) == 0o660, "the socket's mode")
+            assert path.stat().st_gid == group.gr_gid
+        finally:
+            gateway.terminate()
+    result = cluster.cli.run_unchecked("gateway", "run", flags[0], "--nbd-socket-group=missing-group")
+    assert (result.returncode, "'missing-group' does not exist" in result.stderr) == (2, True)

@@ -107,9 +107,8 @@ Task<> MemberAgent::announce_stop() {
   }
 }
 
-bool MemberAgent::is_drained() const {
-  return context_.ledger.is_draining() && context_.ledger.get_grants().empty() &&
-         context_.server.group_host.get_group_count() == 0;
+bool MemberAgent::is_empty() const {
+  return context_.ledger.get_grants().empty() && context_.server.group_host.get_group_count() == 0;
 }
 
 std::optional<PoolId> MemberAgent::find_pool_id(std::string_view pool_name) const {

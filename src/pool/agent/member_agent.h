@@ -28,8 +28,9 @@ class MemberAgent {
   // Tells the managers that a restart is likely. Returns within a second.
   Task<> announce_stop();
 
-  // Whether the server is draining, and has neither grants nor groups.
-  [[nodiscard]] bool is_drained() const;
+  // Whether the server has neither grants nor groups.
+  [[nodiscard]] bool is_empty() const;
+  [[nodiscard]] bool is_drained() const { return context_.ledger.is_draining() && is_empty(); }
   [[nodiscard]] std::optional<PoolId> find_pool_id(std::string_view pool_name) const;
   // Whether a manager of the pool has called since this process started.
   [[nodiscard]] bool has_received_update(PoolId pool_id) const {

@@ -82,8 +82,11 @@ void MemberSession::start_ledger_steps(LedgerSteps steps) {
 void MemberSession::apply_report(const proto::MemberReport& report) {
   const Incarnation incarnation{report.incarnation()};
   context_.server.monitor.report_contact(report.server(), incarnation);
-  if (incarnation != view_.peer.incarnation || report.sequence() <= delivery_.report_sequence) return;
+  if (incarnation != view_.peer.incarnation || incarnation != watch_->get_state().incarnation) return;
+  if (report.sequence() <= delivery_.report_sequence) return;
   delivery_.report_sequence = report.sequence();
+  // A config that admits this incarnation must have its rack, so the view cannot wait for handle_peer_change().
+  view_.peer.server = watch_->get_state().server;
   delivery_.reported_catalog_revision = report.catalog_revision();
   if (!has_same_state(view_, report)) context_.notify_change();
   view_.has_report = true;

@@ -30,6 +30,7 @@ struct Problem {
   NameSet lost_servers;
   std::string shortfall;
   bool lacks_replicas = false;  // The config has fewer replicas than the target.
+  bool has_shared_rack = false;
 
   void add_shard(const proto::ShardRecord& shard, const Observations& observations) {
     ++shard_count;
@@ -52,6 +53,7 @@ struct Problem {
     std::vector<std::string> clauses;
     if (!silent_servers.empty()) clauses.push_back(format_names(silent_servers) + " unreachable");
     if (!lost_servers.empty()) clauses.push_back(format_names(lost_servers) + " removed or without the data");
+    if (has_shared_rack) clauses.emplace_back("replicas share a rack since a server changed its rack");
     if (clauses.empty()) return lacks_replicas ? "the target needs more replicas" : "replicas are catching up";
     return fmt::to_string(fmt::join(clauses, ", and "));
   }
@@ -77,13 +79,20 @@ struct Problems {
   Problem undersized;
 };
 
+size_t count_racks(const replication::ShardQuorum& quorum, replication::MemberSet members) {
+  std::set<std::string_view> racks;
+  for (const size_t index : replication::MemberIndices(members))
+    racks.insert(quorum.get_members()[index]->server().rack());
+  return racks.size();
+}
+
 void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations,
                     Problems& problems) {
   const replication::ShardQuorum quorum(shard.config());
   const replication::MemberSet usable = observations.select_usable(quorum);
   const replication::MemberSet current = observations.select_current(quorum);
-  const size_t copy_count =
-      std::max((current & quorum.get_replicas()).count(), (current & quorum.get_next_replicas()).count());
+  const size_t copy_count = std::max(count_racks(quorum, current & quorum.get_replicas()),
+                                     count_racks(quorum, current & quorum.get_next_replicas()));
   const bool is_lost = std::ranges::all_of(
       list_replicas(shard), [&](const auto* replica) { return observations.get_member(*replica).peer.is_removed; });
   if (is_lost) {
@@ -99,6 +108,7 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
   Problem& problem = problems.by_copy_count[copy_count];
   problem.add_shard(shard, observations);
   problem.lacks_replicas |= quorum.get_replicas().count() < state.get_target().copies();
+  problem.has_shared_rack |= count_racks(quorum, quorum.get_replicas()) < quorum.get_replicas().count();
 }
 
 void inspect_grants(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations,

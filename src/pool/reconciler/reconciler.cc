@@ -88,7 +88,7 @@ int get_max_shards_per_command(const ReplicatedState& state, const Observations&
 
 market::Purpose get_purpose(proto::MoveCause cause) {
   if (is_repair(cause)) return market::Purpose::kRepair;
-  if (cause == proto::MOVE_CAUSE_DRAIN || cause == proto::MOVE_CAUSE_SLOW ||
+  if (cause == proto::MOVE_CAUSE_DRAIN || cause == proto::MOVE_CAUSE_SLOW || cause == proto::MOVE_CAUSE_SHARED_RACK ||
       cause == proto::MOVE_CAUSE_REDUCED_REPAIR) {
     return market::Purpose::kDrain;
   }

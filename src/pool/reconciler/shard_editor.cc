@@ -101,6 +101,7 @@ bool ShardEditor::has_write_quorum() const {
 proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) const {
   const MemberView& member = context_.observations.get_member(record);
   if (member.is_draining) return proto::MOVE_CAUSE_DRAIN;
+  if (is_rack_duplicate(get_shard(), record)) return proto::MOVE_CAUSE_SHARED_RACK;
   return member.is_slow ? proto::MOVE_CAUSE_SLOW : proto::MOVE_CAUSE_NONE;
 }
 

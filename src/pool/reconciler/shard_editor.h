@@ -47,7 +47,7 @@ class ShardEditor {
   [[nodiscard]] bool has_failed(const proto::GrantRecord& record) const {
     return find_failure(record) != proto::MOVE_CAUSE_NONE;
   }
-  // Returns MOVE_CAUSE_DRAIN or MOVE_CAUSE_SLOW if the server asks to be emptied, otherwise MOVE_CAUSE_NONE.
+  // Returns why a member that has not failed must leave its server, or MOVE_CAUSE_NONE.
   [[nodiscard]] proto::MoveCause find_evacuation(const proto::GrantRecord& record) const;
   // Whether the grant has left the config, but an acknowledged write may still count on it.
   [[nodiscard]] bool is_retained(const proto::GrantRecord& record) const;

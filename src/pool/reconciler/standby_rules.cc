@@ -53,7 +53,9 @@ bool needs_standby(const ShardEditor& editor, const RecordList& selected, const 
   const bool accepts_any_rack = is_moving(editor.get_shard()) && replicas.size() > 2;
   if (!selected.empty() && (accepts_any_rack || !has_rack(replicas, selected.front()->server()))) return false;
   const Observations& observations = editor.get_observations();
-  if (observations.rack_count > observations.count_usable(replicas)) return true;
+  const RecordList one_per_rack =
+      filter_records(replicas, [&](const auto& replica) { return !is_rack_duplicate(editor.get_shard(), replica); });
+  if (observations.rack_count > observations.count_usable(one_per_rack)) return true;
   return std::ranges::any_of(replicas, [&](const proto::GrantRecord* replica) {
     return observations.is_usable(*replica) && !has_rack(selected, replica->server());
   });

@@ -14,7 +14,7 @@ using replication::MemberSet;
 // A server with this many recent outages is moved off even if it has returned.
 constexpr uint32_t kFlappingOutageCount = 2;
 
-// Returns the first member whose server has a new incarnation or address and holds all its grants of the shard.
+// Returns the first member whose server has a new incarnation or ServerRef and holds all its grants of the shard.
 const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
   const Observations& observations = editor.get_observations();
   const proto::ShardConfig& config = editor.get_config();
@@ -22,7 +22,7 @@ const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
   for (const MemberField* members : {&config.replicas(), &config.next_replicas(), &config.standbys()}) {
     for (const proto::ShardMember& member : *members) {
       const consensus::PeerState& peer = observations.members.at(get_server_id(member.server())).peer;
-      if (to_number(peer.incarnation) == member.incarnation() && peer.server.address() == member.server().address()) {
+      if (to_number(peer.incarnation) == member.incarnation() && is_same_ref(peer.server, member.server())) {
         continue;
       }
       const bool lacks_grant = std::any_of(records.begin(), records.end(), [&](const proto::GrantRecord& record) {

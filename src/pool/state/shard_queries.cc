@@ -76,6 +76,15 @@ RecordList list_standbys(const proto::ShardRecord& shard) { return list_records(
 RecordList list_replica_intents(const proto::ShardRecord& shard) { return list_intents(shard, false); }
 RecordList list_standby_intents(const proto::ShardRecord& shard) { return list_intents(shard, true); }
 
+bool is_rack_duplicate(const proto::ShardRecord& shard, const proto::GrantRecord& record) {
+  bool is_rack_used = false;
+  for (const auto& replica : is_moving(shard) ? shard.config().next_replicas() : shard.config().replicas()) {
+    if (replica.grant_id() == record.grant().grant_id()) return is_rack_used;
+    is_rack_used |= replica.server().rack() == record.server().rack();
+  }
+  return false;
+}
+
 uint64_t get_held_bytes(const proto::ShardRecord& shard) {
   uint64_t held_bytes = shard.has_config() ? UINT64_MAX : 0;
   for (const auto* replica : list_final_replicas(shard))
@@ -113,6 +122,8 @@ std::string_view describe_cause(proto::MoveCause cause) {
       return "a new server is less loaded";
     case proto::MOVE_CAUSE_OVERLOAD:
       return "writes overload the nearly full disk";
+    case proto::MOVE_CAUSE_SHARED_RACK:
+      return "another replica is in the same rack";
     case proto::MOVE_CAUSE_COPY_COUNT:
       return "the copy count has changed";
     default:

@@ -1,5 +1,7 @@
 #include "simulation/cluster/simulated_cluster.h"
 
+#include <regex>
+
 #include "replication/config_transitions.h"
 #include "runtime/parallel.h"
 
@@ -111,6 +113,14 @@ PartitionId SimulatedCluster::isolate_rack(std::string_view rack) {
   ProcessList processes;
   for (const SimulatedServer* server : list_rack_servers(rack)) processes.push_back(&server->get_process());
   return get_network().isolate(processes);
+}
+
+Status SimulatedCluster::remove_all_identities(const std::string& server_name) {
+  const Status status = run_task(admin_->remove_server(server_name));
+  const std::string message = get_message(status);
+  const std::regex id_pattern(R"(([0-9a-f]{16}) \(rack)");
+  const std::vector<std::string> ids(std::sregex_token_iterator(message.begin(), message.end(), id_pattern, 1), {});
+  return ids.empty() ? status : run_task(admin_->remove_servers(ids));
 }
 
 PoolId SimulatedCluster::create_pool(const PoolOptions& options) {

@@ -74,6 +74,9 @@ class SimulatedCluster {
   std::vector<SimulatedServer*> list_rack_servers(std::string_view rack);
   PartitionId isolate_rack(std::string_view rack);
 
+  // Runs `server remove` with the name and, if that is refused as ambiguous, with each ID that the refusal lists.
+  Status remove_all_identities(const std::string& server_name);
+
   // Creates a pool and its volume, and waits until it is healthy. Aborts on failure.
   PoolId create_pool(const PoolOptions& options = {});
   [[nodiscard]] consensus::GroupId get_directory_group_id() const { return directory_group_id_; }

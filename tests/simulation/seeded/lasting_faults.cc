@@ -217,7 +217,7 @@ void remove_servers(RunContext& context, const std::vector<SimulatedServer*>& se
     for (Status status = absl::UnavailableError(""); !status.ok() && !absl::IsNotFound(status);) {
       FEDPOOL_CHECK(context.simulation.get_time() < deadline, "liveness: failed removal: {}", status.ToString());
       context.cluster.advance_time(context.random.add_jitter(1s));
-      status = context.cluster.run_task(context.cluster.get_admin().remove_server(server->get_name()));
+      status = context.cluster.remove_all_identities(server->get_name());
     }
   }
 }

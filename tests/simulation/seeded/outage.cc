@@ -233,7 +233,7 @@ class Outage {
   // The command may fail while other servers are absent.
   void try_remove_servers() {
     std::erase_if(unremoved_servers_, [&](const SimulatedServer* server) {
-      const Status status = cluster_.run_task(cluster_.get_admin().remove_server(server->get_name()));
+      const Status status = cluster_.remove_all_identities(server->get_name());
       log_info("remove {}: {}", server->get_name(), status.ToString());
       return status.ok();
     });

@@ -135,7 +135,7 @@ class SeedRun {
       if (server.is_serving() ? server.get_instance()->get_ledger().is_draining()
                               : !context_.removed_server_names.contains(name))
         continue;
-      const Status status = cluster_.run_task(cluster_.get_admin().remove_server(name));
+      const Status status = cluster_.remove_all_identities(name);
       log_info("remove the former identities of {}: {}", name, status.ToString());
       if (status.ok()) FEDPOOL_COVER("lasting.erased_disk_removed");
     }

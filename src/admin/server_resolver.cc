@@ -1,0 +1,157 @@
+#include "admin/server_resolver.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "base/server_ref.h"
+#include "consensus/leader_client.h"
+#include "directory/cluster_record.h"
+#include "runtime/paced_queries.h"
+
+namespace fedpool::admin {
+namespace {
+
+using ServerList = std::vector<proto::ServerRef>;
+
+constexpr Duration kServerTimeout = 5s;
+constexpr int kMaxProbeAttemptCount = 3;
+constexpr Duration kProbeTimeout = 1s;
+constexpr size_t kLayoutWindowSize = 32;
+
+ServerList list_refs(const Result<std::vector<proto::ServerRecord>>& records) {
+  ServerList servers;
+  if (records.ok()) std::ranges::transform(*records, std::back_inserter(servers), &proto::ServerRecord::server);
+  return servers;
+}
+
+// Identities with one address are successive disks of one server.
+Status check_single_address(std::string_view server_name, const ServerList& servers) {
+  if (std::ranges::count(servers, servers.front().address(), &proto::ServerRef::address) == std::ssize(servers)) {
+    return absl::OkStatus();
+  }
+  std::vector<std::string> choices;
+  for (const proto::ServerRef& server : servers) {
+    choices.push_back(fmt::format("{} (rack {}, {})", format_server_id(server), server.rack(), server.address()));
+  }
+  return absl::FailedPreconditionError(fmt::format("{} servers have the name '{}'; give an ID instead of the name: {}",
+                                                   servers.size(), server_name, fmt::join(choices, ", ")));
+}
+
+}  // namespace
+
+Task<Result<proto::ServerRef>> ServerResolver::find_running_server(std::string server_name) {
+  const Result<std::vector<proto::ServerRecord>> records = co_await fleet_.find_servers_by_name(server_name);
+  ServerList servers = list_refs(records);
+  // After a cold start, gossip lacks the servers that have not yet joined.
+  if (absl::IsNotFound(records.status())) servers = co_await find_referenced_identities(server_name);
+  if (servers.empty()) co_return records.status();
+  ServerList running;
+  for (const Identity& identity : co_await probe_identities(servers)) {
+    if (identity.is_running) running.push_back(identity.server);
+  }
+  if (running.empty()) {
+    co_return absl::UnavailableError(
+        fmt::format("server '{}' does not answer at {}; its pools replace it without a drain", server_name,
+                    servers.front().address()));
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(check_single_address(server_name, running));
+  co_return running.front();
+}
+
+Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::string server_name) {
+  const Result<std::vector<proto::ServerRecord>> records = co_await fleet_.find_servers_by_name(server_name);
+  if (!records.ok() && !absl::IsNotFound(records.status())) co_return records.status();
+  // Gossip may lack a running identity that a pool or the directory refers to.
+  ServerList holders = co_await find_referenced_identities(server_name);
+  ServerList servers = list_refs(records);
+  servers.insert(servers.end(), holders.begin(), holders.end());
+  // The references of an unavailable pool are unknown.
+  for (const proto::ServerRecord& record : records.value_or(std::vector<proto::ServerRecord>())) {
+    if (record.offer().granted_capacity_bytes() > 0) holders.push_back(record.server());
+  }
+  std::set<ServerId> server_ids;
+  ServerList candidates;  // Those that the operator may mean.
+  bool may_lose_data = false;
+  for (const auto& [server, is_running] : co_await probe_identities(servers)) {
+    if (is_running) {
+      const auto drain = co_await endpoint_.call(server.address(), proto::GetDrainStatusRequest(), kServerTimeout);
+      if (!drain.ok() || !drain->is_draining()) continue;
+      if (drain->is_drained()) server_ids.insert(get_server_id(server));
+    } else {
+      server_ids.insert(get_server_id(server));
+      may_lose_data |= std::ranges::count(holders, server.server_id(), &proto::ServerRef::server_id) > 0;
+    }
+    candidates.push_back(server);
+  }
+  if (may_lose_data) FEDPOOL_CO_RETURN_IF_ERROR(check_single_address(server_name, candidates));
+  if (!server_ids.empty()) co_return server_ids;
+  FEDPOOL_CO_RETURN_IF_ERROR(records.status());
+  co_return absl::FailedPreconditionError(
+      fmt::format("server '{0}' is running and not drained: run 'fedpool server drain {0} --wait' first", server_name));
+}
+
+auto ServerResolver::probe_identities(ServerList servers) -> Task<std::vector<Identity>> {
+  std::map<ServerId, Identity> identities;
+  for (const proto::ServerRef& server : servers) identities.try_emplace(get_server_id(server), Identity{server});
+  co_await run_in_parallel(runtime_, servers.size(), servers.size(), [&](size_t index) -> Task<> {
+    const proto::ServerRef& server = servers[index];
+    if (co_await probe_server(server)) identities[get_server_id(server)] = {.server = server, .is_running = true};
+  });
+  const auto values = std::views::values(identities);
+  co_return std::vector(values.begin(), values.end());
+}
+
+Task<bool> ServerResolver::probe_server(proto::ServerRef server) {
+  // The first call after the server's host has rebooted fails on the stale link.
+  for (int attempt_count = 0; attempt_count < kMaxProbeAttemptCount; ++attempt_count) {
+    const auto response = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest(), kProbeTimeout);
+    if (absl::IsUnavailable(response.status())) continue;
+    co_return response.ok() && response->server().server_id() == server.server_id();
+  }
+  co_return false;
+}
+
+Task<std::vector<proto::ServerRef>> ServerResolver::find_referenced_identities(std::string server_name) {
+  std::vector<proto::ServerRef> matches;
+  std::set<std::string> serialized_matches;
+  const auto add_matches = [&](const auto& servers) {
+    for (const proto::ServerRef& server : servers) {
+      if (has_name_or_id(server, server_name) && serialized_matches.insert(server.SerializeAsString()).second) {
+        matches.push_back(server);
+      }
+    }
+  };
+  std::map<consensus::GroupId, std::vector<proto::ServerRef>> voters_by_group;
+  const auto add_voters = [&](consensus::GroupId group_id, const auto& voters) {
+    std::ranges::copy(voters, std::back_inserter(voters_by_group[group_id]));
+  };
+  if (const auto record = co_await fleet_.get_cluster_record(); record.ok()) {
+    add_voters(directory::get_directory_group_id(record->cluster()), record->cluster().directory_voters());
+  }
+  std::vector<std::string> pool_names;
+  const auto pools = co_await directory_.list_pools(/*accepts_partial_list=*/true);
+  for (const proto::PoolRef& pool : pools.value_or(std::vector<proto::PoolRef>())) {
+    pool_names.push_back(pool.name());
+    add_voters(consensus::GroupId{pool.pool_id()}, pool.voters());
+  }
+  co_await run_paced_queries(runtime_, pool_names.size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
+    const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_names[index]);
+    // A removal is the remedy for an unavailable pool or directory, so it must not depend on them.
+    if (!layout.ok()) co_return;
+    add_voters(consensus::GroupId{layout->pool_id()}, layout->voters());
+    for (const proto::ShardConfig& shard : layout->shards()) {
+      for (const auto* members : {&shard.replicas(), &shard.next_replicas(), &shard.standbys()}) {
+        add_matches(*members | std::views::transform(&proto::ShardMember::server));
+      }
+    }
+  });
+  auto next_group = voters_by_group.begin();
+  co_await run_paced_queries(runtime_, voters_by_group.size(), kLayoutWindowSize, [&](size_t /*index*/) -> Task<> {
+    const auto group = next_group++;
+    add_matches(co_await consensus::collect_voters(runtime_, endpoint_, group->first, group->second));
+  });
+  co_return matches;
+}
+
+}  // namespace fedpool::admin

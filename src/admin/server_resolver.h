@@ -1,0 +1,46 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "directory/directory_client.h"
+#include "membership/fleet_client.h"
+
+namespace fedpool::admin {
+
+// Finds the identities that an operator means by a server's name or ID. A name is only a label: a replaced disk leaves
+// an identity with the same name, and two hosts may have been given one. Each method fails with kFailedPrecondition,
+// and lists the IDs, instead of choosing between hosts.
+class ServerResolver {
+ public:
+  // The references must outlive the resolver.
+  ServerResolver(Runtime& runtime, rpc::Endpoint& endpoint, membership::FleetClient& fleet,
+                 directory::DirectoryClient& directory)
+      : runtime_(runtime), endpoint_(endpoint), fleet_(fleet), directory_(directory) {}
+
+  // Fails with kUnavailable if no identity answers.
+  Task<Result<proto::ServerRef>> find_running_server(std::string server_name);
+  // Returns the identities that are drained or do not answer. Fails if there is none.
+  Task<Result<std::set<ServerId>>> find_removable_identities(std::string server_name);
+
+ private:
+  struct Identity {
+    proto::ServerRef server;
+    bool is_running = false;
+  };
+
+  // Returns each identity of `servers` once: with the address at which it answers, or else with its first one.
+  Task<std::vector<Identity>> probe_identities(std::vector<proto::ServerRef> servers);
+  // Returns whether this identity answers at its address.
+  Task<bool> probe_server(proto::ServerRef server);
+  // Returns the identities that the directory and the pools refer to; gossip may not know them.
+  Task<std::vector<proto::ServerRef>> find_referenced_identities(std::string server_name);
+
+  Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
+  membership::FleetClient& fleet_;
+  directory::DirectoryClient& directory_;
+};
+
+}  // namespace fedpool::admin

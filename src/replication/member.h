@@ -10,6 +10,7 @@
 #include "replication/replica_host.h"
 #include "replication/shaped_store.h"
 #include "replication/standby_space.h"
+#include "replication/turn_queue.h"
 #include "rpc/endpoint.h"
 #include "runtime/condition.h"
 #include "runtime/runtime.h"
@@ -36,6 +37,7 @@ struct VolumeState {
   uint64_t owner_id = 0;
   rpc::LinkPtr owner_link;           // Null once the owner has released the epoch.
   uint64_t earlier_write_count = 0;  // Member::get_write_count() when the epoch began.
+  TurnQueue turns;
   CommitState commit_state;
 };
 

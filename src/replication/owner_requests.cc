@@ -223,6 +223,26 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   co_return response;
 }
 
+Task<Result<proto::TurnRequest::Response>> serve_turn(Member& member, proto::TurnRequest request) {
+  const VolumeId volume_id{request.volume_id()};
+  if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
+  const Runtime& runtime = member.get_context().runtime;
+  VolumeState& state = member.get_volume_state(volume_id);
+  proto::TurnRequest::Response response;
+  if (request.lifetime_ms() == 0) {
+    state.turns.remove_entry(request.owner_id());
+    member.get_release_condition().notify_all();
+    co_return response;
+  }
+  state.turns.renew_entry(request.owner_id(), get_wait_deadline(member, request.lifetime_ms()));
+  const TimePoint deadline = get_wait_deadline(member, request.wait_ms());
+  do {
+    response.set_has_turn(state.turns.has_turn(request.owner_id(), runtime.get_time()));
+  } while (!response.has_turn() && co_await member.get_release_condition().wait_until(deadline));
+  response.set_epoch(state.epoch);
+  co_return response;
+}
+
 Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::SealRequest request) {
   const VolumeId volume_id{request.volume_id()};
   if (!member.is_active()) co_return make_inactive_error(member.get_grant_id());

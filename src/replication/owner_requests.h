@@ -12,6 +12,7 @@ namespace fedpool::replication {
 Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request);
 
 Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::FenceRequest request, rpc::LinkPtr link);
+Task<Result<proto::TurnRequest::Response>> serve_turn(Member& member, proto::TurnRequest request);
 Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::SealRequest request);
 Task<Result<proto::ExchangeConfigRequest::Response>> serve_exchange_config(Member& member,
                                                                            proto::ExchangeConfigRequest request);

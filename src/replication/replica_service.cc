@@ -32,6 +32,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     context_.get_standby_space = [this] { return get_standby_space(); };
     context_.endpoint.set_frame_handler(this);
     serve_method<proto::FenceRequest>(serve_fence);
+    serve_method<proto::TurnRequest>(serve_turn);
     serve_method<proto::SealRequest>(serve_seal);
     serve_method<proto::ExchangeConfigRequest>(serve_exchange_config);
     serve_method<proto::StartSyncRequest>(serve_start_sync);

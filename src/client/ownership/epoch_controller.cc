@@ -16,6 +16,9 @@ constexpr Duration kMaxFenceTimeout = 2s;
 constexpr int kFenceRoundTripCount = 8;
 constexpr Duration kMinRetryDelay = 250us;
 constexpr Duration kMaxRetryDelay = 100ms;
+// From then on a fence waits for its turn. The first fence of a new session fails without any competitor, because it
+// does not know the epoch.
+constexpr int kMinConflictsForTurn = 2;
 constexpr Duration kMinSealCleanupDelay = 2s;
 constexpr Duration kMaxSealCleanupDelay = 60s;
 
@@ -33,7 +36,6 @@ Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoin
   // An epoch serves the requests that waited for it even if another gateway waits too, so that both make progress.
   const uint64_t arrival_epoch_count = served_epoch_count_;
   while (!has_open_epoch() || (is_release_requested_ && served_epoch_count_ == arrival_epoch_count)) {
-    if (state_.is_volume_deleted) co_return absl::NotFoundError("the volume is deleted");
     const ScopedIncrement waiting(waiting_count_);
     state_.changed.notify_all();
     if (!co_await epoch_opened_.wait_until(deadline)) {
@@ -41,31 +43,40 @@ Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoin
           fmt::format("shard {} is unavailable: {}", state_.locator.get_route()->get_config().shard_index(),
                       last_failure_.ok() ? "its fence is being renewed" : get_message(last_failure_)));
     }
+    if (absl::IsNotFound(last_failure_)) co_return last_failure_;
   }
   co_return Admission{ownership_, ScopedIncrement(active_count_, &requests_finished_)};
 }
 
 Task<> EpochController::run_epochs() {
   Runtime& runtime = state_.gateway.runtime;
-  while (!state_.is_volume_deleted) {
+  while (true) {
     if (waiting_count_ == 0 && !is_seal_cleanup_due_) {
       if (is_release_requested_) release_epoch();
+      turn_.release();
       failure_count_ = 0;
       force_time_ = TimePoint::max();
       co_await state_.changed.wait();
       continue;
     }
+    if (conflict_count_ >= kMinConflictsForTurn && !co_await turn_.try_acquire()) {
+      if (ownership_) release_epoch();
+      continue;
+    }
     is_seal_cleanup_due_ = false;
     const RoutePtr route = state_.locator.get_route();
     if (co_await acquire_epoch()) {
-      failure_count_ = 0;
+      turn_.release();
+      failure_count_ = conflict_count_ = 0;
       co_await serve_epoch();
+    } else if (absl::IsNotFound(last_failure_)) {
+      epoch_opened_.notify_all();
+      co_await sleep_for(runtime, kMinRetryDelay);  // The notified requests fail first.
     } else if (route == state_.locator.get_route() && failure_count_++ > 0) {
       const Duration delay = compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count_ - 2);
       co_await sleep_for(runtime, runtime.get_random().add_jitter(delay));
     }
   }
-  epoch_opened_.notify_all();
 }
 
 Task<bool> EpochController::acquire_epoch() {
@@ -76,12 +87,7 @@ Task<bool> EpochController::acquire_epoch() {
   const FenceResult fence = co_await fence_members(*ownership_, {timeout, is_forced});
   update_force_time(fence);
   if (!fence.has_quorum) {
-    last_failure_ = absl::UnavailableError(fmt::format(
-        "{} of {} members granted the fence, and they are no read quorum", fence.granted.count(), fence.tails.size()));
-    const bool is_contended = fence.is_blocked || state_.highest_epoch >= ownership_->get_epoch();
-    if (!is_contended && !ownership_->has_ended()) state_.locator.search_config();
-    // Two gateways that each hold a minority would otherwise wait for each other.
-    if (is_release_requested_ && !ownership_->has_ended()) release_epoch();
+    handle_failed_fence(fence);
     co_return false;
   }
   state_.highest_epoch = ownership_->get_epoch();
@@ -91,6 +97,25 @@ Task<bool> EpochController::acquire_epoch() {
             ownership_->get_route().get_config().shard_index(), to_number(state_.volume_id), fence.granted.to_ulong(),
             last_failure_.ToString());
   co_return last_failure_.ok();
+}
+
+void EpochController::handle_failed_fence(const FenceResult& fence) {
+  last_failure_ = absl::UnavailableError(fmt::format("{} of {} members granted the fence, and they are no read quorum",
+                                                     fence.granted.count(), fence.tails.size()));
+  if (ownership_->is_volume_deleted()) {
+    last_failure_ = absl::NotFoundError("the volume is deleted");
+  } else if (fence.is_blocked || state_.highest_epoch >= ownership_->get_epoch()) {
+    ++conflict_count_;
+  } else if (!ownership_->has_ended()) {
+    // Another gateway may reach more members.
+    turn_.release();
+    state_.locator.search_config();
+    if (state_.locator.get_pool().is_unlisted && fence.granted.none()) {
+      last_failure_ = absl::NotFoundError("the pool is deleted");
+    }
+  }
+  // Two gateways that each hold a minority would otherwise wait for each other.
+  if (is_release_requested_ && !ownership_->has_ended()) release_epoch();
 }
 
 // The timeout does not restart when the blocking owner changes: gateways that compete for the members which a dead
@@ -131,6 +156,7 @@ Task<> EpochController::serve_epoch() {
   co_await wait_for_requests();
   if (should_release) {
     FEDPOOL_COVER("client.handover");
+    conflict_count_ = kMinConflictsForTurn;
     release_epoch();
   } else if (has_seals && &ownership_->get_route() != state_.locator.get_route().get()) {
     is_seal_cleanup_due_ = true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/ownership/fence_turn.h"
 #include "client/ownership/settlement.h"
 #include "client/scoped_increment.h"
 
@@ -17,7 +18,7 @@ class EpochController {
   EpochController(ShardLocator& locator, VolumeId volume_id);
   ~EpochController();
 
-  // Fails with kDeadlineExceeded, or with kNotFound if the volume is deleted.
+  // Fails with kDeadlineExceeded, or with kNotFound if the volume or the pool is deleted. Each call checks anew.
   Task<Result<Admission>> admit_request(TimePoint deadline);
 
   Settlement& get_settlement() { return settlement_; }
@@ -25,6 +26,7 @@ class EpochController {
  private:
   Task<> run_epochs();
   Task<bool> acquire_epoch();
+  void handle_failed_fence(const FenceResult& fence);
   Task<> serve_epoch();
   Task<> wait_for_requests();
   void release_epoch();
@@ -34,6 +36,7 @@ class EpochController {
 
   OwnerState state_;
   Settlement settlement_;
+  FenceTurn turn_{state_};
   OwnershipPtr ownership_;  // The latest epoch, until it is released.
   uint64_t released_epoch_ = 0;
   bool is_serving_ = false;
@@ -44,6 +47,7 @@ class EpochController {
   size_t waiting_count_ = 0;
   size_t active_count_ = 0;
   int failure_count_ = 0;
+  int conflict_count_ = 0;                   // The fences lost to other gateways since the last granted one.
   TimePoint force_time_ = TimePoint::max();  // From then on, a fence does not wait for a handover.
   Status last_failure_;
   Condition epoch_opened_;

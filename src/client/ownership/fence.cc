@@ -57,7 +57,7 @@ class FenceRound {
     while (true) {
       *request.mutable_commit_state() = state_.commit_state.to_message();
       const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request, options_.timeout);
-      if (absl::IsNotFound(response.status())) state_.is_volume_deleted = true;
+      if (absl::IsNotFound(response.status())) ownership_.record_deletion(index);
       if (!response.ok()) co_return ownership_.set_current(index, false);
       route_.get_channel(index).record_reply();
       if (!response->is_granted()) co_return handle_refusal(index, *response);

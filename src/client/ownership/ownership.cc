@@ -41,6 +41,11 @@ void Ownership::release_epoch() {
   }
 }
 
+void Ownership::record_deletion(size_t member_index) {
+  deleting_members_.set(member_index);
+  if (is_volume_deleted()) end_epoch();
+}
+
 void Ownership::mark_settled() {
   is_settled_ = true;
   advance_watermark();

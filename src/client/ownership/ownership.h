@@ -16,10 +16,6 @@ struct OwnerState {
   // The highest epoch that this or another owner is known to have used.
   uint64_t highest_epoch = 0;
   replication::CommitState commit_state;
-  bool is_volume_deleted = false;
-  // The period for which reads, of any epoch, have waited for a member before they accept a void version.
-  TimePoint void_wait_start_time = TimePoint::min();
-  TimePoint void_wait_end_time = TimePoint::min();
   // Notified when an epoch ends.
   Condition changed{gateway.runtime};
 };
@@ -65,6 +61,10 @@ class Ownership : private RouteListener {
   [[nodiscard]] MemberSet get_stalled_members() const { return stalled_members_; }
   void set_stalled(size_t member_index, bool is_stalled) { stalled_members_[member_index] = is_stalled; }
 
+  // Records that a member considers the volume deleted. Ends the epoch once the other members are no majority.
+  void record_deletion(size_t member_index);
+  [[nodiscard]] bool is_volume_deleted() const { return !route_->is_majority(~deleting_members_); }
+
   // Assigns the next version. The caller must either commit the write or end the epoch.
   void start_write(UncommittedWrite& write);
   void mark_readable(UncommittedWrite& write);
@@ -82,6 +82,7 @@ class Ownership : private RouteListener {
   uint64_t epoch_;
   MemberSet current_members_;
   MemberSet stalled_members_;
+  MemberSet deleting_members_;
   bool has_ended_ = false;
   bool is_settled_ = false;
   uint64_t last_sequence_ = 0;

@@ -77,6 +77,7 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
   if (sent_writes_.empty()) own_epochs_.clear();
   own_epochs_.insert(ownership->get_epoch());
   std::vector<BlockRange> ranges = list_unsettled_ranges(*ownership, fence);
+  unsettled_ranges_.clear();  // After a failure, the read that needs a range adds it again.
   const size_t rewrite_count = FEDPOOL_PLANTED_BUG("no_restamp_on_read") ? 0 : ranges.size();
   for (const SentWrite& write : sent_writes_) {
     if (std::ranges::find(ranges, write.blocks) == ranges.end()) ranges.push_back(write.blocks);
@@ -85,7 +86,6 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await run_until_failure(ownership->get_runtime(), ranges.size(), kMaxConcurrentRanges, settle));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await update_seals(*ownership, fence));
-  unsettled_ranges_.clear();
   ownership->mark_settled();
   co_return absl::OkStatus();
 }
@@ -97,10 +97,13 @@ std::vector<BlockRange> Settlement::list_unsettled_ranges(const Ownership& owner
   for (const size_t index : MemberIndices(fence.granted)) tails.add_report(index, fence.tails[index]);
   std::vector<BlockRange> ranges = unsettled_ranges_;
   for (const replication::MergedExtent& extent : merge_highest_versions(kAllBlocks, tails)) {
-    // Without a new seal, a version that a write quorum holds stays valid.
-    const bool is_committed = fence.granted == route.get_all() && route.is_write_quorum(extent.holders) &&
-                              !commit_state.is_void(extent.version);
-    if (!is_committed && !commit_state.is_settled(extent.version)) ranges.push_back(extent.blocks);
+    const bool is_fence_complete = fence.granted == route.get_all();
+    // A void version is overwritten only so that its seal can be dropped. Without a new seal, a version that a write
+    // quorum holds stays valid.
+    const bool needs_rewrite = commit_state.is_void(extent.version)
+                                   ? is_fence_complete
+                                   : !is_fence_complete || !route.is_write_quorum(extent.holders);
+    if (needs_rewrite && !commit_state.is_settled(extent.version)) ranges.push_back(extent.blocks);
   }
   return merge_overlapping_ranges(std::move(ranges));
 }
@@ -111,7 +114,7 @@ Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange 
     if (!should_rewrite) {
       // Usually the versions alone show that there is no conflict.
       const Result<BlockContents> versions =
-          co_await QuorumRead(*ownership, blocks, QuorumRead::Mode::kVersionsOnly, options).read_contents();
+          co_await QuorumRead(*ownership, blocks, QuorumRead::Mode::kAnyVersions, options).read_contents();
       if (!versions.ok()) co_return versions.status();
       if (std::ranges::none_of(versions->extents, [this](const Extent& extent) { return may_conflict(extent); })) {
         blocks.begin = versions->get_blocks().end;
@@ -119,6 +122,11 @@ Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange 
       }
     }
     const Result<BlockContents> contents = co_await read_prefix(*ownership, blocks, options);
+    if (absl::IsUnavailable(contents.status()) && !should_rewrite) {
+      // One unreadable block must not stop the shard.
+      for (SentWrite& write : sent_writes_) write.has_conflict |= write.blocks.overlaps(blocks);
+      break;
+    }
     if (!contents.ok()) co_return contents.status();
     mark_conflicts(*contents);
     if (should_rewrite) {

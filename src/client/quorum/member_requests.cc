@@ -46,8 +46,9 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
   if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;
   finish_request(member_index, status == ReplyStatus::kOk);
   if (reply.header.is_standby_nearly_full != 0) ownership_.get_state().locator.report_silent_members();
-  if (status == ReplyStatus::kVolumeDeleted) ownership_.get_state().is_volume_deleted = true;
-  if (status == ReplyStatus::kVolumeDeleted || status == ReplyStatus::kSuperseded) ownership_.end_epoch();
+  without_space_[member_index] = status == ReplyStatus::kNoSpace;
+  if (status == ReplyStatus::kVolumeDeleted) ownership_.record_deletion(member_index);
+  if (status == ReplyStatus::kSuperseded) ownership_.end_epoch();
 }
 
 void MemberRequests::handle_channel_close(const PeerChannel& channel) {

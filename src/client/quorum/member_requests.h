@@ -29,6 +29,8 @@ class MemberRequests : private ReplyReceiver {
   [[nodiscard]] MemberSet get_pending() const { return pending_; }
   [[nodiscard]] MemberSet get_succeeded() const { return succeeded_; }
   [[nodiscard]] MemberSet get_failed() const { return failed_; }
+  // The members whose latest reply was kNoSpace. reset_members() does not change it.
+  [[nodiscard]] MemberSet get_without_space() const { return without_space_; }
   [[nodiscard]] MemberSet get_unsent() const {
     return ownership_.get_route().get_all() & ~(pending_ | succeeded_ | failed_);
   }
@@ -50,6 +52,7 @@ class MemberRequests : private ReplyReceiver {
   MemberSet pending_;
   MemberSet succeeded_;
   MemberSet failed_;
+  MemberSet without_space_;
   size_t unrefused_count_ = 0;
 };
 

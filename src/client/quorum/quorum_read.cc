@@ -16,11 +16,6 @@ using replication::FrameType;
 using replication::MergedExtent;
 using replication::ReplyStatus;
 
-// Outlasts a reconnection or retransmission to a healthy member.
-constexpr Duration kVoidVersionTimeout = 3s;
-// Waits that follow each other within kMaxVoidWaitGap share that timeout, but each lasts at least kMinVoidWait.
-constexpr Duration kMaxVoidWaitGap = 5s;
-constexpr Duration kMinVoidWait = 100ms;
 // A member with a stalled disk reports its versions from memory, but never their data.
 constexpr Duration kHolderTimeout = 500ms;
 constexpr size_t kMaxConcurrentBlockReads = 16;
@@ -49,7 +44,7 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
   while (!ownership_.has_ended()) {
     // A retry avoids a member that reports versions whose data it cannot supply.
     const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members() | unreadable_;
-    if (required_.empty()) maybe_resolve_versions(timer.get_elapsed_time());
+    if (required_.empty()) maybe_resolve_versions();
     // One bad block fails a member's read of the whole range, which must not expose void versions of the others.
     if (unreadable_.any() && blocks_.size() > 1 &&
         (needs_all_versions_ || std::ranges::any_of(required_, is_void_required))) {
@@ -68,6 +63,12 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
                                                 route_.get_config().shard_index(), blocks_.begin, blocks_.end));
     }
     if (required_.empty()) request_versions(late);
+    if (required_.empty() && needs_all_versions_ && timer.get_elapsed_time() >= kHolderTimeout) {
+      FEDPOOL_COVER("client.previous_contents_unreachable");
+      co_return absl::UnavailableError(
+          fmt::format("no reachable member of shard {} can show what a failed write has overwritten in [{}, {})",
+                      route_.get_config().shard_index(), blocks_.begin, blocks_.end));
+    }
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (timer.is_past_deadline()) {
       co_return absl::DeadlineExceededError(
@@ -115,7 +116,7 @@ void QuorumRead::observe_reply(FrameType request_type, size_t member_index, repl
   with_data_[member_index] = has_data;
 }
 
-void QuorumRead::maybe_resolve_versions(Duration elapsed_time) {
+void QuorumRead::maybe_resolve_versions() {
   const MemberSet members = reported_ & ~excluded_;
   const bool is_single_reply_enough = FEDPOOL_PLANTED_BUG("single_reply_read") && (members & with_data_).any();
   if (!route_.is_read_quorum(members, current_) && !is_single_reply_enough) return;
@@ -127,22 +128,18 @@ void QuorumRead::maybe_resolve_versions(Duration elapsed_time) {
     if (extents.size() >= replication::kMaxListedExtents)
       covered.end = std::min(covered.end, extents.back().blocks.end);
   }
-  required_ = resolve_versions(covered, reports, ownership_.get_state().commit_state, route_, current_);
-  // A void version is accepted only if no further member can show what it has overwritten.
-  if (reported_ == route_.get_all()) {
-    ownership_.get_state().void_wait_end_time = TimePoint::min();
-  } else if (std::ranges::any_of(required_, is_void_required) && extend_void_wait(elapsed_time)) {
+  const replication::CommitState& commit_state = ownership_.get_state().commit_state;
+  required_ = resolve_versions(covered, reports, commit_state, route_, current_);
+  if (std::ranges::none_of(required_, is_void_required) || mode_ == Mode::kAnyVersions) return;
+  // A void version is accepted only if no report of the other members could show what it has overwritten.
+  const ExtentList no_extents;
+  for (const size_t index : MemberIndices(route_.get_all() & ~reported_)) reports.add_report(index, no_extents);
+  const auto best_case = resolve_versions(covered, reports, commit_state, route_, route_.get_all());
+  if (!std::ranges::equal(required_, best_case, {}, is_void_required, is_void_required) &&
+      !FEDPOOL_PLANTED_BUG("accept_void_version")) {
     needs_all_versions_ = true;
     required_.clear();
   }
-}
-
-// The timeout outlasts an epoch, because a competing gateway ends each epoch after a second.
-bool QuorumRead::extend_void_wait(Duration elapsed_time) {
-  OwnerState& state = ownership_.get_state();
-  const TimePoint now = ownership_.get_runtime().get_time();
-  if (std::exchange(state.void_wait_end_time, now) + kMaxVoidWaitGap < now) state.void_wait_start_time = now;
-  return elapsed_time < (now < state.void_wait_start_time + kVoidVersionTimeout ? kVoidVersionTimeout : kMinVoidWait);
 }
 
 std::optional<size_t> QuorumRead::find_data_source(const MergedExtent& required, uint64_t block) const {
@@ -160,7 +157,7 @@ std::optional<BlockContents> QuorumRead::assemble_contents() {
   BlockContents contents;
   absl::InlinedVector<std::pair<BlockRange, size_t>, 4> data_pieces;
   for (const MergedExtent& required : required_) {
-    if (mode_ == Mode::kVersionsOnly || required.is_zero) {
+    if (mode_ != Mode::kData || required.is_zero) {
       contents.extents.push_back(required);
       continue;
     }

@@ -18,20 +18,23 @@ struct BlockContents {
 // that of every write that had a majority when the read started. The caller must check that it is readable.
 class QuorumRead : private ReplyObserver {
  public:
-  enum class Mode { kData, kVersionsOnly };
+  enum class Mode {
+    kData,
+    kVersionsOnly,
+    kAnyVersions,  // As kVersionsOnly, but returns a void version instead of asking further members.
+  };
 
   // `ownership` must outlive this object.
   QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options);
 
-  // Call once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded or kDataLoss.
+  // Call once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded or kDataLoss. Fails with
+  // kUnavailable if a void version hides a block whose other holders are unreachable; a later read may succeed.
   Task<Result<BlockContents>> read_contents();
 
  private:
   void observe_reply(replication::FrameType request_type, size_t member_index, replication::Reply& reply) override;
   Task<Result<BlockContents>> read_single_blocks();
-  void maybe_resolve_versions(Duration elapsed_time);
-  // Returns false once the read may accept a void version without the missing members.
-  bool extend_void_wait(Duration elapsed_time);
+  void maybe_resolve_versions();
   // Returns the contents, or sets missing_holders_ if no reply has the data of a required version.
   std::optional<BlockContents> assemble_contents();
   [[nodiscard]] std::optional<size_t> find_data_source(const replication::MergedExtent& required, uint64_t block) const;

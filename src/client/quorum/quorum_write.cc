@@ -40,7 +40,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     }
     send_requests(timer, timer.get_late_members() | ownership_->get_stalled_members());
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
-    if (timer.is_past_deadline()) co_return make_write_quorum_error(route_);
+    if (timer.is_past_deadline()) co_return make_timeout_error();
     timer.advance(requests_.get_pending());
     if (ownership_->get_state().locator.is_stalled(timer.get_elapsed_time()) && is_write_quorum_delayed(timer)) {
       ownership_->get_state().locator.handle_stalled_write(requests_.get_failed());
@@ -90,6 +90,16 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
 bool QuorumWrite::is_write_quorum_delayed(const HedgeTimer& timer) const {
   const MemberSet unavailable = requests_.get_failed() | route_.find_unresponsive(kStallTime);
   return timer.get_elapsed_time() >= kMaxReadDelay || !route_.is_write_quorum(requests_.get_succeeded() | ~unavailable);
+}
+
+// A full member is retried until the deadline, because reclamation or a move may still make room.
+Status QuorumWrite::make_timeout_error() const {
+  if (!route_.is_write_quorum(requests_.get_succeeded() | requests_.get_without_space())) {
+    return make_write_quorum_error(route_);
+  }
+  return absl::ResourceExhaustedError(fmt::format("{} members of shard {} have no free space",
+                                                  requests_.get_without_space().count(),
+                                                  route_.get_config().shard_index()));
 }
 
 Status make_write_quorum_error(const ShardRoute& route) {

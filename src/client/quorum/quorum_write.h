@@ -17,7 +17,8 @@ class QuorumWrite {
   QuorumWrite(OwnershipPtr ownership, BlockRange blocks, Buffer data, const RequestOptions& options);
   ~QuorumWrite();
 
-  // Call once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded.
+  // Call once. Fails with kCancelled if the epoch ends, and at the deadline with kResourceExhausted if only space
+  // is lacking, or else with kDeadlineExceeded.
   Task<Status> replicate(Goal goal);
 
   [[nodiscard]] Version get_version() const { return uncommitted_.version; }
@@ -28,6 +29,7 @@ class QuorumWrite {
   void report_missed_quorum();
   void send_requests(const HedgeTimer& timer, MemberSet late);
   [[nodiscard]] bool is_write_quorum_delayed(const HedgeTimer& timer) const;
+  [[nodiscard]] Status make_timeout_error() const;
 
   OwnershipPtr ownership_;
   const ShardRoute& route_;

@@ -19,6 +19,10 @@ ShardLocator::ShardLocator(SessionContext& pool, const proto::ShardConfig& confi
 void ShardLocator::apply_config(const proto::ShardConfig& config) {
   if (config.number() <= route_->get_config().number() || !replication::validate_config(config).ok()) return;
   route_ = std::make_shared<const ShardRoute>(pool_.gateway.router, config);
+  notify_listeners();
+}
+
+void ShardLocator::notify_listeners() {
   for (RouteListener& listener : listeners_) listener.handle_route_change();
 }
 

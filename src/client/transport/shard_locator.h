@@ -17,6 +17,8 @@ struct SessionContext {
   std::function<void()> request_layout;
   // Tells the manager that a member keeps a shard from its write quorum. May be called at any rate.
   std::function<void(GrantId)> report_blocking_member;
+  // The latest answer of the directory lacks the pool. Requests then fail early, unless a member still serves them.
+  bool is_unlisted = false;
 };
 
 class RouteListener : public ListHook {
@@ -36,6 +38,8 @@ class ShardLocator {
   [[nodiscard]] const RoutePtr& get_route() const { return route_; }
   // Ignores a config that is invalid or not newer.
   void apply_config(const proto::ShardConfig& config);
+  // Ends the epochs of the present route, so that the next requests ask the members again.
+  void notify_listeners();
   void add_listener(RouteListener& listener) { listeners_.push_back(listener); }
 
   // For a short time, exchanges configs with the members and the pool. Call repeatedly while requests make no progress.

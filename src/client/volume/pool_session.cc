@@ -70,8 +70,12 @@ void PoolSession::record_request(bool is_write, double io_units, TimePoint start
 
 Task<> PoolSession::refresh_layout() {
   Result<proto::PoolLayout> layout = co_await fetch_layout_();
-  if (absl::IsNotFound(layout.status())) is_deleted_ = true;
-  if (layout.ok() && layout->pool_id() == layout_.pool_id()) apply_layout(*std::move(layout));
+  if (layout.ok() && layout->pool_id() == layout_.pool_id()) {
+    context_.is_unlisted = false;
+    apply_layout(*std::move(layout));
+  } else if ((layout.ok() || absl::IsNotFound(layout.status())) && !std::exchange(context_.is_unlisted, true)) {
+    for (auto& [shard_index, locator] : locators_) locator.notify_listeners();
+  }
   co_await sleep_for(get_runtime(), context_.gateway.endpoint.get_round_trip().extend_delay(kMinRefreshInterval,
                                                                                             kRefreshRoundTripCount));
 }

@@ -20,7 +20,6 @@ class PoolSession {
   void apply_layout(proto::PoolLayout layout);
   // Returns the layout without its shards.
   [[nodiscard]] const proto::PoolLayout& get_layout() const { return layout_; }
-  [[nodiscard]] bool is_deleted() const { return is_deleted_; }
   [[nodiscard]] Runtime& get_runtime() const { return context_.gateway.runtime; }
   // A layout from the members lacks the shards of which none was reachable.
   Task<Result<ShardLocator*>> wait_for_locator(uint32_t shard_index, TimePoint deadline);
@@ -37,7 +36,6 @@ class PoolSession {
   SessionContext context_;
   proto::PoolLayout layout_;
   LayoutFetcher fetch_layout_;
-  bool is_deleted_ = false;
   std::map<uint32_t, ShardLocator> locators_;
   PoolBudget budget_;
   TrafficMeter meter_;

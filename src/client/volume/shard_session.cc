@@ -13,6 +13,9 @@ constexpr Duration kUnreachableSilence = 500ms;
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 50ms;
 
+// A new admission lets the epoch be handed over in between.
+bool should_repeat_read(const Status& status) { return absl::IsCancelled(status) || absl::IsUnavailable(status); }
+
 bool can_send_again(const SentWrite& write, const Ownership& ownership) {
   const bool is_renewal =
       replication::get_config_number(write.version.epoch) != replication::get_config_number(ownership.get_epoch());
@@ -28,7 +31,7 @@ Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumR
     const Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
     if (!admission.ok()) co_return admission.status();
     Result<BlockContents> contents = co_await read_in_epoch(*admission->ownership, blocks, mode, options);
-    if (!absl::IsCancelled(contents.status())) co_return contents;
+    if (!should_repeat_read(contents.status())) co_return contents;
   }
 }
 
@@ -83,7 +86,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     // The settlement of a new epoch can change the rest of a block, so each attempt reads it again.
     if (write.is_partial()) {
       Result<Buffer> whole_blocks = co_await fill_partial_blocks(*admission->ownership, write, options);
-      if (absl::IsCancelled(whole_blocks.status())) continue;
+      if (should_repeat_read(whole_blocks.status())) continue;
       if (!whole_blocks.ok()) co_return whole_blocks.status();
       sent.data = *std::move(whole_blocks);
     }

@@ -27,7 +27,7 @@ class ShardSession {
   Task<Result<bool>> is_unwritten(BlockRange blocks, RequestOptions options);
 
  private:
-  // Both fail with kCancelled if the epoch ends.
+  // Both fail as QuorumRead::read_contents().
   Task<Result<BlockContents>> read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
                                             const RequestOptions& options);
   Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,

@@ -199,7 +199,6 @@ Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64
 }
 
 Status StripedVolume::check_range(uint64_t offset, uint64_t length) const {
-  if (pool_->is_deleted()) return absl::NotFoundError("the pool is deleted");
   if (length > 0 && offset <= get_size_bytes() && length <= get_size_bytes() - offset) return absl::OkStatus();
   return absl::OutOfRangeError(
       fmt::format("offset={} length={} is empty or outside size_bytes={}", offset, length, get_size_bytes()));

@@ -210,5 +210,40 @@ TEST_F(DataPath, ReadAfterGatewayRestartWithMemberDownWritesNothing) {
   EXPECT_EQ(servers[0].device.get_counters().write_count, 0);
 }
 
+TEST_F(DataPath, FullDisksFailWritesWithNoSpaceAndServeReads) {
+  create_shard(3, 1);
+  Status status;
+  for (uint32_t number = 1; number <= 8 && status.ok(); ++number) {
+    volume_id = VolumeId{number};
+    status = write_blocks(add_gateway(), 0, 1, kVolumeBytes / kBlockBytes);
+  }
+  EXPECT_THAT(status, simulation::has_error(absl::StatusCode::kResourceExhausted, "no free space"));
+  EXPECT_EQ(read_block(gateways.front(), 0), 1);
+  EXPECT_NE(read_block(gateways.back(), 0), kFailedRead);
+}
+
+TEST_F(DataPath, PoolThatTheDirectoryLacksFailsOnlyWhileNoMemberServesIt) {
+  create_shard(1, 0);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  layout_status = absl::NotFoundError("no such pool");
+  stop_server(0);
+  const Result<Buffer> data = simulation.run_task(gateway.volume.read(0, kBlockBytes));
+  EXPECT_THAT(data, simulation::has_error(absl::StatusCode::kNotFound, "pool is deleted"));
+  rejoin_server(0);
+  simulation.advance_time(5s);
+  EXPECT_EQ(read_block(gateway, 0), 1);
+}
+
+TEST_F(DataPath, VolumeIsDeletedOnlyIfNoMajorityHasIt) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  servers[0].instance->host->set_volumes(PoolId{config.pool_id()}, {}, VolumeId{2});
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  EXPECT_EQ(read_block(gateway, 0), 1);
+  servers[1].instance->host->set_volumes(PoolId{config.pool_id()}, {}, VolumeId{2});
+  EXPECT_THAT(write_blocks(gateway, 0, 2), simulation::has_error(absl::StatusCode::kNotFound, "volume is deleted"));
+}
+
 }  // namespace
 }  // namespace fedpool::client

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "runtime/parallel.h"
 #include "unit/client/shard_fixture.h"
 
@@ -136,19 +138,34 @@ TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileHealthyMembersAreBrieflySilent)
   EXPECT_EQ(read_block(third, 0), 1);
 }
 
-TEST_F(Takeover, WaitForAVoidVersionEndsAlthoughEachEpochIsShorter) {
-  Gateway& second = hide_abandoned_write();
-  stop_server(0);
-  stop_server(3);
+TEST_F(Takeover, BlockWithUnreachablePreviousContentsWaitsAndOtherBlocksDoNot) {
+  hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
   servers[2].process.resume();
-  TaskScope interruptions;
-  interruptions.spawn([this]() -> Task<> {
-    while (true) {
-      co_await sleep_for(simulation, 2s);
-      commit_config(replication::renew_config(config));
-    }
-  });
-  EXPECT_NE(read_block(second, 0), kFailedRead);
+  Gateway& third = add_gateway();
+  cut_links(third, {0, 3});
+  EXPECT_EQ(read_block(third, 1), 1);
+  EXPECT_EQ(read_block(third, 0), kFailedRead);
+  simulation.schedule_callback(10s, [this] { simulation.get_network().heal_all(); });
+  EXPECT_EQ(read_block(third, 0), 1);
+}
+
+TEST_F(Takeover, CompetingGatewaysAreServedInTurn) {
+  constexpr size_t kGatewayCount = 16;
+  create_shard(3, 1);
+  for (size_t index = 0; index < kGatewayCount; ++index) ASSERT_OK(write_blocks(add_gateway(), 0, 1));
+  for (const bool is_first_member_paused : {false, true}) {
+    if (is_first_member_paused) servers[0].process.pause();
+    const TimePoint end_time = simulation.get_time() + 3s;
+    std::vector<int> read_counts(kGatewayCount);
+    simulation.run_task(run_in_parallel(simulation, kGatewayCount, kGatewayCount, [&](size_t index) -> Task<> {
+      for (; simulation.get_time() < end_time; ++read_counts[index]) {
+        const Result<Buffer> data = co_await gateways[index].volume.read(0, kBlockBytes);
+        EXPECT_OK(data);
+      }
+    }));
+    EXPECT_GT(std::ranges::min(read_counts), 0.8 * std::reduce(read_counts.begin(), read_counts.end()) / kGatewayCount)
+        << testing::PrintToString(read_counts);
+  }
 }
 
 TEST_F(Takeover, ResentPartialWriteKeepsAnAbandonedWriteThatHasAppeared) {

@@ -76,6 +76,8 @@ class ShardFixture : public testing::Test {
 
   simulation::Simulation simulation{1};
   proto::ShardConfig config;
+  Status layout_status;   // An error replaces the answers to layout requests.
+  VolumeId volume_id{1};  // Of the next gateway.
   std::deque<Server> servers;
   std::deque<Gateway> gateways;
 

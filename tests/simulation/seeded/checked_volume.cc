@@ -173,9 +173,10 @@ bool CheckedVolume::was_block_stored(uint64_t block, int64_t time) const {
   const Version handed_off_version = replication::get_config_start(quorum.get_config().converged_number());
   for (size_t index = 0; index < quorum.get_members().size(); ++index) {
     const proto::ShardMember& member = *quorum.get_members()[index];
-    if (context_.durability.is_disk_damaged(member.server().name())) continue;
+    const std::string& server_name = context_.control_plane.get_server(member.server()).get_name();
+    if (context_.durability.is_disk_damaged(server_name)) continue;
     const store::ObjectId object_id{GrantId{member.grant_id()}, VolumeId{layout_.volume_id()}};
-    for (const StoredWrite& stored : context_.durability.get_writes(member.server().name())) {
+    for (const StoredWrite& stored : context_.durability.get_writes(server_name)) {
       if (stored.object_id == object_id && stored.blocks.overlaps(blocks) &&
           to_history_time(stored.completion_time) < time &&
           (!quorum.get_standbys()[index] || stored.version > handed_off_version)) {

@@ -4,6 +4,8 @@
 
 namespace fedpool::simulation {
 
+inline constexpr size_t kSmallMtu = 1500;
+
 // The parameters of one occurrence of a fault.
 struct Fault {
   RunContext& context;

@@ -161,7 +161,7 @@ void restore_former_voter(RunContext& context, absl::FunctionRef<void()> wait_fo
   const auto list_voters = [&] { return cluster.find_leader(group_id)->find_group(group_id)->get_voters(); };
   std::vector<proto::ServerRef> lost_voters = list_voters();
   std::ranges::shuffle(lost_voters, context.random);
-  SimulatedServer& server = cluster.get_server(lost_voters.back().name());
+  SimulatedServer& server = context.control_plane.get_server(lost_voters.back());
   // The fault model requires that an old disk knows one server that is not removed.
   if (!cluster.run_task(server.get_instance()->get_membership().save_known_servers()).ok()) return;
   const size_t known_count = server.get_instance()->get_membership().list_known_servers().size();
@@ -169,14 +169,13 @@ void restore_former_voter(RunContext& context, absl::FunctionRef<void()> wait_fo
   lost_voters.resize(draw_between(context.random, (lost_voters.size() + 1) / 2, lost_voters.size() - 1));
   if (known_count < lost_voters.size() + 2) lost_voters.pop_back();
   for (const proto::ServerRef& voter : lost_voters) {
-    cluster.refresh_join_addresses();
-    replace_servers(context, {&cluster.get_server(voter.name())});
+    replace_servers(context, {&context.control_plane.get_server(voter)});
     wait_for_recovery();
   }
   cluster.refresh_join_addresses();
   ProcessList present_voters;
   for (const proto::ServerRef& voter : list_voters()) {
-    if (voter.name() != server.get_name()) present_voters.push_back(&cluster.get_server(voter.name()).get_process());
+    if (voter.name() != server.get_name()) present_voters.push_back(&context.control_plane.get_server(voter).get_process());
   }
   if (!snapshot.try_restore()) return;
   FEDPOOL_COVER("lasting.former_voter_restored");
@@ -201,6 +200,7 @@ void destroy_server(RunContext& context, SimulatedServer& server) {
 }
 
 void replace_servers(RunContext& context, const std::vector<SimulatedServer*>& servers) {
+  context.cluster.refresh_join_addresses();
   for (SimulatedServer* server : servers) destroy_server(context, *server);
   for (SimulatedServer* server : servers) {
     context.cluster.add_server(server->get_rack());

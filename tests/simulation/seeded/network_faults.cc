@@ -38,6 +38,14 @@ Task<> reset_connections(Fault fault, SimulatedProcess& process) {
   }
 }
 
+// Heartbeats pass, and data does not.
+Task<> lower_mtu(Fault fault) {
+  SimulatedNetwork& network = fault.context.cluster.get_network();
+  network.set_mtu(fault.server.get_process(), kSmallMtu);
+  co_await fault.wait_for_end();
+  network.set_mtu(fault.server.get_process(), SIZE_MAX);
+}
+
 Task<> degrade_network(Fault fault) {
   Random& random = fault.context.random;
   NetworkConditions& conditions = fault.context.cluster.get_network().get_conditions();
@@ -60,6 +68,7 @@ std::vector<FaultKind> list_network_faults() {
          return partition_network(fault, {&fault.server.get_process()}, draw_processes(fault.context));
        }},
       {"resets", kOneServer, [](Fault fault) { return reset_connections(fault, fault.server.get_process()); }},
+      {"mtu_black_hole", kOneServer, lower_mtu, 1, true},
       {"rack_isolation", kManyServers, isolate_rack},
       {"partition", kManyServers, [](Fault fault) { return partition_network(fault, draw_processes(fault.context)); }},
       {"gateway_partial_isolation", kManyServers,

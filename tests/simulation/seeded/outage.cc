@@ -66,6 +66,8 @@ class Outage {
                                draw_value(random_, {CrashKind::kKill, CrashKind::kPowerLoss}));
       case kCutPowerAndLoseRack:
         return restart_servers(list_reachable_servers(), CrashKind::kPowerLoss, draw_server().get_rack());
+      case kLowerMtu:
+        return cluster_.get_network().set_mtu(draw_server().get_process(), kSmallMtu);
       case kEraseDisk:
         return erase_disk_of(draw_server());
       case kDrainReplica:

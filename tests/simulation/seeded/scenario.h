@@ -40,7 +40,7 @@ enum class Focus {
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
 };
 
-// One fault of an outage. Each lasts until the outage ends.
+// One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.
 enum class OutageStep {
   kSilenceServer,
   kSilenceReplica,
@@ -51,6 +51,7 @@ enum class OutageStep {
   kRestartRack,
   kRestartFleet,
   kCutPowerAndLoseRack,
+  kLowerMtu,
   kEraseDisk,
   kDrainReplica,
   kCreateVolume,

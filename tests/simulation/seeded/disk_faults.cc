@@ -66,11 +66,7 @@ enum class BlockDamage { kInvertedBit, kReadError };
 
 template <BlockDamage kDamage>
 Task<> corrupt_disk(Fault fault) {
-  if (!try_damage_disk(fault.context, fault.server)) co_return;
-  FEDPOOL_COVER("disk.corrupted");
-  fault.context.durability.record_corruption(fault.server.get_name());
-  fault.context.has_latent_corruption = true;
-  fault.context.corrupted_server_names.insert(fault.server.get_name());
+  if (!try_record_corruption(fault.context, fault.server)) co_return;
   Random& random = fault.context.random;
   SimulatedDevice& device = fault.server.get_device();
   const uint64_t first_block =
@@ -163,6 +159,27 @@ void maybe_delete_filler(SimulatedServer& server) {
 }
 
 }  // namespace
+
+bool try_record_corruption(RunContext& context, SimulatedServer& server) {
+  if (!try_damage_disk(context, server)) return false;
+  FEDPOOL_COVER("disk.corrupted");
+  context.durability.record_corruption(server.get_name());
+  context.has_latent_corruption = true;
+  context.corrupted_server_names.insert(server.get_name());
+  return true;
+}
+
+void corrupt_tenant_blocks(RunContext& context, SimulatedServer& server, BlockRange blocks) {
+  context.durability.record_corruption(server.get_name());
+  context.corrupted_server_names.insert(server.get_name());
+  SimulatedDevice& device = server.get_device();
+  for (const uint64_t address : device.get_image().list_nonzero_blocks()) {
+    std::array<uint8_t, 8> prefix{};
+    device.get_image().read_bytes(address * kBlockBytes, prefix);
+    const std::optional<uint64_t> block = SectorCodec::find_block_index(prefix);
+    if (block && blocks.overlaps({*block, *block + 1})) device.corrupt_bytes(address * kBlockBytes, kBlockBytes);
+  }
+}
 
 bool try_erase_disk(RunContext& context, SimulatedServer& server) {
   if (!try_damage_disk(context, server)) return false;

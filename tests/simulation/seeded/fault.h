@@ -65,6 +65,10 @@ void change_name(RunContext& context, SimulatedServer& server);
 void lower_resources(RunContext& context, SimulatedServer& server);
 void restore_declaration(RunContext& context, SimulatedServer& server);
 
+// Corrupts the server's copies of these blocks of any volume, and leaves the rest of its disk intact.
+void corrupt_tenant_blocks(RunContext& context, SimulatedServer& server, BlockRange blocks);
+// Returns whether the fault model lets the disk of `server` become corrupt now, and if so records that it does.
+bool try_record_corruption(RunContext& context, SimulatedServer& server);
 // Stops the server and installs an empty disk, unless the fault model forbids it.
 bool try_erase_disk(RunContext& context, SimulatedServer& server);
 

@@ -54,6 +54,8 @@ class Outage {
         return silence_servers({&draw_substitute()});
       case kSilenceRack:
         return silence_servers(list_rack(draw_server()));
+      case kSilenceRackVoters:
+        return silence_servers(select_voters(list_rack(draw_server())));
       case kRestoreServers:
         return restore_absent_servers(0.5);
       case kRestartServer:
@@ -70,6 +72,8 @@ class Outage {
         return cluster_.get_network().set_mtu(draw_server().get_process(), kSmallMtu);
       case kEraseDisk:
         return erase_disk_of(draw_server());
+      case kCorruptReplica:
+        return corrupt_blocks_of(draw_member(get_config().replicas()));
       case kDrainReplica:
         return drain_replica();
       case kCreateVolume:
@@ -92,7 +96,8 @@ class Outage {
   void write_and_wait() {
     for (Workload& workload : workloads_) workload.start_burst(gateway_, draw_between(random_, 2, 12), 0.8);
     const uint64_t last_number = get_config().number() + draw_value(random_, {1, 1, 2, 1000});
-    const Duration timeout = draw_log_uniform(random_, draw_value<Duration>(random_, {10ms, 5s}), 30s);
+    const Duration max_timeout = context_.scenario.max_outage_step_interval;
+    const Duration timeout = draw_log_uniform(random_, draw_value<Duration>(random_, {10ms, max_timeout / 6}), max_timeout);
     std::ignore = cluster_.wait_until([&] { return get_config().number() >= last_number; }, timeout);
     workload_.start_burst(gateway_, draw_between(random_, 2, 12), 0.8);
     cluster_.advance_time(draw_log_uniform(random_, 1ms, 1s));
@@ -122,6 +127,15 @@ class Outage {
   [[nodiscard]] ServerList list_rack(const SimulatedServer& server) const {
     ServerList servers = list_reachable_servers();
     std::erase_if(servers, [&](const SimulatedServer* other) { return other->get_rack() != server.get_rack(); });
+    return servers;
+  }
+
+  [[nodiscard]] ServerList select_voters(ServerList servers) const {
+    const auto& voters = context_.control_plane.get_layouts().at(workload_.get_volume().get_pool_id()).voters();
+    std::erase_if(servers, [&](const SimulatedServer* server) {
+      return std::none_of(voters.begin(), voters.end(),
+                          [&](const auto& voter) { return &context_.control_plane.get_server(voter) == server; });
+    });
     return servers;
   }
 
@@ -192,6 +206,12 @@ class Outage {
     if (has_lost_data_ || !try_erase_disk(context_, server)) return;
     has_lost_data_ = true;
     restart_server(server);
+  }
+
+  void corrupt_blocks_of(SimulatedServer& server) {
+    if (has_lost_data_ || !try_record_corruption(context_, server)) return;
+    has_lost_data_ = true;
+    corrupt_tenant_blocks(context_, server, kAllBlocks);
   }
 
   void drain_replica() {

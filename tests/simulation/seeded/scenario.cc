@@ -88,6 +88,28 @@ void plan_rack_loss(Scenario& scenario, Random& random) {
   add_step(scenario, random, {kRemoveServers});
 }
 
+void plan_late_volume(Scenario& scenario, Random& random) {
+  using enum OutageStep;
+  shorten_fault_phase(scenario, random);
+  scenario.cluster.rack_count = draw_value(random, {3, 3, 4});
+  scenario.cluster.servers_per_rack = 3;
+  scenario.pools.resize(1);
+  scenario.pools[0].volume_bytes = round_up(scenario.pools[0].capacity_bytes / 2, kBlockBytes);
+  limit_copy_counts(scenario, scenario.cluster.rack_count, scenario.cluster.rack_count);
+  scenario.max_outage_step_interval = draw_value<Duration>(random, {100ms, 3s});
+  scenario.outage_steps = {kSilenceRackVoters, kCreateVolume, kDestroyRacks};
+  add_step(scenario, random, {kRestartFleet}, 0.8);
+}
+
+void plan_lost_blocks(Scenario& scenario, Random& random) {
+  shorten_fault_phase(scenario, random);
+  scenario.pools.resize(1);
+  limit_copy_counts(scenario, 2, draw_between(random, 2, 3));
+  scenario.prefill_request_blocks = 16;
+  scenario.loses_block = random.draw_bool(0.5);
+  if (!scenario.loses_block) scenario.outage_steps = {OutageStep::kCorruptReplica, OutageStep::kSilenceReplica};
+}
+
 void plan_declarations(Scenario& scenario, Random& random) {
   using enum OutageStep;
   scenario.overlap = FaultOverlap::kAny;
@@ -118,6 +140,10 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       return plan_interrupted_repair(scenario, random);
     case Focus::kLostRacks:
       return plan_rack_loss(scenario, random);
+    case Focus::kLateVolumes:
+      return plan_late_volume(scenario, random);
+    case Focus::kLostBlocks:
+      return plan_lost_blocks(scenario, random);
     case Focus::kDeclarations:
       return plan_declarations(scenario, random);
     case Focus::kManyGateways:

@@ -37,6 +37,8 @@ enum class Focus {
   kLostRacks,       // Servers or racks are destroyed and removed while others are silent.
   kDeclarations,    // Restarts with another rack, name or declared resources.
   kManyGateways,    // Four to six gateways that read one block.
+  kLostBlocks,  // The only intact copy of a block is silent, or no copy is intact.
+  kLateVolumes,  // A volume is created while voters are silent, just before most racks are destroyed.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
 };
 
@@ -46,6 +48,7 @@ enum class OutageStep {
   kSilenceReplica,
   kSilenceSubstitute,  // A standby, or the destination of a move.
   kSilenceRack,
+  kSilenceRackVoters,  // Only those of the pool.
   kRestoreServers,  // Ends the silence of some.
   kRestartServer,
   kRestartRack,
@@ -53,6 +56,7 @@ enum class OutageStep {
   kCutPowerAndLoseRack,
   kLowerMtu,
   kEraseDisk,
+  kCorruptReplica,
   kDrainReplica,
   kCreateVolume,
   kChangeRack,
@@ -79,6 +83,7 @@ struct Scenario {
   double removal_probability = 0.2;
   bool removes_all_voters = false;
   bool silences_during_move = false;
+  bool loses_block = false;
   // Of a voter returning with an old disk after its fellow voters have been replaced.
   double former_voter_probability = 0.02;
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
@@ -90,6 +95,7 @@ struct Scenario {
   uint64_t prefill_request_blocks = 0;
   // Follows the fault phase and the recovery from it.
   std::vector<OutageStep> outage_steps;
+  Duration max_outage_step_interval = 30s;
   // Enables the faults and checks that the product does not pass yet.
   bool is_strict = false;
   // Between two requests of a tenant, outside bursts.

@@ -32,6 +32,14 @@ bool SectorCodec::decode_sectors(uint64_t first_sector, ByteSpan data, std::span
   return std::memcmp(encode_sectors(first_sector, values).data(), data.data(), data.size()) == 0;
 }
 
+std::optional<uint64_t> SectorCodec::find_block_index(std::span<const uint8_t, 8> bytes) {
+  constexpr uint32_t kMaxSector = 1 << 20;
+  const uint32_t sector = ~peek_value(bytes.data() + sizeof(uint32_t));
+  const uint32_t value = peek_value(bytes.data());
+  if (sector > kMaxSector || sector % kSectorsPerBlock != 0 || value == 0 || value == UINT32_MAX) return std::nullopt;
+  return sector / kSectorsPerBlock;
+}
+
 uint32_t SectorCodec::peek_value(const uint8_t* bytes) {
   uint32_t value = 0;
   std::memcpy(&value, bytes, sizeof(value));

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "simulation/seeded/availability.h"
+#include "simulation/seeded/block_loss.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault_injector.h"
 #include "simulation/seeded/lasting_faults.h"
@@ -62,6 +63,10 @@ class SeedRun {
         context_.random.draw_bool(context_.scenario.former_voter_probability)) {
       restore_former_voter(context_, [this] { wait_for_final_state(); });
     }
+    if (context_.scenario.loses_block) {
+      lose_block(context_, workloads_.front());
+      wait_for_final_state();
+    }
     for (Workload& workload : workloads_) check_final_contents(workload);
     if (context_.random.draw_bool(0.2)) delete_pools();
     const Simulation& simulation = context_.simulation;
@@ -94,7 +99,6 @@ class SeedRun {
                     get_message(check_final_state(context_)));
       cluster_.run_task(undo_operator_actions(context_));
       if (may_need_operator()) remove_erased_disks();
-      read_volumes();
     }
     log_info("the cluster has converged");
     context_.convergence_time = context_.simulation.get_time();
@@ -114,16 +118,6 @@ class SeedRun {
   bool may_need_operator() {
     if (context_.scenario.is_strict) return find_permitted_operator_step(context_) != OperatorStep::kNone;
     return !context_.scenario.is_single_failure() || has_shard_without_majority(context_);
-  }
-
-  // Only a gateway resolves an unacknowledged write, and so a corrupt block that no other member holds.
-  void read_volumes() {
-    for (Workload& workload : workloads_) {
-      if (!context_.pools.contains(workload.get_volume().get_pool_id()) || !context_.has_latent_corruption) continue;
-      const auto request =
-          TenantRequest::cover_blocks(TenantRequest::Type::kRead, {0, workload.get_volume().get_block_count()});
-      cluster_.run_task(workload.get_volume().run_request(context_.choose_gateway(), request)).IgnoreError();
-    }
   }
 
   // A restarted server may have an old disk. If another disk is lost as well, only the operator can end the wait for

@@ -18,7 +18,8 @@ void drain_to_new_server(RunContext& context, const SimulatedServer& server) {
   };
   const bool is_drained = cluster.wait_until(has_no_replica, kDrainTimeout, 100ms);
   if (!is_drained) log_cluster_state(context);
-  FEDPOOL_CHECK(is_drained, "liveness: unfinished drain with a lost block: {}: {}", server.get_name(), status.ToString());
+  FEDPOOL_CHECK(is_drained, "liveness: unfinished drain with a lost block: {}: {}", server.get_name(),
+                status.ToString());
 }
 
 }  // namespace

@@ -138,7 +138,8 @@ Status check_group_leaks(RunContext& context, const SimulatedServer& server) {
   size_t expected_count = 0;
   for (const GroupId group_id : list_groups(context)) {
     const auto voters = context.cluster.find_leader(group_id)->find_group(group_id)->get_voters();
-    expected_count += std::ranges::count(voters, server.get_instance()->get_ref().server_id(), &proto::ServerRef::server_id);
+    expected_count +=
+        std::ranges::count(voters, server.get_instance()->get_ref().server_id(), &proto::ServerRef::server_id);
   }
   const size_t group_count = server.get_instance()->get_group_host().get_group_count();
   if (group_count == expected_count) return absl::OkStatus();

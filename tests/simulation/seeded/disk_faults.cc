@@ -1,3 +1,5 @@
+#include <absl/strings/match.h>
+
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "runtime/parallel.h"
@@ -222,7 +224,9 @@ Task<> supervise_servers(RunContext& context) {
       maybe_delete_filler(*server);
       const Status& status = server->get_exit_status();
       if (status.ok() || !server->get_process().is_crashed()) continue;
-      if (get_message(status).find("simulated device") == std::string::npos) {
+      if (absl::IsInvalidArgument(status) && absl::StrContains(status.message(), "already has the name")) {
+        FEDPOOL_COVER("declaration.duplicate_name_refused");
+      } else if (get_message(status).find("simulated device") == std::string::npos) {
         FEDPOOL_CHECK(server == context.damaged_server, "unexpected exit: {}: {}", server->get_name(),
                       status.ToString());
         FEDPOOL_COVER("disk.replaced_after_corruption");

@@ -175,7 +175,8 @@ void restore_former_voter(RunContext& context, absl::FunctionRef<void()> wait_fo
   cluster.refresh_join_addresses();
   ProcessList present_voters;
   for (const proto::ServerRef& voter : list_voters()) {
-    if (voter.name() != server.get_name()) present_voters.push_back(&context.control_plane.get_server(voter).get_process());
+    if (voter.name() != server.get_name())
+      present_voters.push_back(&context.control_plane.get_server(voter).get_process());
   }
   if (!snapshot.try_restore()) return;
   FEDPOOL_COVER("lasting.former_voter_restored");

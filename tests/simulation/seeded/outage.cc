@@ -97,7 +97,8 @@ class Outage {
     for (Workload& workload : workloads_) workload.start_burst(gateway_, draw_between(random_, 2, 12), 0.8);
     const uint64_t last_number = get_config().number() + draw_value(random_, {1, 1, 2, 1000});
     const Duration max_timeout = context_.scenario.max_outage_step_interval;
-    const Duration timeout = draw_log_uniform(random_, draw_value<Duration>(random_, {10ms, max_timeout / 6}), max_timeout);
+    const Duration timeout =
+        draw_log_uniform(random_, draw_value<Duration>(random_, {10ms, max_timeout / 6}), max_timeout);
     std::ignore = cluster_.wait_until([&] { return get_config().number() >= last_number; }, timeout);
     workload_.start_burst(gateway_, draw_between(random_, 2, 12), 0.8);
     cluster_.advance_time(draw_log_uniform(random_, 1ms, 1s));

@@ -37,8 +37,8 @@ enum class Focus {
   kLostRacks,       // Servers or racks are destroyed and removed while others are silent.
   kDeclarations,    // Restarts with another rack, name or declared resources.
   kManyGateways,    // Four to six gateways that read one block.
-  kLostBlocks,  // The only intact copy of a block is silent, or no copy is intact.
-  kLateVolumes,  // A volume is created while voters are silent, just before most racks are destroyed.
+  kLostBlocks,      // The only intact copy of a block is silent, or no copy is intact.
+  kLateVolumes,     // A volume is created while voters are silent, just before most racks are destroyed.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
 };
 
@@ -49,7 +49,7 @@ enum class OutageStep {
   kSilenceSubstitute,  // A standby, or the destination of a move.
   kSilenceRack,
   kSilenceRackVoters,  // Only those of the pool.
-  kRestoreServers,  // Ends the silence of some.
+  kRestoreServers,     // Ends the silence of some.
   kRestartServer,
   kRestartRack,
   kRestartFleet,

@@ -24,7 +24,8 @@ class SectorCodec {
   [[nodiscard]] bool decode_sectors(uint64_t first_sector, ByteSpan data, std::span<uint64_t> values) const;
   // Returns the value of the sector that starts at `bytes`, without verifying the rest of it.
   static uint32_t peek_value(const uint8_t* bytes);
-  // Returns the index of the block that starts with `bytes`, if that is a block of a volume with a nonzero first sector.
+  // Returns the index of the block that starts with `bytes`, if that is a block of a volume with a nonzero first
+  // sector.
   static std::optional<uint64_t> find_block_index(std::span<const uint8_t, 8> bytes);
 
  private:

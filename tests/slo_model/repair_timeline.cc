@@ -49,6 +49,10 @@ void RepairTimeline::record_fault(const SimulatedServer& server) {
       progress.after_copy = progress.before_copy = get_counters(other);
       const double used_units = progress.before_copy.device_units - progress.at_start.device_units;
       progress.idle_iops = get_device_iops(other) - used_units / to_seconds(now - start_time_);
+      if (const SharedLink* link = other.get_process().get_link()) {
+        const auto used_bytes = static_cast<double>(progress.before_copy.link_bytes - progress.at_start.link_bytes);
+        idle_link_rates_[link] = link->incoming.get_bytes_per_second() - used_bytes / to_seconds(now - start_time_);
+      }
       fleet_state_[name] = describe_server(*other.get_instance(), progress.idle_iops);
     }
   }
@@ -75,15 +79,25 @@ std::string RepairTimeline::format_report() const {
   uint64_t moved_bytes = 0;
   for (const PoolId pool_id : pool_ids_) moved_bytes += cluster_.get_pool_status(pool_id).counters().moved_bytes();
   const auto get_seconds = [](std::optional<Duration> delay) { return delay ? to_seconds(*delay) : INFINITY; };
-  double idle_iops = 0;
-  for (const auto& [name, progress] : survivors_) idle_iops += progress.idle_iops;
-  const double bound_s = 2 * static_cast<double>(lost_bytes_) / kIoUnitBytes / idle_iops;
+  const double bound_s = compute_bound_seconds();
   return fmt::format(
       "first_move_after_s={:.2f} redundant_after_s={:.2f} repair_bound_s={:.2f} repair_over_bound={:.2f} "
       "moved_per_lost_byte={:.2f} ",
       get_seconds(first_move_delay_), get_seconds(redundancy_delay_), bound_s,
       (get_seconds(redundancy_delay_) - get_seconds(first_move_delay_)) / bound_s,
       static_cast<double>(moved_bytes) / static_cast<double>(lost_bytes_));
+}
+
+double RepairTimeline::compute_bound_seconds() const {
+  double idle_iops = 0;
+  double idle_link_rate = 0;
+  auto uncounted_rates = idle_link_rates_;
+  for (const auto& [name, progress] : survivors_) {
+    idle_iops += progress.idle_iops;
+    idle_link_rate += std::exchange(uncounted_rates[cluster_.get_server(name).get_process().get_link()], 0);
+  }
+  const auto lost_bytes = static_cast<double>(lost_bytes_);
+  return std::max(2 * lost_bytes / kIoUnitBytes / idle_iops, idle_link_rate > 0 ? lost_bytes / idle_link_rate : 0);
 }
 
 void RepairTimeline::poll_pools() {
@@ -153,6 +167,7 @@ RepairTimeline::Counters RepairTimeline::get_counters(const SimulatedServer& ser
     counters.repair_units += units[static_cast<size_t>(shaper::IoClass::kRepair)];
     counters.tenant_units += units[static_cast<size_t>(shaper::IoClass::kWithinBudget)];
   }
+  if (const SharedLink* link = server.get_process().get_link()) counters.link_bytes = link->incoming.get_byte_count();
   return counters;
 }
 

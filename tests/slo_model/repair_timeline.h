@@ -20,7 +20,8 @@ class RepairTimeline {
   void advance_time(Duration duration);
   [[nodiscard]] bool is_complete() const { return redundancy_delay_.has_value(); }
   // Empty without a fault. The bound is the time in which the device units that the surviving servers have left beside
-  // the load before the fault would read and write the lost data.
+  // the load before the fault would read and write the lost data, or the time in which their idle links would
+  // receive it, whichever is longer.
   [[nodiscard]] std::string format_report() const;
   // Returns one line for each surviving server, with its part of the repair.
   [[nodiscard]] std::string format_servers() const;
@@ -28,11 +29,12 @@ class RepairTimeline {
   [[nodiscard]] const nlohmann::json& get_fleet_state() const { return fleet_state_; }
 
  private:
-  // Cumulative, in device units.
+  // Cumulative.
   struct Counters {
     double device_units = 0;
     double repair_units = 0;
     double tenant_units = 0;
+    uint64_t link_bytes = 0;  // Received by the link that the server shares.
   };
   struct ServerProgress {
     double idle_iops = 0;  // Before the fault.
@@ -43,6 +45,7 @@ class RepairTimeline {
     Duration copy_end{};
   };
 
+  [[nodiscard]] double compute_bound_seconds() const;
   void poll_pools();
   void poll_servers();
   [[nodiscard]] Counters get_counters(const SimulatedServer& server) const;
@@ -52,6 +55,7 @@ class RepairTimeline {
   TimePoint start_time_ = cluster_.get_simulation().get_time();
   std::map<std::string, ServerProgress> survivors_;
   std::set<std::string> failed_servers_;
+  std::map<const SharedLink*, double> idle_link_rates_;  // Before the fault, in bytes per second.
   nlohmann::json fleet_state_;
   TimePoint fault_time_;
   uint64_t lost_bytes_ = 0;

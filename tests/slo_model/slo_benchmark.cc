@@ -1,5 +1,5 @@
-// Runs a scenario file on production servers and gateways with emulated devices, in simulated time. Processor time is
-// not modelled, and the data is not verified.
+// Runs a scenario file on production servers and gateways with emulated devices, in simulated time. The data is not
+// verified.
 
 #include <fmt/format.h>
 
@@ -8,6 +8,7 @@
 
 #include "runtime/parallel.h"
 #include "simulation/cluster/simulated_cluster.h"
+#include "slo_model/environment.h"
 #include "slo_model/repair_timeline.h"
 #include "slo_model/tenant.h"
 
@@ -25,7 +26,7 @@ struct Options {
   double iops_scale = 1;
   double prefill_scale = 1;
   double load_scale = 1;
-  double stall_fraction = 0;
+  std::string environment = "{}";
   bool is_verbose = false;
   bool is_repair_only = false;
 };
@@ -50,7 +51,8 @@ class ScenarioRun {
       : options_(options),
         scenario_(json::parse(std::ifstream(options.scenario_path))),
         duration_(from_seconds(scenario_.at("duration_s"))),
-        cluster_(make_cluster_options(options.seed)) {
+        cluster_(make_cluster_options(options.seed)),
+        environment_(cluster_, make_environment_options()) {
     if (options_.is_repair_only) scenario_.at("events").at(0).at("at_s") = kEarlyFaultTime / 1s;
     for (json pool : scenario_.at("pools")) {
       pool["iops"] = std::lround(pool.at("iops").get<double>() * options.iops_scale);
@@ -60,25 +62,22 @@ class ScenarioRun {
     }
   }
 
-  void run_load(double stall_fraction) {
+  void run_load() {
     cluster_.run_task(run_in_parallel(cluster_.get_simulation(), tenants_.size(), tenants_.size(),
                                       [&](size_t index) { return tenants_[index].prefill_volume(); }));
     cluster_.advance_time(5s);
-    for (const SimulatedServer& server : cluster_.get_servers())
-      tasks_.spawn(inject_stalls(server.get_process(), stall_fraction));
-    for (const SimulatedGateway& gateway : cluster_.get_gateways())
-      tasks_.spawn(inject_stalls(gateway.get_process(), stall_fraction));
     for (Tenant& tenant : tenants_) tenant.start_load(duration_);
     describe_devices();
+    previous_usage_ = environment_.get_usage();
     RepairTimeline timeline(cluster_, pool_ids_);
     for (Duration time = 0s; time < duration_ && !(options_.is_repair_only && timeline.is_complete()); time += 1s) {
       for (const json& event : scenario_.at("events")) {
         if (event.at("at_s").get<int>() * 1s == time) apply_event(event, timeline);
       }
       timeline.advance_time(1s);
-      end_stalls();
       if (!has_converged()) converged_time_ = time + 2s;
-      if ((time + 1s) % kWindowTime == 0s) window_descriptions_.push_back(describe_devices());
+      if ((time + 1s) % kWindowTime == 0s)
+        window_descriptions_.push_back(describe_costs(time / kWindowTime) + describe_devices());
     }
     repair_report_ = timeline.format_report();
     if (options_.is_verbose) fmt::print(stderr, "{}", timeline.format_servers());
@@ -95,7 +94,9 @@ class ScenarioRun {
       if (group.is_scored) window_count += group.tenants.size() * missed_counts.size();
     }
     for (size_t index = 0; index < window_descriptions_.size(); ++index) {
-      fmt::print("window={} missed={} {}\n", index, missed_counts[index], window_descriptions_[index]);
+      const TenantWindow total = sum_scored_windows(index);
+      fmt::print("window={} missed={} late={:.3f}% {}\n", index, missed_counts[index],
+                 100 - 100.0 * total.on_time_count / total.request_count, window_descriptions_[index]);
     }
     const size_t missed_count = std::reduce(missed_counts.begin(), missed_counts.end());
     fmt::print("{}attainment={:.5f} missed={}/{} converged_at_s={}\n", repair_report_,
@@ -104,6 +105,15 @@ class ScenarioRun {
   }
 
  private:
+  [[nodiscard]] EnvironmentOptions make_environment_options() const {
+    json environment = scenario_.value("environment", json::object());
+    environment.update(json::parse(options_.environment));
+    for (const auto& [key, value] : environment.items()) {
+      FEDPOOL_CHECK(json(EnvironmentOptions()).contains(key), "the environment has no key {}", key);
+    }
+    return environment;
+  }
+
   ClusterOptions make_cluster_options(uint64_t seed) {
     const json& fleet = scenario_.at("fleet");
     for (const json& generation : fleet.at("generations"))
@@ -115,7 +125,7 @@ class ScenarioRun {
         .seed = seed,
         .rack_count = rack_count,
         .servers_per_rack = generations_.size() / rack_count,
-        .gateway_count = 3,
+        .gateway_count = rack_count,
         .configure_server = [this](size_t server_index, server::ServerOptions& /*options*/, ServerHardware& hardware) {
           const json& generation = generations_.at(server_index);
           hardware = {.device_bytes = generation.at("capacity_mib").get<uint64_t>() * kMiB,
@@ -139,28 +149,6 @@ class ScenarioRun {
     group.tenants.push_back(&tenants_.emplace_back(gateway, options.name, pool));
     group.promised_iops += static_cast<double>(options.iops);
     group.is_scored = pool.at("load").at("rate_fraction").get<double>() <= 1 && pool.value("is_scored", true);
-  }
-
-  Task<> inject_stalls(SimulatedProcess& process, double stall_fraction) {
-    constexpr double kMeanStallSeconds = 0.001;
-    Simulation& simulation = cluster_.get_simulation();
-    const auto draw_duration = [&](double mean_seconds) {
-      return from_seconds(std::exponential_distribution(1 / mean_seconds)(simulation.get_random()));
-    };
-    while (stall_fraction > 0) {
-      co_await sleep_for(simulation, draw_duration(kMeanStallSeconds * (1 / stall_fraction - 1)));
-      if (impaired_servers_.contains(process.get_name())) break;
-      process.pause();
-      co_await sleep_for(simulation, draw_duration(kMeanStallSeconds));
-      if (process.is_paused() && !impaired_servers_.contains(process.get_name())) process.resume();
-    }
-  }
-
-  // The cluster's queries ignore a paused server.
-  void end_stalls() {
-    for (SimulatedServer& server : cluster_.get_servers()) {
-      if (server.get_process().is_paused() && !impaired_servers_.contains(server.get_name())) server.resume();
-    }
   }
 
   proto::PoolStatus fetch_pool(const std::string& pool_name) {
@@ -197,18 +185,20 @@ class ScenarioRun {
           generations_, [&](const json& other) { return other.at("name") == event.at("generation"); });
       for (int index = 0; index < event.at("count").get<int>(); ++index) {
         generations_.push_back(generation);
-        cluster_.add_server(fmt::format("rack-{}", event.value("rack_index", 0)));
+        const SimulatedServer& server = cluster_.add_server(fmt::format("rack-{}", event.value("rack_index", 0)));
+        environment_.attach_process(server.get_process(), server.get_rack());
       }
       return;
     }
     for (SimulatedServer* server : select_servers(event.at("select"))) {
       timeline.record_fault(*server);
       impaired_servers_.insert(server->get_name());
-      if (server->get_process().is_paused()) server->resume();
       if (action == "kill") {
         server->crash();
       } else if (action == "pause") {
         server->pause();
+      } else if (action == "stall") {
+        server->get_process().set_stalls(event.at("fraction"), event.at("stall_ms").get<int>() * 1ms);
       } else if (action == "slow_disk") {
         const DeviceProfile& declared = server->get_options().profile;
         const int factor = event.at("factor");
@@ -253,6 +243,30 @@ class ScenarioRun {
                server.get_name(), bid.device_iops(), static_cast<double>(bid.granted_bytes()) / bid.sellable_bytes(),
                bid.granted_iops() / bid.device_iops(), fmt::join(class_seconds, ","),
                shaper.get_device_counters().io_units / bid.device_iops());
+  }
+
+  [[nodiscard]] TenantWindow sum_scored_windows(size_t window_index) const {
+    TenantWindow total;
+    for (const auto& [prefix, group] : groups_) {
+      if (!group.is_scored) continue;
+      for (const Tenant* tenant : group.tenants) {
+        total.request_count += tenant->get_results().windows[window_index].request_count;
+        total.on_time_count += tenant->get_results().windows[window_index].on_time_count;
+      }
+    }
+    return total;
+  }
+
+  // Returns what the fleet has used since the previous call, per scored request of the window.
+  std::string describe_costs(size_t window_index) {
+    const ResourceUsage previous = std::exchange(previous_usage_, environment_.get_usage());
+    const auto get_cost = [&](double ResourceUsage::* field) {
+      return (previous_usage_.*field - previous.*field) /
+             static_cast<double>(sum_scored_windows(window_index).request_count);
+    };
+    return fmt::format("device_units={:.3f} bytes={:.0f} segments={:.2f} processor_us={:.0f} ",
+                       get_cost(&ResourceUsage::device_units), get_cost(&ResourceUsage::byte_count),
+                       get_cost(&ResourceUsage::segment_count), get_cost(&ResourceUsage::processor_us));
   }
 
   // Returns the mean device utilization of each generation since the previous call, and why a pool is degraded.
@@ -317,6 +331,8 @@ class ScenarioRun {
   Duration duration_;
   std::vector<json> generations_;  // By server index.
   SimulatedCluster cluster_;
+  Environment environment_;
+  ResourceUsage previous_usage_;
   std::deque<Tenant> tenants_;
   std::map<std::string, PoolGroup> groups_;
   std::vector<PoolId> pool_ids_;
@@ -326,7 +342,6 @@ class ScenarioRun {
   std::vector<std::string> window_descriptions_;
   std::string last_reason_;
   Duration converged_time_{};
-  TaskScope tasks_;
 };
 
 }  // namespace
@@ -342,15 +357,14 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.001, 1.0));
   app.add_option("--load-scale", options.load_scale, "Multiplies every tenant's request rate")
       ->check(CLI::PositiveNumber);
-  app.add_option("--stall-fraction", options.stall_fraction,
-                 "Fraction of the time for which each process gets no processor")
-      ->check(CLI::Range(0.0, 0.5));
+  app.add_option("--environment", options.environment,
+                 "A JSON object that overrides keys of the scenario's environment");
   app.add_flag("--verbose", options.is_verbose, "Prints each server's load after each window");
   app.add_flag("--repair-only", options.is_repair_only,
                "Applies the first event after 3 s, and stops at full redundancy");
   app.add_option("--fleet-state", options.fleet_state_path, "Writes the input of bench/repair_optimum.py to this file");
   CLI11_PARSE(app, argc, argv);
   fedpool::simulation::ScenarioRun run(options);
-  run.run_load(options.stall_fraction);
+  run.run_load();
   run.print_report();
 }

@@ -75,6 +75,20 @@ TrafficCounters& SimulatedNetwork::get_sent_traffic(const SimulatedProcess& proc
   return traffic_by_process_[process.get_index()];
 }
 
+TimePoint SimulatedNetwork::pass_source_link(const SimulatedProcess& source, const SimulatedProcess& destination,
+                                             size_t byte_count) {
+  SharedLink* link = source.get_link();
+  const TimePoint now = simulation_.get_time();
+  return link == nullptr || link == destination.get_link() ? now : link->outgoing.transmit_bytes(byte_count, now);
+}
+
+TimePoint SimulatedNetwork::pass_destination_link(const SimulatedProcess& source, const SimulatedProcess& destination,
+                                                  size_t byte_count) {
+  SharedLink* link = destination.get_link();
+  const TimePoint now = simulation_.get_time();
+  return link == nullptr || link == source.get_link() ? now : link->incoming.transmit_bytes(byte_count, now);
+}
+
 Duration SimulatedNetwork::draw_latency() {
   const Duration latency = simulation_.draw_duration(conditions_.min_latency, conditions_.max_latency);
   if (!draw_event(conditions_.delay_probability)) return latency;

@@ -77,6 +77,10 @@ class SimulatedNetwork {
   TrafficCounters& get_sent_traffic(const SimulatedProcess& process);
 
   // For the socket implementations.
+  // Both queue a packet between two processes on the link of one of them, and return when it has passed.
+  TimePoint pass_source_link(const SimulatedProcess& source, const SimulatedProcess& destination, size_t byte_count);
+  TimePoint pass_destination_link(const SimulatedProcess& source, const SimulatedProcess& destination,
+                                  size_t byte_count);
   Duration draw_latency();
   bool draw_event(double probability);
   BindingTable& get_stream_bindings() { return stream_bindings_; }

@@ -1,5 +1,7 @@
 #include "simulation/runtime/process.h"
 
+#include <cmath>
+
 #include "base/check.h"
 #include "simulation/runtime/simulation.h"
 #include "simulation/runtime/sockets.h"
@@ -22,7 +24,8 @@ SimulatedProcess::SimulatedProcess(Simulation& simulation, std::string name, siz
       global_base_(simulation.get_time()),
       local_base_(simulation.draw_duration(1s, 1000h)),
       wall_offset_(kWallTimeAtStart + (global_base_ - local_base_)),
-      wakeup_timer_(simulation, [this] { run_event_loop(); }),
+      wakeup_timer_(simulation, [this] { handle_wakeup(); }),
+      processor_timer_(simulation, [this] { run_event_loop(); }),
       network_(make_process_network(*this)),
       random_(simulation.get_random()()) {}
 
@@ -72,6 +75,31 @@ void SimulatedProcess::handle_earlier_deadline() {
   if (simulation_.current_process_ != this) schedule_wakeup();
 }
 
+void SimulatedProcess::set_stalls(double fraction, Duration mean_duration) {
+  stall_fraction_ = fraction;
+  mean_stall_duration_ = mean_duration;
+  stall_start_time_ = stall_end_time_ = simulation_.get_time();
+}
+
+TimePoint SimulatedProcess::find_stall_end(TimePoint now) {
+  const auto draw_duration = [&](double scale) {
+    return scale_duration(mean_stall_duration_, -scale * std::log(1 - simulation_.get_random().draw_fraction()));
+  };
+  while (stall_fraction_ > 0 && stall_end_time_ <= now) {
+    stall_start_time_ = stall_end_time_ + draw_duration(1 / stall_fraction_ - 1);
+    stall_end_time_ = stall_start_time_ + draw_duration(1);
+  }
+  return stall_start_time_ <= now ? stall_end_time_ : now;
+}
+
+void SimulatedProcess::handle_wakeup() {
+  const TimePoint now = simulation_.get_time();
+  if (const TimePoint end_time = find_stall_end(now); end_time > now) return wakeup_timer_.start_at(end_time);
+  const Duration cost = SharedProcessors::kWakeupCost + std::exchange(unpaid_cost_, {});
+  if (processors_ == nullptr) return run_event_loop();
+  processor_timer_.start_at(processors_->reserve_core(cost, now));
+}
+
 void SimulatedProcess::run_event_loop() {
   simulation_.current_process_ = this;
   simulation_.record_event(index_);
@@ -83,6 +111,7 @@ void SimulatedProcess::run_event_loop() {
 
 void SimulatedProcess::set_state(State state) {
   state_ = state;
+  processor_timer_.cancel();
   schedule_wakeup();
 }
 
@@ -94,7 +123,7 @@ void SimulatedProcess::rebase_clock() {
 void SimulatedProcess::schedule_wakeup() {
   const TimePoint deadline = get_next_deadline().value_or(TimePoint::max());
   const TimePoint now = get_time();
-  if (!is_running() || deadline == TimePoint::max()) {
+  if (!is_running() || processor_timer_.is_pending() || deadline == TimePoint::max()) {
     wakeup_timer_.cancel();
   } else if (deadline <= now) {
     wakeup_timer_.post();

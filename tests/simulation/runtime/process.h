@@ -4,6 +4,7 @@
 #include <string>
 
 #include "runtime/runtime.h"
+#include "simulation/runtime/shared_resources.h"
 
 namespace fedpool::simulation {
 
@@ -41,6 +42,17 @@ class SimulatedProcess final : public Runtime {
   void crash(CrashKind kind);
   void restart();
 
+  // By default, a process has an unlimited link and needs no processor time. The arguments must outlive their use.
+  void set_link(SharedLink* link) { link_ = link; }
+  void set_processors(SharedProcessors* processors) { processors_ = processors; }
+  // Suspends the process for `fraction` of the time, as a busy hypervisor does. The durations are exponential.
+  void set_stalls(double fraction, Duration mean_duration);
+  [[nodiscard]] SharedLink* get_link() const { return link_; }
+  // Charges the processor time for sending or receiving a segment.
+  void charge_segment(size_t byte_count) {
+    unpaid_cost_ += SharedProcessors::kSegmentCost + SharedProcessors::kByteCost * byte_count;
+  }
+
   // Sets how many seconds pass on this process's clocks per simulated second.
   void set_clock_rate(double rate);
   // Moves both clocks forward.
@@ -61,6 +73,9 @@ class SimulatedProcess final : public Runtime {
   enum class State { kRunning, kPaused, kKilled, kPoweredOff };
 
   void handle_earlier_deadline() override;
+  void handle_wakeup();
+  // Returns the end of the stall at `now`, or a time up to `now` if there is none.
+  TimePoint find_stall_end(TimePoint now);
   void run_event_loop();
   void set_state(State state);
   void rebase_clock();
@@ -75,7 +90,15 @@ class SimulatedProcess final : public Runtime {
   TimePoint local_base_;
   double clock_rate_ = 1;
   Duration wall_offset_;
+  SharedLink* link_ = nullptr;
+  SharedProcessors* processors_ = nullptr;
+  Duration unpaid_cost_{};  // Of the previous iteration. The next one waits for it.
+  double stall_fraction_ = 0;
+  Duration mean_stall_duration_{};
+  TimePoint stall_start_time_;
+  TimePoint stall_end_time_;
   Timer wakeup_timer_;
+  Timer processor_timer_;  // Pending while the process waits for a core.
   IntrusiveList<ProcessResource> resources_;
   std::unique_ptr<Network> network_;
   Random random_;

@@ -91,9 +91,15 @@ class SimulatedDatagramSocket final : public DatagramSocket, public BoundSocket 
     const int copy_count = network_.draw_event(network_.get_conditions().duplication_probability) ? 2 : 1;
     for (int copy = 0; copy < copy_count; ++copy) {
       if (process_.is_crashed() || network_.draw_event(network_.get_conditions().loss_probability)) continue;
-      process_.get_simulation().schedule_callback(
-          network_.draw_latency(),
-          [datagram = Datagram{&process_, address_, destination, Buffer::copy_from(payload)}]() mutable {
+      Simulation& simulation = process_.get_simulation();
+      Duration delay = network_.draw_latency();
+      if (const SimulatedProcess* receiver = find_binding(network_.get_datagram_bindings(), destination).process) {
+        // A datagram is too small to matter to the second queue, so it enters both at once.
+        delay += network_.pass_source_link(process_, *receiver, payload.size()) - simulation.get_time();
+        delay += network_.pass_destination_link(process_, *receiver, payload.size()) - simulation.get_time();
+      }
+      simulation.schedule_callback(
+          delay, [datagram = Datagram{&process_, address_, destination, Buffer::copy_from(payload)}]() mutable {
             deliver_datagram(std::move(datagram));
           });
     }

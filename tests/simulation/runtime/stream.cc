@@ -21,6 +21,7 @@ class Pipe {
         network_(simulation_.get_network()),
         reverse_(reverse),
         segment_size_(segment_size),
+        departure_timer_(simulation_, [this] { handle_departure(); }),
         arrival_timer_(simulation_, [this] { handle_arrival(); }) {}
 
   // `timer` is posted when data or the end of the stream arrives; nullptr closes the reading end.
@@ -37,6 +38,7 @@ class Pipe {
     TrafficCounters& traffic = network_.get_sent_traffic(source_);
     ++traffic.segment_count;
     traffic.byte_count += data.size();
+    source_.charge_segment(data.size());
     unread_bytes_ += data.size();
     send_segment({.data = std::move(data)});
   }
@@ -45,6 +47,7 @@ class Pipe {
 
   // Discards all data and fails the reader at once.
   void reset() {
+    departing_.clear();
     in_flight_.clear();
     received_.clear();
     arrival_timer_.cancel();
@@ -63,6 +66,7 @@ class Pipe {
   Buffer take_data() {
     Buffer data = std::move(received_.front().data);
     received_.pop_front();
+    destination_.charge_segment(data.size());
     unread_bytes_ -= data.size();
     if (blocked_writer_ != nullptr) std::exchange(blocked_writer_, nullptr)->post();
     return data;
@@ -72,14 +76,25 @@ class Pipe {
   struct Segment {
     Buffer data;  // Empty in a FIN or RST.
     Status close_status;
-    TimePoint arrival_time;
+    TimePoint arrival_time;  // In departing_, at the switch.
   };
 
   void send_segment(Segment segment) {
     simulation_.record_event(segment.data.size());
-    segment.arrival_time = simulation_.get_time() + network_.draw_latency();
-    if (in_flight_.empty()) arrival_timer_.start_at(segment.arrival_time);
-    in_flight_.push_back(std::move(segment));
+    segment.arrival_time = network_.pass_source_link(source_, destination_, segment.data.size());
+    departing_.push_back(std::move(segment));
+    handle_departure();
+  }
+
+  void handle_departure() {
+    while (!departing_.empty()) {
+      Segment& segment = departing_.front();
+      if (segment.arrival_time > simulation_.get_time()) return departure_timer_.start_at(segment.arrival_time);
+      segment.arrival_time =
+          network_.pass_destination_link(source_, destination_, segment.data.size()) + network_.draw_latency();
+      if (in_flight_.empty()) arrival_timer_.start_at(segment.arrival_time);
+      in_flight_.splice(in_flight_.end(), departing_, departing_.begin());
+    }
   }
 
   [[nodiscard]] bool exceeds_mtu(const Segment& segment) const {
@@ -129,6 +144,7 @@ class Pipe {
   SimulatedNetwork& network_;
   Pipe& reverse_;
   SegmentSize segment_size_;
+  std::list<Segment> departing_;  // Queued on the link of the source.
   std::list<Segment> in_flight_;
   std::list<Segment> received_;
   size_t unread_bytes_ = 0;
@@ -137,6 +153,7 @@ class Pipe {
   Timer* blocked_writer_ = nullptr;
   bool can_retransmit_ = true;
   Duration retransmission_delay_ = kMinRetransmissionDelay;
+  Timer departure_timer_;
   Timer arrival_timer_;
 };
 

@@ -39,6 +39,46 @@ struct SimulatedStreamTest : testing::Test {
   std::unique_ptr<Stream> server_stream;
 };
 
+TEST_F(SimulatedStreamTest, SlowerOfTwoLinksLimitsTheRate) {
+  SharedLink client_link(100 * kMiB);
+  SharedLink server_link(10 * kMiB);
+  client.set_link(&client_link);
+  server.set_link(&server_link);
+  const TimePoint start_time = simulation.get_time();
+  client_stream->write(Buffer::allocate_zeroed(10 * kMiB));
+  ASSERT_TRUE(simulation.wait_until([&] { return server_handler.text.size() == 10 * kMiB; }, 5s));
+  EXPECT_NEAR(to_seconds(simulation.get_time() - start_time), 1.03, 0.02);
+}
+
+TEST(SimulatedProcess, WaitsForASharedCore) {
+  Simulation simulation;
+  SharedProcessors processors(1);
+  std::vector<Duration> run_times;
+  std::deque<Timer> timers;
+  for (const char* name : {"first", "second"}) {
+    SimulatedProcess& process = simulation.add_process(name);
+    process.set_processors(&processors);
+    timers.emplace_back(process, [&] { run_times.push_back(simulation.get_time().time_since_epoch()); }).post();
+  }
+  simulation.advance_time(1s);
+  EXPECT_THAT(run_times, testing::ElementsAre(SharedProcessors::kWakeupCost, 2 * SharedProcessors::kWakeupCost));
+}
+
+TEST(SimulatedProcess, StallsForTheGivenFractionOfTheTime) {
+  Simulation simulation;
+  SimulatedProcess& process = simulation.add_process("process");
+  process.set_stalls(0.3, 5ms);
+  int late_count = 0;
+  simulation.run_task([&]() -> Task<> {
+    for (int index = 0; index < 2000; ++index) {
+      const TimePoint deadline = process.get_time() + 100ms;
+      co_await sleep_until(process, deadline);
+      late_count += process.get_time() > deadline;
+    }
+  });
+  EXPECT_NEAR(late_count, 600, 80);
+}
+
 TEST_F(SimulatedStreamTest, DeliversBytesInOrderUnderLossAndFragmentation) {
   simulation.get_network().get_conditions() = {
       .delay_probability = 0.3, .loss_probability = 0.2, .fragmentation_probability = 0.5};

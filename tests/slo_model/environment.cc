@@ -1,0 +1,44 @@
+#include "slo_model/environment.h"
+
+namespace fedpool::simulation {
+
+Environment::Environment(SimulatedCluster& cluster, const EnvironmentOptions& options)
+    : cluster_(cluster), options_(options) {
+  NetworkConditions& conditions = cluster.get_network().get_conditions();
+  conditions.delay_probability = options.jitter_fraction;
+  conditions.max_extra_delay = from_seconds(options.jitter_ms / 1000);
+  for (const SimulatedServer& server : cluster.get_servers()) attach_process(server.get_process(), server.get_rack());
+  for (size_t index = 0; index < cluster.get_gateways().size(); ++index) {
+    attach_process(cluster.get_gateways()[index].get_process(), fmt::format("rack-{}", index));
+  }
+}
+
+void Environment::attach_process(SimulatedProcess& process, const std::string& rack) {
+  if (options_.link_mbit_s > 0) {
+    process.set_link(&link_by_rack_.try_emplace(rack, options_.link_mbit_s * 1e6 / 8).first->second);
+  }
+  if (options_.core_count > 0) {
+    process.set_processors(&processors_by_rack_.try_emplace(rack, options_.core_count).first->second);
+  }
+  process.set_stalls(options_.stall_fraction, from_seconds(options_.stall_ms / 1000));
+}
+
+ResourceUsage Environment::get_usage() const {
+  ResourceUsage usage;
+  const auto add_traffic = [&](const SimulatedProcess& process) {
+    const TrafficCounters& traffic = cluster_.get_network().get_sent_traffic(process);
+    usage.byte_count += static_cast<double>(traffic.byte_count);
+    usage.segment_count += static_cast<double>(traffic.segment_count + traffic.datagram_count);
+  };
+  for (const SimulatedGateway& gateway : cluster_.get_gateways()) add_traffic(gateway.get_process());
+  for (const SimulatedServer& server : cluster_.get_servers()) {
+    add_traffic(server.get_process());
+    if (server.get_instance() != nullptr)
+      usage.device_units += server.get_instance()->get_shaper().get_device_counters().io_units;
+  }
+  for (const auto& [rack, processors] : processors_by_rack_)
+    usage.processor_us += to_seconds(processors.get_busy_time()) * 1e6;
+  return usage;
+}
+
+}  // namespace fedpool::simulation

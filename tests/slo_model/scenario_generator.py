@@ -1,0 +1,132 @@
+"""Draws scenarios at 80% sold, with shared links, shared processors, jitter and faults."""
+
+import random
+from statistics import fmean
+from typing import Any
+
+JsonObject = dict[str, Any]
+
+SOLD_FRACTION = 0.8
+DURATION_S = 40
+IO_UNIT_BYTES = 16384
+# The share of a device that its store advertises.
+STORE_FRACTION = 0.93
+# IOPS, latency in microseconds and capacity in MiB.
+DEVICE_TYPES = [(600, 2000, 128), (800, 1200, 160), (1000, 700, 160), (1400, 300, 224), (2000, 120, 320)]
+SIZE_MIXES = [
+    [[4096, 100]],
+    [[4096, 70], [8192, 15], [16384, 15]],
+    [[4096, 70], [16384, 25], [65536, 5]],
+    [[4096, 58], [8192, 12], [16384, 18], [32768, 7], [65536, 5]],
+]
+FAULTS = ["silent_rack", "silent_rack", "killed_rack", "paused_manager", "drain", "slow_disk", "stalling_server"]
+
+
+def draw_generations(rng: random.Random, rack_count: int) -> list[JsonObject]:
+    device_types = [rng.choice(DEVICE_TYPES[:3]), rng.choice(DEVICE_TYPES[3:])]
+    return [
+        {
+            "name": f"g{index}",
+            "count": rack_count,
+            "capacity_mib": capacity_mib,
+            "iops": iops,
+            "bandwidth_mib_s": round(iops * rng.uniform(0.024, 0.07)),
+            "latency_us": latency_us,
+        }
+        for index, (iops, latency_us, capacity_mib) in enumerate(device_types)
+    ]
+
+
+def draw_pool(rng: random.Random, prefix: str, device_iops: float, device_mib: float) -> JsonObject:
+    """Return a pool whose target costs `device_iops` and `device_mib`."""
+    copies = rng.choices([2, 3, 4], [2, 7, 1])[0]
+    write_percent = rng.choice([20, 30, 50, 70, 90])
+    sizes = rng.choice(SIZE_MIXES)
+    request_units = fmean([max(1, size / IO_UNIT_BYTES) for size, _ in sizes], [weight for _, weight in sizes])
+    capacity_mib = round(device_mib / copies)
+    burst = {"period_s": rng.randint(5, 20), "duty": 0.4, "idle_fraction": rng.choice([0.3, 0.75])}
+    return {
+        "prefix": prefix,
+        "count": 1,
+        "capacity_mib": capacity_mib,
+        "iops": round(device_iops / (1 + (copies - 1) * write_percent / 100)),
+        "p99_ms": rng.choice([10, 10, 20, 25, 50, 100]),
+        "copies": copies,
+        "write_percent": write_percent,
+        "prefill_mib": round(capacity_mib * rng.uniform(0.3, 0.95)),
+        "load": {
+            "rate_fraction": round(rng.uniform(0.5, 0.9) / request_units, 3),
+            "read_percent": 100 - write_percent,
+            "block_sizes": sizes,
+            "zipf_theta": rng.choice([0.5, 0.8, 0.9, 0.99]),
+            "connections": 2,
+            "burst": rng.choice([None, burst]),
+        },
+    }
+
+
+def draw_pools(rng: random.Random, generations: list[JsonObject], pool_count: int) -> list[JsonObject]:
+    iops = SOLD_FRACTION * sum(entry["count"] * entry["iops"] for entry in generations)
+    mib = SOLD_FRACTION * STORE_FRACTION * sum(entry["count"] * entry["capacity_mib"] for entry in generations)
+    weights = [min(4, rng.paretovariate(1.5)) for _ in range(pool_count)]
+    shares = [weight / sum(weights) for weight in weights]
+    return [draw_pool(rng, f"p{index}", share * iops, share * mib) for index, share in enumerate(shares)]
+
+
+def compute_byte_rates(pool: JsonObject) -> tuple[float, float]:
+    """Return the bytes per second that the gateway of `pool` sends and receives during a burst."""
+    load = pool["load"]
+    byte_rate = pool["iops"] * load["rate_fraction"] * fmean(*zip(*load["block_sizes"], strict=True))
+    return byte_rate * pool["copies"] * pool["write_percent"] / 100, byte_rate * load["read_percent"] / 100
+
+
+def draw_environment(rng: random.Random, pools: list[JsonObject], rack_count: int) -> JsonObject:
+    """Size the links so that the tenants use 10% to 40% of the busiest one."""
+    sent_rates, received_rates = zip(*map(compute_byte_rates, pools), strict=True)
+    busiest_rate = max(
+        sum(gateway_rates[rack_index::rack_count]) + sum(server_rates) / rack_count
+        for gateway_rates, server_rates in ((sent_rates, received_rates), (received_rates, sent_rates))
+        for rack_index in range(rack_count)
+    )
+    return {
+        "link_mbit_s": max(250, round(busiest_rate * 8e-6 / rng.uniform(0.1, 0.4))),
+        "core_count": rng.choice([1, 2, 4]),
+        "jitter_fraction": rng.choice([0, 0.002, 0.01]),
+        "jitter_ms": rng.choice([5, 20]),
+        "stall_fraction": rng.choice([0, 0.01, 0.03]),
+    }
+
+
+def draw_event(rng: random.Random, fault: str, rack_count: int) -> JsonObject:
+    rack = {"rack_index": rng.randrange(rack_count)}
+    events: dict[str, JsonObject] = {
+        "silent_rack": {"action": "pause", "select": rack},
+        "killed_rack": {"action": "kill", "select": rack},
+        "paused_manager": {"action": "pause", "select": {"manager_of": "p0-0"}},
+        "drain": {"action": "drain", "select": {"random": 1}},
+        "slow_disk": {"action": "slow_disk", "factor": 10, "select": {"random": 1}},
+        "stalling_server": {"action": "stall", "fraction": 0.4, "stall_ms": 20, "select": {"random": 1}},
+    }
+    return {"at_s": rng.randint(5, 15)} | events[fault]
+
+
+def generate_scenario(seed: int) -> JsonObject:
+    rng = random.Random(seed)
+    rack_count = rng.randint(7, 9)
+    generations = draw_generations(rng, rack_count)
+    pools = draw_pools(rng, generations, rng.randint(12, 20))
+    environment = draw_environment(rng, pools, rack_count)
+    fault = rng.choice(FAULTS)
+    has_noisy_tenant = rng.random() < 0.2
+    if has_noisy_tenant:
+        pools[-1]["load"]["rate_fraction"] *= 8
+    return {
+        "name": f"generated_{seed}",
+        "description": fault + ("+noisy_tenant" if has_noisy_tenant else ""),
+        "seed": seed,
+        "duration_s": DURATION_S,
+        "fleet": {"racks": rack_count, "generations": generations},
+        "environment": environment,
+        "pools": pools,
+        "events": [draw_event(rng, fault, rack_count)],
+    }

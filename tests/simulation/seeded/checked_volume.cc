@@ -201,7 +201,8 @@ bool CheckedVolume::is_zeroing_of_empty_block(const HistoryOperation& write, uin
 void CheckedVolume::record_operation(HistoryOperation operation) {
   if (operation.kind == Kind::kIndeterminateWrite) FEDPOOL_COVER("workload.indeterminate_write");
   // A request that starts after a write has failed belongs to a later epoch.
-  if (operation.kind != Kind::kIndeterminateWrite || context_.scenario.overlap == FaultOverlap::kNone) {
+  if (operation.kind != Kind::kIndeterminateWrite || context_.scenario.overlap == FaultOverlap::kNone ||
+      context_.scenario.bounds_failed_writes) {
     operation.end_time = to_history_time(context_.simulation.get_time());
   }
   const uint64_t first_block = operation.first_sector / kSectorsPerBlock;

@@ -109,6 +109,7 @@ int main(int argument_count, char** arguments) {
                                                                {"many_gateways", kManyGateways},
                                                                {"lost_blocks", kLostBlocks},
                                                                {"late_volumes", kLateVolumes},
+                                                               {"failed_writes", kFailedWrites},
                                                                {"large_volumes", kLargeVolumes}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));

@@ -144,6 +144,12 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       return plan_late_volume(scenario, random);
     case Focus::kLostBlocks:
       return plan_lost_blocks(scenario, random);
+    case Focus::kFailedWrites:
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.bounds_failed_writes = true;
+      scenario.focused_faults = {"hidden_unacknowledged_writes", "shard_quorum_shift", "rack_isolation", "partition",
+                                 "gateway_crash_while_writing"};
+      break;
     case Focus::kDeclarations:
       return plan_declarations(scenario, random);
     case Focus::kManyGateways:

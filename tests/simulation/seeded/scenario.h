@@ -37,6 +37,7 @@ enum class Focus {
   kLostRacks,       // Servers or racks are destroyed and removed while others are silent.
   kDeclarations,    // Restarts with another rack, name or declared resources.
   kManyGateways,    // Four to six gateways that read one block.
+  kFailedWrites,    // Gateways crash with writes on servers that the next owner cannot reach.
   kLostBlocks,      // The only intact copy of a block is silent, or no copy is intact.
   kLateVolumes,     // A volume is created while voters are silent, just before most racks are destroyed.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
@@ -98,6 +99,7 @@ struct Scenario {
   Duration max_outage_step_interval = 30s;
   // Enables the faults and checks that the product does not pass yet.
   bool is_strict = false;
+  bool bounds_failed_writes = false;
   // Between two requests of a tenant, outside bursts.
   Duration max_idle_interval = 10s;
   // If it names fault kinds of a scope, the run draws only these.

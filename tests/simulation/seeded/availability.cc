@@ -43,7 +43,11 @@ bool is_majority(const auto& range, const auto& is_included) {
 // The servers as one process can reach them.
 class ReachableFleet {
  public:
-  ReachableFleet(RunContext& context, const SimulatedProcess& client) : context_(context), client_(client) {}
+  ReachableFleet(RunContext& context, const SimulatedProcess& client,
+                 std::vector<const SimulatedServer*> damaged_servers = {})
+      : context_(context), client_(client), damaged_servers_(std::move(damaged_servers)) {
+    if (context.has_latent_corruption) damaged_servers_.push_back(context.damaged_server);
+  }
 
   [[nodiscard]] Presence get_presence(const proto::ShardMember& member) const {
     const SimulatedServer* server = find_running_server(member.server());
@@ -52,7 +56,7 @@ class ReachableFleet {
     }
     const auto status = find_member_status(context_, member);
     const bool has_caught_up = status && status->is_current;
-    if (server == context_.damaged_server && context_.has_latent_corruption) return Presence::kAbsent;
+    if (std::ranges::count(damaged_servers_, server) > 0) return Presence::kAbsent;
     return has_caught_up || !context_.has_rebooted(*server) ? Presence::kPresent : Presence::kRebooted;
   }
 
@@ -150,12 +154,14 @@ class ReachableFleet {
 
   RunContext& context_;
   const SimulatedProcess& client_;
+  std::vector<const SimulatedServer*> damaged_servers_;
 };
 
 }  // namespace
 
-bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id, uint32_t shard_index) {
-  const ReachableFleet fleet(context, gateway.get_process());
+bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id, uint32_t shard_index,
+                      std::vector<const SimulatedServer*> damaged_servers) {
+  const ReachableFleet fleet(context, gateway.get_process(), std::move(damaged_servers));
   const replication::ShardQuorum& latest = context.control_plane.get_latest_config(pool_id, shard_index);
   if (!fleet.has_majority(list_voters(latest.get_config()))) return false;
   if (fleet.may_hide_write(latest.get_config())) {

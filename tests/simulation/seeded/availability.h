@@ -8,7 +8,9 @@
 
 namespace fedpool::simulation {
 
-bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id, uint32_t shard_index);
+// `damaged_servers` have no copy of the block to be read.
+bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id, uint32_t shard_index,
+                      std::vector<const SimulatedServer*> damaged_servers = {});
 // Describes the real state of each member and voter.
 std::string describe_servers(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id,
                              uint32_t shard_index);

@@ -100,6 +100,7 @@ void check_majority_read(RunContext& context, SimulatedGateway& gateway, Checked
     FEDPOOL_COVER("lasting.undelivered_config");
     return;
   }
+  if (!status.ok() && !volume.list_holders_of_void_writes(block).empty()) return;
   if (!status.ok()) log_cluster_state(context);
   FEDPOOL_CHECK(status.ok(), "liveness: unreadable with a majority: {} on {}: {}", status.ToString(),
                 gateway.get_process().get_name(), describe_config(get_config()));

@@ -37,6 +37,9 @@ class ModelStore final : public Store {
     if (is_newly_formatted_) disk_.server_id = server.get_random().draw_id<ServerId>();
   }
 
+  [[nodiscard]] uint64_t get_recovered_position() const override { return 0; }
+  void mirror_position(uint64_t* /*mirror*/) override {}
+
   Task<Status> commit_metadata(std::vector<MetadataChange> changes) override {
     uint64_t written_bytes = 0;
     for (MetadataChange& change : changes) {

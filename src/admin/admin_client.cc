@@ -18,7 +18,6 @@ namespace fedpool::admin {
 namespace {
 
 constexpr Duration kManagerTimeout = 20s;
-constexpr Duration kServerTimeout = 5s;
 constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;

@@ -79,6 +79,11 @@ class AdminClient {
   Task<Status> remove_server(std::string server_name);
   // Removes no server if one of them is refused.
   Task<Status> remove_servers(std::vector<std::string> server_names);
+  // Asserts that the disks of these running servers were not restored from a copy. Confirms none if one is not found.
+  // Otherwise it confirms all that it can, and fails if one refuses or does not answer.
+  Task<Status> confirm_servers(std::vector<std::string> server_names);
+  // As confirm_servers(), for every running server. Returns their count.
+  Task<Result<size_t>> confirm_running_servers();
 
   // Returns once the grants are held. Holds nothing on failure: kResourceExhausted names the shortfall, and
   // kAlreadyExists means that the pool exists with another target.
@@ -108,10 +113,13 @@ class AdminClient {
   Task<Result<std::vector<std::string>>> list_credentials(std::string pool_name);
 
  private:
+  static constexpr Duration kServerTimeout = 5s;
+
   template <typename Request>
   Task<Result<typename Request::Response>> call_manager(std::string pool_name, Request request);
   template <typename Request>
   Task<Result<typename Request::Response>> call_server(std::string server_name, Request request);
+  Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   Task<Status> send_pool_creation(proto::CreatePoolRequest request);
 

@@ -64,6 +64,15 @@ Reply list_servers(const ApiCall& call) { co_return make_response(co_await call.
 
 Reply remove_server(const ApiCall& call) { co_return make_response(co_await call.admin.remove_server(call.names[0])); }
 
+Reply confirm_server(const ApiCall& call) {
+  std::vector<std::string> names = {call.names[0]};
+  co_return make_response(co_await call.admin.confirm_servers(std::move(names)));
+}
+
+Reply confirm_running_servers(const ApiCall& call) {
+  co_return make_response((co_await call.admin.confirm_running_servers()).status());
+}
+
 Reply get_drain(const ApiCall& call) { co_return make_response(co_await call.admin.get_drain_status(call.names[0])); }
 
 Reply start_drain(const ApiCall& call) { co_return make_response(co_await call.admin.set_drain(call.names[0], true)); }
@@ -131,8 +140,10 @@ std::span<const ApiRoute> get_api_routes() {
   static const std::vector<ApiRoute> kRoutes{
       {"GET", "/api/v1/cluster", get_cluster},
       {"PUT", "/api/v1/cluster", initialize_cluster},
+      {"PUT", "/api/v1/cluster/confirmation", confirm_running_servers},
       {"GET", "/api/v1/servers", list_servers},
       {"DELETE", "/api/v1/servers/{server}", remove_server},
+      {"PUT", "/api/v1/servers/{server}/confirmation", confirm_server},
       {"GET", "/api/v1/servers/{server}/drain", get_drain},
       {"PUT", "/api/v1/servers/{server}/drain", start_drain},
       {"DELETE", "/api/v1/servers/{server}/drain", cancel_drain},

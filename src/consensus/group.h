@@ -33,16 +33,14 @@ class StateMachine {
   virtual void handle_voter_change() {}
   // Returns the voters according to a source outside the group. See RaftNode::needs_search.
   virtual Task<std::vector<proto::ServerRef>> find_published_voters() { co_return std::vector<proto::ServerRef>(); }
-  // Whether find_published_voters() returns every completed publication. Gossip does not.
-  [[nodiscard]] virtual bool has_durable_publication() const { return false; }
 };
 
 // One server's replica of a Raft group. It outlives its state machine, but may be deleted at any suspension point of
 // other code; its pending tasks then fail with kUnavailable.
 //
-// The leader keeps five responsive voters, in distinct racks as far as racks allow. A voter is replaced when it drains,
+// The leader keeps six responsive voters, in distinct racks as far as racks allow. A voter is replaced when it drains,
 // is removed, or has been silent for about four seconds. If removed servers leave the voters without a majority, the
-// others rebuild the group as soon as all of them are reachable, and search_replicas() finds no newer log.
+// others rebuild the group as soon as all of them are reachable, and find_newer_replicas() finds none.
 class Group {
  public:
   virtual ~Group() = default;

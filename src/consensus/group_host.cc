@@ -28,7 +28,7 @@ class Host final : public GroupHost, private ReplicaOwner {
         deliver_method_(context.endpoint.serve<DeliverRequest>(
             [this](DeliverRequest request) { return handle_delivery(std::move(request)); })),
         find_leader_method_(context.endpoint.serve<proto::FindLeaderRequest>(
-            [this](const proto::FindLeaderRequest& request) { return describe_leader(GroupId{request.group_id()}); })) {
+            [this](const proto::FindLeaderRequest& request) { return describe_replica(request); })) {
     tombstones_.ParseFromString(context.metadata.get_metadata(kTombstonesKey).value_or(""));
   }
 
@@ -62,6 +62,10 @@ class Host final : public GroupHost, private ReplicaOwner {
   }
 
   void set_commit_observer(CommitObserver observer) override { commit_observer_ = std::move(observer); }
+
+  void handle_evidence_change() override {
+    for (const auto& [group_id, replica] : replicas_) replica->handle_evidence_change();
+  }
 
   Task<> transfer_leaderships() override {
     const TimePoint deadline = context_.runtime.get_time() + kTransferTimeout;
@@ -192,12 +196,19 @@ class Host final : public GroupHost, private ReplicaOwner {
     co_return response;
   }
 
-  Task<Result<proto::FindLeaderRequest::Response>> describe_leader(GroupId group_id) {
+  Task<Result<proto::FindLeaderRequest::Response>> describe_replica(proto::FindLeaderRequest request) {
+    const GroupId group_id{request.group_id()};
     const Group* group = find_group(group_id);
-    if (group == nullptr) {
+    if (group == nullptr && !request.accepts_former_replica()) {
       co_return absl::NotFoundError(fmt::format("the server has no replica of group {:016x}", to_number(group_id)));
     }
+    if (stopping_groups_.contains(group_id)) co_return absl::UnavailableError("the replica is stopped");
     proto::FindLeaderRequest::Response response;
+    const GroupReplica* replica = find_replica(group_id);
+    *response.mutable_position() = replica != nullptr ? to_message(replica->get_node().get_reported_position())
+                                                      : get_tombstone(group_id).dismissal_position();
+    if (group == nullptr) co_return response;
+    response.set_is_learner(!replica->get_node().may_campaign());
     response.set_is_leader(group->is_leader());
     for (const proto::ServerRef& voter : group->get_voters()) *response.add_voters() = voter;
     co_return response;
@@ -229,8 +240,9 @@ class Host final : public GroupHost, private ReplicaOwner {
 }  // namespace
 
 std::unique_ptr<GroupHost> start_group_host(Runtime& runtime, rpc::Endpoint& endpoint, store::MetadataStore& metadata,
-                                            membership::Membership& membership, PeerMonitor& monitor) {
-  return std::make_unique<Host>(HostContext{runtime, endpoint, metadata, membership, monitor});
+                                            membership::Membership& membership, PeerMonitor& monitor,
+                                            const proto::DiskEvidence& disk_evidence) {
+  return std::make_unique<Host>(HostContext{runtime, endpoint, metadata, membership, monitor, disk_evidence});
 }
 
 }  // namespace fedpool::consensus

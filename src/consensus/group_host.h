@@ -36,12 +36,15 @@ class GroupHost {
   // Calls `observer` before a replica applies a committed entry, whose index is Group::get_applied_index().
   virtual void set_commit_observer(CommitObserver observer) = 0;
 
+  // Call after the disk evidence has grown.
+  virtual void handle_evidence_change() = 0;
   // For a clean shutdown: hands every leadership to another voter. Returns within a second.
   virtual Task<> transfer_leaderships() = 0;
 };
 
 // The references must outlive the result.
 std::unique_ptr<GroupHost> start_group_host(Runtime& runtime, rpc::Endpoint& endpoint, store::MetadataStore& metadata,
-                                            membership::Membership& membership, PeerMonitor& monitor);
+                                            membership::Membership& membership, PeerMonitor& monitor,
+                                            const proto::DiskEvidence& disk_evidence);
 
 }  // namespace fedpool::consensus

@@ -14,7 +14,6 @@ using StopReason = ReplicaOwner::StopReason;
 
 // The log is compacted when it exceeds both this and a fraction of the snapshot.
 constexpr uint64_t kMinCompactionBytes = 4 * kKiB;
-constexpr int kSearchRoundCount = 2;
 constexpr Duration kSearchRoundInterval = 1s;
 constexpr uint64_t kEntryOverheadBytes = 64;
 // A command up to this size may use the last of the metadata space, because it may be the one that frees space.
@@ -39,8 +38,8 @@ GroupReplica::GroupReplica(const HostContext& context, ReplicaOwner& owner, Grou
                iteration_timer_.post();
              }),
       storage_(context.metadata, kind, group_id),
-      node_(context.monitor.get_local_state().server, storage_.load_state(dismissal_position), peers_,
-            context.runtime.get_random(), context.runtime.get_time()),
+      node_(context.monitor.get_local_state().server, context.disk_evidence, storage_.load_state(dismissal_position),
+            peers_, context.runtime.get_random(), context.runtime.get_time()),
       durable_commit_index_(node_.get_commit_index()) {
   iteration_timer_.post();
 }
@@ -59,8 +58,12 @@ void GroupReplica::handle_message(const proto::RaftMessage& message) {
   const PeerState* state = peers_.find_state(get_server_id(sender));
   // The sender is a clone, or the monitor has yet to confirm its new address.
   if (state != nullptr && state->server.address() != sender.address()) return;
-  std::erase_if(unanswered_holders_, [&](const auto& holder) { return holder.server_id() == sender.server_id(); });
   node_.handle_message(message, context_.runtime.get_time());
+  iteration_timer_.post();
+}
+
+void GroupReplica::handle_evidence_change() {
+  node_.apply_evidence(context_.disk_evidence);
   iteration_timer_.post();
 }
 
@@ -258,7 +261,7 @@ void GroupReplica::notify_state_machine() {
   }
 }
 
-// A follower watches only its leader, so an idle group costs four server pairs.
+// A follower watches only its leader, so an idle group costs five server pairs.
 void GroupReplica::update_watches() {
   std::vector<proto::ServerRef> servers;
   const auto add_servers = [&](const std::vector<proto::ServerRef>& more_servers) {
@@ -309,29 +312,27 @@ void GroupReplica::apply_entry(const proto::RaftEntry& entry) {
   if (slot != leadership_->results_by_index.end()) slot->second = std::move(result);
 }
 
-// The pause between two rounds lets gossip name the servers that an old disk does not know.
 Task<> GroupReplica::search_moved_group() {
-  for (int complete_round_count = 0;;) {
-    ReplicaQuery query{.group_id = group_id_, .ignored_servers = list_voters(node_.get_log().get_config())};
-    query.trusts_published_voters = query.ignored_servers.size() > 1 && state_machine_->has_durable_publication();
-    query.ignored_servers.push_back(context_.monitor.get_local_state().server);
+  for (std::optional<uint64_t> completed_number;; co_await sleep_for(context_.runtime, kSearchRoundInterval)) {
+    ReplicaQuery query{.group_id = group_id_,
+                       .local_address = context_.monitor.get_local_state().server.address(),
+                       .position = node_.get_log().get_last_position(),
+                       .handle_silence = std::bind_front(&GroupReplica::set_awaited_servers, this)};
+    const uint64_t search_number = node_.get_search_number();
+    if (search_number == completed_number) continue;
     query.published_voters = co_await state_machine_->find_published_voters();
-    ReplicaSearchResult result =
-        co_await search_replicas(context_.runtime, context_.endpoint, context_.membership, std::move(query));
-    unanswered_holders_ = std::move(result.holders);
-    probe_servers(unanswered_holders_);
-    const TimePoint probe_time = context_.runtime.get_time();
-    co_await sleep_for(context_.runtime, kSearchRoundInterval);
-    for (const proto::ServerRef& holder : unanswered_holders_) result.silent_servers.insert(holder.name());
-    if (!result.silent_servers.empty() && result.silent_servers != awaited_servers_) {
-      FEDPOOL_COVER("consensus.search_incomplete");
-      log_warning("group {:016x}: an election could fork the group; restart or remove {}", to_number(group_id_),
-                  fmt::join(result.silent_servers, ", "));
-    }
-    awaited_servers_ = std::move(result.silent_servers);
-    complete_round_count = awaited_servers_.empty() ? complete_round_count + 1 : 0;
-    if (complete_round_count >= kSearchRoundCount) node_.record_complete_search(probe_time);
+    const std::vector<proto::ServerRef> newer_replicas =
+        co_await find_newer_replicas(context_.runtime, context_.endpoint, context_.membership, std::move(query));
+    if (newer_replicas.empty()) node_.record_complete_search(completed_number.emplace(search_number));
+    probe_servers(newer_replicas);
   }
+}
+
+void GroupReplica::set_awaited_servers(const std::set<std::string>& names) {
+  if (std::exchange(awaited_servers_, names) == names || names.empty()) return;
+  FEDPOOL_COVER("consensus.search_incomplete");
+  log_warning("group {:016x}: an election could fork the group; restart or remove {}", to_number(group_id_),
+              fmt::join(names, ", "));
 }
 
 Task<> GroupReplica::flush_output(RaftOutput output) {

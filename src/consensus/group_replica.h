@@ -17,6 +17,7 @@ struct HostContext {
   store::MetadataStore& metadata;
   membership::Membership& membership;
   PeerMonitor& monitor;
+  const proto::DiskEvidence& disk_evidence;
 };
 
 class GroupReplica;
@@ -46,6 +47,7 @@ class GroupReplica final : public Group {
   void apply_committed_entries();
   void bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters, Bootstrap bootstrap);
   void handle_message(const proto::RaftMessage& message);
+  void handle_evidence_change();
   void record_free_bytes(ServerId server_id, uint64_t free_bytes);
   // Returns false if this server still leads although another voter could.
   bool transfer_leadership();
@@ -107,6 +109,7 @@ class GroupReplica final : public Group {
   void apply_entry(const proto::RaftEntry& entry);
   void maybe_compact_log();
   Task<> search_moved_group();
+  void set_awaited_servers(const std::set<std::string>& names);
   Task<> flush_output(RaftOutput output);
 
   HostContext context_;
@@ -125,7 +128,6 @@ class GroupReplica final : public Group {
   bool has_caught_up_ = false;
   std::string notified_config_;
   std::map<ServerId, uint64_t> free_bytes_by_voter_;
-  std::vector<proto::ServerRef> unanswered_holders_;
   std::set<std::string> awaited_servers_;
   std::optional<ReplicaOwner::StopReason> stop_reason_;
   LeadershipPtr leadership_;

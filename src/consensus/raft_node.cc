@@ -14,12 +14,12 @@ using Message = proto::RaftMessage;
 // The retry interval grows by this much per attempt, so that an election also completes on slow disks.
 constexpr Duration kElectionInterval = 200ms;
 constexpr uint32_t kMaxElectionBackoff = 8;
+// A responsive server may be unable to report, for example if its metadata store is full.
+constexpr uint32_t kMaxReportAttemptCount = 6;
 // A message proves that its sender is alive for this long, whatever the failure detector says.
 constexpr Duration kMinContactTimeout = 1s;
 // Covers a replica that has stopped on a responsive server.
 constexpr Duration kMaxContactTimeout = 12s;
-// Shorter than kMaxContactTimeout, so that a search ends before the newer log that it found is disregarded.
-constexpr Duration kSearchLifetime = 5s;
 // Lifts a rebuilt group above the terms that its lost majority may have reached.
 constexpr uint64_t kRebuildTermIncrement = uint64_t{1} << 20;
 // Reached only while the disk is stalled. The oldest message is then dropped.
@@ -27,17 +27,24 @@ constexpr size_t kMaxQueuedMessageCount = 256;
 
 }  // namespace
 
-RaftNode::RaftNode(proto::ServerRef local_server, DurableRaftState state, const PeerView& detector, Random& random,
-                   TimePoint now)
+RaftNode::RaftNode(proto::ServerRef local_server, const proto::DiskEvidence& evidence, DurableRaftState state,
+                   const PeerView& detector, Random& random, TimePoint now)
     : local_server_(std::move(local_server)),
       local_id_(get_server_id(local_server_)),
+      incarnation_(Incarnation{evidence.continued_incarnations(0)}),
       detector_(detector),
       random_(random),
       now_(now),
       hard_state_(std::move(state.hard_state)),
       log_(std::move(state.snapshot), std::move(state.entries)),
       is_dismissed_(log_.get_config().is_provisional() && is_voter(log_.get_config(), local_id_)) {
-  start_session(get_session(hard_state_.sessions(), local_id_));
+  if (log_.get_last_index() == 0) hard_state_.set_is_incomplete(true);
+  if (is_state_latest(evidence)) {
+    FEDPOOL_COVER("consensus.session_continued");
+    finish_recovery();
+  } else {
+    start_session(get_session(hard_state_.sessions(), local_id_));
+  }
   election_time_ = now;
   leader_message_time_ = now;
 }
@@ -52,7 +59,7 @@ void RaftNode::bootstrap_group(std::string state, Bootstrap bootstrap) {
   log_.install_snapshot(std::move(snapshot));
   hard_state_.set_commit_index(bootstrap.first_position);
   set_term(bootstrap.first_position - 1);
-  recovery_.reset();
+  finish_recovery();
   start_campaign(Role::kCandidate);
 }
 
@@ -60,10 +67,6 @@ void RaftNode::handle_message(const Message& message, TimePoint now) {
   now_ = now;
   const ServerId sender_id = get_server_id(message.sender());
   if (sender_id == local_id_ || is_dismissed_) return;
-  if (!message.is_log_empty() && !message.is_learner() && to_position(message.position()) > log_.get_last_position() &&
-      !is_voter(log_.get_config(), sender_id)) {
-    newer_log_time_ = now;
-  }
   const bool is_current = merge_sessions(message);
   if (is_current && message.term() > get_term()) {
     set_term(message.term());
@@ -87,6 +90,10 @@ void RaftNode::handle_message(const Message& message, TimePoint now) {
         get_session(message.sessions(), sender_id) < get_session(hard_state_.sessions(), sender_id);
     if (recovery_ && !recovery_->has_report(sender_id) && !is_superseded) reply.mutable_probe();
   }
+}
+
+void RaftNode::apply_evidence(const proto::DiskEvidence& evidence) {
+  if (recovery_ && is_state_latest(evidence)) finish_recovery();
 }
 
 void RaftNode::probe_leader() {
@@ -117,7 +124,8 @@ RaftOutput RaftNode::take_output() {
 void RaftNode::start_session(uint64_t previous_number) {
   raise_session(*hard_state_.mutable_sessions(), local_id_, draw_next_session(previous_number, random_));
   is_hard_state_changed_ = true;
-  recovery_.emplace(local_id_, detector_, now_);
+  ++search_invalidation_count_;
+  recovery_.emplace(local_id_, detector_);
   become_follower();
 }
 
@@ -134,6 +142,7 @@ bool RaftNode::merge_sessions(const Message& message) {
     if (server_id == local_id_) {
       if (session.number() <= get_session(sessions, local_id_)) continue;
       FEDPOOL_COVER("consensus.session_superseded");
+      hard_state_.set_is_incomplete(true);
       start_session(session.number());
     } else if (is_required(server_id) &&
                (server_id == sender_id || !FEDPOOL_PLANTED_BUG("consensus.ignore_relayed_sessions")) &&
@@ -150,6 +159,7 @@ bool RaftNode::merge_sessions(const Message& message) {
 // Discards what the previous session of `server_id` has promised.
 void RaftNode::forget_session(ServerId server_id) {
   granted_votes_.erase(server_id);
+  if (is_voter(log_.get_config(), server_id)) ++search_invalidation_count_;
   if (const auto follower = followers_.find(server_id); follower != followers_.end()) {
     reset_follower(follower->second.server);
   }
@@ -162,18 +172,44 @@ void RaftNode::forget_session(ServerId server_id) {
   }
 }
 
+bool RaftNode::is_state_latest(const proto::DiskEvidence& evidence) const {
+  return !hard_state_.is_incomplete() &&
+         continues_incarnation(evidence, Incarnation{hard_state_.recovered_incarnation()});
+}
+
+// The fault model needs none of these reports. Each one that arrives guards against one further old disk.
+bool RaftNode::is_awaiting_reports(const proto::RaftConfig& config) const {
+  return recovery_ && !leader_ && election_attempt_count_ < kMaxReportAttemptCount &&
+         !includes_all_voters(
+             config,
+             [&](ServerId server_id) {
+               return server_id == local_id_ || recovery_->has_report(server_id) || !detector_.is_responsive(server_id);
+             });
+}
+
 bool RaftNode::is_log_complete() const {
   return !recovery_ || (log_.get_last_position() >= get_reported_position() &&
-                        recovery_->is_log_complete(log_.get_last_position(), log_.get_config(), now_));
+                        recovery_->is_log_complete(log_.get_last_position(), log_.get_config()) &&
+                        !is_awaiting_reports(log_.get_config()));
 }
 
 // An inconclusive recovery ends with an election.
 void RaftNode::maybe_finish_recovery() {
+  if (recovery_ && FEDPOOL_PLANTED_BUG("consensus.skip_recovery")) finish_recovery();
   if (!recovery_ || !is_log_complete()) return;
   const bool has_leader_log = leader_ && log_.get_last_position() >= leader_position_;
   if (!has_leader_log && !recovery_->is_conclusive(log_.get_last_position(), log_.get_config())) return;
+  finish_recovery();
+}
+
+void RaftNode::finish_recovery() {
   recovery_.reset();
-  if (leader_) send_message(*leader_);
+  hard_state_.clear_is_incomplete();
+  hard_state_.set_recovered_incarnation(to_number(incarnation_));
+  // Makes the abstention durable.
+  if (get_term() <= abstention_term_ && hard_state_.voted_for() == 0) hard_state_.set_voted_for(to_number(local_id_));
+  is_hard_state_changed_ = true;
+  if (leader_ && !is_leader()) send_message(*leader_);
 }
 
 void RaftNode::dispatch_message(const Message& message) {
@@ -264,7 +300,7 @@ void RaftNode::set_leader(const proto::ServerRef& leader) {
   leader_ = leader;
   election_attempt_count_ = 0;
   has_inconclusive_majority_ = false;
-  search_time_ = TimePoint::min();
+  ++search_invalidation_count_;
 }
 
 void RaftNode::become_follower() {
@@ -325,7 +361,7 @@ void RaftNode::handle_vote(const Message& message) {
 
   const LogPosition position = to_position(message.position());
   if (leader_ || position < get_reported_position()) return;
-  if (recovery_ && !recovery_->is_log_complete(position, vote.config(), now_)) {
+  if (recovery_ && (!recovery_->is_log_complete(position, vote.config()) || is_awaiting_reports(vote.config()))) {
     // The candidate's config may name voters that the local one lacks.
     probe_voters(vote.config());
     return;
@@ -339,7 +375,14 @@ void RaftNode::handle_vote(const Message& message) {
   }
   Message::VoteGrant& grant = *send_message(message.sender()).mutable_vote_grant();
   grant.set_is_pre_vote(vote.is_pre_vote());
-  grant.set_is_inconclusive(recovery_ && !recovery_->is_conclusive(position, vote.config()));
+  // A server without a log may have lost a tombstone long ago, so another disk may be old at the same time.
+  grant.set_is_inconclusive(recovery_ &&
+                            (log_.get_last_index() == 0 || !recovery_->is_conclusive(position, vote.config())));
+}
+
+uint64_t RaftNode::get_search_number() const {
+  const auto is_removed = [&](const proto::ServerRef& voter) { return detector_.is_removed(get_server_id(voter)); };
+  return search_invalidation_count_ + std::ranges::count_if(list_voters(log_.get_config()), is_removed);
 }
 
 bool RaftNode::check_election_won() {
@@ -355,8 +398,7 @@ bool RaftNode::check_election_won() {
     FEDPOOL_COVER("consensus.inconclusive_majority");
     has_inconclusive_majority_ = true;
   }
-  return FEDPOOL_PLANTED_BUG("consensus.skip_search") ||
-         (now_ < search_time_ + kSearchLifetime && now_ >= newer_log_time_ + kMaxContactTimeout);
+  return FEDPOOL_PLANTED_BUG("consensus.skip_search") || completed_search_number_ == get_search_number();
 }
 
 void RaftNode::count_vote(ServerId voter_id, bool is_conclusive) {

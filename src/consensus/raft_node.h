@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/disk_evidence.h"
 #include "base/random.h"
 #include "base/units.h"
 #include "consensus/group_id.h"
@@ -40,22 +41,27 @@ struct RaftOutput {
 // heartbeats. And stored state is not trusted to be the latest: see session_vector.h and raft_recovery.h.
 class RaftNode {
  public:
-  // Starts a new session. `state` has no log for a new replica. The references must outlive the node.
-  RaftNode(proto::ServerRef local_server, DurableRaftState state, const PeerView& detector, Random& random,
-           TimePoint now);
+  // `state` has no log for a new replica. If `evidence` shows that `state` is the latest, the stored session continues.
+  // Otherwise a new one starts with a recovery. `detector` and `random` must outlive the node.
+  RaftNode(proto::ServerRef local_server, const proto::DiskEvidence& evidence, DurableRaftState state,
+           const PeerView& detector, Random& random, TimePoint now);
 
   // Makes an empty replica the only voter and the leader of a new group.
   void bootstrap_group(std::string state, Bootstrap bootstrap);
 
   void handle_message(const proto::RaftMessage& message, TimePoint now);
+  // Ends the recovery if `evidence` shows that the stored state was the latest.
+  void apply_evidence(const proto::DiskEvidence& evidence);
   // Makes a follower check that its leader still has the replica that it was elected with.
   void probe_leader();
   void probe_servers(const std::vector<proto::ServerRef>& servers);
   // Whether the voters cannot prove that their config is the latest, so that an election could fork the group. The
-  // caller must then probe every other replica of the group, and call record_complete_search() once all have answered.
+  // caller must then search all servers for a newer log.
   [[nodiscard]] bool needs_search() const { return !leader_ && (has_inconclusive_majority_ || has_lost_majority()); }
-  // Permits such an election for a few seconds, unless a replica has reported a newer log.
-  void record_complete_search(TimePoint probe_time) { search_time_ = probe_time; }
+  // Increases when a voter may have forgotten a newer log, or is removed, and when a leader appears.
+  [[nodiscard]] uint64_t get_search_number() const;
+  // A search that started at `search_number` has found no newer log. Permits the election until that number changes.
+  void record_complete_search(uint64_t search_number) { completed_search_number_ = search_number; }
   // Call it after any other mutator, when the failure detector changes, and at the time that it returned.
   TimePoint advance_time(TimePoint now);
   RaftOutput take_output();
@@ -74,6 +80,9 @@ class RaftNode {
   [[nodiscard]] uint64_t get_commit_index() const { return hard_state_.commit_index(); }
   [[nodiscard]] const std::optional<proto::ServerRef>& get_leader() const { return leader_; }
   [[nodiscard]] const RaftLog& get_log() const { return log_; }
+  // See RaftMessage.position.
+  [[nodiscard]] LogPosition get_reported_position() const;
+  [[nodiscard]] bool may_campaign() const;
 
   // The remaining methods require is_leader().
 
@@ -115,6 +124,7 @@ class RaftNode {
   bool merge_sessions(const proto::RaftMessage& message);
   void forget_session(ServerId server_id);
   void maybe_finish_recovery();
+  void finish_recovery();
   void dispatch_message(const proto::RaftMessage& message);
   void answer_non_voter(const proto::ServerRef& server);
   void dismiss_replica(LogPosition committed_position);
@@ -132,10 +142,10 @@ class RaftNode {
   void accept_entries(const proto::RaftMessage::Append& append);
   void probe_voters(const proto::RaftConfig& config);
   proto::RaftMessage& send_message(const proto::ServerRef& recipient);
-  [[nodiscard]] LogPosition get_reported_position() const;
   [[nodiscard]] LogPosition get_commit_position() const;
+  [[nodiscard]] bool is_state_latest(const proto::DiskEvidence& evidence) const;
   [[nodiscard]] bool is_log_complete() const;
-  [[nodiscard]] bool may_campaign() const;
+  [[nodiscard]] bool is_awaiting_reports(const proto::RaftConfig& config) const;
   [[nodiscard]] bool has_lost_majority() const;
   [[nodiscard]] TimePoint get_contact_deadline(ServerId server_id, TimePoint message_time) const;
 
@@ -155,6 +165,7 @@ class RaftNode {
 
   proto::ServerRef local_server_;
   ServerId local_id_;
+  Incarnation incarnation_;
   const PeerView& detector_;
   Random& random_;
   TimePoint now_;
@@ -168,8 +179,8 @@ class RaftNode {
   uint64_t abstention_term_ = 0;  // An earlier session may have voted in the terms up to this one.
   bool is_dismissed_ = false;
   bool has_inconclusive_majority_ = false;
-  TimePoint search_time_ = TimePoint::min();
-  TimePoint newer_log_time_ = TimePoint::min();  // When a voter of another config last reported a newer log.
+  uint64_t search_invalidation_count_ = 0;
+  std::optional<uint64_t> completed_search_number_;
   std::map<ServerId, LogPosition> peer_dismissal_positions_;
 
   Role role_ = Role::kFollower;

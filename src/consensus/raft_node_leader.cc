@@ -68,7 +68,7 @@ bool RaftNode::transfer_leadership() {
 void RaftNode::become_leader() {
   role_ = Role::kLeader;
   set_leader(local_server_);
-  recovery_.reset();
+  finish_recovery();
   if (has_lost_majority()) {
     FEDPOOL_COVER("consensus.group_rebuilt");
     proto::RaftConfig config;

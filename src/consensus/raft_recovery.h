@@ -25,8 +25,7 @@ class PeerView {
 // what earlier sessions can have helped to commit.
 class RaftRecovery {
  public:
-  RaftRecovery(ServerId local_id, const PeerView& detector, TimePoint now)
-      : local_id_(local_id), detector_(detector), start_time_(now) {}
+  RaftRecovery(ServerId local_id, const PeerView& detector) : local_id_(local_id), detector_(detector) {}
 
   // `message` must have been sent after its sender had stored the local session number.
   void add_report(const proto::RaftMessage& message);
@@ -34,7 +33,7 @@ class RaftRecovery {
 
   // Whether a log that ends at `position`, with `config` in force, has every entry that was committed with the help of
   // an earlier session.
-  [[nodiscard]] bool is_log_complete(LogPosition position, const proto::RaftConfig& config, TimePoint now) const;
+  [[nodiscard]] bool is_log_complete(LogPosition position, const proto::RaftConfig& config) const;
   // Whether other voters' logs prove is_log_complete(). A removed voter, or one without a log, may have been the only
   // other one that knew of a later config, and the only voter of a group has nobody to ask.
   [[nodiscard]] bool is_conclusive(LogPosition position, const proto::RaftConfig& config) const;
@@ -48,7 +47,6 @@ class RaftRecovery {
 
   ServerId local_id_;
   const PeerView& detector_;
-  TimePoint start_time_;
   std::map<ServerId, Report> reports_;
 };
 

@@ -1,84 +1,80 @@
 #include "consensus/replica_search.h"
 
-#include <map>
-
 #include "consensus/consensus.pb.h"
-#include "consensus/raft_config.h"
-#include "membership/server_record.h"
-#include "runtime/parallel.h"
+#include "runtime/condition.h"
 
 namespace fedpool::consensus {
 namespace {
 
-constexpr Duration kCallTimeout = 1s;
-constexpr size_t kMaxConcurrentCallCount = 64;
+constexpr Duration kCallTimeout = 2s;
 
-using ServersByName = std::map<std::string, proto::ServerRef>;
-
-class ReplicaSearch {
+// One answer from every server.
+class SearchPass {
  public:
-  ReplicaSearch(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership, ReplicaQuery query)
-      : runtime_(runtime), endpoint_(endpoint), membership_(membership), query_(std::move(query)) {}
+  SearchPass(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership, const ReplicaQuery& query)
+      : endpoint_(endpoint),
+        membership_(membership),
+        query_(query),
+        poll_(runtime, endpoint, membership, query.local_address, std::bind_front(&SearchPass::query_server, this)) {}
 
-  // The servers that are likely to hold up the search come first, so that a repeated search stays cheap.
-  Task<ReplicaSearchResult> run_search() {
-    const bool allows_silence = query_.trusts_published_voters && membership_.is_large_fleet();
-    ServersByName first_servers;
-    ServersByName other_servers;
-    for (const proto::ServerRef& voter : query_.published_voters) {
-      if (!membership_.is_forgotten(get_server_id(voter))) first_servers[voter.name()] = voter;
+  Task<> collect_answers() {
+    while (true) {
+      std::set<std::string> silent_names = co_await poll_.ask_servers(query_.published_voters);
+      if (newer_replicas_.empty()) silent_names.merge(co_await poll_.ask_fleet());
+      if (!newer_replicas_.empty()) silent_names.clear();
+      query_.handle_silence(silent_names);
+      if (silent_names.empty()) co_return;
     }
-    const std::vector<proto::ServerRecord> records = membership_.list_known_servers();
-    for (const proto::ServerRecord& record : records) {
-      const std::string& name = record.server().name();
-      const bool is_first = first_servers.contains(name) || (!allows_silence && !membership::is_alive(record));
-      (is_first ? first_servers : other_servers)[name] = record.server();
-    }
-    co_await query_servers(std::move(first_servers));
-    if (result_.silent_servers.empty()) {
-      co_await query_servers(std::move(other_servers));
-      if (allows_silence && 2 * result_.silent_servers.size() < records.size()) result_.silent_servers.clear();
-    }
-    co_return std::move(result_);
   }
+
+  [[nodiscard]] const std::vector<proto::ServerRef>& get_newer_replicas() const { return newer_replicas_; }
+  [[nodiscard]] LogPosition get_highest_position() const { return highest_position_; }
 
  private:
-  Task<> query_servers(ServersByName servers) {
-    auto next = servers.begin();
-    co_await run_in_parallel(runtime_, servers.size(), kMaxConcurrentCallCount, [&](size_t /*index*/) -> Task<> {
-      const proto::ServerRef& server = next++->second;
-      if (contains_server(query_.ignored_servers, get_server_id(server)) || co_await query_server(server)) co_return;
-      const Result<proto::ServerRecord> record = co_await membership_.locate_server(server);
-      const bool has_moved = record.ok() && record->server().address() != server.address();
-      if (!has_moved || !co_await query_server(record->server())) result_.silent_servers.insert(server.name());
-    });
-  }
-
-  // Returns whether the server has answered. A new disk answers for the former identities of its server.
+  // A new disk answers for the former identities of its server.
   Task<bool> query_server(proto::ServerRef server) {
     const auto callee = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest(), kCallTimeout);
-    if (!callee.ok() || callee->server().name() != server.name()) co_return false;
+    if (!callee.ok()) co_return false;
+    if (callee->server().server_id() != server.server_id() && callee->server().name() != server.name()) co_return false;
     // A server of another cluster has no replica.
     if (!membership_.publish_cluster_record(callee->cluster()).ok()) co_return true;
     proto::FindLeaderRequest request;
     request.set_group_id(to_number(query_.group_id));
-    const Status status = (co_await endpoint_.call(server.address(), request, kCallTimeout)).status();
-    if (status.ok()) result_.holders.push_back(callee->server());
-    co_return status.ok() || absl::IsNotFound(status);
+    request.set_accepts_former_replica(true);
+    const auto replica = co_await endpoint_.call(server.address(), request, kCallTimeout);
+    if (!replica.ok()) co_return absl::IsNotFound(replica.status());
+    const LogPosition position = to_position(replica->position());
+    highest_position_ = std::max(highest_position_, position);
+    const bool is_harmless =
+        query_.position && replica->has_position() && (position <= *query_.position || replica->is_learner());
+    if (!replica->voters().empty() && !is_harmless) newer_replicas_.push_back(callee->server());
+    co_return true;
   }
 
-  Runtime& runtime_;
   rpc::Endpoint& endpoint_;
   membership::Membership& membership_;
-  ReplicaQuery query_;
-  ReplicaSearchResult result_;
+  const ReplicaQuery& query_;
+  membership::FleetPoll poll_;
+  std::vector<proto::ServerRef> newer_replicas_;
+  LogPosition highest_position_;
 };
 
 }  // namespace
 
-Task<ReplicaSearchResult> search_replicas(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership,
-                                          ReplicaQuery query) {
-  co_return co_await ReplicaSearch(runtime, endpoint, membership, std::move(query)).run_search();
+// During a pass, a group can move to servers that have already answered. The servers that it leaves then report a
+// higher position than any before. So two passes with the same highest position have missed no move.
+Task<std::vector<proto::ServerRef>> find_newer_replicas(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                        membership::Membership& membership, ReplicaQuery query) {
+  for (std::optional<LogPosition> previous_position;;) {
+    SearchPass pass(runtime, endpoint, membership, query);
+    co_await pass.collect_answers();
+    if (!pass.get_newer_replicas().empty() || pass.get_highest_position() == previous_position) {
+      co_return pass.get_newer_replicas();
+    }
+    previous_position = pass.get_highest_position();
+    // A disk that knows no other server learns of the fleet only if the fleet calls it.
+    co_await sleep_for(runtime, kCallTimeout);
+  }
 }
 
 }  // namespace fedpool::consensus

@@ -1,33 +1,26 @@
 #pragma once
 
-#include <set>
-#include <string>
 #include <vector>
 
 #include "consensus/group_id.h"
-#include "membership/membership.h"
+#include "consensus/raft_log.h"
+#include "membership/fleet_poll.h"
 
 namespace fedpool::consensus {
 
 struct ReplicaQuery {
   GroupId group_id{};
-  // The voters according to a source outside the group.
+  Address local_address;
+  // The end of the caller's log. Without one, every replica counts as newer.
+  std::optional<LogPosition> position;
+  // The voters according to a source outside the group. They are asked first.
   std::vector<proto::ServerRef> published_voters;
-  // These are in neither list of the result.
-  std::vector<proto::ServerRef> ignored_servers;
-  // In a large fleet, a minority of the servers outside `published_voters` may then be silent.
-  bool trusts_published_voters = false;
+  membership::FleetPoll::SilenceListener handle_silence;
 };
 
-struct ReplicaSearchResult {
-  std::vector<proto::ServerRef> holders;
-  // The names of servers that must answer, or be removed, before `holders` counts as complete.
-  std::set<std::string> silent_servers;
-};
-
-// Asks the published voters and every known server whether they store the group, and merges their cluster records.
-// In a large fleet the known servers are a sample.
-Task<ReplicaSearchResult> search_replicas(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership,
-                                          ReplicaQuery query);
+// Returns some voters whose log is newer than the caller's. An empty result proves that, at one time during the call,
+// only removed servers had such a log. Runs until every server of the fleet has answered or is removed.
+Task<std::vector<proto::ServerRef>> find_newer_replicas(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                        membership::Membership& membership, ReplicaQuery query);
 
 }  // namespace fedpool::consensus

@@ -1,9 +1,10 @@
 #pragma once
 
-// A session is one run of a replica. Its number is higher than that of every earlier session of the same server that a
-// voter knows. Each replica stores the highest number that it has seen per server, and sends this vector with every
-// message. So a quorum that contains a voter which has seen a new session cannot also count a vote or acknowledgment of
-// an older one: neither a delayed message that a rolled-back disk has forgotten, nor one from a clone that still runs.
+// A session is a period in which a replica is known to have forgotten nothing. Its number is higher than that of every
+// earlier session of the same server that a voter knows. Each replica stores the highest number that it has seen per
+// server, and sends this vector with every message. So a quorum that contains a voter which has seen a new session
+// cannot also count a vote or acknowledgment of an older one: neither a delayed message that a rolled-back disk has
+// forgotten, nor one from a clone that still runs.
 
 #include "base/random.h"
 #include "consensus/raft_config.h"

@@ -31,6 +31,18 @@ int64_t count_rack_servers(const ServerList& servers, const std::string& rack) {
   return std::count_if(servers.begin(), servers.end(), [&](const auto& server) { return server.rack() == rack; });
 }
 
+// Drops the last voters of a rack that has half of the votes, if the other racks can then form a majority. Two racks
+// get an odd count, so that one of them can.
+void limit_largest_rack(ServerList& voters) {
+  while (!voters.empty()) {
+    std::map<std::string, size_t> counts;
+    for (const proto::ServerRef& voter : voters) ++counts[voter.rack()];
+    const auto& [rack, count] = *std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+    if (counts.size() > 2 ? 2 * count < voters.size() : counts.size() == 1 || voters.size() < kVoterCount) return;
+    voters.erase(std::prev(std::ranges::find(voters.rbegin(), voters.rend(), rack, &proto::ServerRef::rack).base()));
+  }
+}
+
 }  // namespace
 
 ServerList select_voters(const ServerList& candidates, ServerList voters) {
@@ -116,6 +128,7 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
     return std::ranges::count(candidates, voter.name(), &proto::ServerRef::name) > 0;
   });
   ServerList voters = select_voters(failed_voters, select_voters(candidates));
+  limit_largest_rack(voters);
   retain_draining_voters(voters);
   size_t healthy_count = 0;
   for (proto::ServerRef& voter : voters) {

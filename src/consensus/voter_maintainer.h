@@ -8,7 +8,9 @@
 
 namespace fedpool::consensus {
 
-inline constexpr size_t kVoterCount = 5;
+// Two majorities of six share two voters, so four running voters elect a leader even if one of their disks is old. Five
+// voters would need four too.
+inline constexpr size_t kVoterCount = 6;
 
 // Extends `voters` to kVoterCount distinct servers, as far as `candidates` suffice. Each step takes the first candidate
 // among those whose rack has the fewest voters.

@@ -34,6 +34,7 @@ struct ServerContext {
   consensus::GroupHost& group_host;
   market::Auction& auction;
   PoolDirectory& directory;
+  const proto::DiskEvidence& disk_evidence;
   uint64_t metadata_capacity_bytes;
   TimePoint restart_time;  // When this process started; TimePoint::min() if its disk was empty then.
 

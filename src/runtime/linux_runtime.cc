@@ -9,7 +9,9 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/log.h"
 #include "runtime/linux/file_device.h"
+#include "runtime/linux/shared_memory.h"
 #include "runtime/linux/socket_network.h"
 #include "runtime/linux/stream_offloader.h"
 #include "runtime/prezeroing_device.h"
@@ -40,6 +42,12 @@ class SystemRuntime final : public EventLoop {
   [[nodiscard]] WallTime get_wall_time() const override { return std::chrono::system_clock::now(); }
   std::unique_ptr<Stream> allow_offload(std::unique_ptr<Stream> stream) override {
     return offloader_.wrap_stream(std::move(stream));
+  }
+
+  HostMemoryPtr open_host_memory(uint64_t key) override {
+    const Result<HostMemoryPtr> memory = map_shared_memory(key);
+    if (!memory.ok()) log_warning("cannot use shared memory: {}", get_message(memory.status()));
+    return memory.value_or(nullptr);
   }
 
   void fill_secure_random(std::span<uint8_t> output) override {

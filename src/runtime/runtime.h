@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/random.h"
+#include "runtime/host_memory.h"
 #include "runtime/network.h"
 #include "runtime/scheduler.h"
 
@@ -20,6 +21,8 @@ class Runtime : public Scheduler {
   // Returns an equivalent stream whose system calls and encryption may run on another thread while its large payloads
   // saturate this one. The caller must set its handler before returning to the event loop.
   virtual std::unique_ptr<Stream> allow_offload(std::unique_ptr<Stream> stream) { return stream; }
+  // Returns the memory with this key for exclusive use, or nullptr if it is in use or the host provides none.
+  virtual HostMemoryPtr open_host_memory(uint64_t /*key*/) { return nullptr; }
 
   // Returns the deadline for work that repeats every `period`: a multiple of it, 0.5 to 1.5 periods from now. All
   // periods count from one random origin, so their timers share wake-ups, which are most of the cost of an idle

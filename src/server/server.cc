@@ -9,6 +9,7 @@
 #include "pool/pool_service.h"
 #include "pool/status_relay.h"
 #include "replication/replica_service.h"
+#include "server/disk_witness.h"
 #include "server/name_guard.h"
 #include "shaper/store_pacing.h"
 
@@ -65,6 +66,7 @@ class StorageServer final : public Server {
                                                          .profile = options_.profile});
     FEDPOOL_CO_RETURN_IF_ERROR(store.status());
     store_ = *std::move(store);
+    co_await witness_.start(runtime_, *store_, incarnation_);
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
     ref_.set_rack(options_.rack);
@@ -79,6 +81,14 @@ class StorageServer final : public Server {
     co_await agent_->announce_stop();
   }
 
+  Status confirm_disk() override {
+    FEDPOOL_RETURN_IF_ERROR(witness_.confirm_disk());
+    group_host_->handle_evidence_change();
+    agent_->schedule_reports();
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] const proto::DiskEvidence& get_disk_evidence() const override { return witness_.get_evidence(); }
   [[nodiscard]] const proto::ServerRef& get_ref() const override { return ref_; }
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
   [[nodiscard]] const market::Ledger& get_ledger() const override { return *ledger_; }
@@ -140,13 +150,14 @@ class StorageServer final : public Server {
                                              {.server = ref_, .incarnation = incarnation_, .is_disk_stalled = [this] {
                                                 return shaper_->get_device_health().is_stalled;
                                               }});
-    group_host_ = consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_);
+    group_host_ =
+        consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_, witness_.get_evidence());
     directory_service_ =
         directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, options_.join_addresses);
     directory_.emplace(runtime_, *endpoint_, options_.advertised_address);
     auction_.emplace(runtime_, *endpoint_, *membership_);
     context_.emplace(runtime_, *endpoint_, *membership_, *monitor_, *group_host_, *auction_, *directory_,
-                     store_->get_metadata_capacity_bytes(),
+                     witness_.get_evidence(), store_->get_metadata_capacity_bytes(),
                      store_->is_newly_formatted() ? TimePoint::min() : runtime_.get_time());
     agent_.emplace(*context_, *ledger_, *replica_host_, *shaper_, *store_);
     FEDPOOL_RETURN_IF_ERROR(agent_->start(store_->is_newly_formatted(), [this] { publish_offer(); }));
@@ -155,6 +166,13 @@ class StorageServer final : public Server {
     market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
     name_guard_.emplace(runtime_, *endpoint_, *membership_,
                         NameGuardOptions{ref_, [this] { return agent_->is_empty(); }, options_.handle_fatal_error});
+    confirm_registration_ = endpoint_->serve<proto::ConfirmDiskRequest>(
+        [this](proto::ConfirmDiskRequest request) -> rpc::ResponseTask<proto::ConfirmDiskRequest> {
+          if (request.server_id() != ref_.server_id())
+            co_return absl::NotFoundError("another disk runs at its address");
+          FEDPOOL_CO_RETURN_IF_ERROR(confirm_disk());
+          co_return proto::ConfirmDiskRequest::Response();
+        });
     publish_offer();
     return absl::OkStatus();
   }
@@ -191,6 +209,7 @@ class StorageServer final : public Server {
   Incarnation incarnation_;
   proto::ServerRef ref_;
   uint64_t published_used_bytes_ = 0;
+  DiskWitness witness_;
   std::unique_ptr<shaper::Shaper> shaper_;
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<rpc::Endpoint> endpoint_;
@@ -208,6 +227,7 @@ class StorageServer final : public Server {
   std::vector<rpc::Registration> market_registrations_;
   rpc::Registration status_relay_;
   std::optional<NameGuard> name_guard_;
+  rpc::Registration confirm_registration_;
   Timer offer_timer_;
 };
 

@@ -52,9 +52,12 @@ class Server {
   // Hands its leaderships to other servers, and tells the managers, so that a planned stop causes neither an election
   // nor a move. Returns within two seconds.
   virtual Task<> prepare_shutdown() = 0;
+  // Accepts the operator's assertion that the disk was not restored from a copy. See DiskWitness::confirm_disk.
+  virtual Status confirm_disk() = 0;
 
   [[nodiscard]] virtual const proto::ServerRef& get_ref() const = 0;
   [[nodiscard]] virtual Incarnation get_incarnation() const = 0;
+  [[nodiscard]] virtual const proto::DiskEvidence& get_disk_evidence() const = 0;
   [[nodiscard]] virtual const market::Ledger& get_ledger() const = 0;
   virtual rpc::Endpoint& get_endpoint() = 0;
   virtual store::Store& get_store() = 0;

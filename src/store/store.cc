@@ -42,6 +42,8 @@ class DeviceStore final : public Store {
 
   [[nodiscard]] ServerId get_server_id() const override { return server_id_; }
   [[nodiscard]] bool is_newly_formatted() const override { return is_newly_formatted_; }
+  [[nodiscard]] uint64_t get_recovered_position() const override { return state_.recovered_position; }
+  void mirror_position(uint64_t* mirror) override { pipeline_.mirror_position(mirror); }
 
   Task<Status> write_blocks(BlockWrite write) override {
     if (Status status = validate_write(write); !status.ok()) return return_status(std::move(status));

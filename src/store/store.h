@@ -42,6 +42,11 @@ class Store : public BlockStore, public MetadataStore {
   [[nodiscard]] virtual ServerId get_server_id() const = 0;
   // Whether open_store() found the device empty.
   [[nodiscard]] virtual bool is_newly_formatted() const = 0;
+  // The journal position after the last record that open_store() found. It is at least the position of every commit
+  // that has completed on this device, and opening the store does not raise it.
+  [[nodiscard]] virtual uint64_t get_recovered_position() const = 0;
+  // Each later commit stores its journal position in `*mirror` before it completes. `mirror` must outlive the store.
+  virtual void mirror_position(uint64_t* mirror) = 0;
 };
 
 struct StoreLabel {

@@ -32,6 +32,7 @@ class MetadataMap {
 struct StoreState {
   BlockIndex index;
   MetadataMap metadata;
+  uint64_t recovered_position = 0;  // See Store::get_recovered_position.
 
   // Appends the blocks that become unused to `freed_runs`. Moves the changes out of a MetadataRecord.
   void apply_record(JournalRecord& record, std::vector<BlockRun>& freed_runs);

@@ -22,6 +22,13 @@ paths:
         "200": {$ref: "#/components/responses/Creation"}
         "201": {$ref: "#/components/responses/Creation"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster/confirmation:
+    put:
+      operationId: confirmRunningServers
+      summary: Assert that the disk of no running server was restored from a copy.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/servers:
     get:
       operationId: listServers
@@ -36,6 +43,14 @@ paths:
     delete:
       operationId: removeServer
       summary: Declare that a server and its disk are permanently gone. Refuses one that runs and is not drained.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/servers/{server}/confirmation:
+    parameters: [{$ref: "#/components/parameters/server"}]
+    put:
+      operationId: confirmServer
+      summary: Assert that the disk of a running server was not restored from a copy.
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}

@@ -27,6 +27,8 @@ class MemberAgent {
   void check_device(double used_fraction);
   // Tells the managers that a restart is likely. Returns within a second.
   Task<> announce_stop();
+  // Makes every pool report to its manager.
+  void schedule_reports();
 
   // Whether the server has neither grants nor groups.
   [[nodiscard]] bool is_empty() const;
@@ -51,7 +53,6 @@ class MemberAgent {
   void complete_bid(proto::Bid& bid) const;
   void reclaim_resources(const proto::ReclaimRequest& reclaim);
   void shed_load(double excess_iops);
-  void schedule_reports();
   void request_move(const proto::Grant& grant, proto::MoveGrantRequest request);
   [[nodiscard]] Status check_server_id(uint64_t server_id) const;
 

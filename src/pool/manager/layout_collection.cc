@@ -4,15 +4,12 @@
 
 #include "base/task_scope.h"
 #include "base/test_hooks.h"
-#include "membership/fleet_client.h"
 #include "pool/state/shard_queries.h"
 #include "replication/quorum.h"
 #include "runtime/condition.h"
 
 namespace fedpool::pool {
 namespace {
-
-constexpr size_t kSearchBatchSize = 128;
 
 class LayoutCollector {
  public:
@@ -31,30 +28,21 @@ class LayoutCollector {
     return wait_for_calls();
   }
 
-  Task<> search_unlocated_shards() {
-    if (!unanswered_servers_.empty() || list_unlocated_shards().empty()) co_return;
-    FEDPOOL_COVER("pool.shard_searched");
-    const proto::ServerRef local_server = server_.get_local_server();
-    const auto records =
-        co_await membership::FleetClient(server_.runtime, server_.endpoint, {local_server.address()}).list_servers();
-    if (!records.ok()) {
-      result_.silent_servers.insert(local_server.name());
-      co_return;
+  Task<> search_fleet(membership::FleetPoll::SilenceListener handle_silence) {
+    membership::FleetPoll poll(server_.runtime, server_.endpoint, server_.membership,
+                               server_.get_local_server().address(),
+                               [this](proto::ServerRef server) { return fetch_part(std::move(server), timeout_); });
+    while (true) {
+      std::set<std::string> silent_names = co_await poll.ask_fleet();
+      silent_names.merge(co_await poll.ask_servers(list_silent_members()));
+      handle_silence(silent_names);
+      if (silent_names.empty() && list_silent_members().empty()) co_return;
     }
-    for (size_t index = 0; index < records->size();) {
-      deadline_ = server_.runtime.get_time() + timeout_;
-      for (const size_t end = std::min(index + kSearchBatchSize, records->size()); index < end; ++index) {
-        ask_server((*records)[index].server());
-      }
-      co_await wait_for_calls();
-    }
-    if (!list_unlocated_shards().empty()) co_return;
-    std::erase_if(unanswered_servers_, [&](const auto& entry) { return !named_servers_.contains(entry.first); });
   }
 
   CollectedLayout take_result() {
     result_.unlocated_shards = list_unlocated_shards();
-    for (const auto& [server_id, name] : unanswered_servers_) result_.silent_servers.insert(name);
+    for (const proto::ServerRef& member : list_silent_members()) result_.silent_servers.insert(member.name());
     for (auto& [shard_index, config] : configs_) *result_.layout.add_shards() = std::move(config);
     *result_.layout.mutable_voters() = std::move(voters_);
     return std::move(result_);
@@ -64,6 +52,15 @@ class LayoutCollector {
   Task<> wait_for_calls() {
     while (!calls_.is_empty() && server_.runtime.get_time() < deadline_) co_await call_finished_.wait_until(deadline_);
     calls_.cancel_all();
+    deadline_ = TimePoint::min();
+  }
+
+  [[nodiscard]] std::vector<proto::ServerRef> list_silent_members() const {
+    std::vector<proto::ServerRef> members;
+    for (const auto& [server_id, member] : named_servers_) {
+      if (!answered_ids_.contains(server_id) && !server_.membership.is_forgotten(server_id)) members.push_back(member);
+    }
+    return members;
   }
 
   [[nodiscard]] std::set<uint32_t> list_unlocated_shards() const {
@@ -96,37 +93,36 @@ class LayoutCollector {
   }
 
   void add_server(const proto::ServerRef& member) {
-    named_servers_.insert(get_server_id(member));
-    ask_server(member);
-  }
-
-  void ask_server(const proto::ServerRef& member) {
     const ServerId server_id = get_server_id(member);
-    if (server_.membership.is_forgotten(server_id) || !asked_servers_.insert(server_id).second) return;
-    unanswered_servers_[server_id] = member.name();
-    calls_.spawn(fetch_part(member));
+    if (!named_servers_.try_emplace(server_id, member).second || server_.membership.is_forgotten(server_id)) return;
+    if (server_.runtime.get_time() < deadline_) calls_.spawn(ask_member(member));
   }
 
-  Task<> fetch_part(proto::ServerRef member) {
+  Task<> ask_member(proto::ServerRef member) {
+    const auto get_remaining_time = [&] { return deadline_ - server_.runtime.get_time(); };
+    if (!co_await fetch_part(member, get_remaining_time() * 3 / 4)) {
+      const auto record = co_await server_.membership.locate_server(member);
+      if (record.ok() && record->server().address() != member.address()) {
+        co_await fetch_part(record->server(), get_remaining_time());
+      }
+    }
+    call_finished_.notify_all();
+  }
+
+  // Returns whether `member` has answered.
+  Task<bool> fetch_part(proto::ServerRef member, Duration timeout) {
     proto::GetLayoutPartRequest request;
     request.set_pool_id(result_.layout.pool_id());
     request.set_server_id(member.server_id());
     request.set_known_revision(result_.layout.revision());
-    const auto get_remaining_time = [&] { return deadline_ - server_.runtime.get_time(); };
-    auto response = co_await server_.endpoint.call(member.address(), request, get_remaining_time() * 3 / 4);
-    if (!response.ok()) {
-      const auto record = co_await server_.membership.locate_server(member);
-      if (record.ok() && record->server().address() != member.address()) {
-        response = co_await server_.endpoint.call(record->server().address(), request, get_remaining_time());
-      }
-    }
-    call_finished_.notify_all();
-    if (!response.ok()) co_return;
-    unanswered_servers_.erase(get_server_id(member));
+    const auto response = co_await server_.endpoint.call(member.address(), request, timeout);
+    if (!response.ok()) co_return false;
+    answered_ids_.insert(get_server_id(member));
     result_.has_voter |= response->is_voter();
     if (response->has_part()) result_.members.insert(get_server_id(member));
     for (const proto::ShardConfig& config : response->part().configs()) located_shards_.insert(config.shard_index());
     merge_part(response->part());
+    co_return true;
   }
 
   const ServerContext& server_;
@@ -136,9 +132,8 @@ class LayoutCollector {
   std::map<uint32_t, proto::ShardConfig> configs_;
   google::protobuf::RepeatedPtrField<proto::ServerRef> voters_;
   std::set<uint32_t> located_shards_;
-  std::set<ServerId> named_servers_;  // In a roster or a config.
-  std::set<ServerId> asked_servers_;
-  std::map<ServerId, std::string> unanswered_servers_;
+  std::map<ServerId, proto::ServerRef> named_servers_;  // In a roster or a config.
+  std::set<ServerId> answered_ids_;
   Condition call_finished_;
   TaskScope calls_;
 };
@@ -161,10 +156,11 @@ Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLay
 }
 
 Task<CollectedLayout> collect_complete_layout(const ServerContext& server, proto::PoolLayout layout,
-                                              proto::PoolRoster roster, Duration call_timeout) {
+                                              proto::PoolRoster roster, Duration call_timeout,
+                                              membership::FleetPoll::SilenceListener handle_silence) {
   LayoutCollector collector(server, call_timeout);
   co_await collector.collect_parts(std::move(layout), std::move(roster));
-  co_await collector.search_unlocated_shards();
+  if (!FEDPOOL_PLANTED_BUG("pool.collect_only_from_roster")) co_await collector.search_fleet(std::move(handle_silence));
   co_return collector.take_result();
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "membership/fleet_poll.h"
 #include "pool/member.pb.h"
 #include "pool/server_context.h"
 
@@ -26,9 +27,10 @@ struct CollectedLayout {
 Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLayout layout, proto::PoolRoster roster,
                                      Duration timeout);
 
-// As collect_layout(), but if a shard is unlocated it also asks every server of the fleet, because the rosters may
-// predate the shard's last move. The silent ones among these count only if a shard remains unlocated.
+// As collect_layout(), but asks every server of the fleet, because the rosters and configs may predate a move. Runs
+// until all have answered or are removed.
 Task<CollectedLayout> collect_complete_layout(const ServerContext& server, proto::PoolLayout layout,
-                                              proto::PoolRoster roster, Duration call_timeout);
+                                              proto::PoolRoster roster, Duration call_timeout,
+                                              membership::FleetPoll::SilenceListener handle_silence);
 
 }  // namespace fedpool::pool

@@ -58,12 +58,16 @@ Task<> Lifecycle::start_managing() {
 
 Task<> Lifecycle::recover_state() {
   const ReplicatedState& state = context_.state;
-  const CollectedLayout collected =
-      co_await collect_complete_layout(context_.server, state.make_layout(), context_.roster, kRecoveryCallTimeout);
-  // A silent member may be the only one that has a shard's latest config.
-  if (!collected.silent_servers.empty() && !is_in_phase(PoolHeader::DELETING)) {
-    co_return co_await delay_recovery(fmt::format("restart or remove {}", fmt::join(collected.silent_servers, ", ")));
-  }
+  // A silent server may be the only one that has a shard's latest config.
+  const auto handle_silence = [this](const std::set<std::string>& names) {
+    recovery_blocked_reason_ = names.empty() ? "" : fmt::format(": restart or remove {}", fmt::join(names, ", "));
+  };
+  Task<CollectedLayout> collection =
+      is_in_phase(PoolHeader::DELETING)
+          ? collect_layout(context_.server, state.make_layout(), context_.roster, kRecoveryCallTimeout)
+          : collect_complete_layout(context_.server, state.make_layout(), context_.roster, kRecoveryCallTimeout,
+                                    handle_silence);
+  const CollectedLayout collected = co_await collection;
   FEDPOOL_COVER("pool.recover_state");
   proto::PoolCommand command = make_recovery_command(state, collected.layout);
   google::protobuf::RepeatedPtrField<proto::ShardRecord> shards;
@@ -258,7 +262,7 @@ Task<Status> Lifecycle::delete_pool() {
 void Lifecycle::add_health(proto::PoolStatus& status) const {
   if (context_.needs_recovery()) {
     add_reason(status, proto::POOL_STATE_DEGRADED,
-               "the pool's group was rebuilt, and waits for the layout from every member" + recovery_blocked_reason_);
+               "the pool's group was rebuilt, and waits for the layout from every server" + recovery_blocked_reason_);
   }
   if (!registration_status_.ok()) {
     status.add_warnings("the directory entry is not current: " + get_message(registration_status_));

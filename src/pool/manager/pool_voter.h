@@ -24,7 +24,6 @@ class PoolVoter final : public consensus::StateMachine {
   void stop_leading() override { manager_.reset(); }
   void handle_voter_change() override;
   Task<std::vector<proto::ServerRef>> find_published_voters() override;
-  [[nodiscard]] bool has_durable_publication() const override { return true; }
 
   [[nodiscard]] const consensus::Group& get_group() const { return group_; }
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }

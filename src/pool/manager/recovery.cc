@@ -65,8 +65,8 @@ int64_t count_removed(const ServerContext& server, const ServerField& voters) {
       voters, [&](const proto::ServerRef& voter) { return server.membership.is_forgotten(get_server_id(voter)); });
 }
 
-bool is_majority_removed(const ServerContext& server, const ServerField& voters) {
-  return 2 * count_removed(server, voters) > voters.size();
+bool is_quorum_lost(const ServerContext& server, const ServerField& voters) {
+  return !voters.empty() && 2 * count_removed(server, voters) >= voters.size();
 }
 
 bool are_all_removed(const ServerContext& server, const ServerField& voters) {
@@ -123,31 +123,36 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
   if (!part.has_catalog() || count_removed(server, voters) == 0) co_return;
   const PoolId pool_id{part.catalog().pool_id()};
   if (registered.ok()) {
-    if (!is_majority_removed(server, registered->voters())) co_return;
+    if (!is_quorum_lost(server, registered->voters())) co_return;
     // The entry may lag behind the roster. Its other servers must then confirm that they are no voters.
     part.mutable_roster()->mutable_members()->MergeFrom(registered->voters());
   } else if (!absl::IsFailedPrecondition(registered.status())) {
     co_return;
   }
-  CollectedLayout collected =
-      co_await collect_complete_layout(server, part.catalog(), part.roster(), kCollectionTimeout);
-  if (!collected.silent_servers.empty() || collected.has_voter ||
-      (!registered.ok() && !is_majority_removed(server, collected.layout.voters())) || collected.members.empty() ||
-      *collected.members.begin() != get_server_id(server.get_local_server())) {
+  CollectedLayout collected = co_await collect_layout(server, part.catalog(), part.roster(), kCollectionTimeout);
+  const auto is_founder = [&] {
+    return collected.silent_servers.empty() && !collected.has_voter && !collected.members.empty() &&
+           (registered.ok() || is_quorum_lost(server, collected.layout.voters())) &&
+           *collected.members.begin() == get_server_id(server.get_local_server());
+  };
+  if (!is_founder()) co_return;
+  const auto handle_silence = [&](const std::set<std::string>& names) {
+    if (names.empty()) return;
+    log_warning("pool {}: a silent server may hold its group or a replica; restart or remove {}", part.catalog().name(),
+                fmt::join(names, ", "));
+  };
+  // The members and the directory may all have missed a move of the group, or of a shard.
+  consensus::ReplicaQuery query{
+      .group_id = get_group_id(pool_id),
+      .local_address = server.get_local_server().address(),
+      .published_voters = {collected.layout.voters().begin(), collected.layout.voters().end()},
+      .handle_silence = handle_silence};
+  if (!(co_await consensus::find_newer_replicas(server.runtime, server.endpoint, server.membership, std::move(query)))
+           .empty())
     co_return;
-  }
-  // The members and the directory may all have missed a move of the group.
-  const consensus::ReplicaSearchResult replicas = co_await consensus::search_replicas(
-      server.runtime, server.endpoint, server.membership,
-      {.group_id = get_group_id(pool_id),
-       .published_voters = {collected.layout.voters().begin(), collected.layout.voters().end()},
-       .trusts_published_voters = true});
-  if (!replicas.silent_servers.empty()) {
-    log_warning("pool {}: a silent server may hold its group; restart or remove {}", collected.layout.name(),
-                fmt::join(replicas.silent_servers, ", "));
-    co_return;
-  }
-  if (!replicas.holders.empty()) co_return;
+  collected =
+      co_await collect_complete_layout(server, part.catalog(), part.roster(), kCollectionTimeout, handle_silence);
+  if (!is_founder()) co_return;
   FEDPOOL_COVER("pool.recreate_group");
   add_lost_shards(server, voters, collected);
   ReplicatedState state;

@@ -12,8 +12,8 @@ namespace fedpool::pool {
 // config number and volume identifier above those that the lost commits may have used.
 proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected);
 
-// Creates the pool's group anew on this server if the operator has removed most of its last known voters, every other
-// member and voter answers, no server has a replica, and this server has the lowest identifier among the members.
+// Creates the pool's group anew on this server if the operator has removed half of its last known voters, every other
+// server answers, none has a replica, and this server has the lowest identifier among the members.
 // `part` is this server's, and `registered` is the result of DirectoryClient::find_pool_by_id().
 Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part, Result<proto::PoolRef> registered);
 

@@ -239,6 +239,7 @@ void CommitPipeline::complete_commit(Commit& commit) {
   const CommitLayout& layout = commit.layout;
   const uint64_t number = layout.mark.number;
   journal_.set_durable_commit(layout.mark);
+  if (position_mirror_ != nullptr) *position_mirror_ = layout.mark.end_position;
   reclaimer_.complete_commit(number,
                              FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : layout.confirmed_number);
   if (layout.needs_confirmation) reclaimer_.request_confirmation();

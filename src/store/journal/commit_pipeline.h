@@ -25,6 +25,7 @@ class CommitPipeline {
   // `data` belongs to a WriteRecord, whose runs are still empty. Cancellation does not withdraw the change.
   Task<Status> submit_change(JournalRecord record, Buffer data = {});
   [[nodiscard]] uint64_t get_max_record_bytes() const { return journal_.get_capacity_bytes(); }
+  void mirror_position(uint64_t* mirror) { position_mirror_ = mirror; }
 
   BlockReclaimer& get_reclaimer() { return reclaimer_; }
   const WriteBackCache& get_cache() { return write_back_.get_cache(); }
@@ -75,6 +76,7 @@ class CommitPipeline {
   TimePoint confirmation_deadline_;
   BlockAddress durable_inline_tail_ = kNoAddress;
   Status failure_;
+  uint64_t* position_mirror_ = nullptr;
 
   // Reused to avoid allocations.
   std::vector<DeviceWrite> writes_;

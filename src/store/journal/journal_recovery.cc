@@ -55,6 +55,7 @@ class JournalReplay {
 
  private:
   Task<Status> apply_pages() {
+    state_.recovered_position = applied_position_;
     end_page_number_ = superblock_.first_page_number;
     if (!tail_by_page_number_.empty()) end_page_number_ = tail_by_page_number_.rbegin()->first;
     size_t skipped_bytes = applied_position_ % kPagePayloadBytes;
@@ -142,7 +143,7 @@ class JournalReplay {
       }
       state_.apply_record(*record, freed_runs_);
       freed_runs_.clear();
-      applied_position_ = end_position;
+      state_.recovered_position = applied_position_ = end_position;
       last_payload_ = payload;
     }
     co_return absl::OkStatus();

@@ -39,6 +39,12 @@ void SimulatedProcess::fill_secure_random(std::span<uint8_t> output) {
   for (uint8_t& byte : output) byte = static_cast<uint8_t>(random_());
 }
 
+HostMemoryPtr SimulatedProcess::open_host_memory(uint64_t key) {
+  HostMemoryPtr& memory = host_memory_[key];
+  if (!memory) memory = std::make_shared<HostMemory>();
+  return memory.use_count() == 1 ? memory : nullptr;
+}
+
 void SimulatedProcess::pause() {
   if (is_running()) set_state(State::kPaused);
 }
@@ -51,6 +57,7 @@ void SimulatedProcess::crash(CrashKind kind) {
   FEDPOOL_CHECK(simulation_.current_process_ != this, "process {} cannot crash inside one of its own callbacks", name_);
   if (!has_power()) return;
   set_state(kind == CrashKind::kKill ? State::kKilled : State::kPoweredOff);
+  if (kind == CrashKind::kPowerLoss) host_memory_.clear();
   for (ProcessResource& resource : resources_) resource.handle_crash(kind);
 }
 

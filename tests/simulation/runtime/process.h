@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -12,7 +13,7 @@ class Simulation;
 
 enum class CrashKind {
   kKill,       // The kernel survives: peers get resets and refusals, and unsynced writes stay readable.
-  kPowerLoss,  // Peers get no reply until the restart, and unsynced writes are lost or torn.
+  kPowerLoss,  // Peers get no reply until the restart, unsynced writes are lost or torn, and HostMemory is lost.
 };
 
 // A socket or device that is subject to the faults of its process.
@@ -34,6 +35,7 @@ class SimulatedProcess final : public Runtime {
   Network& get_network() override { return *network_; }
   Random& get_random() override { return random_; }
   void fill_secure_random(std::span<uint8_t> output) override;
+  HostMemoryPtr open_host_memory(uint64_t key) override;
 
   // As SIGSTOP and SIGCONT: no callback runs meanwhile, but the kernel accepts connections and buffers data.
   void pause();
@@ -102,6 +104,7 @@ class SimulatedProcess final : public Runtime {
   IntrusiveList<ProcessResource> resources_;
   std::unique_ptr<Network> network_;
   Random random_;
+  std::map<uint64_t, HostMemoryPtr> host_memory_;
 };
 
 }  // namespace fedpool::simulation

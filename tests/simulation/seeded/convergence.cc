@@ -128,9 +128,23 @@ Status check_storage_leaks(const RunContext& context, const SimulatedServer& ser
                     used_bytes);
 }
 
+// With three racks or more, no rack may have half of the votes. Two racks have an odd count.
+size_t get_expected_voter_count(RunContext& context) {
+  std::map<std::string, size_t> rack_sizes;
+  for (const SimulatedServer* server : context.list_servers()) ++rack_sizes[server->get_rack()];
+  size_t voter_count =
+      std::min(consensus::kVoterCount - (rack_sizes.size() == 2 ? 1 : 0), context.list_servers().size());
+  for (; rack_sizes.size() > 2; --voter_count) {
+    size_t eligible_count = 0;
+    for (const auto& [rack, size] : rack_sizes) eligible_count += std::min(size, (voter_count - 1) / 2);
+    if (eligible_count >= voter_count) break;
+  }
+  return voter_count;
+}
+
 Status check_voter_count(RunContext& context, GroupId group_id) {
   const size_t voter_count = context.cluster.find_leader(group_id)->find_group(group_id)->get_voters().size();
-  if (voter_count == std::min(consensus::kVoterCount, context.list_servers().size())) return absl::OkStatus();
+  if (voter_count == get_expected_voter_count(context)) return absl::OkStatus();
   return make_error("wrong voter count: group_id={:x} has {}", to_number(group_id), voter_count);
 }
 

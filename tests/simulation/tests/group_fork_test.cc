@@ -30,7 +30,7 @@ void add_servers(LoadedCluster& cluster, int server_count) {
   cluster.advance_time(30s);
 }
 
-// Expects that only the five voters come to store the group, and that each follows its leader.
+// Expects that only the six voters come to store the group, and that each follows its leader.
 void expect_one_group(LoadedCluster& cluster, GroupId group_id, uint64_t rebuild_count = 0) {
   const auto has_converged = [&] {
     size_t replica_count = 0;
@@ -40,7 +40,7 @@ void expect_one_group(LoadedCluster& cluster, GroupId group_id, uint64_t rebuild
       if (!group->is_current() || group->get_rebuild_count() != rebuild_count) return false;
       ++replica_count;
     }
-    return replica_count == 5;
+    return replica_count == 6;
   };
   EXPECT_TRUE(cluster.wait_until(has_converged, 3min, 1s));
 }
@@ -138,7 +138,7 @@ TEST(FormerVoters, ThatKnowOnlyEachOtherDeleteTheirReplicas) {
   const PoolId pool_id = cluster.create_pool();
   std::deque<SimulatedServer>& servers = cluster.get_servers();
   const std::array images{servers[0].get_device().get_image(), servers[1].get_device().get_image()};
-  add_servers(cluster, 5);
+  add_servers(cluster, 6);
   for (const size_t index : {0, 1, 2}) ASSERT_OK(set_drain(cluster, servers[index]));
   cluster.advance_time(30s);
   servers[2].crash();
@@ -154,7 +154,7 @@ TEST(FormerVoters, ThatHaveLostTheirTombstonesDoNotElectAnOldDisk) {
   std::vector images{servers[0].get_device().get_image(), servers[1].get_device().get_image()};
   const PoolId pool_id = cluster.create_pool();
   images.push_back(servers[2].get_device().get_image());
-  add_servers(cluster, 5);
+  add_servers(cluster, 6);
   for (const size_t index : {0, 1, 2}) ASSERT_OK(set_drain(cluster, servers[index]));
   for (const size_t index : {0, 1, 2}) {
     cluster.advance_time(1min);

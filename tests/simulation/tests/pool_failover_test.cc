@@ -172,7 +172,7 @@ class InterruptedLifecycle : public testing::TestWithParam<std::tuple<Fault, int
     return group_count;
   }
 
-  static constexpr size_t kVoterCount = 5;
+  static constexpr size_t kVoterCount = 6;
   LoadedCluster cluster_{{.rack_count = 6, .servers_per_rack = 1}};
 };
 

@@ -113,7 +113,7 @@ TEST(OrphanedGroup, IsDiscardedWithoutAQuorumOnceItsPoolIsDeleted) {
   const auto has_group = [&](const SimulatedServer* server) {
     return server->find_group(consensus::GroupId{to_number(pool_id)}) != nullptr;
   };
-  ASSERT_EQ(std::ranges::count_if(voters, has_group), 2);
+  ASSERT_EQ(std::ranges::count_if(voters, has_group), 3);
   EXPECT_TRUE(cluster.wait_until([&] { return std::ranges::none_of(voters, has_group); }, 3min));
 }
 

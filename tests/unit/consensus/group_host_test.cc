@@ -88,15 +88,15 @@ class GroupHostTest : public HostFleetTest {
   }
 };
 
-TEST_F(GroupHostTest, NewGroupHasFiveVotersInDistinctRacks) {
-  create_group(18, 6);
+TEST_F(GroupHostTest, NewGroupHasSixVotersInDistinctRacks) {
+  create_group(21, 7);
   EXPECT_EQ(&wait_for_leader(), &servers.back());
-  EXPECT_EQ(count_voter_racks(), 5);
+  EXPECT_EQ(count_voter_racks(), 6);
   EXPECT_EQ(*simulation.run_task(get_group().propose_command("bc")), "3");
   EXPECT_THAT(simulation.run_task(get_group().propose_command("")), has_error(absl::StatusCode::kInvalidArgument));
   EXPECT_THAT(simulation.run_task(find_group(get_voter(1))->propose_command("d")),
               has_error(absl::StatusCode::kUnavailable));
-  expect_replicas(5, "abc");
+  expect_replicas(6, "abc");
 }
 
 TEST_F(GroupHostTest, IdleGroupWritesNothingAndKeepsItsLeader) {
@@ -115,12 +115,22 @@ TEST_F(GroupHostTest, VotersSpreadAsServersAndRacksArrive) {
   expect_replicas(5, "a");
   EXPECT_EQ(count_voter_racks(), 2);
   add_servers(6, 6);
-  expect_replicas(5, "a");
-  EXPECT_EQ(count_voter_racks(), 5);
+  expect_replicas(6, "a");
+  EXPECT_EQ(count_voter_racks(), 6);
+}
+
+TEST_F(GroupHostTest, SurvivesTheLargestOfThreeUnevenRacks) {
+  add_servers(4, 1);
+  create_group(3, 3);
+  simulation.advance_time(5s);
+  for (TestServer& server : servers) {
+    if (server.reference.rack() == "rack-0") server.crash_process();
+  }
+  append_text("b");
 }
 
 TEST_F(GroupHostTest, PauseOfAllServersCausesNoElection) {
-  create_group(5, 5);
+  create_group(6, 6);
   const uint64_t term = get_group().get_term();
   for (TestServer& server : servers) server.process.pause();
   simulation.advance_time(5s);
@@ -141,11 +151,11 @@ TEST_F(GroupHostTest, PausedLeaderIsReplacedAndCannotCommit) {
   EXPECT_THAT(simulation.run_task(find_group(old_leader)->propose_command("x")),
               has_error(absl::StatusCode::kUnavailable));
   EXPECT_THAT(simulation.run_task(std::move(read)), has_error(absl::StatusCode::kUnavailable));
-  expect_replicas(5, "ab");
+  expect_replicas(6, "ab");
 }
 
 TEST_F(GroupHostTest, LeaderWithStalledDiskIsReplaced) {
-  create_group(6, 6);
+  create_group(7, 7);
   TestServer& old_leader = wait_for_leader();
   old_leader.metadata.set_stalled(true);
   old_leader.is_disk_stalled = true;
@@ -156,7 +166,7 @@ TEST_F(GroupHostTest, LeaderWithStalledDiskIsReplaced) {
 }
 
 TEST_F(GroupHostTest, VoterWithFullMetadataStoreIsReplaced) {
-  create_group(6, 6);
+  create_group(7, 7);
   TestServer& voter = get_voter(1);
   voter.metadata.set_capacity_bytes(voter.metadata.get_metadata_used_bytes() + 500);
   append_text(std::string(2000, 'b'));
@@ -165,16 +175,16 @@ TEST_F(GroupHostTest, VoterWithFullMetadataStoreIsReplaced) {
 }
 
 TEST_F(GroupHostTest, RefusesCommandThatWouldFillMetadataStore) {
-  create_group(5, 5);
+  create_group(6, 6);
   for (TestServer& server : servers) server.metadata.set_capacity_bytes(256 * kKiB);
   EXPECT_THAT(simulation.run_task(get_group().propose_command(std::string(200 * kKiB, 'x'))),
               has_error(absl::StatusCode::kResourceExhausted, "metadata"));
   append_text("b");
-  expect_replicas(5, "ab");
+  expect_replicas(6, "ab");
 }
 
-TEST_F(GroupHostTest, RecoversFromPowerLossWithOneDeadVoterAndOneOldDisk) {
-  create_group(5, 5);
+TEST_F(GroupHostTest, RecoversFromPowerLossWithTwoDeadVotersAndOneOldDisk) {
+  create_group(6, 6);
   const auto old_entries = servers[0].metadata.get_entries();
   std::string expected_text = "a";
   for (char letter = 'b'; letter <= 'z'; ++letter) {
@@ -189,7 +199,7 @@ TEST_F(GroupHostTest, RecoversFromPowerLossWithOneDeadVoterAndOneOldDisk) {
 }
 
 TEST_F(GroupHostTest, RecoversAfterEveryVoterChangesItsAddress) {
-  create_group(5, 5);
+  create_group(6, 6);
   for (TestServer& server : servers) server.crash_process();
   join_addresses = {"server-0:2"};
   for (TestServer& server : servers) {
@@ -197,7 +207,7 @@ TEST_F(GroupHostTest, RecoversAfterEveryVoterChangesItsAddress) {
     start_server(server);
   }
   append_text("b");
-  expect_replicas(5, "ab");
+  expect_replicas(6, "ab");
   for (const auto& voter : find_group(get_voter(1))->get_voters())
     EXPECT_THAT(voter.address(), testing::EndsWith(":2"));
 }
@@ -223,7 +233,7 @@ TEST_F(GroupHostTest, AddsAVoterInALargeFleetAfterTheOthersChangeTheirAddresses)
 }
 
 TEST_F(GroupHostTest, ClonedLeaderDoesNotForkTheGroup) {
-  create_group(5, 5);
+  create_group(6, 6);
   TestServer& clone = servers.emplace_back(simulation.add_process("clone"), 0);
   clone.reference = servers[4].reference;
   clone.reference.set_address("clone:1");
@@ -235,7 +245,7 @@ TEST_F(GroupHostTest, ClonedLeaderDoesNotForkTheGroup) {
   simulation.advance_time(60s);
   EXPECT_EQ(get_group().get_term(), term);
   clone.crash_process();
-  expect_replicas(5, "ab");
+  expect_replicas(6, "ab");
 }
 
 TEST_F(GroupHostTest, ServerWithEmptyDiskReplacesItsOldIdentity) {
@@ -250,33 +260,33 @@ TEST_F(GroupHostTest, ServerWithEmptyDiskReplacesItsOldIdentity) {
 }
 
 TEST_F(GroupHostTest, DrainingLeaderLeavesTheGroup) {
-  create_group(6, 6);
+  create_group(7, 7);
   TestServer& old_leader = wait_for_leader();
   old_leader.monitor->set_draining(true);
-  expect_replicas(5, "a");
+  expect_replicas(6, "a");
   EXPECT_EQ(old_leader.host->get_group_count(), 0);
 }
 
 TEST_F(GroupHostTest, MovesToPreferredServers) {
-  create_group(10, 10);
+  create_group(12, 12);
   std::vector<proto::ServerRef> preferred_servers;
   for (const TestServer& server : servers) {
     if (!is_voter(server)) preferred_servers.push_back(server.reference);
   }
   get_group().set_preferred_voters(preferred_servers);
-  expect_replicas(5, "a");
+  expect_replicas(6, "a");
   for (const proto::ServerRef& server : preferred_servers) EXPECT_TRUE(is_voter(get_server(server)));
 }
 
 TEST_F(GroupHostTest, TransfersLeadershipBeforeShutdown) {
-  create_group(5, 5);
+  create_group(6, 6);
   TestServer& old_leader = wait_for_leader();
   simulation.run_task(old_leader.host->transfer_leaderships());
   EXPECT_NE(&wait_for_leader(), &old_leader);
 }
 
 TEST_F(GroupHostTest, UnreachableVotersDeleteDestroyedGroupAfterTheyReturn) {
-  create_group(5, 5);
+  create_group(6, 6);
   servers[0].crash_process();
   servers[1].process.pause();
   ASSERT_OK(simulation.run_task(get_group().destroy_group()));
@@ -287,7 +297,7 @@ TEST_F(GroupHostTest, UnreachableVotersDeleteDestroyedGroupAfterTheyReturn) {
 }
 
 TEST_F(GroupHostTest, RebuildsOnlyAfterLostMajorityIsRemoved) {
-  create_group(10, 10);
+  create_group(12, 12);
   simulation.advance_time(1s);
   const std::vector<proto::ServerRef> voters = get_group().get_voters();
   TestServer& survivor = get_server(voters[4]);
@@ -299,7 +309,7 @@ TEST_F(GroupHostTest, RebuildsOnlyAfterLostMajorityIsRemoved) {
   }
   append_text("b");
   EXPECT_EQ(get_group().get_rebuild_count(), 1);
-  expect_replicas(5, "ab");
+  expect_replicas(6, "ab");
 }
 
 TEST_F(GroupHostTest, ProvisionalFounderWithItsFirstDiskImageDoesNotForkTheGroup) {
@@ -325,10 +335,10 @@ TEST_F(GroupHostTest, ProvisionalFounderWithItsFirstDiskImageDoesNotForkTheGroup
 }
 
 TEST_F(GroupHostTest, FormerVoterRecreatesTheGroupOnlyAboveItsOldTerms) {
-  create_group(6, 6);
+  create_group(7, 7);
   TestServer& former_voter = wait_for_leader();
   former_voter.monitor->set_draining(true);
-  expect_replicas(5, "a");
+  expect_replicas(6, "a");
   former_voter.monitor->set_draining(false);
   for (const proto::ServerRef& voter : get_group().get_voters()) {
     get_server(voter).crash_process();

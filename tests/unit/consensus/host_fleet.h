@@ -36,6 +36,7 @@ struct TestServer {
   simulation::MemoryMetadataStore metadata;
   proto::ServerRef reference;
   bool is_disk_stalled = false;
+  proto::DiskEvidence disk_evidence;
   std::unique_ptr<rpc::Endpoint> endpoint;
   std::unique_ptr<membership::Membership> membership;
   std::unique_ptr<PeerMonitor> monitor;
@@ -66,8 +67,10 @@ class HostFleetTest : public testing::Test {
                                       {server.reference, incarnation, {}, address, join_addresses});
     server.monitor = start_peer_monitor(server.process, *server.endpoint, *server.membership,
                                         {server.reference, incarnation, [&server] { return server.is_disk_stalled; }});
-    server.host =
-        start_group_host(server.process, *server.endpoint, server.metadata, *server.membership, *server.monitor);
+    server.disk_evidence.Clear();
+    server.disk_evidence.add_continued_incarnations(to_number(incarnation));
+    server.host = start_group_host(server.process, *server.endpoint, server.metadata, *server.membership,
+                                   *server.monitor, server.disk_evidence);
     server.service = start_service(server);
   }
 

@@ -22,11 +22,11 @@ class RaftRecoveryTest : public testing::Test, protected PeerView {
   [[nodiscard]] bool is_log_complete(LogPosition position) const {
     proto::RaftConfig config;
     for (const uint64_t server_id : {1, 2, 3}) config.add_voters()->set_server_id(server_id);
-    return recovery_.is_log_complete(position, config, {});
+    return recovery_.is_log_complete(position, config);
   }
 
  private:
-  RaftRecovery recovery_{ServerId{1}, *this, {}};
+  RaftRecovery recovery_{ServerId{1}, *this};
 };
 
 TEST_F(RaftRecoveryTest, StopsWaitingForAnEntryThatItsOnlyHolderHasLost) {

@@ -12,7 +12,7 @@
 namespace fedpool::consensus {
 namespace {
 
-constexpr uint64_t kServerCount = 6;
+constexpr uint64_t kServerCount = 7;
 constexpr int kStepCount = 4000;
 
 proto::ServerRef make_server(uint64_t number) {
@@ -67,7 +67,7 @@ class RandomizedGroup final : private PeerView {
     leader.request_voters({make_server(1), make_server(2), make_server(3), make_server(4), make_server(5)});
     advance_time(1s);
     for (Process& process : processes_)
-      process.network_mask = std::array{0b1001, 0b011, 0b100, 0b100, 0b1000, 0}[process.number - 1];
+      process.network_mask = std::array{0b1001, 0b011, 0b100, 0b100, 0b1000, 0, 0}[process.number - 1];
     Process& clone = processes_.emplace_back(5, std::next(processes_.begin(), 4)->disk);
     clone.network_mask = 0b110;
     start_node(clone);
@@ -77,6 +77,22 @@ class RandomizedGroup final : private PeerView {
     if (leader.is_leader()) leader.propose_entry({});
     advance_time(1s);
     return violation_;
+  }
+
+  // Returns whether a voter recovers that a clone has superseded, and that then restarts with evidence.
+  bool run_superseded_restart() {
+    loss_probability_ = 0;
+    processes_.front().node->request_voters({make_server(1), make_server(2), make_server(3)});
+    advance_time(1s);
+    Process& original = *std::next(processes_.begin(), 2);
+    original.network_mask = 0;
+    start_node(processes_.emplace_back(3, original.disk));
+    advance_time(1s);
+    processes_.front().node->probe_servers({make_server(3)});
+    original.node->handle_message(processes_.front().node->take_output().messages.back().message, now_);
+    flush_output(original);
+    start_node(original, /*has_evidence=*/true);
+    return original.node->is_recovering();
   }
 
  private:
@@ -92,6 +108,7 @@ class RandomizedGroup final : private PeerView {
     DurableRaftState old_disk;
     std::optional<RaftNode> node;
     std::optional<PendingRead> read;
+    proto::DiskEvidence evidence;
     uint64_t network_mask = 1;  // Two processes can communicate if their masks intersect.
   };
 
@@ -102,9 +119,12 @@ class RandomizedGroup final : private PeerView {
 
   Process& draw_process() { return *std::next(processes_.begin(), random_.draw_below(processes_.size())); }
 
-  void start_node(Process& process) {
+  void start_node(Process& process, bool has_evidence = false) {
+    const proto::DiskEvidence previous = std::exchange(process.evidence, {});
+    process.evidence.add_continued_incarnations(++incarnation_count_);
+    if (has_evidence) process.evidence.MergeFrom(previous);
     const PeerView& detector = *this;
-    process.node.emplace(make_server(process.number), process.disk, detector, random_, now_);
+    process.node.emplace(make_server(process.number), process.evidence, process.disk, detector, random_, now_);
   }
 
   void deliver_message() {
@@ -129,7 +149,7 @@ class RandomizedGroup final : private PeerView {
       std::vector<proto::ServerRef> voters;
       for (uint64_t number = 1; number <= kServerCount; ++number) voters.push_back(make_server(number));
       std::shuffle(voters.begin(), voters.end(), random_);
-      voters.resize(2 + random_.draw_below(4));
+      voters.resize(2 + random_.draw_below(5));
       node.request_voters(voters);
     } else if (action == 2) {
       node.transfer_leadership();
@@ -168,7 +188,7 @@ class RandomizedGroup final : private PeerView {
         }
         break;
       case 4:
-        start_node(process);
+        start_node(process, random_.draw_bool(0.7));
         break;
       default:
         if (!may_use_old_disk) break;
@@ -180,7 +200,7 @@ class RandomizedGroup final : private PeerView {
 
   void flush_output(Process& process) {
     RaftNode& node = *process.node;
-    if (node.needs_search() && is_search_complete(process)) node.record_complete_search(now_);
+    if (node.needs_search() && is_search_complete(process)) node.record_complete_search(node.get_search_number());
     node.advance_time(now_);
     RaftOutput output = node.take_output();
     store_output(output, process.disk);
@@ -195,15 +215,14 @@ class RandomizedGroup final : private PeerView {
     }
   }
 
-  // Models search_replicas() and the probes that follow it.
+  // Models find_newer_replicas().
   [[nodiscard]] bool is_search_complete(const Process& process) const {
     const RaftLog& log = process.node->get_log();
     return std::ranges::all_of(processes_, [&](const Process& other) {
       const RaftLog& other_log = other.node->get_log();
-      return is_voter(log.get_config(), ServerId{other.number}) ||
-             ((other.network_mask & process.network_mask) != 0 &&
-              (other_log.get_last_position() <= log.get_last_position() ||
-               !is_voter(other_log.get_config(), ServerId{other.number})));
+      return other.number == process.number || ((other.network_mask & process.network_mask) != 0 &&
+                                                (other_log.get_last_position() <= log.get_last_position() ||
+                                                 !is_voter(other_log.get_config(), ServerId{other.number})));
     });
   }
 
@@ -265,6 +284,7 @@ class RandomizedGroup final : private PeerView {
   std::vector<std::pair<OutgoingMessage, uint64_t>> messages_;  // With the sender's network_mask.
   uint64_t suspected_mask_ = 0;
   uint64_t faulty_number_ = 0;
+  uint64_t incarnation_count_ = 0;
   bool is_replicated_ = false;
   std::map<uint64_t, std::pair<std::string, uint64_t>> committed_;  // The entry, and a term in which it was committed.
   std::map<uint64_t, uint64_t> leaders_by_term_;
@@ -300,6 +320,10 @@ TEST(RaftSafety, HoldsUnderRandomFaults) { expect_no_violation(); }
 
 TEST(RaftSafety, FailsIfRestartedVoterTrustsItsDisk) {
   EXPECT_TRUE(is_planted_bug_detected("consensus.skip_recovery"));
+}
+
+TEST(RaftSafety, SupersededVoterRecoversDespiteACurrentDisk) {
+  EXPECT_TRUE(RandomizedGroup(0).run_superseded_restart());
 }
 
 TEST(RaftSafety, FailsIfInconclusiveMajorityElectsWithoutASearch) {

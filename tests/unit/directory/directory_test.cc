@@ -72,7 +72,7 @@ TEST_F(DirectoryTest, InitSkipsDeadAddressesAndIsIdempotent) {
   EXPECT_TRUE(first.is_new);
   EXPECT_FALSE(second.is_new);
   EXPECT_EQ(first.cluster.cluster_id(), second.cluster.cluster_id());
-  EXPECT_EQ(first.cluster.directory_voters_size(), 5);
+  EXPECT_EQ(first.cluster.directory_voters_size(), 6);
   EXPECT_THAT(simulation.run_task(start_init({"server-0:1"})), has_error(StatusCode::kUnavailable, "server-0:1"));
 }
 
@@ -119,7 +119,7 @@ TEST_F(DirectoryTest, KeepsPoolsWhileEveryOriginalVoterFailsInTurn) {
     simulation.advance_time(10s);
   }
   const std::vector<std::string> names = simulation.run_task(client.list_pool_names()).value();
-  EXPECT_EQ(names.size(), kPoolCount + 5);
+  EXPECT_EQ(names.size(), kPoolCount + 6);
   EXPECT_TRUE(std::ranges::is_sorted(names));
 }
 

@@ -1,0 +1,51 @@
+#include "membership/fleet_poll.h"
+
+#include "base/backoff.h"
+#include "base/server_ref.h"
+#include "membership/fleet_client.h"
+#include "runtime/parallel.h"
+
+namespace fedpool::membership {
+
+Task<std::set<std::string>> FleetPoll::ask_servers(std::vector<proto::ServerRef> servers) {
+  constexpr size_t kWindowSize = 64;
+  const auto is_settled = [&](const proto::ServerRef& server) {
+    return answered_ids_.contains(get_server_id(server)) || membership_.is_forgotten(get_server_id(server));
+  };
+  co_await run_in_parallel(runtime_, servers.size(), kWindowSize, [&](size_t index) -> Task<> {
+    const proto::ServerRef& server = servers[index];
+    if (is_settled(server) || co_await ask_server(server)) co_return;
+    const Result<proto::ServerRecord> record = co_await membership_.locate_server(server);
+    if (record.ok() && record->server().address() != server.address()) co_await ask_server(record->server());
+  });
+  std::set<std::string> silent_names;
+  for (const proto::ServerRef& server : servers) {
+    if (!is_settled(server)) silent_names.insert(server.name());
+  }
+  co_return silent_names;
+}
+
+Task<std::set<std::string>> FleetPoll::ask_fleet() {
+  if (round_count_++ > 0) co_await sleep_for(runtime_, compute_backoff(250ms, 4s, round_count_));
+  std::set<std::string> silent_names = co_await ask_listed_servers(local_address_);
+  if (!silent_names.empty() || remote_sources_.empty()) co_return silent_names;
+  co_return co_await ask_listed_servers(remote_sources_[runtime_.get_random().draw_below(remote_sources_.size())]);
+}
+
+Task<std::set<std::string>> FleetPoll::ask_listed_servers(Address source) {
+  FleetClient client(runtime_, endpoint_, {source});
+  const Result<std::vector<proto::ServerRecord>> records = co_await client.list_servers();
+  if (!records.ok()) co_return std::set{source};
+  std::vector<proto::ServerRef> servers;
+  for (const proto::ServerRecord& record : *records) servers.push_back(record.server());
+  co_return co_await ask_servers(std::move(servers));
+}
+
+Task<bool> FleetPoll::ask_server(proto::ServerRef server) {
+  if (!co_await question_(server)) co_return false;
+  answered_ids_.insert(get_server_id(server));
+  if (server.address() != local_address_) remote_sources_.push_back(server.address());
+  co_return true;
+}
+
+}  // namespace fedpool::membership

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/status.h"
+#include "runtime/host_memory.h"
+
+namespace fedpool {
+
+// Maps and locks the POSIX shared memory object of this boot, user and `key`, and creates it if it is absent.
+Result<HostMemoryPtr> map_shared_memory(uint64_t key);
+
+}  // namespace fedpool

@@ -43,7 +43,8 @@ std::future<Status> start_thread(const Arguments& arguments, std::function<Task<
 // All that the threads share. Otherwise each is a gateway of its own to the cluster.
 struct PoolLimits {
   client::BudgetRegistry budgets;
-  SharedRegistry<std::string, nbd::PoolUsage> usage_by_pool;
+  SharedRegistry<std::string, nbd::Usage> usage_by_pool;
+  std::shared_ptr<nbd::Usage> gateway_usage = std::make_shared<nbd::Usage>();
 };
 
 // The NBD server of one thread.
@@ -52,7 +53,9 @@ struct NbdService {
       : directory(session.runtime, session.endpoint, session.arguments.get_items("--join")),
         catalog(client::make_volume_catalog(session.runtime, session.endpoint, directory, limits.budgets)),
         server(nbd::create_server(session.runtime, *catalog,
-                                  {.usage_by_pool = limits.usage_by_pool,
+                                  {.memory_limit_bytes = session.arguments.get_number("--memory-limit"),
+                                   .gateway_usage = limits.gateway_usage,
+                                   .usage_by_pool = limits.usage_by_pool,
                                    .serial_poll_duration = session.arguments.get_duration("--serial-poll"),
                                    .route_export = std::move(route_export)})) {}
 
@@ -164,6 +167,10 @@ Command make_gateway_run_command() {
                               "saturate it [default: a quarter of the cores, up to 4]",
                       .max_count = 16,
                       .allows_zero = true},
+                     {.name = "--memory-limit",
+                      .type = ValueType::kSize,
+                      .help = "Memory for the unanswered requests and unsent replies of all clients",
+                      .default_value = "1GiB"},
                      {.name = "--serial-poll",
                       .type = ValueType::kDuration,
                       .help = "Poll for this long after each request of a client that sends one at a time, at "

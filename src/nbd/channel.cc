@@ -66,11 +66,11 @@ Task<bool> Channel::skip_bytes(uint64_t byte_count) {
   co_return true;
 }
 
-Task<bool> Channel::flush_output() {
+Task<bool> Channel::flush_output_until(const TimePoint& deadline) {
   while (stream_->get_pending_write_bytes() > 0) {
     const TimePoint now = scheduler_.get_time();
-    if (now >= deadline_) co_return false;
-    co_await progress_.wait_until(is_closed_ ? now + kDrainPollInterval : deadline_);
+    if (now >= deadline) co_return false;
+    co_await progress_.wait_until(is_closed_ ? now + kDrainPollInterval : deadline);
   }
   co_return true;
 }

@@ -47,7 +47,9 @@ class Channel final : private StreamHandler {
   }
 
   // Waits until all output is sent. Returns false at the deadline.
-  Task<bool> flush_output();
+  Task<bool> flush_output() { return flush_output_until(deadline_); }
+  // `deadline` must outlive the task.
+  Task<bool> flush_output_until(const TimePoint& deadline);
 
   // Notified when the output has drained, the stream has closed or the deadline has changed.
   Condition& get_progress_condition() { return progress_; }

@@ -20,6 +20,10 @@ uint64_t get_buffer_bytes(const Request& request) {
   return request.command == kCommandBlockStatus ? kMaxExtentCount * sizeof(ExtentDescriptor) : 0;
 }
 
+uint64_t get_part_length(const Request& request, uint64_t offset, uint64_t part_bytes) {
+  return std::min(round_up(offset + 1, part_bytes), request.offset + request.length) - offset;
+}
+
 std::optional<uint16_t> CommandExecutor::get_permitted_flags(uint16_t command) const {
   switch (command) {
     case kCommandRead:
@@ -61,7 +65,8 @@ Task<bool> CommandExecutor::execute_request(const Request& request, Buffer paylo
   } else if (request.command == kCommandRead) {
     Result<client::BufferList> data = co_await volume.read_buffers(request.offset, request.length);
     if (data.ok()) {
-      send_data(request, *std::move(data));
+      send_data_header(request);
+      send_data(*std::move(data));
       co_return true;
     }
     status = data.status();
@@ -84,10 +89,43 @@ Task<bool> CommandExecutor::execute_request(const Request& request, Buffer paylo
   } else {
     status = co_await volume.write_zeroes(request.offset, request.length, origin_);
   }
-  if (!status.ok()) log_failure(request, status);
-  if (absl::IsAborted(status)) co_return false;
-  send_completion(request, status.ok() ? kSuccess : absl::IsResourceExhausted(status) ? kErrorNoSpace : kErrorIo);
+  co_return finish_request(request, status);
+}
+
+Task<bool> CommandExecutor::execute_read_in_parts(const Request& read, uint64_t part_bytes) {
+  const TimePoint no_deadline = TimePoint::max();
+  for (uint64_t offset = read.offset; offset < read.offset + read.length;) {
+    const uint64_t length = get_part_length(read, offset, part_bytes);
+    Result<client::BufferList> data = co_await attachment_.volume->read_buffers(offset, length);
+    if (offset == read.offset) {
+      if (!data.ok()) co_return finish_request(read, data.status());
+      send_data_header(read);
+    } else if (!data.ok()) {
+      log_failure(read, data.status());
+      co_return false;
+    }
+    send_data(*std::move(data));
+    co_await channel_.flush_output_until(no_deadline);
+    offset += length;
+  }
   co_return true;
+}
+
+Task<bool> CommandExecutor::execute_write_part(SplitWrite& write, uint64_t offset, Buffer payload) {
+  const uint64_t length = payload.size();
+  Status status = write.status;
+  if (status.ok()) status = co_await attachment_.volume->write(offset, std::move(payload), origin_);
+  if (absl::IsAborted(status)) co_return finish_request(write.request, status);
+  write.status.Update(status);
+  write.unfinished_bytes -= length;
+  co_return write.unfinished_bytes > 0 || finish_request(write.request, write.status);
+}
+
+bool CommandExecutor::finish_request(const Request& request, const Status& status) {
+  if (!status.ok()) log_failure(request, status);
+  if (absl::IsAborted(status)) return false;
+  send_completion(request, status.ok() ? kSuccess : absl::IsResourceExhausted(status) ? kErrorNoSpace : kErrorIo);
+  return true;
 }
 
 void CommandExecutor::send_completion(const Request& request, ErrorCode error) {
@@ -106,13 +144,16 @@ void CommandExecutor::send_chunk_header(const Request& request, ChunkType type, 
   channel_.write_value(ChunkHeader{.type = type, .cookie = request.cookie, .length = static_cast<uint32_t>(length)});
 }
 
-void CommandExecutor::send_data(const Request& request, client::BufferList data) {
+void CommandExecutor::send_data_header(const Request& request) {
   if (attachment_.has_structured_replies) {
     send_chunk_header(request, kChunkData, sizeof(request.offset) + request.length);
     channel_.write_value(request.offset);
   } else {
     channel_.write_value(SimpleReply{.cookie = request.cookie});
   }
+}
+
+void CommandExecutor::send_data(client::BufferList data) {
   for (Buffer& buffer : data) channel_.get_stream().write(std::move(buffer));
 }
 

@@ -6,6 +6,12 @@
 
 namespace fedpool::nbd {
 
+struct SplitWrite {
+  Request request;
+  uint64_t unfinished_bytes = request.length;
+  Status status;
+};
+
 // Validates the requests of one connection, runs them on its volume and writes their replies.
 class CommandExecutor {
  public:
@@ -15,13 +21,20 @@ class CommandExecutor {
   [[nodiscard]] ErrorCode validate_request(const Request& request) const;
   // `request` must be valid. Returns false, without a reply, if its outcome is unknown and the connection must close.
   Task<bool> execute_request(const Request& request, Buffer payload);
+  // Runs `read` with at most `part_bytes` in memory. No other reply may be sent meanwhile. Returns as
+  // execute_request(); a failure after the first part closes the connection, because the reply has begun.
+  Task<bool> execute_read_in_parts(const Request& read, uint64_t part_bytes);
+  // Stores a part of `write`, and sends the reply after the last to finish. Returns as execute_request().
+  Task<bool> execute_write_part(SplitWrite& write, uint64_t offset, Buffer payload);
   // Sends a reply without data.
   void send_completion(const Request& request, ErrorCode error);
 
  private:
   [[nodiscard]] std::optional<uint16_t> get_permitted_flags(uint16_t command) const;
   void send_chunk_header(const Request& request, ChunkType type, size_t length);
-  void send_data(const Request& request, client::BufferList data);
+  bool finish_request(const Request& request, const Status& status);
+  void send_data_header(const Request& request);
+  void send_data(client::BufferList data);
   void send_extents(const Request& request, std::span<const client::AllocationExtent> extents);
   void log_failure(const Request& request, const Status& status);
 
@@ -35,5 +48,7 @@ class CommandExecutor {
 
 // Returns an upper bound of the memory that the payload, state or reply of a valid request occupies.
 uint64_t get_buffer_bytes(const Request& request);
+// Returns the length of the part of `request` from `offset` to the next multiple of `part_bytes`.
+uint64_t get_part_length(const Request& request, uint64_t offset, uint64_t part_bytes);
 
 }  // namespace fedpool::nbd

@@ -79,8 +79,7 @@ Task<> Connection::run_transmission(Attachment attachment) {
   const client::Volume* volume = attachment.volume.get();
   co_await wait_for_orphaned_requests(volume);
   channel_.allow_offload(context_.runtime);
-  transmission_.emplace(context_.runtime, channel_, std::move(attachment), context_.options,
-                        pool_->get_usage().in_flight_bytes);
+  transmission_.emplace(context_.runtime, channel_, std::move(attachment), context_.options, pool_->get_usage());
   const auto entry = context_.transmissions_by_volume.emplace(volume, &*transmission_);
   const absl::Cleanup erase_entry = [&] { context_.transmissions_by_volume.erase(entry); };
   co_await transmission_->serve_requests();

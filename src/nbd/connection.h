@@ -55,10 +55,10 @@ class Connection : public ListHook {
     PoolReference& operator=(const PoolReference&) = delete;
     ~PoolReference() { --usage_->connection_count; }
 
-    PoolUsage& get_usage() { return *usage_; }
+    Usage& get_usage() { return *usage_; }
 
    private:
-    std::shared_ptr<PoolUsage> usage_;
+    std::shared_ptr<Usage> usage_;
   };
 
   ListenerContext& context_;

@@ -1,35 +1,30 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <string>
 
 #include "base/shared_registry.h"
 #include "client/volume.h"
+#include "nbd/memory_account.h"
 #include "nbd/transfer.h"
 #include "runtime/runtime.h"
 
 namespace fedpool::nbd {
 
-struct PoolUsage {
-  std::atomic<size_t> connection_count = 0;
-  std::atomic<uint64_t> in_flight_bytes = 0;
-};
-
 struct ServerOptions {
   // From the connection to the end of option negotiation, not counting time spent waiting for the catalog.
   Duration handshake_timeout = 10s;
-  // A connection stops reading while its unanswered requests and unsent replies exceed either bound.
-  uint64_t max_in_flight_bytes = 512 * kMiB;
+  // For the unanswered requests and unsent replies of all servers that share `gateway_usage`. See MemoryAccount.
+  uint64_t memory_limit_bytes = 1 * kGiB;
+  std::shared_ptr<Usage> gateway_usage = std::make_shared<Usage>();
+  // Per connection. Beyond it, the connection stops reading.
   size_t max_in_flight_requests = 16384;
-  // Over all connections to one pool. Beyond it, each may still have 2 MiB in flight.
-  uint64_t max_in_flight_bytes_per_pool = 1 * kGiB;
   // Beyond it, a new TCP connection replaces the oldest one that has not yet authenticated.
   size_t max_unauthenticated_connections = 256;
   // Per pool, over TLS. Further connections are refused.
   size_t max_connections_per_pool = 256;
   // The limits per pool apply to the total of all servers that have a copy of this registry.
-  SharedRegistry<std::string, PoolUsage> usage_by_pool;
+  SharedRegistry<std::string, Usage> usage_by_pool;
   // How often the credential of a TLS connection is checked for revocation.
   Duration credential_check_interval = 2s;
   // While a connection sends one request at a time, at intervals below half of this, the event loop polls for this long

@@ -3,10 +3,11 @@
 namespace fedpool::nbd {
 namespace {
 
-constexpr uint64_t kGuaranteedBytes = 2 * kMiB;
-// Charges are rounded down to this, so that small requests rarely write the counter that the threads share.
-constexpr uint64_t kChargeUnitBytes = 256 * kKiB;
-// Other connections free the pool's budget without a notification.
+// An estimate of the coroutine frames of one request.
+constexpr uint64_t kRequestStateBytes = 4 * kKiB;
+// No further read starts beyond this many bytes of reads and unsent replies, which a client can hold for any time.
+constexpr uint64_t kMaxReadAheadBytes = 32 * kMiB;
+// A connection that is not reading gets no notification when its peer closes.
 constexpr Duration kAdmissionPollInterval = 20ms;
 
 // A write starts only if the connection was open this recently. Each check costs a system call.
@@ -35,14 +36,14 @@ bool contains_disconnect_request(ByteQueue input, uint64_t payload_bytes) {
 }  // namespace
 
 Transmission::Transmission(Scheduler& scheduler, Channel& channel, Attachment attachment, const ServerOptions& options,
-                           std::atomic<uint64_t>& pool_bytes)
+                           Usage& pool_usage)
     : scheduler_(scheduler),
       channel_(channel),
       options_(options),
       executor_(scheduler, channel, std::move(attachment), *this),
       last_open_time_(scheduler.get_time()),
       poll_timer_(scheduler, [this] { poll_peer(); }),
-      pool_bytes_(pool_bytes) {
+      memory_(options.memory_limit_bytes, *options.gateway_usage, pool_usage) {
   channel_.set_deadline(TimePoint::max());
   poll_timer_.start_after(kIdlePollInterval);
 }
@@ -108,30 +109,47 @@ Task<> Transmission::inspect_final_input(uint64_t unread_payload_bytes) {
   if (is_disconnected()) set_state(State::kAborted);
 }
 
-uint64_t Transmission::get_in_flight_bytes() const {
-  return request_bytes_ + channel_.get_stream().get_pending_write_bytes();
-}
-
 void Transmission::update_charge() {
-  const uint64_t byte_count = get_in_flight_bytes() / kChargeUnitBytes * kChargeUnitBytes;
-  if (byte_count != charged_bytes_) pool_bytes_ += byte_count - std::exchange(charged_bytes_, byte_count);
+  memory_.set_held_bytes(request_bytes_ + request_count_ * kRequestStateBytes +
+                         channel_.get_stream().get_pending_write_bytes());
 }
 
-bool Transmission::can_admit(uint64_t byte_count) {
+void Transmission::add_request_bytes(const Request& request, int64_t byte_count) {
+  request_bytes_ += byte_count;
+  if (request.command == kCommandRead) read_bytes_ += byte_count;
   update_charge();
-  const uint64_t total_bytes = get_in_flight_bytes() + byte_count;
-  return request_count_ < options_.max_in_flight_requests &&
-         (total_bytes == byte_count || total_bytes <= options_.max_in_flight_bytes) &&
-         (total_bytes <= kGuaranteedBytes || pool_bytes_ + byte_count <= options_.max_in_flight_bytes_per_pool);
 }
 
-Task<> Transmission::wait_for_admission(uint64_t byte_count, uint64_t unread_payload_bytes) {
+bool Transmission::can_admit(const Request& request, uint64_t byte_count) {
+  update_charge();
+  const uint64_t unsent_bytes = channel_.get_stream().get_pending_write_bytes();
+  if (request_count_ == 0 && unsent_bytes == 0) return true;
+  if (request.command == kCommandRead && read_bytes_ + unsent_bytes >= kMaxReadAheadBytes) return false;
+  return !is_sending_parts_ && request_count_ < options_.max_in_flight_requests && memory_.can_add_bytes(byte_count);
+}
+
+Task<> Transmission::wait_for_admission(const Request& request, uint64_t byte_count, uint64_t unread_payload_bytes) {
   is_waiting_for_completion_ = true;
-  while (state_ == State::kReading && !can_admit(byte_count)) {
+  while (state_ == State::kReading && !can_admit(request, byte_count)) {
     co_await channel_.get_progress_condition().wait_for(kAdmissionPollInterval);
     if (check_peer_closed()) co_await inspect_final_input(unread_payload_bytes);
   }
   is_waiting_for_completion_ = false;
+}
+
+template <typename Function>
+Task<> Transmission::run_request(Request request, uint64_t byte_count, Function execute) {
+  const TimePoint now = scheduler_.get_time();
+  if (serial_detector_.record_request(now, request_count_ > 0)) {
+    scheduler_.poll_until(now + options_.serial_poll_duration);
+  }
+  ++request_count_;
+  if (!co_await execute(request)) set_state(State::kAborted);
+  --request_count_;
+  is_sending_parts_ = false;
+  if (is_within_grace_period()) last_completion_time_ = scheduler_.get_time();
+  add_request_bytes(request, -static_cast<int64_t>(byte_count));
+  if (is_waiting_for_completion_) channel_.get_progress_condition().notify_all();
 }
 
 // Requests that are already buffered are started without a suspension or a nested coroutine.
@@ -149,36 +167,61 @@ Task<> Transmission::read_requests() {
     const ErrorCode error = executor_.validate_request(request);
     const uint64_t buffer_bytes = error == kSuccess ? get_buffer_bytes(request) : 0;
     const uint64_t payload_bytes = get_payload_bytes(request);
-    if (!can_admit(buffer_bytes)) co_await wait_for_admission(buffer_bytes, payload_bytes);
+    channel_.get_stream().record_received_payload(payload_bytes);
+    if (error == kSuccess && payload_bytes > kBlockBytes && payload_bytes > memory_.get_guaranteed_bytes()) {
+      if (!co_await receive_split_write(request, memory_.get_guaranteed_bytes())) break;
+      continue;
+    }
+    if (!can_admit(request, buffer_bytes)) co_await wait_for_admission(request, buffer_bytes, payload_bytes);
+    if (channel_.is_closed()) co_await inspect_final_input(payload_bytes);
+    if (state_ != State::kReading) break;
     if (error != kSuccess) {
       if (!co_await channel_.skip_bytes(payload_bytes)) break;
       executor_.send_completion(request, error);
       continue;
     }
-    channel_.get_stream().record_received_payload(payload_bytes);
-    request_bytes_ += buffer_bytes;
-    update_charge();
+    if (request.command == kCommandRead) {
+      start_read(request);
+      continue;
+    }
+    add_request_bytes(request, buffer_bytes);
     std::optional<Buffer> payload =
         input.size() >= payload_bytes ? input.take_bytes(payload_bytes) : co_await channel_.read_bytes(payload_bytes);
-    const bool requires_check = request.command != kCommandRead || channel_.is_closed();
-    if (payload && requires_check && check_peer_closed()) co_await inspect_final_input(0);
+    if (payload && check_peer_closed()) co_await inspect_final_input(0);
     if (!payload || state_ != State::kReading) break;
-    requests_.spawn(run_request(request, *std::move(payload)));
+    requests_.spawn(
+        run_request(request, buffer_bytes, [this, data = *std::move(payload)](const Request& started) mutable {
+          return executor_.execute_request(started, std::move(data));
+        }));
   }
 }
 
-Task<> Transmission::run_request(Request request, Buffer payload) {
-  const TimePoint now = scheduler_.get_time();
-  if (serial_detector_.record_request(now, request_count_ > 0)) {
-    scheduler_.poll_until(now + options_.serial_poll_duration);
+Task<bool> Transmission::receive_split_write(Request write, uint64_t part_bytes) {
+  const auto state = std::make_shared<SplitWrite>(write);
+  const uint64_t end = write.offset + write.length;
+  for (uint64_t offset = write.offset; offset < end;) {
+    const uint64_t length = get_part_length(write, offset, part_bytes);
+    co_await wait_for_admission(write, length, end - offset);
+    add_request_bytes(write, length);
+    std::optional<Buffer> payload = co_await channel_.read_bytes(length);
+    if (payload && check_peer_closed()) co_await inspect_final_input(end - offset - length);
+    if (!payload || state_ != State::kReading) co_return false;
+    requests_.spawn(run_request(write, length, [this, state, offset, part = *std::move(payload)](const Request&) {
+      return executor_.execute_write_part(*state, offset, part);
+    }));
+    offset += length;
   }
-  ++request_count_;
-  if (!co_await executor_.execute_request(request, std::move(payload))) set_state(State::kAborted);
-  --request_count_;
-  if (is_within_grace_period()) last_completion_time_ = scheduler_.get_time();
-  request_bytes_ -= get_buffer_bytes(request);
-  update_charge();
-  if (is_waiting_for_completion_) channel_.get_progress_condition().notify_all();
+  co_return true;
+}
+
+void Transmission::start_read(const Request& read) {
+  is_sending_parts_ = request_count_ == 0 && read.length > kBlockBytes && !memory_.can_add_bytes(read.length);
+  const uint64_t byte_count = is_sending_parts_ ? memory_.get_guaranteed_bytes() : read.length.value();
+  add_request_bytes(read, byte_count);
+  requests_.spawn(run_request(read, byte_count, [this, byte_count](const Request& request) {
+    return is_sending_parts_ ? executor_.execute_read_in_parts(request, byte_count)
+                             : executor_.execute_request(request, {});
+  }));
 }
 
 Task<> Transmission::finish_requests() {

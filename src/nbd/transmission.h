@@ -13,10 +13,8 @@ namespace fedpool::nbd {
 // Its requests are cancelled, unless it ended with a DISC request and they have made progress ever since.
 class Transmission final : private client::RequestOrigin {
  public:
-  // `pool_bytes` is the in-flight total that all connections to the pool share.
   Transmission(Scheduler& scheduler, Channel& channel, Attachment attachment, const ServerOptions& options,
-               std::atomic<uint64_t>& pool_bytes);
-  ~Transmission() override { pool_bytes_ -= charged_bytes_; }
+               Usage& pool_usage);
 
   // Returns when the connection is to be closed. Destruction then cancels the remaining requests.
   Task<> serve_requests();
@@ -35,13 +33,18 @@ class Transmission final : private client::RequestOrigin {
   [[nodiscard]] bool check_peer_closed();
   Task<> inspect_final_input(uint64_t unread_payload_bytes);
 
-  // Returns request_bytes_ plus the unsent replies.
-  [[nodiscard]] uint64_t get_in_flight_bytes() const;
   void update_charge();
-  [[nodiscard]] bool can_admit(uint64_t byte_count);
-  Task<> wait_for_admission(uint64_t byte_count, uint64_t unread_payload_bytes);
+  // Whether `request` may start and add `byte_count` to the memory in use. True on an idle connection.
+  [[nodiscard]] bool can_admit(const Request& request, uint64_t byte_count);
+  Task<> wait_for_admission(const Request& request, uint64_t byte_count, uint64_t unread_payload_bytes);
   Task<> read_requests();
-  Task<> run_request(Request request, Buffer payload);
+  // Starts each part of `write` as it arrives. Returns false if no further request is to be read.
+  Task<bool> receive_split_write(Request write, uint64_t part_bytes);
+  void start_read(const Request& read);
+  void add_request_bytes(const Request& request, int64_t byte_count);
+  // Awaits `execute()`, and then subtracts `byte_count` from request_bytes_.
+  template <typename Function>
+  Task<> run_request(Request request, uint64_t byte_count, Function execute);
   Task<> finish_requests();
   void set_state(State state);
 
@@ -59,8 +62,9 @@ class Transmission final : private client::RequestOrigin {
   SerialClientDetector serial_detector_{options_.serial_poll_duration / 2};
   size_t request_count_ = 0;
   uint64_t request_bytes_ = 0;
-  uint64_t charged_bytes_ = 0;  // This connection's part of pool_bytes_.
-  std::atomic<uint64_t>& pool_bytes_;
+  uint64_t read_bytes_ = 0;  // The part of request_bytes_ that belongs to reads.
+  MemoryAccount memory_;
+  bool is_sending_parts_ = false;  // The reply to a read has begun and is not complete.
   bool is_waiting_for_completion_ = false;
   TaskScope requests_;
 };

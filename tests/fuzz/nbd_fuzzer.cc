@@ -45,8 +45,8 @@ void run_input(fuzz::FuzzInput input) {
   simulation::Simulation simulation;
   simulation::SimulatedProcess& process = simulation.add_process("gateway");
   MemoryCatalog catalog(process, kVolumeBytes);
-  const auto server =
-      create_server(process, catalog, {.max_in_flight_bytes = kVolumeBytes, .max_in_flight_requests = 3});
+  const auto server = create_server(
+      process, catalog, {.memory_limit_bytes = input.ConsumeBool() ? kVolumeBytes : kMiB, .max_in_flight_requests = 3});
   const bool is_tcp = input.ConsumeBool();
   const Address address = server->listen(is_tcp ? "gateway:10809" : "unix:nbd.sock").value();
   StreamRecorder client;

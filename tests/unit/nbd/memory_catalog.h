@@ -50,6 +50,8 @@ struct MemoryVolume final : client::Volume {
     FEDPOOL_CHECK(length > 0 && offset < content.size() && length <= content.size() - offset, "offset={} length={}",
                   offset, length);
     ++request_count;
+    requested_bytes += length;
+    if (requested_bytes > max_requested_bytes) error = absl::UnavailableError("no quorum");
   }
 
   Scheduler& scheduler;
@@ -58,6 +60,8 @@ struct MemoryVolume final : client::Volume {
   Status error;
   bool checks_origin = false;
   size_t request_count = 0;
+  uint64_t requested_bytes = 0;
+  uint64_t max_requested_bytes = UINT64_MAX;  // Beyond it, `error` is set.
 };
 
 // The pools "a" and "b", each with the volume "disk".

@@ -122,7 +122,7 @@ TEST_F(TlsTest, StalledHandshakesDisplaceOnlyEachOther) {
 }
 
 TEST_F(TlsTest, CountsTheConnectionsOfOtherThreads) {
-  const std::shared_ptr<PoolUsage> usage = options.usage_by_pool.acquire_value("a");
+  const std::shared_ptr<Usage> usage = options.usage_by_pool.acquire_value("a");
   usage->connection_count = options.max_connections_per_pool;
   EXPECT_EQ(authenticate_client().run_option(encode_go("a/disk")).type, kReplyPolicy);
   --usage->connection_count;

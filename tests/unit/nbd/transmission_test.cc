@@ -93,7 +93,7 @@ TEST_F(TransmissionTest, ReadOvertakesWaitingWrites) {
 }
 
 TEST_F(TransmissionTest, StopsReadingAtTheBoundAndResumes) {
-  options.max_in_flight_bytes = 4 * kMiB;
+  options.memory_limit_bytes = 16 * kMiB;  // One pool gets a quarter.
   volume.write_latency = 2s;
   TestClient& client = attach_client();
   for (int index = 0; index < 32; ++index) client.send_request(kCommandWrite, 0, kMiB);
@@ -103,19 +103,37 @@ TEST_F(TransmissionTest, StopsReadingAtTheBoundAndResumes) {
   for (int index = 0; index < 32; ++index) EXPECT_EQ(client.receive_value<SimpleReply>().error, kSuccess);
 }
 
-TEST_F(TransmissionTest, UnreadRepliesAreBoundedPerPool) {
-  options.max_in_flight_bytes_per_pool = 8 * kMiB;
+TEST_F(TransmissionTest, UnreadRepliesAreBoundedAndStopNoOtherConnection) {
+  options.memory_limit_bytes = 32 * kMiB;
   simulation.get_network().get_conditions().window_bytes = 64 * kKiB;
-  for (int client_index = 0; client_index < 3; ++client_index) {
-    TestClient& client = attach_client();
+  for (int client_index = 0; client_index < 30; ++client_index) {
+    TestClient& client = attach_client(client_index % 2 == 0 ? "a/disk" : "b/disk");
     client.stream->set_reading(false);
-    for (int index = 0; index < 100; ++index) client.send_request(kCommandRead, 0, kMiB);
+    for (int index = 0; index < 100; ++index) client.send_request(kCommandRead, 0, (client_index + 1) * kMiB);
   }
   simulation.advance_time(10s);
-  EXPECT_EQ(volume.request_count, 8 + 2 + 2);
-  EXPECT_EQ(attach_client("b/disk").run_request(kCommandRead, 0, 4 * kMiB), kSuccess);
-  clients[0].stream.reset();
-  EXPECT_EQ(attach_client().run_request(kCommandRead, 0, 4 * kMiB), kSuccess);
+  EXPECT_LE(volume.requested_bytes + catalog.volume_by_pool["b"]->requested_bytes, 32 * kMiB + 30 * 64 * kKiB);
+
+  TestClient& client = attach_client();
+  EXPECT_EQ(client.run_request(kCommandWrite, 1, 4 * kMiB), kSuccess);
+  client.send_request(kCommandRead, 1, 4 * kMiB + 1);
+  client.send_request(kCommandFlush, 0, 0);
+  EXPECT_EQ(client.receive_value<SimpleReply>().error, kSuccess);
+  EXPECT_TRUE(client.receive_bytes(4 * kMiB + 1) == std::string(4 * kMiB, 'x') + '\0');
+  EXPECT_EQ(client.receive_value<SimpleReply>().cookie, client.last_cookie);
+}
+
+TEST_F(TransmissionTest, FailedPartNeverLooksLikeSuccess) {
+  options.memory_limit_bytes = kMiB;
+  TestClient& client = attach_client();
+  volume.max_requested_bytes = kMiB;
+  EXPECT_EQ(client.run_request(kCommandWrite, 0, 4 * kMiB), kErrorIo);
+  EXPECT_EQ(client.run_request(kCommandRead, 0, 4 * kMiB), kErrorIo);
+  volume.error = absl::OkStatus();
+  volume.requested_bytes = 0;
+  client.send_request(kCommandRead, 0, 4 * kMiB);
+  EXPECT_TRUE(client.wait_for_close());
+  EXPECT_LE(client.input.size(), sizeof(SimpleReply) + kMiB);
 }
 
 TEST_F(TransmissionTest, CloseCancelsRequestsAlsoWhileReadingIsPaused) {

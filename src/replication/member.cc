@@ -160,8 +160,15 @@ uint64_t Member::count_missing_blocks(VolumeId volume_id, BlockRange blocks, Ver
 Task<Status> Member::write_blocks(store::BlockWrite write) {
   RunningWrite running{.number = ++write_count_};
   running_writes_.push_back(running);
-  write.watermark = get_volume_state(write.object_id.volume_id).commit_state.get_watermark();
   const VolumeId volume_id = write.object_id.volume_id;
+  VolumeState& state = get_volume_state(volume_id);
+  write.watermark = state.commit_state.get_watermark();
+  if (write.blocks.end > state.recorded_block_count && context_.record_layout) {
+    const Result<uint64_t> block_count = co_await context_.record_layout(get_config(), volume_id, write.blocks.end);
+    if (!block_count.ok()) write_completed_.notify_all();
+    FEDPOOL_CO_RETURN_IF_ERROR(block_count.status());
+    state.recorded_block_count = *block_count;
+  }
   Status status = co_await context_.store.write_blocks(std::move(write));
   if (is_deleted(volume_id)) changed_.notify_all();  // The blocks must be reclaimed.
   write_completed_.notify_all();

@@ -29,6 +29,7 @@ struct MemberContext {
   std::function<StandbySpace()> get_standby_space;
   std::function<void(PoolId, GrantId)> status_listener;
   HotBlockCache hot_blocks;
+  LayoutRecorder record_layout;
 };
 
 // A member's state for one volume. Only the seals and, with each write, the watermark are durable.
@@ -38,6 +39,7 @@ struct VolumeState {
   rpc::LinkPtr owner_link;           // Null once the owner has released the epoch.
   uint64_t earlier_write_count = 0;  // Member::get_write_count() when the epoch began.
   TurnQueue turns;
+  uint64_t recorded_block_count = 0;  // The latest result of the LayoutRecorder.
   CommitState commit_state;
 };
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/status.h"
 #include "base/task.h"
 #include "replication/layout.pb.h"
 #include "store/extent.h"
@@ -39,6 +40,10 @@ struct ReplicaStatus {
   bool operator==(const ReplicaStatus&) const = default;
 };
 
+// Makes `config`, and a catalog in which the volume has at least `block_count` blocks in that shard, durable on this
+// server. Returns the block count of that catalog.
+using LayoutRecorder = std::function<Task<Result<uint64_t>>(proto::ShardConfig config, VolumeId, uint64_t block_count)>;
+
 // The control plane's view of the replicas and standbys on one server. It stores no configs: after a restart the caller
 // adds each grant again, and the manager issues configs with rejoin_server(). All methods are idempotent.
 class ReplicaHost {
@@ -60,6 +65,8 @@ class ReplicaHost {
   [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(GrantId grant_id) const = 0;
   // `listener` runs when a status changes in a field other than a byte count. It must not call this object's mutators.
   virtual void set_status_listener(std::function<void(PoolId, GrantId)> listener) = 0;
+  // No block is stored before `recorder` has covered it, so each copy of a block has the metadata that finds it.
+  virtual void set_layout_recorder(LayoutRecorder recorder) = 0;
 };
 
 }  // namespace fedpool::replication

@@ -95,6 +95,8 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     return member ? std::optional(member->get_status()) : std::nullopt;
   }
 
+  void set_layout_recorder(LayoutRecorder recorder) override { context_.record_layout = std::move(recorder); }
+
   void set_status_listener(std::function<void(PoolId, GrantId)> listener) override {
     context_.status_listener = std::move(listener);
   }

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "runtime/condition.h"
 
 namespace fedpool::pool {
@@ -54,6 +55,7 @@ void LayoutStore::save_catalog(proto::PoolLayout catalog) {
   }
   for (const std::string& key : deleted_keys) set_value(key, std::nullopt);
   set_value(make_catalog_key(pool_id), catalog.SerializeAsString());
+  request_flush();
 }
 
 void LayoutStore::save_roster(PoolId pool_id, const proto::PoolRoster& roster) {
@@ -82,6 +84,10 @@ proto::PoolLayout LayoutStore::load_catalog(PoolId pool_id) const {
     if (volume.segments().empty()) return {};
   }
   return catalog;
+}
+
+proto::VolumeLayout LayoutStore::load_volume(PoolId pool_id, VolumeId volume_id) const {
+  return load_message<proto::VolumeLayout>(make_volume_key(pool_id, to_number(volume_id)));
 }
 
 proto::PoolRoster LayoutStore::load_roster(PoolId pool_id) const {
@@ -130,29 +136,59 @@ std::set<std::string> LayoutStore::list_keys(const std::string& prefix) const {
 void LayoutStore::set_value(std::string key, std::optional<std::string> value) {
   if (!pending_changes_.contains(key) && metadata_.get_metadata(key) == value) return;
   pending_changes_[std::move(key)] = std::move(value);
-  if (flush_.is_empty()) flush_.spawn(flush_changes());
+  if (flush_.is_empty()) flush_.spawn(run_flushes());
 }
 
-Task<> LayoutStore::flush_changes() {
-  for (Duration delay = kFlushDelay; !pending_changes_.empty();) {
-    co_await sleep_for(scheduler_, delay);
-    std::vector<store::MetadataChange> changes;
-    size_t byte_count = 0;
-    for (const auto& [key, value] : pending_changes_) {
-      changes.push_back({key, value});
-      byte_count += key.size() + (value ? value->size() : 0);
-      if (byte_count >= kMaxCommitBytes) break;
-    }
-    if (const Status status = co_await metadata_.commit_metadata(changes); !status.ok()) {
+void LayoutStore::request_flush() {
+  if (pending_changes_.empty() || FEDPOOL_PLANTED_BUG("pool.write_before_layout")) return;
+  is_flush_requested_ = true;
+  flush_requested_.notify_all();
+}
+
+Task<Status> LayoutStore::flush() {
+  if (pending_changes_.empty()) co_return absl::OkStatus();
+  const uint64_t flush_number = started_flush_count_ + 1;
+  request_flush();
+  while (finished_flush_count_ < flush_number && !pending_changes_.empty()) co_await flush_finished_.wait();
+  co_return flush_status_;
+}
+
+Task<> LayoutStore::run_flushes() {
+  while (!pending_changes_.empty()) {
+    const Duration delay = flush_status_.ok() ? kFlushDelay : kFlushRetryDelay;
+    co_await flush_requested_.wait_for(is_flush_requested_ ? 0s : delay);
+    is_flush_requested_ = false;
+    ++started_flush_count_;
+    const Status status = co_await commit_pending_changes();
+    if (std::exchange(flush_status_, status).ok() && !status.ok()) {
       log_warning("cannot store the layouts of this server's pools: {}", get_message(status));
-      delay = kFlushRetryDelay;
-      continue;
     }
-    for (const store::MetadataChange& change : changes) {
+    ++finished_flush_count_;
+    flush_finished_.notify_all();
+  }
+}
+
+Task<Status> LayoutStore::commit_pending_changes() {
+  std::vector<store::MetadataChange> changes;
+  changes.reserve(pending_changes_.size());
+  // The stored catalog may list a volume that is to be deleted, so only a full store deletes first.
+  for (const bool has_value : {flush_status_.ok(), !flush_status_.ok()}) {
+    for (const auto& [key, value] : pending_changes_) {
+      if (value.has_value() == has_value) changes.push_back({key, value});
+    }
+  }
+  for (auto next = changes.begin(); next != changes.end();) {
+    std::vector<store::MetadataChange> batch;
+    for (size_t byte_count = 0; next != changes.end() && byte_count < kMaxCommitBytes; ++next) {
+      byte_count += next->key.size() + (next->value ? next->value->size() : 0);
+      batch.push_back(std::move(*next));
+    }
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata(batch));
+    for (const store::MetadataChange& change : batch) {
       if (pending_changes_.at(change.key) == change.value) pending_changes_.erase(change.key);
     }
-    delay = byte_count >= kMaxCommitBytes ? 0s : kFlushDelay;
   }
+  co_return absl::OkStatus();
 }
 
 }  // namespace fedpool::pool

@@ -8,13 +8,13 @@
 #include "base/ids.h"
 #include "base/task_scope.h"
 #include "pool/member.pb.h"
-#include "runtime/scheduler.h"
+#include "runtime/condition.h"
 #include "store/metadata_store.h"
 
 namespace fedpool::pool {
 
-// The layout parts of one member. Reads see a change at once; it becomes durable within about a second, so that a burst
-// of changes costs one device write. A crash leaves an older but consistent part.
+// The layout parts of one member. Reads see a change at once; a roster or config becomes durable within about a second,
+// so that a burst of changes costs one device write. A crash leaves an older but consistent part.
 class LayoutStore {
  public:
   LayoutStore(Scheduler& scheduler, store::MetadataStore& metadata) : scheduler_(scheduler), metadata_(metadata) {}
@@ -25,9 +25,12 @@ class LayoutStore {
   void save_config(const proto::ShardConfig& config);
   void erase_config(PoolId pool_id, uint32_t shard_index);
   void erase_pool(PoolId pool_id);
+  // Makes the changes so far durable without the delay.
+  Task<Status> flush();
 
   // These return an empty message if none is stored.
   [[nodiscard]] proto::PoolLayout load_catalog(PoolId pool_id) const;
+  [[nodiscard]] proto::VolumeLayout load_volume(PoolId pool_id, VolumeId volume_id) const;
   [[nodiscard]] proto::PoolRoster load_roster(PoolId pool_id) const;
   [[nodiscard]] proto::ShardConfig load_config(PoolId pool_id, uint32_t shard_index) const;
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id) const;
@@ -38,11 +41,19 @@ class LayoutStore {
   [[nodiscard]] Message load_message(const std::string& key) const;
   [[nodiscard]] std::set<std::string> list_keys(const std::string& prefix) const;
   void set_value(std::string key, std::optional<std::string> value);
-  Task<> flush_changes();
+  void request_flush();
+  Task<> run_flushes();
+  Task<Status> commit_pending_changes();
 
   Scheduler& scheduler_;
   store::MetadataStore& metadata_;
   std::map<std::string, std::optional<std::string>> pending_changes_;
+  uint64_t started_flush_count_ = 0;
+  uint64_t finished_flush_count_ = 0;
+  bool is_flush_requested_ = false;
+  Status flush_status_;
+  Condition flush_requested_{scheduler_};
+  Condition flush_finished_{scheduler_};
   TaskScope flush_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "pool/agent/repair_load.h"
 
 namespace fedpool::pool {
@@ -24,6 +25,7 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   context_.replica_host.set_status_listener([this](PoolId pool_id, GrantId) {
     if (const auto pool = pools_.find(pool_id); pool != pools_.end()) pool->second.schedule_report();
   });
+  context_.replica_host.set_layout_recorder(std::bind_front(&MemberAgent::record_layout, this));
   context_.ledger.set_hooks(make_ledger_hooks(std::move(handle_ledger_change)));
   FEDPOOL_RETURN_IF_ERROR(context_.ledger.load());
 
@@ -116,6 +118,27 @@ std::optional<PoolId> MemberAgent::find_pool_id(std::string_view pool_name) cons
     if (pool.get_pool_name() == pool_name) return pool_id;
   }
   return std::nullopt;
+}
+
+Task<Result<uint64_t>> MemberAgent::record_layout(proto::ShardConfig config, VolumeId volume_id,
+                                                  uint64_t min_block_count) {
+  if (FEDPOOL_PLANTED_BUG("pool.write_before_layout")) co_return min_block_count;
+  // Short, because a fence waits for the write.
+  const TimePoint deadline = context_.server.runtime.get_time() + 500ms;
+  for (bool has_changed = true; has_changed; has_changed = co_await context_.catalog_changed.wait_until(deadline)) {
+    const auto pool = pools_.find(PoolId{config.pool_id()});
+    if (pool == pools_.end()) break;
+    const uint64_t block_count = pool->second.get_block_count(volume_id, config.shard_index());
+    if (block_count >= min_block_count) {
+      layout_store_.save_config(config);
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await layout_store_.flush());
+      co_return block_count;
+    }
+    FEDPOOL_COVER("pool.write_awaits_catalog");
+    pool->second.fetch_catalog(config);
+  }
+  co_return absl::UnavailableError(
+      fmt::format("the catalog lacks volume_id={} with block_count={}", to_number(volume_id), min_block_count));
 }
 
 void MemberAgent::admit_grant(const proto::Grant& grant) {

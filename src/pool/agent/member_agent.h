@@ -46,6 +46,8 @@ class MemberAgent {
   static constexpr Duration kLoadSheddingInterval = 5s;
 
   market::LedgerHooks make_ledger_hooks(std::function<void()> handle_ledger_change);
+  // Implements replication::LayoutRecorder.
+  Task<Result<uint64_t>> record_layout(proto::ShardConfig config, VolumeId volume_id, uint64_t min_block_count);
   void admit_grant(const proto::Grant& grant);
   Task<> release_grant(proto::Grant grant);
   bool describe_grant(proto::MovableGrant& listing) const;

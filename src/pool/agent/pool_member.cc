@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/test_hooks.h"
 #include "pool/manager/recovery.h"
+#include "pool/state/volume_allocation.h"
 #include "rpc/hedged_call.h"
 
 namespace fedpool::pool {
@@ -95,10 +96,7 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
   provisional_ = update.provisional();
   proto::LayoutPart& changes = *update.mutable_changes();
   const bool has_base = update.base_catalog_revision() == 0 || update.base_catalog_revision() == catalog_revision_;
-  if (changes.catalog().revision() > catalog_revision_ && has_base) {
-    apply_catalog(changes.catalog());
-    context_.layout_store.save_catalog(std::move(*changes.mutable_catalog()));
-  }
+  if (has_base) adopt_catalog(std::move(*changes.mutable_catalog()));
   if (changes.has_roster()) context_.layout_store.save_roster(pool_id_, changes.roster());
   for (const proto::ShardConfig& config : changes.configs()) {
     context_.layout_store.save_config(config);
@@ -107,10 +105,38 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
   is_applying_update_ = false;
 }
 
+void PoolMember::fetch_catalog(const proto::ShardConfig& config) {
+  if (!catalog_calls_.is_empty()) return;
+  for (const proto::ShardMember& replica : config.replicas())
+    catalog_calls_.spawn(fetch_catalog_from(replica.server()));
+}
+
+Task<> PoolMember::fetch_catalog_from(proto::ServerRef server) {
+  proto::GetLayoutPartRequest request;
+  request.set_pool_id(to_number(pool_id_));
+  request.set_server_id(server.server_id());
+  request.set_known_revision(catalog_revision_);
+  const auto response = co_await context_.server.endpoint.call(server.address(), request, kNotificationTimeout);
+  if (response.ok()) adopt_catalog(response->part().catalog());
+}
+
+uint64_t PoolMember::get_block_count(VolumeId volume_id, uint32_t shard_index) const {
+  if (volume_id >= next_volume_id_) return 0;
+  return count_shard_blocks(context_.layout_store.load_volume(pool_id_, volume_id), shard_index);
+}
+
+void PoolMember::adopt_catalog(proto::PoolLayout catalog) {
+  if (catalog.revision() <= catalog_revision_) return;
+  apply_catalog(catalog);
+  context_.layout_store.save_catalog(std::move(catalog));
+  context_.catalog_changed.notify_all();
+}
+
 void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
   if (catalog.revision() == 0) return;
   catalog_revision_ = catalog.revision();
   pool_name_ = catalog.name();
+  next_volume_id_ = VolumeId{catalog.next_volume_id()};
   std::vector<VolumeId> volume_ids;
   for (const proto::VolumeLayout& volume : catalog.volumes()) volume_ids.push_back(VolumeId{volume.volume_id()});
   context_.replica_host.set_volumes(pool_id_, std::move(volume_ids), VolumeId{catalog.next_volume_id()});

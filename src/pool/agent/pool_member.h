@@ -23,6 +23,7 @@ struct AgentContext {
   uint64_t report_sequence = 0;
   std::optional<TimePoint> directory_call_time;
   bool is_stopping = false;
+  Condition catalog_changed{server.runtime};
 
   // Returns a report without grants.
   proto::MemberReport make_empty_report();
@@ -41,6 +42,10 @@ class PoolMember {
   bool prune_grants();
 
   void apply_update(proto::UpdateMemberRequest update);
+  // Starts to ask the members of `config` for a newer catalog, so that a write needs no manager.
+  void fetch_catalog(const proto::ShardConfig& config);
+  // Returns 0 if the catalog lacks the volume.
+  [[nodiscard]] uint64_t get_block_count(VolumeId volume_id, uint32_t shard_index) const;
   [[nodiscard]] proto::MemberReport make_report() const;
   void schedule_report();
   // Whether the manager has answered a report with is_stopping.
@@ -65,6 +70,8 @@ class PoolMember {
   static constexpr Duration kNotificationTimeout = 3s;
 
   void apply_catalog(const proto::PoolLayout& catalog);
+  void adopt_catalog(proto::PoolLayout catalog);
+  Task<> fetch_catalog_from(proto::ServerRef server);
   Task<> run_reports();
   Task<> wait_for_manager_call();
   // Unless `retains_manager` is set, a failure clears manager_address_.
@@ -77,6 +84,7 @@ class PoolMember {
   std::set<GrantId> grant_ids_;
   std::string pool_name_;
   uint64_t catalog_revision_ = 0;
+  VolumeId next_volume_id_{};
   Address manager_address_;  // Empty if unknown.
   std::string blocked_reason_;
   proto::Resources provisional_;
@@ -86,6 +94,7 @@ class PoolMember {
   bool has_announced_stop_ = false;
   Condition report_scheduled_;
   Condition manager_called_{context_.server.runtime};
+  TaskScope catalog_calls_;
   TaskScope tasks_;
 };
 

@@ -86,4 +86,21 @@ void add_allocated_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> 
   }
 }
 
+uint64_t count_shard_blocks(const proto::VolumeLayout& volume, uint32_t shard_index) {
+  const uint64_t stripe_blocks = volume.stripe_blocks();
+  uint64_t remaining_blocks = volume.size_bytes() / kBlockBytes;
+  uint64_t block_count = 0;
+  for (const proto::VolumeSegment& segment : volume.segments()) {
+    const auto& indices = segment.shard_indices();
+    const uint64_t row_blocks = stripe_blocks * indices.size();
+    const uint64_t segment_blocks = std::min(remaining_blocks, segment.row_count() * row_blocks);
+    remaining_blocks -= segment_blocks;
+    const uint64_t row_offset = stripe_blocks * (std::ranges::find(indices, shard_index) - indices.begin());
+    if (row_offset == row_blocks) continue;
+    block_count += segment_blocks / row_blocks * stripe_blocks +
+                   std::clamp(segment_blocks % row_blocks, row_offset, row_offset + stripe_blocks) - row_offset;
+  }
+  return block_count;
+}
+
 }  // namespace fedpool::pool

@@ -21,4 +21,7 @@ void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<u
 // Adds the bytes that each shard stores for the volume once it is fully written.
 void add_allocated_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> allocated_bytes);
 
+// Returns how many of the volume's blocks belong to the shard.
+uint64_t count_shard_blocks(const proto::VolumeLayout& volume, uint32_t shard_index);
+
 }  // namespace fedpool::pool

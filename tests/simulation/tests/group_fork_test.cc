@@ -239,6 +239,35 @@ TEST_F(RecreatedGroup, DoesNotReplaceALostShardWithZeros) {
   EXPECT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_UNAVAILABLE);
 }
 
+// The parameter says whether the volume grows instead of being created.
+class RebuildFromOneRack : public testing::TestWithParam<bool> {};
+
+TEST_P(RebuildFromOneRack, KeepsTheVolumeOfAnAcknowledgedWrite) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.volume_bytes = GetParam() ? kBlockBytes : 0});
+  cluster.advance_time(5s);
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  SimulatedServer& survivor = *voters[2];
+  // The survivor gets neither the log entry nor the manager's update.
+  cluster.get_network().partition({&voters[0]->get_process()}, {&survivor.get_process()});
+  admin::AdminClient& admin = cluster.get_admin();
+  ASSERT_OK(GetParam() ? cluster.run_task(admin.resize_volume("db", kDefaultVolumeName, 2 * kBlockBytes))
+                       : cluster.run_task(admin.create_volume("db", kDefaultVolumeName, 2 * kBlockBytes)).status());
+  ASSERT_OK(cluster.write_block(pool_id, 1, make_block(7)));
+  for (SimulatedServer* server : voters) server->crash(CrashKind::kPowerLoss);
+  survivor.start();
+  cluster.advance_time(10s);
+  ASSERT_OK(cluster.run_task(admin.remove_servers({voters[0]->get_name(), voters[1]->get_name()})));
+  ASSERT_OK(cluster.run_task(admin.confirm_running_servers()));
+  cluster.advance_time(30s);
+  cluster.add_gateway();
+  const Result<Block> block = cluster.read_block(pool_id, 1, 1);
+  ASSERT_OK(block);
+  EXPECT_EQ(*block, make_block(7));
+}
+
+INSTANTIATE_TEST_SUITE_P(CreateOrResize, RebuildFromOneRack, testing::Bool());
+
 TEST(Rebuild, WaitsForASilentServerAndNamesIt) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 5});

@@ -57,14 +57,14 @@ class ReachableFleet {
     const auto status = find_member_status(context_, member);
     const bool has_caught_up = status && status->is_current;
     if (std::ranges::count(damaged_servers_, server) > 0) return Presence::kAbsent;
-    return has_caught_up || !context_.has_rebooted(*server) ? Presence::kPresent : Presence::kRebooted;
+    return has_caught_up ? Presence::kPresent : get_presence_before_catch_up(*server);
   }
 
   [[nodiscard]] Presence get_presence(const proto::ServerRef& voter, consensus::GroupId group_id) const {
     const SimulatedServer* server = find_running_server(voter);
     const consensus::Group* group = server == nullptr ? nullptr : server->find_group(group_id);
     if (group == nullptr) return Presence::kAbsent;
-    return group->is_recovering() && context_.has_rebooted(*server) ? Presence::kRebooted : Presence::kPresent;
+    return group->is_recovering() ? get_presence_before_catch_up(*server) : Presence::kPresent;
   }
 
   [[nodiscard]] bool has_majority(const MemberField& members) const {
@@ -118,6 +118,11 @@ class ReachableFleet {
  private:
   [[nodiscard]] bool is_reachable(const SimulatedServer& server) const {
     return context_.is_reachable(client_, server);
+  }
+
+  [[nodiscard]] Presence get_presence_before_catch_up(const SimulatedServer& server) const {
+    if (context_.has_rebooted(server)) return Presence::kRebooted;
+    return &server == context_.damaged_server ? Presence::kAbsent : Presence::kPresent;
   }
 
   [[nodiscard]] const SimulatedServer* find_running_server(const proto::ServerRef& identity) const {

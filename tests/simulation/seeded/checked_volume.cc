@@ -128,7 +128,9 @@ void CheckedVolume::check_history() {
   if (check_linearizability(history_).ok()) return;
   if (!context_.scenario.is_single_failure()) {
     split_history_by_block();
-    for (const auto& [time, server] : context_.rollbacks) forget_rolled_back_reads(time, *server);
+    for (const auto& [server, image_time, time] : context_.rollbacks) {
+      if (server->get_last_power_loss_time() >= image_time) forget_rolled_back_reads(time, *server);
+    }
   }
   const Status status = check_linearizability(history_);
   FEDPOOL_CHECK(status.ok(), "not linearizable: {}, {}", context_.pools.at(pool_id_).name, get_message(status));
@@ -269,8 +271,8 @@ void CheckedVolume::split_history_by_block() {
   }
 }
 
-// A documented limit: a write that was read without a write quorum may vanish when a disk that holds it is rolled back.
-// Requires operations of one block each.
+// A write that was read without a write quorum may vanish when a disk that holds it is destroyed, or is rolled back on
+// a host that reboots. docs/guarantees.md proves this exception. Requires operations of one block each.
 void CheckedVolume::forget_rolled_back_reads(TimePoint rollback_time, const SimulatedServer& server) {
   const int64_t time = to_history_time(rollback_time);
   for (const HistoryOperation& write : history_) {

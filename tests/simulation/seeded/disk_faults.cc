@@ -194,6 +194,7 @@ DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server)
     : context_(context),
       server_(server),
       image_(server.get_device().get_image()),
+      time_(context.simulation.get_time()),
       is_corrupt_(context.has_latent_corruption && context.damaged_server == &server),
       may_be_unformatted_(server.get_instance() == nullptr) {}
 
@@ -207,10 +208,11 @@ DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server, DiskIma
 bool DiskSnapshot::try_restore() {
   if (!try_damage_disk(context_, server_)) return false;
   FEDPOOL_COVER("disk.rolled_back");
-  context_.rollbacks.emplace_back(context_.simulation.get_time(), &server_);
+  context_.rollbacks.push_back({&server_, time_, context_.simulation.get_time()});
   context_.has_latent_corruption = is_corrupt_;
   if (may_be_unformatted_) context_.erased_server_names.insert(server_.get_name());
-  server_.crash(CrashKind::kPowerLoss);
+  server_.crash(context_.scenario.is_strict && context_.random.draw_bool(0.3) ? CrashKind::kKill
+                                                                              : CrashKind::kPowerLoss);
   server_.get_device().restore_image(std::move(image_));
   context_.durability.record_replacement(server_.get_name(),
                                          context_.corrupted_server_names.contains(server_.get_name()));

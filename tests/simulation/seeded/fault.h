@@ -47,6 +47,7 @@ class DiskSnapshot {
   RunContext& context_;
   SimulatedServer& server_;
   DiskImage image_;
+  TimePoint time_;
   bool is_corrupt_;
   bool may_be_unformatted_;  // The server then returns with a new identity.
 };

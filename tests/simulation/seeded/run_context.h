@@ -9,6 +9,13 @@
 
 namespace fedpool::simulation {
 
+// A disk has lost what it stored between two times.
+struct Rollback {
+  const SimulatedServer* server;
+  TimePoint image_time;
+  TimePoint time;
+};
+
 // The monitored cluster of one seed, and what its workloads, faults and checks need to know of each other.
 struct RunContext {
   // Starts the cluster and creates the pools of the scenario.
@@ -39,7 +46,7 @@ struct RunContext {
   // Corruption stays undetected for an unknown time, so damaged_server recovers from it only with a new disk.
   bool has_latent_corruption = false;
   std::set<std::string> corrupted_server_names;
-  std::vector<std::pair<TimePoint, const SimulatedServer*>> rollbacks;
+  std::vector<Rollback> rollbacks;
   // The servers that have had an empty disk installed, and so have former identities.
   std::set<std::string> erased_server_names;
   std::set<std::string> removed_server_names;

@@ -98,9 +98,10 @@ class SeedRun {
       FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "liveness: {}",
                     get_message(check_final_state(context_)));
       cluster_.run_task(undo_operator_actions(context_));
-      if (may_need_operator()) remove_erased_disks();
+      run_permitted_operator_step();
     }
     log_info("the cluster has converged");
+    if (!context_.has_latent_corruption) context_.damaged_server = nullptr;
     context_.convergence_time = context_.simulation.get_time();
   }
 
@@ -113,15 +114,25 @@ class SeedRun {
     wait_for_final_state();
   }
 
-  // The directory and the tested pools must recover from a single failure unaided, unless a shard has lost its
-  // majority.
-  bool may_need_operator() {
-    if (context_.scenario.is_strict) return find_permitted_operator_step(context_) != OperatorStep::kNone;
-    return !context_.scenario.is_single_failure() || has_shard_without_majority(context_);
+  void run_permitted_operator_step() {
+    if (!context_.scenario.is_strict) {
+      if (!context_.scenario.is_single_failure() || has_shard_without_majority(context_)) remove_erased_disks();
+      return;
+    }
+    const OperatorStep step = find_permitted_operator_step(context_);
+    if (step >= OperatorStep::kConfirmation) confirm_intact_disks();
+    if (step >= OperatorStep::kRemoval) remove_erased_disks();
   }
 
-  // A restarted server may have an old disk. If another disk is lost as well, only the operator can end the wait for
-  // it.
+  void confirm_intact_disks() {
+    FEDPOOL_COVER("exception.disks_confirmed");
+    for (const SimulatedServer* server : context_.list_servers()) {
+      if (server == context_.damaged_server) continue;
+      const Status status = cluster_.run_task(cluster_.get_admin().confirm_servers({server->get_name()}));
+      log_info("confirm {}: {}", server->get_name(), status.ToString());
+    }
+  }
+
   void remove_erased_disks() {
     for (const std::string& name : context_.erased_server_names) {
       // The command would also remove the present identity of a drained server.

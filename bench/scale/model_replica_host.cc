@@ -41,6 +41,8 @@ class ModelReplicaHost final : public replication::ReplicaHost {
   void set_volumes(PoolId /*pool_id*/, std::vector<VolumeId> /*volume_ids*/, VolumeId /*next_volume_id*/) override {}
   void set_standby_capacity(uint64_t /*capacity_bytes*/) override {}
   void set_layout_recorder(replication::LayoutRecorder /*recorder*/) override {}
+  [[nodiscard]] replication::ScrubProgress get_scrub_progress() const override { return {}; }
+
   void set_status_listener(std::function<void(PoolId, GrantId)> listener) override { listener_ = std::move(listener); }
 
   [[nodiscard]] std::optional<replication::ReplicaStatus> get_status(GrantId grant_id) const override {

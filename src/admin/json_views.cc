@@ -57,7 +57,10 @@ Json make_json(const proto::ServerRecord& record) {
           {"advertised", make_resources(offer.advertised_capacity_bytes(), offer.advertised_iops())},
           {"granted", make_resources(offer.granted_capacity_bytes(), offer.granted_iops())},
           {"used_bytes", offer.used_bytes()},
-          {"latency_ms", make_milliseconds(offer.latency_us())}};
+          {"latency_ms", make_milliseconds(offer.latency_us())},
+          {"scrub_percent", offer.scrub_percent()},
+          {"scrub_completion_time_s",
+           offer.scrub_completion_time_s() != 0 ? Json(offer.scrub_completion_time_s()) : Json()}};
 }
 
 Json make_json(const DrainStatus& status) {

@@ -82,6 +82,14 @@ void add_server_metrics(MetricSet& metrics, const proto::ServerRecord& record, b
   metrics.add_sample("server_used_bytes", "Stored tenant data.", labels, offer.used_bytes());
   metrics.add_sample("server_advertised_iops", "IOPS of the server.", labels, offer.advertised_iops());
   metrics.add_sample("server_granted_iops", "IOPS granted to pools.", labels, offer.granted_iops());
+  metrics.add_sample("server_scrub_progress_ratio", "Part of the data that the running scrub pass has read.", labels,
+                     offer.scrub_percent() / 100.0);
+  metrics.add_sample("server_scrub_completion_timestamp_seconds", "End of the last scrub pass, or 0.", labels,
+                     offer.scrub_completion_time_s());
+  metrics.add_sample("server_longest_step_seconds", "Longest recent event loop step.", labels,
+                     offer.longest_step_ms() / 1e3);
+  metrics.add_sample("server_longest_step_cpu_seconds", "Most CPU time of a recent event loop step.", labels,
+                     offer.longest_step_cpu_ms() / 1e3);
 }
 
 }  // namespace

@@ -161,7 +161,8 @@ std::string format_text(const std::vector<proto::ServerRecord>& servers) {
   std::vector<std::reference_wrapper<const proto::ServerRecord>> records(servers.begin(), servers.end());
   std::ranges::sort(records, compare_names,
                     [](const proto::ServerRecord& record) -> const std::string& { return record.server().name(); });
-  Table table({"NAME", "RACK", "STATE", "ADDRESS", ">CAPACITY", ">GRANTED", ">USED", ">IOPS", ">GRANTED", ">LATENCY"});
+  Table table({"NAME", "RACK", "STATE", "ADDRESS", ">CAPACITY", ">GRANTED", ">USED", ">IOPS", ">GRANTED", ">LATENCY",
+               ">SCRUB"});
   const std::set<std::string> duplicate_names = admin::find_duplicate_names(servers);
   std::string notes;
   for (const proto::ServerRecord& record : records) {
@@ -176,7 +177,7 @@ std::string format_text(const std::vector<proto::ServerRecord>& servers) {
                    format_percentage(offer.used_bytes(), offer.advertised_capacity_bytes()),
                    format_count(offer.advertised_iops()),
                    format_percentage(offer.granted_iops(), offer.advertised_iops()),
-                   format_microseconds(offer.latency_us())});
+                   format_microseconds(offer.latency_us()), format_percentage(offer.scrub_percent(), 100)});
   }
   return table.format_rows() + (notes.empty() ? "" : "\n" + notes);
 }

@@ -44,6 +44,11 @@ struct ReplicaStatus {
 // server. Returns the block count of that catalog.
 using LayoutRecorder = std::function<Task<Result<uint64_t>>(proto::ShardConfig config, VolumeId, uint64_t block_count)>;
 
+struct ScrubProgress {
+  uint32_t percent = 0;            // Of the pass in progress.
+  uint64_t completion_time_s = 0;  // The Unix time at which the previous pass ended; 0 in the first pass.
+};
+
 // The control plane's view of the replicas and standbys on one server. It stores no configs: after a restart the caller
 // adds each grant again, and the manager issues configs with rejoin_server(). All methods are idempotent.
 class ReplicaHost {
@@ -63,6 +68,7 @@ class ReplicaHost {
   virtual void set_standby_capacity(uint64_t capacity_bytes) = 0;
 
   [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(GrantId grant_id) const = 0;
+  [[nodiscard]] virtual ScrubProgress get_scrub_progress() const = 0;
   // `listener` runs when a status changes in a field other than a byte count. It must not call this object's mutators.
   virtual void set_status_listener(std::function<void(PoolId, GrantId)> listener) = 0;
   // No block is stored before `recorder` has covered it, so each copy of a block has the metadata that finds it.

@@ -15,7 +15,6 @@ namespace fedpool::replication {
 namespace {
 
 constexpr Duration kStandbyCheckInterval = 2s;
-constexpr Duration kScrubPassInterval = 10s;
 
 template <typename Request>
 GrantId get_grant_id(const Request& request) {
@@ -40,7 +39,6 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     serve_method<proto::ConfirmExtentsRequest>(serve_confirm_extents);
     serve_method<proto::FetchBlocksRequest>(serve_fetch_blocks);
     tasks_.spawn(check_standbys());
-    tasks_.spawn(scrub_members());
   }
 
   ~ReplicaService() override { context_.endpoint.set_frame_handler(nullptr); }
@@ -96,6 +94,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   }
 
   void set_layout_recorder(LayoutRecorder recorder) override { context_.record_layout = std::move(recorder); }
+  [[nodiscard]] ScrubProgress get_scrub_progress() const override { return scrubber_.get_progress(); }
 
   void set_status_listener(std::function<void(PoolId, GrantId)> listener) override {
     context_.status_listener = std::move(listener);
@@ -170,24 +169,13 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     }
   }
 
-  Task<> scrub_members() {
-    while (true) {
-      co_await sleep_for(context_.runtime, context_.runtime.get_random().add_jitter(kScrubPassInterval));
-      // In random order, so that a server that restarts more often than a pass completes still covers every member.
-      std::vector<GrantId> grant_ids = context_.store.list_grants();
-      std::ranges::shuffle(grant_ids, context_.runtime.get_random());
-      for (const GrantId grant_id : grant_ids) {
-        if (const MemberPtr member = find_member(grant_id)) co_await scrub_member(*member);
-      }
-    }
-  }
-
   MemberContext context_;
   uint64_t standby_capacity_bytes_ = UINT64_MAX;
   std::map<GrantId, Entry> entries_;
   std::map<PoolId, PoolEntry> pools_;
   // An index of entries_ with fewer cache misses per frame. Never iterated, because its order differs between runs.
   absl::flat_hash_map<GrantId, MemberPtr> members_by_grant_;
+  Scrubber scrubber_{context_, [this](GrantId grant_id) { return find_member(grant_id); }};
   std::vector<rpc::Registration> registrations_;
   TaskScope tasks_;
 };

@@ -1,36 +1,111 @@
 #include "replication/scrub.h"
 
+#include <algorithm>
+
 namespace fedpool::replication {
 namespace {
 
-// Scrub pauses this many times as long as each read took, so it slows down on a busy device.
+constexpr std::string_view kCursorKey = "replication/scrub";
+constexpr Duration kPersistInterval = 1min;
+constexpr Duration kPassInterval = 10s;
+// The remainder of kScrubPeriod absorbs busy times and restarts.
+constexpr Duration kPlannedPassDuration = kScrubPeriod * 6 / 7;
+// A server that is ahead of that plan pauses this many times as long as each read took.
 constexpr int kPauseFactor = 30;
 constexpr Duration kMinPause = 100ms;
 constexpr Duration kMaxPause = 5s;
 
-Task<> scrub_volume(Member& member, VolumeId volume_id) {
-  const MemberContext& context = member.get_context();
-  for (BlockRange rest = kAllBlocks; !rest.empty() && member.is_active();) {
-    const ExtentList next = context.store.list_extents(member.get_object_id(volume_id), rest, {}, 1);
-    if (next.empty()) break;
-    rest.begin = next.front().is_zero ? next.front().blocks.end : next.front().blocks.begin;
-    if (next.front().is_zero) continue;
-    const uint64_t block_count = member.get_shaped_store().get_max_piece_blocks(shaper::IoClass::kScrub);
-    const BlockRange blocks = rest.intersect({rest.begin, rest.begin + block_count});
-    const TimePoint start = context.runtime.get_time();
-    (co_await member.read_blocks(shaper::IoClass::kScrub, volume_id, blocks)).IgnoreError();
-    rest.begin = blocks.end;
-    const Duration pause = (context.runtime.get_time() - start) * kPauseFactor;
-    co_await sleep_for(context.runtime, std::clamp(pause, kMinPause, kMaxPause));
+}  // namespace
+
+Duration compute_scrub_interval(Duration read_duration, uint64_t read_bytes, uint64_t used_bytes) {
+  const double fraction =
+      static_cast<double>(std::max(read_bytes, kBlockBytes)) / static_cast<double>(std::max(used_bytes, kBlockBytes));
+  return std::min(read_duration + std::clamp(read_duration * kPauseFactor, kMinPause, kMaxPause),
+                  from_seconds(fraction * to_seconds(kPlannedPassDuration)));
+}
+
+Scrubber::Scrubber(const MemberContext& context, std::function<MemberPtr(GrantId)> find_member)
+    : context_(context), find_member_(std::move(find_member)), persist_time_(context.runtime.get_time()) {
+  if (!cursor_.ParseFromString(context_.metadata.get_metadata(kCursorKey).value_or(""))) cursor_.Clear();
+  task_.spawn(run_passes());
+}
+
+ScrubProgress Scrubber::get_progress() const {
+  const uint64_t total_bytes = std::max(context_.store.get_used_bytes(), cursor_.read_bytes() + 1);
+  return {static_cast<uint32_t>(100 * cursor_.read_bytes() / total_bytes), cursor_.completion_time_s()};
+}
+
+Task<> Scrubber::run_passes() {
+  Runtime& runtime = context_.runtime;
+  while (true) {
+    co_await sleep_for(runtime, runtime.get_random().add_jitter(kPassInterval));
+    for (const GrantId grant_id : context_.store.list_grants()) {
+      for (const VolumeId volume_id : context_.store.list_volumes(grant_id)) {
+        co_await scrub_object({grant_id, volume_id});
+      }
+    }
+    cursor_.Clear();
+    // In whole minutes, because each change is gossiped.
+    cursor_.set_completion_time_s(std::chrono::floor<std::chrono::minutes>(runtime.get_wall_time()).time_since_epoch() /
+                                  1s);
   }
 }
 
-}  // namespace
-
-Task<> scrub_member(Member& member) {
-  for (const VolumeId volume_id : member.get_context().store.list_volumes(member.get_grant_id())) {
-    co_await scrub_volume(member, volume_id);
+Task<> Scrubber::scrub_object(store::ObjectId object_id) {
+  const store::ObjectId cursor_id{GrantId{cursor_.grant_id()}, VolumeId{cursor_.volume_id()}};
+  if (object_id < cursor_id) co_return;
+  if (object_id > cursor_id) {
+    cursor_.set_grant_id(to_number(object_id.grant_id));
+    cursor_.set_volume_id(to_number(object_id.volume_id));
+    cursor_.set_next_block(0);
   }
+  Runtime& runtime = context_.runtime;
+  while (cursor_.next_block() < context_.store.get_summary(object_id).end_block) {
+    const MemberPtr member = find_member_(object_id.grant_id);
+    if (!member) co_return;
+    const TimePoint start_time = runtime.get_time();
+    const uint64_t byte_count = co_await read_next_blocks(*member, object_id.volume_id);
+    const Duration interval =
+        compute_scrub_interval(runtime.get_time() - start_time, byte_count, context_.store.get_used_bytes());
+    cursor_.set_read_bytes(cursor_.read_bytes() + byte_count);
+    co_await maybe_persist_cursor();
+    co_await sleep_until(runtime, start_time + interval);
+  }
+}
+
+Task<uint64_t> Scrubber::read_next_blocks(Member& member, VolumeId volume_id) {
+  // Fragmented data takes one device request per block.
+  const uint64_t max_block_count =
+      std::max(kIoUnitBytes,
+               context_.shaper.get_max_request_bytes(shaper::IoClass::kScrub) / (kIoUnitBytes / kBlockBytes)) /
+      kBlockBytes;
+  const Result<ExtentList> extents = co_await context_.store.read_extents(
+      member.get_object_id(volume_id), {cursor_.next_block(), kAllBlocks.end}, {}, max_block_count);
+  if (!extents.ok()) {
+    co_await sleep_for(context_.runtime, kMaxPause);
+    co_return 0;
+  }
+  const auto* first = std::ranges::find_if_not(*extents, &Extent::is_zero);
+  if (first == extents->end()) {
+    cursor_.set_next_block(extents->empty() ? kAllBlocks.end : extents->back().blocks.end);
+    co_return 0;
+  }
+  const BlockRange blocks = kAllBlocks.intersect({first->blocks.begin, first->blocks.begin + max_block_count});
+  (co_await member.read_blocks(shaper::IoClass::kScrub, volume_id, blocks)).IgnoreError();
+  cursor_.set_next_block(blocks.end);
+  uint64_t block_count = 0;
+  for (const Extent& extent : *extents) {
+    if (!extent.is_zero && extent.blocks.overlaps(blocks)) block_count += extent.blocks.intersect(blocks).size();
+  }
+  co_return kBlockBytes* block_count;
+}
+
+Task<> Scrubber::maybe_persist_cursor() {
+  if (context_.runtime.get_time() < persist_time_ + kPersistInterval) co_return;
+  persist_time_ = context_.runtime.get_time();
+  store::MetadataChange change{std::string(kCursorKey), cursor_.SerializeAsString()};
+  // A stale cursor only repeats reads.
+  (co_await context_.metadata.commit_metadata({std::move(change)})).IgnoreError();
 }
 
 }  // namespace fedpool::replication

@@ -1,10 +1,38 @@
 #pragma once
 
+#include <functional>
+
 #include "replication/member.h"
 
 namespace fedpool::replication {
 
-// Reads every block of `member` once, at the lowest priority and with pauses, so that corrupt blocks become suspect.
-Task<> scrub_member(Member& member);
+// The longest time that a pass takes, unless tenants and repairs leave the device too little idle time.
+inline constexpr Duration kScrubPeriod = std::chrono::days(7);
+
+// Returns the time from the start of one read, of `read_bytes`, to the next, on a server that stores `used_bytes`.
+Duration compute_scrub_interval(Duration read_duration, uint64_t read_bytes, uint64_t used_bytes);
+
+// Reads every block of a server in repeated passes, at the lowest priority, so that corrupt blocks become suspect.
+// After a restart, it repeats at most about a minute of its pass.
+class Scrubber {
+ public:
+  // `find_member` returns nullptr for a grant that has no member.
+  Scrubber(const MemberContext& context, std::function<MemberPtr(GrantId)> find_member);
+
+  [[nodiscard]] ScrubProgress get_progress() const;
+
+ private:
+  Task<> run_passes();
+  Task<> scrub_object(store::ObjectId object_id);
+  // Reads the next stored blocks from the cursor on, and returns their size in bytes.
+  Task<uint64_t> read_next_blocks(Member& member, VolumeId volume_id);
+  Task<> maybe_persist_cursor();
+
+  const MemberContext& context_;
+  std::function<MemberPtr(GrantId)> find_member_;
+  proto::ScrubCursor cursor_;
+  TimePoint persist_time_;
+  TaskScope task_;
+};
 
 }  // namespace fedpool::replication

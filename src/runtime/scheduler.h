@@ -38,6 +38,12 @@ class Timer : public ListHook, public TimerSetHook {
   TimePoint deadline_;
 };
 
+// The maxima over the steps of an event loop in the last one to two minutes.
+struct LongestStep {
+  Duration elapsed_time{};  // Includes blocking system calls and waits for a processor.
+  Duration cpu_time{};
+};
+
 // The clock and the timer queue of one single-threaded event loop.
 class Scheduler {
  public:
@@ -50,6 +56,8 @@ class Scheduler {
   [[nodiscard]] virtual bool is_polling_requested() const { return false; }
   // Records a request whose sender polls for the reply. The event loop may poll too while such requests are frequent.
   virtual void record_polled_request() {}
+  // Zero in simulated time.
+  [[nodiscard]] virtual LongestStep get_longest_step() const { return {}; }
 
  protected:
   // Runs posted and expired timers until none remains.

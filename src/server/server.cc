@@ -189,6 +189,12 @@ class StorageServer final : public Server {
     offer.set_granted_iops(static_cast<uint64_t>(std::ceil(bid.granted_iops())));
     offer.set_latency_us(bid.device_latency_us());
     offer.set_used_bytes(published_used_bytes_);
+    const replication::ScrubProgress scrub = replica_host_->get_scrub_progress();
+    offer.set_scrub_percent(scrub.percent);
+    offer.set_scrub_completion_time_s(scrub.completion_time_s);
+    const LongestStep step = runtime_.get_longest_step();
+    offer.set_longest_step_ms(std::chrono::ceil<std::chrono::milliseconds>(step.elapsed_time).count());
+    offer.set_longest_step_cpu_ms(std::chrono::ceil<std::chrono::milliseconds>(step.cpu_time).count());
     return offer;
   }
 

@@ -270,7 +270,8 @@ components:
         size_bytes: {type: integer, format: int64}
     Server:
       type: object
-      required: [name, rack, state, address, id, advertised, granted, used_bytes, latency_ms]
+      required: [name, rack, state, address, id, advertised, granted, used_bytes, latency_ms, scrub_percent,
+        scrub_completion_time_s]
       properties:
         name: {type: string}
         rack: {type: string}
@@ -281,6 +282,8 @@ components:
         granted: {$ref: "#/components/schemas/Resources"}
         used_bytes: {type: integer, format: int64}
         latency_ms: {type: number}
+        scrub_percent: {type: integer, description: "Progress of the running scrub pass."}
+        scrub_completion_time_s: {type: integer, format: int64, nullable: true, description: "Of the last pass; Unix time."}
     DrainingPool:
       type: object
       required: [name, grant_count, used_bytes, blocked_reason]

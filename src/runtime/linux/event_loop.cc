@@ -45,9 +45,11 @@ void EventLoop::run(Task<> task) {
   while (!scope.is_empty()) {
     // A timeout fires only after the input that preceded it, even if the process was stopped meanwhile.
     const TimePoint timer_cutoff = wait_for_events();
-    if (!ready_events_.empty()) polling_policy_.record_input(get_time());
+    const TimePoint start_time = get_time();
+    if (!ready_events_.empty()) polling_policy_.record_input(start_time);
     dispatch_events();
     finish_iteration(timer_cutoff);
+    step_meter_.record_step(start_time, get_time());
   }
   run_flushes(BatchedFlush::Phase::kNetwork);
 }

@@ -7,6 +7,7 @@
 #include "base/file_descriptor.h"
 #include "runtime/linux/polling_policy.h"
 #include "runtime/linux/receive_arena.h"
+#include "runtime/linux/step_meter.h"
 #include "runtime/linux_runtime.h"
 
 namespace fedpool {
@@ -65,6 +66,7 @@ class EventLoop : public LinuxRuntime {
   void poll_until(TimePoint deadline) final { polling_policy_.request_polling(deadline); }
   [[nodiscard]] bool is_polling_requested() const final { return polling_policy_.is_requested(get_time()); }
   void record_polled_request() final { polling_policy_.record_polled_request(get_time()); }
+  [[nodiscard]] LongestStep get_longest_step() const final { return step_meter_.get_longest_step(); }
   void run(Task<> task) final;
   Task<> wait_until_readable(int descriptor) final { return wait_until_ready(descriptor, EPOLLIN); }
   Task<> wait_until_ready(int descriptor, uint32_t events);
@@ -85,6 +87,7 @@ class EventLoop : public LinuxRuntime {
 
   FileDescriptor epoll_;
   PollingPolicy polling_policy_;
+  StepMeter step_meter_;
   std::array<epoll_event, 256> event_storage_{};
   std::span<epoll_event> ready_events_;
   std::array<IntrusiveList<BatchedFlush>, to_number(BatchedFlush::Phase::kLast) + 1> flushes_by_phase_;

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "runtime/scheduler.h"
+
+namespace fedpool {
+
+// Finds the longest recent steps of one event loop. A step is the work between two waits for input.
+class StepMeter {
+ public:
+  // Call on the loop's thread, at the end of each step.
+  void record_step(TimePoint start_time, TimePoint end_time);
+  [[nodiscard]] LongestStep get_longest_step() const;
+
+ private:
+  LongestStep previous_window_;
+  LongestStep window_;
+  TimePoint window_end_time_ = TimePoint::min();
+  TimePoint next_sample_time_ = TimePoint::min();
+  std::optional<Duration> sampled_cpu_time_;
+};
+
+}  // namespace fedpool

@@ -1,0 +1,33 @@
+#include "replication/scrub.h"
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+TEST(ScrubPass, ResumesAfterARestart) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1, .hardware = kSlowHardware});
+  const PoolId pool_id = cluster.create_loaded_pool(kLaxPool, kLaxPool.capacity_bytes);
+  cluster.get_tenant(pool_id).stop_traffic();
+  SimulatedServer& server = cluster.get_plain_member(pool_id);
+  const auto get_progress = [&] { return server.get_instance()->get_replica_host().get_scrub_progress(); };
+  ASSERT_TRUE(cluster.wait_until([&] { return get_progress().percent >= 90; }, 20min, 100ms));
+  const uint64_t completion_time_s = get_progress().completion_time_s;
+
+  restart_server(server);
+  ASSERT_TRUE(cluster.wait_until([&] { return server.is_serving(); }, 10s));
+  EXPECT_GE(get_progress().percent, 30);
+  EXPECT_TRUE(cluster.wait_until([&] { return get_progress().completion_time_s > completion_time_s; }, 95s));
+}
+
+TEST(ScrubPass, OfAFullDiskEndsWithinItsPeriod) {
+  constexpr uint64_t kUsedBytes = 1'500'000'000'000;
+  for (const Duration read_duration : {100us, 2000us, 5000us}) {
+    const Duration interval = replication::compute_scrub_interval(read_duration, kIoUnitBytes, kUsedBytes);
+    EXPECT_GT(interval, read_duration);
+    EXPECT_LE(interval * (kUsedBytes / kIoUnitBytes), replication::kScrubPeriod);
+  }
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -19,7 +19,7 @@ Status ClusterState::check_cluster_id(uint64_t cluster_id) const {
 
 bool ClusterState::is_behind(const proto::GossipState& peer) const {
   return is_newer(peer.cluster_id(), peer.cluster_version()) ||
-         (peer.forgotten_checksum() != 0 && peer.forgotten_checksum() != forgotten_checksum_);
+         (peer.forgotten_checksum() != 0 && peer.forgotten_checksum() != removed_.get_checksum());
 }
 
 bool ClusterState::merge_record(const proto::ClusterRecord& record) {
@@ -28,32 +28,12 @@ bool ClusterState::merge_record(const proto::ClusterRecord& record) {
   return true;
 }
 
-bool ClusterState::add_forgotten(ServerId server_id, uint64_t time) {
-  const auto [entry, is_new] = forgotten_times_.try_emplace(server_id, time);
-  entry->second = std::max(entry->second, time);
-  if (!is_new) return false;
-  forgotten_checksum_ += to_number(server_id);
-  if (forgotten_times_.size() <= kMaxForgottenCount) return true;
-  const ServerId oldest_id =
-      std::ranges::min_element(forgotten_times_, {}, [](const auto& item) { return item.second; })->first;
-  forgotten_times_.erase(oldest_id);
-  forgotten_checksum_ -= to_number(oldest_id);
-  return oldest_id != server_id;
-}
-
 void ClusterState::write_header(proto::GossipState& state) const {
   state.set_cluster_id(record_.cluster_id());
   state.set_cluster_version(record_.version());
-  state.set_forgotten_checksum(forgotten_checksum_);
+  state.set_forgotten_checksum(removed_.get_checksum());
 }
 
-void ClusterState::write_content(proto::GossipState& state) const {
-  *state.mutable_cluster() = record_;
-  for (const auto& [server_id, time] : forgotten_times_) {
-    proto::GossipState::ForgottenServer& entry = *state.add_forgotten();
-    entry.set_server_id(to_number(server_id));
-    entry.set_time(time);
-  }
-}
+void ClusterState::write_content(proto::GossipState& state) const { *state.mutable_cluster() = record_; }
 
 }  // namespace fedpool::membership

@@ -5,34 +5,34 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "membership/gossip.pb.h"
+#include "membership/removed_servers.h"
 
 namespace fedpool::membership {
 
 // The state that every server holds in full: the cluster record and the set of forgotten servers.
 class ClusterState {
  public:
-  static constexpr size_t kMaxForgottenCount = 4096;
-
   [[nodiscard]] const proto::ClusterRecord& get_record() const { return record_; }
   // Fails with kFailedPrecondition if `cluster_id` and the own identifier are both nonzero and differ.
   [[nodiscard]] Status check_cluster_id(uint64_t cluster_id) const;
-  [[nodiscard]] bool is_forgotten(ServerId server_id) const { return forgotten_times_.contains(server_id); }
+  [[nodiscard]] bool is_forgotten(ServerId server_id) const { return removed_.contains(server_id); }
+  [[nodiscard]] const RemovedServers& get_removed_servers() const { return removed_; }
   // Whether the header of `peer` shows that it holds something that this state lacks.
   [[nodiscard]] bool is_behind(const proto::GossipState& peer) const;
 
   // Both return whether the state changed.
   bool merge_record(const proto::ClusterRecord& record);
-  bool add_forgotten(ServerId server_id, uint64_t time);
+  bool add_forgotten(ServerId server_id) { return removed_.insert(server_id); }
 
   void write_header(proto::GossipState& state) const;
+  // Omits the removed servers.
   void write_content(proto::GossipState& state) const;
 
  private:
   [[nodiscard]] bool is_newer(uint64_t cluster_id, uint64_t version) const;
 
   proto::ClusterRecord record_;
-  std::map<ServerId, uint64_t> forgotten_times_;
-  uint64_t forgotten_checksum_ = 0;
+  RemovedServers removed_;
 };
 
 }  // namespace fedpool::membership

@@ -223,7 +223,26 @@ Task<Result<uint64_t>> FleetClient::estimate_server_count() {
 Task<Status> FleetClient::forget_servers(std::vector<ServerId> server_ids) {
   proto::ForgetServersRequest request;
   for (const ServerId server_id : server_ids) request.add_server_ids(to_number(server_id));
-  co_return (co_await call_join_address(runtime_, endpoint_, join_addresses_, request)).status();
+  FEDPOOL_CO_RETURN_IF_ERROR((co_await call_join_address(runtime_, endpoint_, join_addresses_, request)).status());
+  const auto fleet = co_await call_join_address(runtime_, endpoint_, join_addresses_, GetRacksRequest());
+  FEDPOOL_CO_RETURN_IF_ERROR(fleet.status());
+  // Each half of a rack gets a copy, so that a single rack has two.
+  std::vector<std::vector<Address>> groups(2 * static_cast<size_t>(fleet->racks_size()));
+  uint64_t live_count = 0;
+  for (int rack_index = 0; rack_index < fleet->racks_size(); ++rack_index) {
+    const GetRacksRequest::Rack& rack = fleet->racks(rack_index);
+    live_count += count_live_servers(rack.summary());
+    for (int index = 0; index < rack.addresses_size(); ++index)
+      groups[2 * rack_index + index % 2].push_back(rack.addresses(index));
+  }
+  uint64_t copy_count = 0;
+  co_await run_in_parallel(runtime_, groups.size(), groups.size(), [&](size_t index) -> Task<> {
+    const auto response = co_await rpc::call_any(runtime_, endpoint_, groups[index], request,
+                                                 {.delay = kContactHedgeDelay, .timeout = kContactTimeout});
+    copy_count += response.ok() ? 1 : 0;
+  });
+  if (copy_count >= std::min<uint64_t>(live_count, 2)) co_return absl::OkStatus();
+  co_return absl::UnavailableError("only one server has stored the removal, which may still take effect; repeat it");
 }
 
 }  // namespace fedpool::membership

@@ -78,11 +78,7 @@ auto FleetService::handle_request(ListRackRequest request) -> rpc::ResponseTask<
 }
 
 auto FleetService::handle_request(ForgetServersRequest request) -> rpc::ResponseTask<ForgetServersRequest> {
-  if (std::cmp_greater(request.server_ids_size(), ClusterState::kMaxForgottenCount)) {
-    co_return absl::InvalidArgumentError(fmt::format("server_count={} exceeds the limit of {}",
-                                                     request.server_ids_size(), ClusterState::kMaxForgottenCount));
-  }
-  for (const uint64_t server_id : request.server_ids()) view_.forget_server(ServerId{server_id}, view_.get_time());
+  for (const uint64_t server_id : request.server_ids()) view_.forget_server(ServerId{server_id});
   FEDPOOL_CO_RETURN_IF_ERROR(co_await storage_.wait_for_cluster_save());
   co_return ForgetServersRequest::Response();
 }

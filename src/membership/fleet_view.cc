@@ -284,8 +284,8 @@ void FleetView::merge_cluster_record(const proto::ClusterRecord& record) {
   if (cluster_.merge_record(record)) observer_.handle_cluster_change();
 }
 
-void FleetView::forget_server(ServerId server_id, uint64_t time) {
-  if (!cluster_.add_forgotten(server_id, time)) return;
+void FleetView::forget_server(ServerId server_id) {
+  if (!cluster_.add_forgotten(server_id)) return;
   if (server_id == get_own_id())
     log_error("this server was removed from the cluster; it can rejoin with an empty disk");
   erase_record(server_id);
@@ -301,7 +301,7 @@ Status FleetView::merge_state(const proto::GossipState& state, Rotation rotation
   // A version from before the jump would make this server look older than a former identity with its name.
   if (clock_.advance_to(state.time()) > kLargeClockJumpMs) reissue_own_record(own_record_.version(), false);
   merge_cluster_record(state.cluster());
-  for (const auto& entry : state.forgotten()) forget_server(ServerId{entry.server_id()}, entry.time());
+  for (const auto& entry : state.forgotten()) forget_server(ServerId{entry.server_id()});
   for (const proto::RackSummary& summary : state.summaries()) merge_summary(summary);
   merge_record(state.sender(), rotation);
   for (const ServerRecord& record : state.records()) {

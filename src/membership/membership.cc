@@ -92,7 +92,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     co_return absl::NotFoundError(fmt::format("server={} is not known in rack={}", server.name(), server.rack()));
   }
 
-  void forget_server(ServerId server_id) override { view_.forget_server(server_id, view_.get_time()); }
+  void forget_server(ServerId server_id) override { view_.forget_server(server_id); }
   bool is_forgotten(ServerId server_id) const override { return view_.get_cluster().is_forgotten(server_id); }
   const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
 

@@ -53,7 +53,7 @@ class Membership {
 
   // Drops a server from the view of every server, and keeps it out even if it still runs.
   virtual void forget_server(ServerId server_id) = 0;
-  // True only if forget_server() was called for it on some server. The latest 4,096 are remembered.
+  // True only if forget_server() was called for it on some server.
   [[nodiscard]] virtual bool is_forgotten(ServerId server_id) const = 0;
 
   // Survives a restart, though the latest version may take a moment to become durable.

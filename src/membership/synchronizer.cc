@@ -84,6 +84,7 @@ Task<> Synchronizer::exchange_state(Address address, Scope scope) {
   SyncMembershipRequest request;
   *request.mutable_state() =
       make_state(scope == SyncMembershipRequest::SAMPLES ? SyncMembershipRequest::CLUSTER : scope);
+  view_.get_cluster().get_removed_servers().write_request(*request.mutable_state());
   request.set_scope(scope);
   auto pending_call = endpoint_.call(address, request, view_.get_policy().view_sync_timeout);
   request.clear_state();  // Frees the copy of the view before the response arrives.
@@ -108,9 +109,9 @@ Task<> Synchronizer::sync_racks(Address address, Scope scope) {
 
 Task<Result<SyncMembershipRequest::Response>> Synchronizer::handle_sync(SyncMembershipRequest request) {
   FEDPOOL_CO_RETURN_IF_ERROR(view_.merge_state(request.state(), FleetView::Rotation::kKeepSample));
-  request.clear_state();
   SyncMembershipRequest::Response response;
   *response.mutable_state() = make_state(request.scope());
+  view_.get_cluster().get_removed_servers().write_response(request.state(), *response.mutable_state());
   co_return response;
 }
 

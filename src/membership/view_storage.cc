@@ -1,11 +1,13 @@
 #include "membership/view_storage.h"
 
 #include "base/log.h"
+#include "runtime/parallel.h"
 
 namespace fedpool::membership {
 namespace {
 
 constexpr size_t kSavedSampleSize = 256;  // Over all other racks.
+constexpr std::string_view kRemovedPrefix = "membership/removed/";
 constexpr int kMaxDelayCount = 10;
 constexpr Duration kSaveTimeout = 3s;
 constexpr Duration kRetryInterval = 30s;
@@ -13,6 +15,14 @@ constexpr Duration kRetryInterval = 30s;
 }  // namespace
 
 Status ViewStorage::load_view() {
+  for (const auto& [key, value] : metadata_.list_metadata(kRemovedPrefix)) {
+    proto::RemovedBucket bucket;
+    if (!bucket.ParseFromString(value)) return absl::DataLossError(fmt::format("metadata key={} is malformed", key));
+    for (const uint64_t server_id : bucket.server_ids()) view_.forget_server(ServerId{server_id});
+  }
+  for (const auto& [index, bucket] : view_.get_cluster().get_removed_servers().get_buckets()) {
+    saved_bucket_sizes_[index] = bucket.server_ids.size();
+  }
   for (const Entry* entry : {&cluster_, &racks_}) {
     const std::optional<std::string> value = metadata_.get_metadata(entry->key);
     if (!value) continue;
@@ -57,6 +67,31 @@ Task<Status> ViewStorage::wait_for_cluster_save() {
       co_return absl::DeadlineExceededError("the server cannot save the cluster state");
   }
   co_return absl::OkStatus();
+}
+
+Task<Status> ViewStorage::commit_entry(const Entry& entry) {
+  // These come first, because on a disk of an earlier version the entry holds the removed servers.
+  if (&entry == &cluster_) FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_removed_servers());
+  std::vector<store::MetadataChange> changes = {{entry.key, encode_entry(entry)}};
+  co_return co_await metadata_.commit_metadata(std::move(changes));
+}
+
+Task<Status> ViewStorage::commit_removed_servers() {
+  const auto& buckets = view_.get_cluster().get_removed_servers().get_buckets();
+  std::vector<size_t> indices;
+  for (const auto& [index, bucket] : buckets) {
+    if (bucket.server_ids.size() > saved_bucket_sizes_[index]) indices.push_back(index);
+  }
+  co_return co_await run_until_failure(runtime_, indices.size(), indices.size(), [&](size_t offset) -> Task<Status> {
+    const size_t index = indices[offset];
+    proto::RemovedBucket bucket;
+    for (const ServerId server_id : buckets.at(index).server_ids) bucket.add_server_ids(to_number(server_id));
+    std::vector<store::MetadataChange> changes = {
+        {fmt::format("{}{}", kRemovedPrefix, index), bucket.SerializeAsString()}};
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata(std::move(changes)));
+    saved_bucket_sizes_[index] = bucket.server_ids_size();
+    co_return absl::OkStatus();
+  });
 }
 
 std::string ViewStorage::encode_entry(const Entry& entry) const {

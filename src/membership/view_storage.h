@@ -30,14 +30,14 @@ class ViewStorage {
 
   void schedule_save(Entry& entry);
   Task<> save_entry(Entry& entry);
-  Task<Status> commit_entry(const Entry& entry) {
-    return metadata_.commit_metadata({{entry.key, encode_entry(entry)}});
-  }
+  Task<Status> commit_entry(const Entry& entry);
+  Task<Status> commit_removed_servers();
   [[nodiscard]] std::string encode_entry(const Entry& entry) const;
 
   Runtime& runtime_;
   store::MetadataStore& metadata_;
   FleetView& view_;
+  std::map<size_t, size_t> saved_bucket_sizes_;
   Condition saved_{runtime_};
   Entry cluster_{.key = "membership/cluster", .delay = 0s};
   Entry racks_{.key = "membership/racks", .delay = 1s};

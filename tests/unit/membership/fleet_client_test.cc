@@ -82,6 +82,16 @@ TEST_F(FleetClientTest, ForgottenServerStaysUnlistedAfterItRestarts) {
   EXPECT_THAT(simulation.run_task(client.find_servers_by_name("server-5")), has_error(absl::StatusCode::kNotFound));
 }
 
+TEST_F(FleetClientTest, ConfirmedRemovalsSurviveOnAnyOneRack) {
+  start_fleet(6, 3);
+  std::vector<ServerId> server_ids(10'000);
+  for (ServerId& server_id : server_ids) server_id = simulation.get_random().draw_id<ServerId>();
+  ASSERT_OK(simulation.run_task(client.forget_servers(server_ids)));
+  for (auto& server : servers) server.power_off();
+  servers[5].start_process();
+  for (const ServerId server_id : server_ids) ASSERT_TRUE(servers[5].membership->is_forgotten(server_id));
+}
+
 TEST_F(FleetClientTest, RackLargerThanItsSampleIsLocatedListedAndRemoved) {
   // 45 racks give a sample size of 16, and rack-9 has 90 servers.
   start_servers(90, 45);

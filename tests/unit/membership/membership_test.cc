@@ -219,14 +219,22 @@ TEST(RackSamplingTest, FetchesMoreCandidatesThanTheViewHolds) {
   EXPECT_THAT(count_candidates(35), testing::AllOf(testing::Gt(0), testing::Lt(35)));
 }
 
-TEST(ClusterStateTest, KeepsOnlyTheLatestForgottenServers) {
-  ClusterState state;
-  for (uint64_t number = 1; number <= ClusterState::kMaxForgottenCount + 1; ++number) {
-    ASSERT_TRUE(state.add_forgotten(ServerId{number}, number));
+TEST(RemovedServersTest, KeepsEveryServerAndTransfersOnlyADifferingBucket) {
+  constexpr uint64_t kCount = 100 * RemovedServers::kBucketCount;
+  RemovedServers complete;
+  RemovedServers lagging;
+  for (uint64_t number = 1; number <= kCount; ++number) {
+    complete.insert(ServerId{number});
+    if (number > 1) lagging.insert(ServerId{number});
   }
-  EXPECT_FALSE(state.add_forgotten(ServerId{1}, 1));
-  EXPECT_FALSE(state.is_forgotten(ServerId{1}));
-  EXPECT_TRUE(state.is_forgotten(ServerId{2}));
+  proto::GossipState request;
+  proto::GossipState response;
+  lagging.write_request(request);
+  complete.write_response(request, response);
+  EXPECT_EQ(response.forgotten_size(), 100);
+  for (const auto& entry : response.forgotten()) lagging.insert(ServerId{entry.server_id()});
+  EXPECT_TRUE(lagging.contains(ServerId{1}));
+  EXPECT_EQ(lagging.get_checksum(), complete.get_checksum());
 }
 
 }  // namespace

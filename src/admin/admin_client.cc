@@ -182,6 +182,10 @@ Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_na
   co_return response->target();
 }
 
+Task<Status> AdminClient::accept_loss(std::string pool_name) {
+  co_return (co_await call_manager(pool_name, proto::AcceptLossRequest())).status();
+}
+
 Task<Status> AdminClient::delete_pool(std::string pool_name) {
   const Status status = (co_await call_manager(pool_name, proto::DeletePoolRequest())).status();
   if (!absl::IsUnavailable(status)) co_return status;

@@ -90,6 +90,8 @@ class AdminClient {
   Task<Result<CreateOutcome>> create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run = false);
   // Returns the new target once it is committed.
   Task<Result<proto::PoolTarget>> set_pool_target(std::string pool_name, TargetChange change);
+  // See proto::AcceptLossRequest.
+  Task<Status> accept_loss(std::string pool_name);
   // Deletes the volumes too.
   Task<Status> delete_pool(std::string pool_name);
   // These two report the last known values of a pool whose manager is silent.

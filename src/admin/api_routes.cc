@@ -96,6 +96,8 @@ Reply set_pool_target(const ApiCall& call) {
 
 Reply delete_pool(const ApiCall& call) { co_return make_response(co_await call.admin.delete_pool(call.names[0])); }
 
+Reply accept_loss(const ApiCall& call) { co_return make_response(co_await call.admin.accept_loss(call.names[0])); }
+
 Reply list_pool_events(const ApiCall& call) {
   co_return make_response(co_await call.admin.list_pool_events(call.names[0]));
 }
@@ -162,6 +164,7 @@ std::span<const ApiRoute> get_api_routes() {
        {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent"}},
       {"DELETE", "/api/v1/pools/{pool}", delete_pool},
       {"GET", "/api/v1/pools/{pool}/events", list_pool_events},
+      {"POST", "/api/v1/pools/{pool}/accept-loss", accept_loss},
       {"GET", "/api/v1/pools/{pool}/volumes", list_volumes},
       {"PUT", "/api/v1/pools/{pool}/volumes/{volume}", create_volume, {"size_bytes"}},
       {"PATCH", "/api/v1/pools/{pool}/volumes/{volume}", resize_volume, {"size_bytes"}},

@@ -34,6 +34,13 @@ Task<Status> set_pool_target(Session session) {
   co_return absl::OkStatus();
 }
 
+Task<Status> accept_loss(Session session) {
+  const std::string name = session.arguments.get_text("NAME");
+  co_return print_on_success(co_await session.admin.accept_loss(name),
+                             "Pool {} continues with the data that remains; check the file systems on its volumes",
+                             name);
+}
+
 Task<Status> list_pools(Session session) { co_return session.print_result(co_await session.admin.list_pools()); }
 
 Task<Status> show_pool(Session session) {
@@ -107,6 +114,12 @@ CommandGroup make_pool_commands() {
             .summary = "Show why each recent move happened, and its bids",
             .parameters = {name, make_json_parameter()},
             .run = run_in_session<list_pool_events>},
+           {.name = "accept-loss",
+            .summary = "Give up the writes that only removed servers or old disks held",
+            .details = "The shards that no returning server can restore serve again. Their blocks may then read as "
+                       "earlier contents or as zeros. This cannot be undone. Exits 1 if there is no such shard.",
+            .parameters = {name},
+            .run = run_in_session<accept_loss>},
            {.name = "delete",
             .summary = "Delete a pool and all of its volumes",
             .details = "This cannot be undone.",

@@ -41,10 +41,11 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
   registrations_ =
       rpc::serve_methods<proto::CreatePoolRequest, proto::StartPoolRequest, proto::AwaitCreationRequest,
                          proto::DeletePoolRequest, proto::DeleteVoterlessPoolRequest, proto::SetPoolTargetRequest,
-                         proto::GetPoolStatusRequest, proto::ListPoolEventsRequest, proto::CreateVolumeRequest,
-                         proto::ResizeVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
-                         proto::RevokeCredentialRequest, proto::GetPoolLayoutRequest, proto::ReportTrafficRequest,
-                         proto::ReportMemberRequest, proto::MoveGrantRequest, proto::ReduceGrantsRequest>(
+                         proto::AcceptLossRequest, proto::GetPoolStatusRequest, proto::ListPoolEventsRequest,
+                         proto::CreateVolumeRequest, proto::ResizeVolumeRequest, proto::DeleteVolumeRequest,
+                         proto::IssueCredentialRequest, proto::RevokeCredentialRequest, proto::GetPoolLayoutRequest,
+                         proto::ReportTrafficRequest, proto::ReportMemberRequest, proto::MoveGrantRequest,
+                         proto::ReduceGrantsRequest>(
           server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
 }
 

@@ -1,46 +1,120 @@
 #include "replication/config_transitions.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/test_hooks.h"
 #include "replication/quorum.h"
 
 namespace fedpool::replication {
 namespace {
 
-using MemberField = google::protobuf::RepeatedPtrField<proto::ShardMember>;
+using proto::ShardMember;
+using MemberField = google::protobuf::RepeatedPtrField<ShardMember>;
+
+constexpr int kMaxStandbyEntryCount = kMaxMembers - 2 * kMaxCopies;
+constexpr int kMaxCancelledMoveCount = 16;
 
 template <typename Members>
-const proto::ShardMember* find_grant(const Members& members, uint64_t grant_id) {
-  for (const proto::ShardMember& member : members) {
+const ShardMember* find_grant(const Members& members, uint64_t grant_id) {
+  for (const ShardMember& member : members) {
     if (member.grant_id() == grant_id) return &member;
   }
   return nullptr;
 }
 
-// Takes each requested member from `existing` if it is there; the others join at `joined_number`.
-MemberField build_members(const MemberList& requested, const MemberField& existing, uint64_t joined_number) {
-  MemberField members;
-  for (const proto::ShardMember& member : requested) {
-    const proto::ShardMember* retained = find_grant(existing, member.grant_id());
-    proto::ShardMember& added = *members.Add() = retained != nullptr ? *retained : member;
-    if (retained == nullptr) added.set_joined_number(joined_number);
-  }
-  return members;
+bool is_removed(const ShardMember& member) { return member.disk_state() == ShardMember::REMOVED; }
+
+void erase_members(MemberField& members, const std::function<bool(const ShardMember&)>& predicate) {
+  members.erase(std::remove_if(members.begin(), members.end(), predicate), members.end());
 }
 
-void update_members(proto::ShardConfig& config, const std::function<void(proto::ShardMember&)>& update) {
+void update_members(proto::ShardConfig& config, const std::function<void(ShardMember&)>& update) {
   for (MemberField* members : {config.mutable_replicas(), config.mutable_next_replicas(), config.mutable_standbys()}) {
     std::for_each(members->begin(), members->end(), update);
   }
 }
 
+void set_disk_state(ShardMember& member, ShardMember::DiskState state) {
+  if (is_removed(member)) return;
+  member.set_disk_state(state);
+  member.set_disk_state_incarnation(member.incarnation());
+}
+
+// The member's versions count again only after it has caught up under `config` or a later one.
+void require_catch_up(const proto::ShardConfig& config, ShardMember& member, ShardMember::DiskState state) {
+  member.set_joined_number(config.number());
+  set_disk_state(member, state);
+}
+
+// Takes each requested member from `config` if it is there, as a former member too. The others have an empty grant.
+MemberField build_members(const proto::ShardConfig& config, const MemberList& requested) {
+  MemberField members;
+  for (const ShardMember& member : requested) {
+    const ShardMember* known = find_grant(config.replicas(), member.grant_id());
+    if (known == nullptr) known = find_grant(config.standbys(), member.grant_id());
+    ShardMember& added = *members.Add() = known != nullptr ? *known : member;
+    if (known == nullptr) require_catch_up(config, added, ShardMember::INTACT);
+    if (is_former_member(config, added)) require_catch_up(config, added, get_disk_state(config, added));
+    added.clear_left_number();
+    added.clear_former_role();
+  }
+  return members;
+}
+
+void add_former_member(proto::ShardConfig& config, ShardMember member, ShardMember::FormerRole role) {
+  if (FEDPOOL_PLANTED_BUG("forget_former_member")) return;
+  member.set_left_number(config.number());
+  member.set_former_role(role);
+  *config.add_standbys() = std::move(member);
+}
+
+// Bounds the size of a config that does not converge. The oldest entries give way to has_dropped_member.
+void limit_history(proto::ShardConfig& config) {
+  while (config.standbys_size() > kMaxStandbyEntryCount) {
+    const auto oldest = std::ranges::find_if(config.standbys(), [&](const ShardMember& member) {
+      return is_former_member(config, member) && member.former_role() != ShardMember::REPLICA;
+    });
+    if (oldest == config.standbys().end()) break;
+    config.mutable_standbys()->erase(oldest);
+    config.set_has_dropped_member(true);
+  }
+  if (config.cancelled_moves_size() > kMaxCancelledMoveCount) {
+    config.mutable_cancelled_moves()->DeleteSubrange(0, 1);
+    config.set_has_dropped_member(true);
+  }
+}
+
+// Ends the move in progress, if any, without a new number.
+void record_cancelled_move(proto::ShardConfig& config) {
+  if (config.next_replicas().empty()) return;
+  proto::CancelledMove& move = *config.add_cancelled_moves();
+  move.set_copies(get_required_copies(config));
+  move.set_cancelled_number(config.number());
+  for (const ShardMember& replica : config.next_replicas()) {
+    move.add_next_replica_grant_ids(replica.grant_id());
+    if (find_grant(config.replicas(), replica.grant_id()) != nullptr) continue;
+    add_former_member(config, replica, ShardMember::DESTINATION);
+  }
+  // Members of version 0.3.0 would assume that every write has config.copies holders.
+  if (move.copies() < config.copies()) config.set_has_dropped_member(true);
+  config.clear_next_replicas();
+  config.clear_next_copies();
+}
+
+// No majority of the previous voters remains, so each replica must merge all other members.
+void require_merge_of_survivors(proto::ShardConfig& config) {
+  update_members(config,
+                 [&](ShardMember& member) { require_catch_up(config, member, get_disk_state(config, member)); });
+  config.set_is_standby_voter(false);
+  config.set_is_standby_leaving(false);
+  config.set_has_lost_majority(true);
+}
+
 // With two replicas, a standby on the server of one of them would put a majority on one disk.
 bool can_standby_vote(const proto::ShardConfig& config) {
   if (config.standbys().empty()) return false;
-  return config.replicas_size() != 2 || std::ranges::none_of(config.replicas(), [&](const proto::ShardMember& replica) {
+  return config.replicas_size() != 2 || std::ranges::none_of(config.replicas(), [&](const ShardMember& replica) {
            return replica.server().server_id() == config.standbys(0).server().server_id();
          });
 }
@@ -54,8 +128,8 @@ proto::ShardConfig make_initial_config(PoolId pool_id, uint32_t shard_index, con
   config.set_shard_index(shard_index);
   config.set_number(1);
   config.set_copies(replicas.size());
-  *config.mutable_replicas() = build_members(replicas, {}, config.number());
-  *config.mutable_standbys() = build_members(standbys, {}, config.number());
+  *config.mutable_replicas() = build_members(config, replicas);
+  *config.mutable_standbys() = build_members(config, standbys);
   return complete_sync(std::move(config));  // Empty replicas have converged.
 }
 
@@ -64,15 +138,44 @@ proto::ShardConfig renew_config(proto::ShardConfig config, uint64_t increment) {
   return config;
 }
 
-proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerRef& server, Incarnation incarnation) {
+proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerRef& server, Incarnation incarnation,
+                                 const std::function<bool(Incarnation)>& has_writes_of) {
   config = renew_config(std::move(config));
-  update_members(config, [&](proto::ShardMember& member) {
+  update_members(config, [&](ShardMember& member) {
     if (member.server().server_id() != server.server_id()) return;
+    const ShardMember::DiskState state = get_disk_state(config, member);
+    const Incarnation previous{member.incarnation()};
+    if (member.server().rack() != server.rack()) member.set_rack_change_number(config.number());
     *member.mutable_server() = server;
     member.set_incarnation(to_number(incarnation));
-    member.set_joined_number(config.number());
+    if (previous != incarnation && !(has_writes_of && has_writes_of(previous))) {
+      require_catch_up(config, member, state == ShardMember::OLD ? state : ShardMember::UNVERIFIED);
+    } else {
+      set_disk_state(member, state);
+    }
   });
   return config;
+}
+
+proto::ShardConfig record_disk_state(proto::ShardConfig config, GrantId grant_id, ShardMember::DiskState state) {
+  config = renew_config(std::move(config));
+  const bool was_complete = !config.has_lost_majority() &&
+                            (find_grant(config.replicas(), to_number(grant_id)) != nullptr ||
+                             (config.is_standby_voter() && GrantId{config.standbys(0).grant_id()} == grant_id));
+  update_members(config, [&](ShardMember& member) {
+    if (GrantId{member.grant_id()} != grant_id) return;
+    set_disk_state(member, state);
+    if (state == ShardMember::OLD) member.set_joined_number(config.number());
+    if (state == ShardMember::INTACT && was_complete) member.set_joined_number(config.converged_number());
+  });
+  return config;
+}
+
+void record_upgraded_members(proto::ShardConfig& config, const std::function<bool(const ShardMember&)>& is_upgraded) {
+  update_members(config, [&](ShardMember& member) {
+    // A former member may have accepted writes before its upgrade.
+    if (!is_former_member(config, member) && is_upgraded(member)) member.set_knows_former_role(true);
+  });
 }
 
 proto::ShardConfig request_comparison(proto::ShardConfig config) {
@@ -84,88 +187,119 @@ bool is_comparing(const proto::ShardConfig& config) { return config.comparison_n
 
 proto::ShardConfig set_standbys(proto::ShardConfig config, const MemberList& standbys) {
   config = renew_config(std::move(config));
-  for (const proto::ShardMember& standby : config.standbys()) {
-    if (find_grant(standbys, standby.grant_id()) == nullptr) config.set_has_dropped_member(true);
-  }
   const auto is_retained = [&](int index) {
     return index < std::ssize(standbys) && index < config.standbys_size() &&
            standbys[index].grant_id() == config.standbys(index).grant_id();
   };
   if (!is_retained(0)) config.set_is_standby_voter(false);
   if (!is_retained(0) || !is_retained(1)) config.set_is_standby_leaving(false);
-  *config.mutable_standbys() = build_members(standbys, config.standbys(), config.number());
+  for (const ShardMember& previous : std::exchange(*config.mutable_standbys(), build_members(config, standbys))) {
+    if (find_grant(standbys, previous.grant_id()) != nullptr) continue;
+    add_former_member(config, previous,
+                      is_former_member(config, previous) ? previous.former_role() : ShardMember::STANDBY);
+  }
+  limit_history(config);
   return config;
 }
 
 proto::ShardConfig hand_over_vote(proto::ShardConfig config) {
-  FEDPOOL_CHECK(config.standbys_size() >= 2, "shard_index={} has no second standby", config.shard_index());
+  FEDPOOL_CHECK(config.standbys_size() >= 2 && !is_former_member(config, config.standbys(1)),
+                "shard_index={} has no second standby", config.shard_index());
   config.set_is_standby_leaving(true);
   return renew_config(std::move(config));
 }
 
-proto::ShardConfig demote_standby(proto::ShardConfig config) {
-  config.set_is_standby_leaving(false);
-  config.set_is_standby_voter(false);
-  return renew_config(std::move(config));
-}
-
-proto::ShardConfig begin_move(proto::ShardConfig config, const MemberList& next_replicas) {
-  FEDPOOL_CHECK(config.next_replicas().empty() && !next_replicas.empty(), "shard_index={} cannot begin a move",
-                config.shard_index());
+proto::ShardConfig begin_move(proto::ShardConfig config, const MemberList& next_replicas, size_t min_copies) {
+  FEDPOOL_CHECK(!next_replicas.empty(), "shard_index={} cannot move to no replica", config.shard_index());
   config = renew_config(std::move(config));
-  *config.mutable_next_replicas() = build_members(next_replicas, config.replicas(), config.number());
+  record_cancelled_move(config);
+  *config.mutable_next_replicas() = build_members(config, next_replicas);
+  erase_members(*config.mutable_standbys(),
+                [&](const ShardMember& member) { return find_grant(next_replicas, member.grant_id()) != nullptr; });
+  config.set_next_copies(next_replicas.size() < min_copies ? min_copies : 0);
+  limit_history(config);
   return config;
 }
 
 proto::ShardConfig cancel_move(proto::ShardConfig config) {
-  config.clear_next_replicas();
-  config.set_has_dropped_member(true);
-  return renew_config(std::move(config));
+  config = renew_config(std::move(config));
+  record_cancelled_move(config);
+  limit_history(config);
+  return config;
 }
 
 bool is_sync_pending(const proto::ShardConfig& config) { return config.number() != config.converged_number() + 1; }
 
+bool keeps_copies_after_sync(const proto::ShardConfig& config) {
+  const ShardQuorum quorum(config);
+  const size_t rack_count = quorum.count_racks(quorum.get_all() & ~quorum.select_by_disk_state(ShardMember::REMOVED));
+  return quorum.get_next_replicas().count() >= std::min(rack_count, get_required_copies(config));
+}
+
 bool can_complete_sync(const proto::ShardConfig& config, const SyncedNumberLookup& get_synced_number) {
   const MemberField& replicas = config.next_replicas().empty() ? config.replicas() : config.next_replicas();
-  return is_sync_pending(config) && std::all_of(replicas.begin(), replicas.end(), [&](const auto& replica) {
-           return get_synced_number(GrantId{replica.grant_id()}) == config.number();
-         });
+  const auto is_synced = [&](const ShardMember& replica) {
+    return get_synced_number(GrantId{replica.grant_id()}) == config.number();
+  };
+  return is_sync_pending(config) && std::ranges::all_of(replicas, is_synced) && keeps_copies_after_sync(config);
 }
 
 proto::ShardConfig complete_sync(proto::ShardConfig config) {
-  if (!config.next_replicas().empty()) {
-    config.mutable_replicas()->Swap(config.mutable_next_replicas());
-    config.clear_next_replicas();
-    config.set_copies(config.replicas_size());
-  }
+  config.set_copies(get_required_copies(config));
+  if (!config.next_replicas().empty()) *config.mutable_replicas() = std::exchange(*config.mutable_next_replicas(), {});
+  config.clear_next_copies();
   if (config.is_standby_leaving()) config.mutable_standbys()->DeleteSubrange(0, 1);
   config.set_is_standby_leaving(false);
+
+  // With version 0.3.0 on a gateway and on a former member, a write under this very config may count on that member.
+  config.set_has_dropped_member(std::ranges::any_of(config.standbys(), [&](const ShardMember& member) {
+    return is_former_member(config, member) && !member.knows_former_role() && !is_removed(member);
+  }));
+  erase_members(*config.mutable_standbys(),
+                [&](const ShardMember& member) { return is_former_member(config, member); });
+  config.clear_cancelled_moves();
+  config.set_has_lost_majority(false);
+  update_members(config, [](ShardMember& member) {
+    if (!is_removed(member)) member.clear_disk_state();
+    member.clear_disk_state_incarnation();
+    member.clear_rack_change_number();
+  });
+
   config.set_converged_number(config.number());
   config.set_is_standby_voter(can_standby_vote(config));
-  config.set_has_dropped_member(false);
-  config.set_has_lost_majority(false);
-  return renew_config(std::move(config));
+  const uint64_t increment = config.has_dropped_member() ? 2 : 1;  // 2 leaves a sync pending.
+  return renew_config(std::move(config), increment);
 }
 
-Result<proto::ShardConfig> remove_lost_servers(proto::ShardConfig config, const std::vector<ServerId>& server_ids) {
-  const ShardQuorum previous(config);
+proto::ShardConfig drop_removed_replicas(proto::ShardConfig config) {
+  FEDPOOL_CHECK(!std::ranges::all_of(config.replicas(), is_removed), "shard_index={} has no remaining replica",
+                config.shard_index());
+  MemberList next_replicas(config.next_replicas().begin(), config.next_replicas().end());
+  const size_t copies = get_required_copies(config);
   config = renew_config(std::move(config));
-  config.clear_replicas();
-  config.clear_next_replicas();
-  config.clear_standbys();
-  for (const size_t index : MemberIndices(previous.get_all())) {
-    const proto::ShardMember& member = *previous.get_members()[index];
-    if (std::ranges::count(server_ids, ServerId{member.server().server_id()}) > 0) continue;
-    // An incomplete new replica becomes a standby, so that the survivors merge its writes.
-    *(previous.get_replicas()[index] ? config.add_replicas() : config.add_standbys()) = member;
+  if (std::erase_if(next_replicas, is_removed) > 0) {
+    config =
+        next_replicas.empty() ? cancel_move(std::move(config)) : begin_move(std::move(config), next_replicas, copies);
   }
-  if (config.replicas().empty()) {
-    return absl::DataLossError(fmt::format("shard {} has no remaining replica", config.shard_index()));
+  for (const ShardMember& replica : config.replicas()) {
+    if (is_removed(replica)) add_former_member(config, replica, ShardMember::REPLICA);
   }
-  update_members(config, [&](proto::ShardMember& member) { member.set_joined_number(config.number()); });
-  config.set_is_standby_voter(false);
-  config.set_is_standby_leaving(false);
-  config.set_has_lost_majority(true);
+  erase_members(*config.mutable_replicas(), is_removed);
+  require_merge_of_survivors(config);
+  limit_history(config);
+  return config;
+}
+
+std::optional<proto::ShardConfig> accept_loss(proto::ShardConfig config) {
+  config = renew_config(std::move(config));
+  if (std::ranges::all_of(config.replicas(), is_removed)) *config.mutable_replicas() = config.next_replicas();
+  erase_members(*config.mutable_replicas(), is_removed);
+  if (config.replicas().empty()) return std::nullopt;
+  record_cancelled_move(config);
+  erase_members(*config.mutable_standbys(), is_removed);
+  update_members(config, [](ShardMember& member) { set_disk_state(member, ShardMember::INTACT); });
+  require_merge_of_survivors(config);
+  limit_history(config);
   return config;
 }
 

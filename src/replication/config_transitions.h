@@ -6,10 +6,10 @@
 // and then reports ReplicaStatus::synced_number. A new config delays the shard's I/O by a few device operations.
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
-#include "base/status.h"
 #include "replication/layout.pb.h"
 
 namespace fedpool::replication {
@@ -28,8 +28,18 @@ proto::ShardConfig make_initial_config(PoolId pool_id, uint32_t shard_index, con
 // After a pool group is rebuilt from a minority, `increment` must exceed the number of changes that may be lost.
 proto::ShardConfig renew_config(proto::ShardConfig config, uint64_t increment = 1);
 
-// Admits a restarted server, possibly at a new address. It answers nothing for the shard until it has this config.
-proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerRef& server, Incarnation incarnation);
+// Admits a restarted server, possibly at a new address or in a new rack. It answers nothing for the shard until it has
+// this config. If `has_writes_of` the incarnation that `config` names, the restart counts as a pause. Otherwise the
+// server's members must catch up.
+proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerRef& server, Incarnation incarnation,
+                                 const std::function<bool(Incarnation)>& has_writes_of = nullptr);
+
+// Records what has become known about the disk of the incarnation that `config` names.
+proto::ShardConfig record_disk_state(proto::ShardConfig config, GrantId grant_id, proto::ShardMember::DiskState state);
+
+// Sets ShardMember.knows_former_role. Does not change the number, so `config` must not be committed yet.
+void record_upgraded_members(proto::ShardConfig& config,
+                             const std::function<bool(const proto::ShardMember&)>& is_upgraded);
 
 // Lets the manager compare the digests of the members, so that equal replicas need no connections to each other. Does
 // not change the number, so `config` must not be committed yet. If the digests differ, renew_config() ends the
@@ -37,40 +47,42 @@ proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerR
 proto::ShardConfig request_comparison(proto::ShardConfig config);
 bool is_comparing(const proto::ShardConfig& config);
 
-// Replaces the standbys. A dropped standby's writes have one copy less until the shard converges, and the first standby
-// of an even replica set is a voter. So drop a responsive or voting standby only while all replicas are responsive.
-// With two replicas, one copy less is a single copy: call hand_over_vote() or, if there is no successor,
-// demote_standby() and drop it together with the next complete_sync(). A change of the first two standbys cancels a
-// hand-over.
+// Replaces the standbys. Those that leave become former members, and a former standby may return. The first standby of
+// an even replica set is a voter, whose vote only hand_over_vote() passes on without a gap. A change of the first two
+// standbys cancels a hand-over.
 proto::ShardConfig set_standbys(proto::ShardConfig config, const MemberList& standbys);
 
 // Replaces the first standby with the second, at the next complete_sync(). Until then a majority is needed with each of
 // them, as in a move, so two replicas tolerate one failure throughout.
 proto::ShardConfig hand_over_vote(proto::ShardConfig config);
 
-// Takes the vote from the first standby until the next complete_sync(), so that no write relies on it for a majority.
-proto::ShardConfig demote_standby(proto::ShardConfig config);
+// Starts a move to `next_replicas`, in place of any move in progress: retained and new replicas in distinct racks. A
+// new replica is the destination of an earlier move or has a new grant, also on the server of a standby. From now on a
+// write needs as many racks as there are next replicas, and at least `min_copies`.
+proto::ShardConfig begin_move(proto::ShardConfig config, const MemberList& next_replicas, size_t min_copies = 0);
 
-// Starts a move to `next_replicas`: retained and new replicas in distinct racks, as many as the new copy count. A new
-// replica needs a new grant, also on the server of a standby. Requires that no move is in progress.
-proto::ShardConfig begin_move(proto::ShardConfig config, const MemberList& next_replicas);
-
-// Drops the new replicas of the move in progress. Always safe; to keep the copy count of recent writes, first wait
-// until each of config.replicas has synchronized under a config issued after it returned.
+// Makes the new replicas of the move in progress former members.
 proto::ShardConfig cancel_move(proto::ShardConfig config);
 
 // Whether the config has changed since the last complete_sync(). True during a move.
 bool is_sync_pending(const proto::ShardConfig& config);
-// Whether a sync is pending and every replica (during a move, every next replica) has synchronized under `config`.
+// False if the shard is short of replicas, and a convergence would free the copies of a member in a further rack.
+bool keeps_copies_after_sync(const proto::ShardConfig& config);
+// Whether a sync is pending, every replica (during a move, every next replica) has synchronized under `config`, and
+// keeps_copies_after_sync().
 bool can_complete_sync(const proto::ShardConfig& config, const SyncedNumberLookup& get_synced_number);
-// Records convergence, which lets standbys free their data, and finishes the move in progress. Requires
-// can_complete_sync(), or a comparison that found nothing to merge. Once this is committed, release the grants that are
-// no longer in the config.
+// Records convergence, which lets standbys free their data, drops the former members and finishes the move in progress.
+// Requires can_complete_sync(), or a comparison that found nothing to merge. Once this is committed, release the grants
+// that are no longer in the config.
 proto::ShardConfig complete_sync(proto::ShardConfig config);
 
-// Drops servers that the operator has declared permanently gone, when the remaining members cannot synchronize without
-// them. The survivors merge their blocks; a move then restores the copy count. Fails with kDataLoss if no replica
-// survives.
-Result<proto::ShardConfig> remove_lost_servers(proto::ShardConfig config, const std::vector<ServerId>& server_ids);
+// Continues with the replicas that are not REMOVED, when these are no majority. The survivors serve again once they
+// have merged a recovery quorum, and the write quorum keeps its racks. Requires a survivor.
+proto::ShardConfig drop_removed_replicas(proto::ShardConfig config);
+
+// Gives up the acknowledged writes that the remaining disks lack: each block becomes its highest version among them. If
+// every replica is REMOVED, the new replicas of the move in progress take their place. Returns nullopt if there is
+// none.
+std::optional<proto::ShardConfig> accept_loss(proto::ShardConfig config);
 
 }  // namespace fedpool::replication

@@ -141,7 +141,7 @@ bool Member::is_deleted(VolumeId volume_id) const {
 }
 
 Version Member::get_handed_off_version() const {
-  return is_standby() ? get_config_start(get_config().converged_number()) : Version{};
+  return uses_standby_space() ? get_config_start(get_config().converged_number()) : Version{};
 }
 
 ExtentList Member::list_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions) const {

@@ -66,7 +66,14 @@ class Member {
   [[nodiscard]] const std::shared_ptr<const ShardQuorum>& get_quorum() const { return quorum_; }
   [[nodiscard]] const proto::ShardConfig& get_config() const { return quorum_->get_config(); }
   [[nodiscard]] size_t get_index() const { return *index_; }
+  // Also true for a former member.
   [[nodiscard]] bool is_standby() const { return is_active() && is_standby_; }
+  [[nodiscard]] bool is_former_member() const { return is_active() && quorum_->get_former_members()[*index_]; }
+  // The destination of a cancelled move has its own capacity, and keeps all its data.
+  [[nodiscard]] bool uses_standby_space() const {
+    return is_standby() &&
+           !(is_former_member() && quorum_->get_members()[*index_]->former_role() == proto::ShardMember::DESTINATION);
+  }
   [[nodiscard]] bool is_voting_standby() const {
     return is_standby() && get_config().is_standby_voter() && get_config().replicas_size() % 2 == 0;
   }

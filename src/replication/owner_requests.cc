@@ -68,6 +68,7 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   const RequestHeader& header = request.header;
   if (compute_block_checksums(request.data) != request.checksums) co_return ReplyStatus::kCorrupt;
   if (member.is_standby()) {
+    if (member.is_former_member()) co_return ReplyStatus::kOverloaded;
     const bool is_failover = (header.flags & RequestHeader::kFailover) != 0;
     if (!request.data.empty() && !has_standby_space(member, is_failover)) {
       co_return ReplyStatus::kOverloaded;

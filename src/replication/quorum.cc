@@ -13,19 +13,14 @@ namespace {
 
 bool has_majority(MemberSet members, MemberSet voters) { return 2 * (members & voters).count() > voters.count(); }
 
-MemberSet get_voters(MemberSet replicas, MemberSet voting_standby) {
+MemberSet select_voters(MemberSet replicas, MemberSet voting_standby) {
   return replicas.count() % 2 == 0 ? replicas | voting_standby : replicas;
-}
-
-// Whether a write on `holder_count` members, of which one has lost it, is also on a member outside `missing`.
-bool has_remaining_holder(MemberSet missing, size_t holder_count) {
-  return missing.none() || missing.count() + 2 <= holder_count;
 }
 
 }  // namespace
 
 Status validate_config(const proto::ShardConfig& config) {
-  const size_t longest_list = std::max(config.replicas_size(), config.next_replicas_size());
+  const size_t longest_list = std::max<size_t>(config.replicas_size(), get_required_copies(config));
   const size_t member_count = config.replicas_size() + config.next_replicas_size() + config.standbys_size();
   if (config.number() == 0 || config.number() > kMaxConfigNumber || config.converged_number() >= config.number() ||
       config.copies() == 0 || config.copies() > kMaxCopies || config.replicas().empty() || longest_list > kMaxCopies ||
@@ -38,6 +33,17 @@ Status validate_config(const proto::ShardConfig& config) {
   return absl::OkStatus();
 }
 
+proto::ShardMember::DiskState get_disk_state(const proto::ShardConfig& config, const proto::ShardMember& member) {
+  if (member.disk_state() == proto::ShardMember::REMOVED) return proto::ShardMember::REMOVED;
+  if (member.joined_number() <= config.converged_number()) return proto::ShardMember::INTACT;
+  return member.disk_state_incarnation() == member.incarnation() ? member.disk_state() : proto::ShardMember::UNVERIFIED;
+}
+
+size_t get_required_copies(const proto::ShardConfig& config) {
+  if (config.next_replicas().empty()) return config.copies();
+  return std::max<size_t>(config.next_replicas_size(), config.next_copies());
+}
+
 ShardQuorum::ShardQuorum(proto::ShardConfig config) : config_(std::move(config)) {
   FEDPOOL_CHECK(validate_config(config_).ok(), "{}", get_message(validate_config(config_)));
   replicas_ = add_members(config_.replicas());
@@ -45,9 +51,11 @@ ShardQuorum::ShardQuorum(proto::ShardConfig config) : config_(std::move(config))
   standbys_ = add_members(config_.standbys());
   const MemberSet voting_standby = config_.is_standby_voter() ? select_standby(0) : MemberSet();
   const bool is_joint = config_.is_standby_leaving();
-  if (is_joint) leaving_standbys_ = select_standby(0);
-  voters_ = get_voters(replicas_, voting_standby);
-  next_voters_ = get_voters(next_replicas_, is_joint ? select_standby(1) : voting_standby);
+  former_members_ = standbys_ & select_members([&](const auto& member) { return is_former_member(config_, member); });
+  copy_holders_ = (next_replicas_ | standbys_) & ~former_members_ & ~(is_joint ? select_standby(0) : MemberSet());
+  required_copies_ = get_required_copies(config_);
+  voters_ = select_voters(replicas_, voting_standby);
+  next_voters_ = select_voters(next_replicas_, is_joint ? select_standby(1) : voting_standby);
   for (const proto::ShardMember* member : members_) {
     const MemberSet rack =
         select_members([&](const auto& other) { return other.server().rack() == member->server().rack(); });
@@ -83,6 +91,14 @@ MemberSet ShardQuorum::select_members(const std::function<bool(const proto::Shar
   return selected;
 }
 
+MemberSet ShardQuorum::select_by_disk_state(proto::ShardMember::DiskState state) const {
+  return select_members([&](const proto::ShardMember& member) { return get_disk_state(config_, member) == state; });
+}
+
+size_t ShardQuorum::count_racks(MemberSet members) const {
+  return std::ranges::count_if(racks_, [&](MemberSet rack) { return (rack & members).any(); });
+}
+
 bool ShardQuorum::is_majority(MemberSet members) const {
   return has_majority(members, voters_) && has_majority(members, next_voters_);
 }
@@ -93,34 +109,10 @@ bool ShardQuorum::is_read_quorum(MemberSet members, MemberSet current) const {
 }
 
 bool ShardQuorum::is_write_quorum(MemberSet members) const {
-  const MemberSet counted = FEDPOOL_PLANTED_BUG("count_leaving_replica")
-                                ? members
-                                : members & (next_replicas_ | standbys_) & ~leaving_standbys_;
-  const size_t copies = config_.next_replicas().empty() ? config_.copies() : next_replicas_.count();
-  const size_t rack_count = std::ranges::count_if(racks_, [&](MemberSet rack) { return (rack & counted).any(); });
-  return rack_count >= copies && is_majority(members);
+  const MemberSet counted = FEDPOOL_PLANTED_BUG("count_leaving_replica") ? members : members & copy_holders_;
+  return count_racks(counted) >= required_copies_ && is_majority(members);
 }
 
 bool ShardQuorum::is_sync_quorum(MemberSet current) const { return has_majority(current, voters_); }
-
-bool ShardQuorum::intersects_write_quorums(MemberSet members) const {
-  const auto intersects = [&](MemberSet replicas) {
-    return ((replicas | standbys_) & ~members).count() < replicas.count();
-  };
-  return !config_.has_dropped_member() && !config_.has_lost_majority() && (members & replicas_).any() &&
-         intersects(replicas_) && intersects(next_replicas_);
-}
-
-bool ShardQuorum::is_recovery_quorum(size_t member_index, MemberSet sources) const {
-  if (!replicas_[member_index]) return false;
-  if (FEDPOOL_PLANTED_BUG("restart_merge_from_one") && (sources & replicas_).any()) return true;
-  const MemberSet missing = (get_all() & ~sources).reset(member_index);
-  if (config_.has_lost_majority()) return missing.none();
-  // A standby that has voted since the last convergence may share its writes with only one of two replicas.
-  if (voters_.count() == 2 && (missing & standbys_).any()) return false;
-  if (has_remaining_holder(missing & voters_, voters_.count() / 2 + 1)) return true;
-  return !config_.has_dropped_member() && has_remaining_holder(missing & (replicas_ | standbys_), replicas_.count()) &&
-         has_remaining_holder(missing & (next_replicas_ | standbys_), next_replicas_.count());
-}
 
 }  // namespace fedpool::replication

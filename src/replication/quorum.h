@@ -16,6 +16,14 @@ inline constexpr size_t kMaxCopies = 5;
 // Checks a config received from a peer against the limits that ShardQuorum requires.
 Status validate_config(const proto::ShardConfig& config);
 
+[[nodiscard]] inline bool is_former_member(const proto::ShardConfig& config, const proto::ShardMember& member) {
+  return member.left_number() > config.converged_number();
+}
+// Returns what the config records about the disk of the incarnation that it names.
+proto::ShardMember::DiskState get_disk_state(const proto::ShardConfig& config, const proto::ShardMember& member);
+// Returns the number of racks in a write quorum.
+size_t get_required_copies(const proto::ShardConfig& config);
+
 // One config, with its members numbered and its quorum rules. Immutable.
 class ShardQuorum {
  public:
@@ -24,7 +32,7 @@ class ShardQuorum {
   ShardQuorum& operator=(const ShardQuorum&) = delete;
 
   [[nodiscard]] const proto::ShardConfig& get_config() const { return config_; }
-  // Each grant once: replicas, then new replicas, then standbys.
+  // Each grant once: replicas, then new replicas, then standbys, then former members.
   [[nodiscard]] const std::vector<const proto::ShardMember*>& get_members() const { return members_; }
   [[nodiscard]] std::optional<size_t> find_member(GrantId grant_id) const;
   [[nodiscard]] MemberSet select_members(const std::function<bool(const proto::ShardMember&)>& predicate) const;
@@ -33,7 +41,13 @@ class ShardQuorum {
   [[nodiscard]] MemberSet get_replicas() const { return replicas_; }
   // Equals get_replicas() outside a move.
   [[nodiscard]] MemberSet get_next_replicas() const { return next_replicas_; }
+  // Includes the former members.
   [[nodiscard]] MemberSet get_standbys() const { return standbys_; }
+  [[nodiscard]] MemberSet get_former_members() const { return former_members_; }
+  // The replicas and, if their number is even, the standby that votes among them.
+  [[nodiscard]] MemberSet get_voters() const { return voters_; }
+  [[nodiscard]] MemberSet select_by_disk_state(proto::ShardMember::DiskState state) const;
+  [[nodiscard]] size_t count_racks(MemberSet members) const;
 
   // Whether `members` has a majority of the present and of the next voters. Any two such sets intersect.
   [[nodiscard]] bool is_majority(MemberSet members) const;
@@ -44,11 +58,6 @@ class ShardQuorum {
   [[nodiscard]] bool is_write_quorum(MemberSet members) const;
   // Whether a replica that has merged the `current` members holds every write that reached a majority.
   [[nodiscard]] bool is_sync_quorum(MemberSet current) const;
-  // Whether `members` includes a holder of every write that has reached a write quorum.
-  [[nodiscard]] bool intersects_write_quorums(MemberSet members) const;
-  // Whether the restarted replica `member_index` has recovered, by merging `sources`, every acknowledged write that it
-  // would have lost if its disk is old.
-  [[nodiscard]] bool is_recovery_quorum(size_t member_index, MemberSet sources) const;
 
  private:
   MemberSet add_members(const google::protobuf::RepeatedPtrField<proto::ShardMember>& members);
@@ -59,7 +68,9 @@ class ShardQuorum {
   MemberSet replicas_;
   MemberSet next_replicas_;
   MemberSet standbys_;
-  MemberSet leaving_standbys_;
+  MemberSet former_members_;
+  MemberSet copy_holders_;  // The members that count as a copy of a new write.
+  size_t required_copies_ = 0;
   MemberSet voters_;
   MemberSet next_voters_;
   std::vector<MemberSet> racks_;

@@ -154,7 +154,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
                        .store_used_bytes = context_.store.get_used_bytes(),
                        .ungranted_bytes = standby_capacity_bytes_};
     for (const auto& [grant_id, entry] : entries_) {
-      if (!entry.member->is_standby()) continue;
+      if (!entry.member->uses_standby_space()) continue;
       const uint64_t used_bytes = context_.store.get_used_bytes(grant_id);
       space.standby_bytes += used_bytes;
       if (entry.member->is_voting_standby()) space.voter_bytes += used_bytes;

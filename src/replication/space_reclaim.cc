@@ -15,7 +15,7 @@ Task<bool> reclaim_space(Member& member) {
     if (member.is_deleted(volume_id)) {
       co_await member.delete_volume(volume_id);
       has_reclaimed = true;
-    } else if (member.is_standby() && member.has_stored_blocks(volume_id, {.through = handed_off})) {
+    } else if (member.uses_standby_space() && member.has_stored_blocks(volume_id, {.through = handed_off})) {
       FEDPOOL_COVER("replication.standby_hand_off");
       // Only a failed device makes this fail, and that stops the server.
       (co_await member.get_context().store.discard_blocks(member.get_object_id(volume_id), handed_off)).IgnoreError();

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
+#include "replication/write_history.h"
 
 namespace fedpool::replication {
 namespace {
@@ -55,8 +56,8 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
     const Version converged_through = get_config_start(quorum.get_config().converged_number());
     // After convergence, each replica holds whatever a void version from an earlier config has overwritten.
     if (void_version < converged_through && (others & quorum.get_replicas()).any()) return true;
-    return quorum.is_sync_quorum(others) ||
-           (commit_state.get_incomplete_through() < converged_through && quorum.intersects_write_quorums(others));
+    return quorum.is_sync_quorum(others) || (commit_state.get_incomplete_through() < converged_through &&
+                                             !WriteHistory(quorum).may_be_only_holders(~others));
   };
   return merge_versions(blocks, reports, [&](Version version) { return commit_state.is_void(version); }, can_ignore);
 }

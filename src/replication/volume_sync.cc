@@ -7,6 +7,7 @@
 #include "base/stop_point.h"
 #include "base/test_hooks.h"
 #include "replication/lost_block.h"
+#include "replication/write_history.h"
 
 namespace fedpool::replication {
 namespace {
@@ -64,8 +65,10 @@ std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t m
 }  // namespace
 
 bool SyncSources::can_recover() const {
-  return current[own_index] || quorum->is_sync_quorum(members & current) ||
-         quorum->is_recovery_quorum(own_index, members);
+  if (current[own_index] || quorum->is_sync_quorum(members & current)) return true;
+  if (!quorum->get_replicas()[own_index]) return false;
+  if (FEDPOOL_PLANTED_BUG("restart_merge_from_one") && (members & quorum->get_replicas()).any()) return true;
+  return WriteHistory(*quorum).is_recovery_quorum(MemberSet(members).set(own_index), current);
 }
 
 bool SyncSources::can_sync() const {

@@ -50,7 +50,7 @@ else()
   # The bugs that a few hundred seeds catch; the search for each ends at its first failure.
   set(planted_bugs
       acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery
-      consensus.skip_search count_leaving_replica discard_unconfirmed_hedges pool.ignore_digests pool.release_early
+      consensus.skip_search count_leaving_replica discard_unconfirmed_hedges pool.ignore_digests forget_former_member
       market.award_skips_admission no_restamp_on_read no_restart_merge no_seal pool.complete_before_sync
       probe_only_read_quorum read_uncommitted_write restamp_after_fence restart_merge_from_one
       single_reply_read unconditional_renewal unowned_read)

@@ -134,6 +134,14 @@ paths:
           description: Success.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Event"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/accept-loss:
+    parameters: [{$ref: "#/components/parameters/pool"}]
+    post:
+      operationId: acceptLoss
+      summary: Give up the writes that only removed servers or old disks held, so that their shards serve again.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/pools/{pool}/volumes:
     parameters: [{$ref: "#/components/parameters/pool"}]
     get:

@@ -69,7 +69,7 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   for (const size_t index : MemberIndices(requests_.get_unsent() & ~route_.get_standbys())) {
     requests_.send_request(index, checksums_, data_);
   }
-  MemberSet standbys = requests_.get_unsent();
+  MemberSet standbys = requests_.get_unsent() & ~route_.get_former_members();
   const MemberSet expected = requests_.get_succeeded() | (requests_.get_pending() & ~late);
   if (standbys.none() || route_.is_write_quorum(expected)) return;
   if (route_.is_write_quorum(requests_.get_succeeded() | requests_.get_pending())) {

@@ -31,6 +31,7 @@ class Manager {
   ResponseTask<proto::AwaitCreationRequest> handle_request(proto::AwaitCreationRequest request);
   ResponseTask<proto::DeletePoolRequest> handle_request(proto::DeletePoolRequest request);
   ResponseTask<proto::SetPoolTargetRequest> handle_request(proto::SetPoolTargetRequest request);
+  ResponseTask<proto::AcceptLossRequest> handle_request(proto::AcceptLossRequest request);
   ResponseTask<proto::IssueCredentialRequest> handle_request(proto::IssueCredentialRequest request);
   ResponseTask<proto::ReportMemberRequest> handle_request(proto::ReportMemberRequest request);
   ResponseTask<proto::MoveGrantRequest> handle_request(proto::MoveGrantRequest request);

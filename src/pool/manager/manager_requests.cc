@@ -1,7 +1,9 @@
 #include <algorithm>
+#include <set>
 
 #include "base/test_hooks.h"
 #include "pool/manager/manager.h"
+#include "pool/reconciler/shard_availability.h"
 #include "pool/state/validation.h"
 
 namespace fedpool::pool {
@@ -10,6 +12,20 @@ namespace {
 constexpr size_t kCredentialKeyBytes = 32;
 constexpr Duration kCapacityTimeout = 5s;
 constexpr Duration kMoveRequestLifetime = 3s;
+
+// Covers as many further shards as fit in one command, and adds them to `accepted_shards`.
+proto::PoolCommand make_loss_command(const ReplicatedState& state, const Observations& observations,
+                                     std::set<uint32_t>& accepted_shards) {
+  proto::PoolCommand command;
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (command.shards_size() >= get_max_shards_per_command(state, observations)) break;
+    if (shard.has_config() && needs_operator(replication::ShardQuorum(shard.config()), observations) &&
+        accepted_shards.insert(shard.shard_index()).second) {
+      (*command.add_shards() = shard).set_is_loss_accepted(true);
+    }
+  }
+  return command;
+}
 
 }  // namespace
 
@@ -66,6 +82,21 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
   for (auto& [server_id, member] : context_.observations.members) member.rejections.clear();
   for (ShardProgress& progress : context_.observations.shards) progress.replica_auctions = {};
   co_return response;
+}
+
+ResponseTask<proto::AcceptLossRequest> Manager::handle_request(proto::AcceptLossRequest /*request*/) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_reports());
+  std::set<uint32_t> accepted_shards;
+  size_t previous_count = 0;
+  do {
+    previous_count = accepted_shards.size();
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change(
+        [&] { return make_loss_command(context_.state, context_.observations, accepted_shards); }));
+  } while (accepted_shards.size() > previous_count);
+  if (!accepted_shards.empty()) co_return proto::AcceptLossRequest::Response();
+  co_return absl::FailedPreconditionError(
+      "pool " + context_.state.get_header().name() +
+      " has no loss to accept: each shard is readable, or waits for a server that is not removed");
 }
 
 ResponseTask<proto::IssueCredentialRequest> Manager::handle_request(proto::IssueCredentialRequest request) {

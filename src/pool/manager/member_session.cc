@@ -33,8 +33,10 @@ bool has_same_state(const MemberView& view, const proto::MemberReport& report) {
     const auto known = view.grants.find(GrantId{grant.grant().grant_id()});
     return known != view.grants.end() && encode_without_byte_counts(known->second) == encode_without_byte_counts(grant);
   };
+  const bool is_confirmed = view.disk_evidence && view.disk_evidence->is_confirmed();
   return view.has_report && view.is_draining == report.is_draining() && view.is_slow == report.is_slow() &&
-         std::ssize(view.grants) == report.grants_size() && std::ranges::all_of(report.grants(), is_known);
+         is_confirmed == report.disk_evidence().is_confirmed() && std::ssize(view.grants) == report.grants_size() &&
+         std::ranges::all_of(report.grants(), is_known);
 }
 
 }  // namespace
@@ -94,6 +96,7 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   if (std::exchange(view_.is_draining, report.is_draining()) != report.is_draining()) reset_standby_auctions();
   view_.is_stopping = report.is_stopping();
   view_.is_slow = report.is_slow();
+  view_.disk_evidence = report.has_disk_evidence() ? std::optional(report.disk_evidence()) : std::nullopt;
   view_.grants.clear();
   for (const proto::GrantReport& grant : report.grants()) view_.grants[GrantId{grant.grant().grant_id()}] = grant;
   notify_change();

@@ -9,6 +9,7 @@
 #include "base/name_list.h"
 #include "base/quantity.h"
 #include "pool/manager/corruption_status.h"
+#include "pool/reconciler/shard_availability.h"
 
 namespace fedpool::pool {
 namespace {
@@ -49,12 +50,12 @@ struct Problem {
     }
   }
 
-  [[nodiscard]] std::string describe_servers() const {
+  [[nodiscard]] std::string describe_servers(const char* fallback = "replicas are catching up") const {
     std::vector<std::string> clauses;
     if (!silent_servers.empty()) clauses.push_back(format_names(silent_servers) + " unreachable");
     if (!lost_servers.empty()) clauses.push_back(format_names(lost_servers) + " removed or without the data");
     if (has_shared_rack) clauses.emplace_back("replicas share a rack since a server changed its rack");
-    if (clauses.empty()) return lacks_replicas ? "the target needs more replicas" : "replicas are catching up";
+    if (clauses.empty()) return lacks_replicas ? "the target needs more replicas" : fallback;
     return fmt::to_string(fmt::join(clauses, ", and "));
   }
 
@@ -72,6 +73,7 @@ struct Problem {
 
 struct Problems {
   Problem lost;
+  Problem unconfirmed;
   Problem unreadable;
   Problem unwritable;
   std::map<size_t, Problem> by_copy_count;
@@ -79,36 +81,29 @@ struct Problems {
   Problem undersized;
 };
 
-size_t count_racks(const replication::ShardQuorum& quorum, replication::MemberSet members) {
-  std::set<std::string_view> racks;
-  for (const size_t index : replication::MemberIndices(members))
-    racks.insert(quorum.get_members()[index]->server().rack());
-  return racks.size();
-}
-
 void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations,
                     Problems& problems) {
   const replication::ShardQuorum quorum(shard.config());
-  const replication::MemberSet usable = observations.select_usable(quorum);
   const replication::MemberSet current = observations.select_current(quorum);
-  const size_t copy_count = std::max(count_racks(quorum, current & quorum.get_replicas()),
-                                     count_racks(quorum, current & quorum.get_next_replicas()));
-  const bool is_lost = std::ranges::all_of(
-      list_replicas(shard), [&](const auto* replica) { return observations.get_member(*replica).peer.is_removed; });
-  if (is_lost) {
-    problems.lost.add_shard(shard, observations);
-  } else if (!quorum.is_read_quorum(usable, current)) {
-    problems.unreadable.add_shard(shard, observations);
-    // A restarted one of two replicas cannot catch up without the standby.
-    if (shard.config().replicas_size() == 2) problems.unreadable.add_servers(list_standbys(shard), observations);
-  } else if (!quorum.is_write_quorum(usable)) {
-    problems.unwritable.add_shard(shard, observations);
+  const size_t copy_count = std::max(quorum.count_racks(current & quorum.get_replicas()),
+                                     quorum.count_racks(current & quorum.get_next_replicas()));
+  const ShardAvailability availability = get_shard_availability(quorum, observations);
+  if (availability == ShardAvailability::kReadOnly) problems.unwritable.add_shard(shard, observations);
+  if (availability > ShardAvailability::kReadOnly) {
+    Problem& outage = availability == ShardAvailability::kLost          ? problems.lost
+                      : availability == ShardAvailability::kUnconfirmed ? problems.unconfirmed
+                                                                        : problems.unreadable;
+    outage.add_shard(shard, observations);
+    // Any member may hold a write that the replicas need.
+    for (const RecordList& records : {list_new_replicas(shard), list_standbys(shard), list_former_members(shard)}) {
+      outage.add_servers(records, observations);
+    }
   }
   if (copy_count >= state.get_target().copies()) return;
   Problem& problem = problems.by_copy_count[copy_count];
   problem.add_shard(shard, observations);
   problem.lacks_replicas |= quorum.get_replicas().count() < state.get_target().copies();
-  problem.has_shared_rack |= count_racks(quorum, quorum.get_replicas()) < quorum.get_replicas().count();
+  problem.has_shared_rack |= quorum.count_racks(quorum.get_replicas()) < quorum.get_replicas().count();
 }
 
 void inspect_grants(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations,
@@ -127,8 +122,12 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
     return problem.shortfall.empty() ? "the manager is acquiring the grants" : problem.shortfall;
   };
   add_problem(problems.lost, proto::POOL_STATE_UNAVAILABLE,
-              fmt::format("have lost every replica: {}; copy what is still readable and delete the pool",
-                          problems.lost.describe_servers()));
+              fmt::format("may have lost acknowledged writes: {}; `fedpool pool accept-loss` continues without them",
+                          problems.lost.describe_servers("their disks are older than those writes")));
+  add_problem(problems.unconfirmed, proto::POOL_STATE_UNAVAILABLE,
+              fmt::format("cannot tell whether a rebooted server has an old disk: {}; restore the servers, or run "
+                          "`fedpool server confirm --all` if no disk was restored from a copy",
+                          problems.unconfirmed.describe_servers()));
   add_problem(problems.unreadable, proto::POOL_STATE_UNAVAILABLE,
               fmt::format("have no read quorum: {}{}", problems.unreadable.describe_servers(),
                           problems.unreadable.describe_quorum_remedy()));
@@ -231,8 +230,9 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state) {
   double granted_iops = 0;
   for (const proto::ShardRecord& shard : state.get_shards()) {
     if (state.get_plan().capacity_bytes(shard.shard_index()) > 0) status.set_shard_count(status.shard_count() + 1);
+    const RecordList former_members = list_former_members(shard);
     for (const proto::GrantRecord& record : shard.grants()) {
-      if (record.state() != proto::GrantRecord::ACTIVE) continue;
+      if (record.state() != proto::GrantRecord::ACTIVE || has_record(former_members, get_grant_id(record))) continue;
       (record.grant().is_standby() ? standbys : members).insert(record.server().name());
       if (record.grant().is_standby()) continue;
       status.set_granted_bytes(status.granted_bytes() + record.grant().capacity_bytes());

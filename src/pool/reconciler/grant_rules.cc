@@ -118,6 +118,7 @@ void update_ledgers(ShardEditor& editor) {
   const proto::ShardRecord& shard = editor.get_shard();
   if (shard.grants().empty()) return;
   const AmountGoals goals = get_amount_goals(editor);
+  const RecordList former_members = list_former_members(shard);
   for (const proto::GrantRecord& record : shard.grants()) {
     const MemberView& member = observations.get_member(record);
     if (!member.is_reachable() || member.is_busy) continue;
@@ -129,7 +130,7 @@ void update_ledgers(ShardEditor& editor) {
       steps.is_abandoned |= record.is_abandoned();
     } else if (report == nullptr) {
       award_missing_grant(editor, record);
-    } else if (record.state() == proto::GrantRecord::ACTIVE) {
+    } else if (record.state() == proto::GrantRecord::ACTIVE && !has_record(former_members, get_grant_id(record))) {
       resize_grant(editor, record, get_amounts(report->grant()), adjust_goals(editor, record, goals));
     }
   }

@@ -58,7 +58,9 @@ replication::MemberSet Observations::select_usable(const replication::ShardQuoru
 replication::MemberSet Observations::select_current(const replication::ShardQuorum& quorum) const {
   return quorum.select_members([&](const proto::ShardMember& member) {
     const proto::GrantReport* report = find_member_report(*this, member);
-    return report != nullptr && report->is_current();
+    // A report from before joined_number is outdated.
+    return report != nullptr && report->is_current() &&
+           std::max(report->config_number(), quorum.get_config().converged_number()) >= member.joined_number();
   });
 }
 

@@ -54,6 +54,8 @@ void reconcile_shard(ShardEditor& editor) {
   prune_grant_records(editor);
   if (editor.get_shard().has_config()) {
     admit_members(editor);
+    record_disk_states(editor);
+    handle_losses(editor);
     finish_move(editor);
     update_replicas(editor);
     update_standbys(editor);

@@ -15,6 +15,8 @@ constexpr Duration kRebalanceCooldown = 10min;
 struct MovePlan {
   RecordList replicas;
   RecordList intents;  // Those of `replicas` that the config does not name yet.
+  RecordList resumed;  // Those that were the destination of a cancelled move.
+  proto::MoveCause resumed_cause = proto::MOVE_CAUSE_NONE;
 };
 
 void erase_grant(RecordList& records, GrantId grant_id) {
@@ -60,9 +62,45 @@ const proto::GrantRecord* find_replica_on_server(const ShardEditor& editor, cons
   return nullptr;
 }
 
+Vacancy make_vacancy(proto::MoveCause cause, const proto::GrantRecord& replaced) {
+  return {cause, get_grant_id(replaced), replaced.server().rack()};
+}
+
+std::vector<Vacancy> find_repair_vacancies(const ShardEditor& editor, const RecordList& replicas) {
+  std::vector<Vacancy> vacancies;
+  for (const proto::GrantRecord* replica : replicas) {
+    const proto::MoveCause cause = editor.find_failure(*replica);
+    if (cause != proto::MOVE_CAUSE_NONE) vacancies.push_back(make_vacancy(cause, *replica));
+  }
+  const size_t copies = std::min(editor.get_config().copies(), editor.get_state().get_target().copies());
+  for (size_t count = replicas.size(); count < copies; ++count) vacancies.push_back({proto::MOVE_CAUSE_LOST});
+  return vacancies;
+}
+
+// A former destination keeps its data and its capacity until the shard converges, so a repair prefers it to an auction.
+void resume_cancelled_moves(const ShardEditor& editor, MovePlan& plan) {
+  for (const proto::GrantRecord* former : list_former_members(editor.get_shard())) {
+    if (former->grant().is_standby() || !editor.get_observations().is_usable(*former) ||
+        editor.is_evacuating(*former)) {
+      continue;
+    }
+    for (const Vacancy& vacancy : find_repair_vacancies(editor, plan.replicas)) {
+      RecordList replicas = plan.replicas;
+      erase_grant(replicas, vacancy.replaced_grant_id);
+      if (has_rack(replicas, former->server())) continue;
+      replicas.push_back(former);
+      plan.replicas = std::move(replicas);
+      plan.resumed.push_back(former);
+      plan.resumed_cause = vacancy.cause;
+      break;
+    }
+  }
+}
+
 MovePlan plan_move(ShardEditor& editor) {
   MovePlan plan{.replicas = list_final_replicas(editor.get_shard())};
   drop_surplus_replicas(editor, plan.replicas);
+  resume_cancelled_moves(editor, plan);
   for (const proto::GrantRecord* intent : list_replica_intents(editor.get_shard())) {
     if (!is_intent_needed(editor, *intent, plan.replicas)) {
       editor.release_intent(get_grant_id(*intent));
@@ -89,13 +127,17 @@ proto::MoveCause choose_move_cause(const ShardEditor& editor, const MovePlan& pl
   const proto::MoveCause present_cause = editor.get_shard().move_cause();
   if (present_cause != proto::MOVE_CAUSE_NONE && present_cause != proto::MOVE_CAUSE_SILENT) return present_cause;
   if (!plan.intents.empty()) return plan.intents.front()->cause();
+  if (!plan.resumed.empty()) return plan.resumed_cause;
   return present_cause == proto::MOVE_CAUSE_NONE ? proto::MOVE_CAUSE_COPY_COUNT : present_cause;
 }
 
 void record_move_start(ShardEditor& editor, const MovePlan& plan) {
   proto::PoolCounters& counters = editor.get_counters();
   if (!is_moving(editor.get_shard())) counters.set_started_move_count(counters.started_move_count() + 1);
-  if (plan.intents.empty()) {
+  if (!plan.resumed.empty()) {
+    editor.record_event("move_started", fmt::format("resuming the move to {} because {}", format_servers(plan.resumed),
+                                                    describe_cause(plan.resumed_cause)));
+  } else if (plan.intents.empty()) {
     editor.record_event("move_started", fmt::format("keeping only the replicas on {}", format_servers(plan.replicas)));
   }
   for (const proto::GrantRecord* intent : plan.intents) {
@@ -122,39 +164,20 @@ void start_move(ShardEditor& editor) {
   }
   const MovePlan plan = plan_move(editor);
   const proto::ShardRecord& shard = editor.get_shard();
-  const bool is_unchanged = is_same_set(plan.replicas, list_final_replicas(shard));
-  // After remove_lost_servers(), the config has fewer replicas than copies.
-  const bool has_outdated_copy_count = !is_moving(shard) && plan.replicas.size() != shard.config().copies() &&
-                                       plan.replicas.size() == editor.get_state().get_target().copies();
-  if (is_unchanged && !has_outdated_copy_count) return;
-  // Each remove_lost_servers() turns new replicas into standbys, which stay until the survivors have merged them.
-  const size_t member_count = shard.config().replicas_size() + plan.replicas.size() + shard.config().standbys_size();
-  if (member_count > replication::kMaxMembers) return;
+  // After the removal of a majority, a shard can have fewer replicas than copies. Only the target lowers the copies.
+  const size_t min_copies = FEDPOOL_PLANTED_BUG("pool.removal_lowers_copies")
+                                ? 0
+                                : std::min(shard.config().copies(), editor.get_state().get_target().copies());
+  if (is_same_set(plan.replicas, list_final_replicas(shard)) &&
+      replication::get_required_copies(shard.config()) == std::max(plan.replicas.size(), min_copies)) {
+    return;
+  }
 
   record_move_start(editor, plan);
   const proto::MoveCause cause = choose_move_cause(editor, plan);
-  proto::ShardConfig config = shard.config();
-  if (is_moving(shard)) {
-    FEDPOOL_COVER("pool.change_move");
-    config = replication::cancel_move(std::move(config));
-  }
-  editor.set_config(replication::begin_move(std::move(config), editor.make_members(plan.replicas)));
+  if (is_moving(shard)) FEDPOOL_COVER("pool.change_move");
+  editor.set_config(replication::begin_move(shard.config(), editor.make_members(plan.replicas), min_copies));
   editor.set_move_cause(cause);
-}
-
-Vacancy make_vacancy(proto::MoveCause cause, const proto::GrantRecord& replaced) {
-  return {cause, get_grant_id(replaced), replaced.server().rack()};
-}
-
-std::vector<Vacancy> find_repair_vacancies(const ShardEditor& editor, const RecordList& replicas) {
-  std::vector<Vacancy> vacancies;
-  for (const proto::GrantRecord* replica : replicas) {
-    const proto::MoveCause cause = editor.find_failure(*replica);
-    if (cause != proto::MOVE_CAUSE_NONE) vacancies.push_back(make_vacancy(cause, *replica));
-  }
-  const size_t copies = std::min(editor.get_config().copies(), editor.get_state().get_target().copies());
-  for (size_t count = replicas.size(); count < copies; ++count) vacancies.push_back({proto::MOVE_CAUSE_LOST});
-  return vacancies;
 }
 
 proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::GrantRecord& replica) {
@@ -272,7 +295,7 @@ void update_replicas(ShardEditor& editor) {
   start_move(editor);
   const proto::ShardRecord& shard = editor.get_shard();
   const Observations& observations = editor.get_observations();
-  const bool has_source = observations.count_usable(list_replicas(shard)) > 0;
+  const bool has_source = observations.count_usable(list_replicas(shard)) > 0 || shard.is_loss_accepted();
   if (!editor.can_demand() || !has_source || !list_replica_intents(shard).empty()) return;
 
   const RecordList replicas = list_final_replicas(shard);

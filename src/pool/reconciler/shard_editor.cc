@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "replication/config_invariants.h"
 
 namespace fedpool::pool {
 namespace {
@@ -131,6 +132,11 @@ replication::MemberList ShardEditor::make_members(const RecordList& records) con
 }
 
 void ShardEditor::set_config(proto::ShardConfig config) {
+  if (get_shard().has_config()) replication::check_transition(get_config(), config, get_state().get_target().copies());
+  replication::record_upgraded_members(config, [&](const proto::ShardMember& member) {
+    const MemberView& view = context_.observations.members.at(get_server_id(member.server()));
+    return view.has_report && view.disk_evidence && view.peer.incarnation == Incarnation{member.incarnation()};
+  });
   const replication::ShardQuorum quorum(config);
   proto::ShardRecord& shard = edit_shard();
   *shard.mutable_config() = std::move(config);
@@ -142,10 +148,7 @@ void ShardEditor::set_config(proto::ShardConfig config) {
     } else if (record.state() == proto::GrantRecord::ACTIVE) {
       set_state(record, proto::GrantRecord::RELEASING);
       record.set_is_abandoned(!record.grant().is_standby() && context_.observations.get_member(record).is_silent());
-      // A repair may need the capacity of an abandoned replica before the shard can converge.
-      if (shard.config().has_dropped_member() && !record.is_abandoned() && !FEDPOOL_PLANTED_BUG("pool.release_early")) {
-        record.set_required_converged_number(shard.config().number());
-      }
+      if (shard.config().has_dropped_member()) record.set_required_converged_number(shard.config().number());
     }
   }
 }

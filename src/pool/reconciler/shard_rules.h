@@ -6,12 +6,19 @@
 
 namespace fedpool::pool {
 
+// Leaves room in a config for the replicas of a move, and for former members.
+inline constexpr size_t kMaxStandbyCount = 2 * replication::kMaxCopies;
+
 // Drops the intents that a ledger rejected or whose server fell silent, and the records of finished releases.
 void prune_grant_records(ShardEditor& editor);
 // For a shard without a config: demands its first grants, and makes its first config once they are held.
 void place_shard(ShardEditor& editor);
-// Rejoins restarted servers, drops removed ones that block the others, and starts a sync after a silence.
+// Rejoins restarted servers, and starts a sync after a silence.
 void admit_members(ShardEditor& editor);
+// Records in the config which disks are removed, old or confirmed.
+void record_disk_states(ShardEditor& editor);
+// Continues without a removed majority, and without the writes whose loss the operator has accepted.
+void handle_losses(ShardEditor& editor);
 // Completes the pending sync or move, or cancels a move that cannot complete or is no longer needed.
 void finish_move(ShardEditor& editor);
 // Starts a move with the held intents, and demands replicas for those that are missing or must leave.

@@ -6,8 +6,6 @@
 namespace fedpool::pool {
 namespace {
 
-constexpr size_t kMaxStandbyCount = replication::kMaxMembers - 2 * replication::kMaxCopies;
-
 // Returns one candidate in a further rack or, if there is none, the first one beside each replica.
 RecordList select_standbys(const RecordList& candidates, const RecordList& replicas) {
   RecordList selected;
@@ -21,12 +19,10 @@ RecordList select_standbys(const RecordList& candidates, const RecordList& repli
   return selected;
 }
 
-// A standby may hold the only other copy of a write that a replica missed, or lost with an old disk.
+// The shard needs the standby's vote or its copies while a replica is behind.
 bool can_drop_standby(const ShardEditor& editor, const proto::GrantRecord& standby) {
-  if (FEDPOOL_PLANTED_BUG("pool.drop_standby_early")) return true;
   const Observations& observations = editor.get_observations();
   const proto::ShardConfig& config = editor.get_config();
-  if (config.has_lost_majority()) return false;
   const replication::ShardQuorum quorum(config);
   const replication::MemberSet current_replicas = observations.select_current(quorum) & quorum.get_replicas();
   const bool are_all_current = current_replicas == quorum.get_replicas();
@@ -36,15 +32,10 @@ bool can_drop_standby(const ShardEditor& editor, const proto::GrantRecord& stand
   return is_voter ? are_all_current : quorum.is_sync_quorum(current_replicas);
 }
 
-// Whether `standby` and one of two replicas may be the only holders of a write. A gateway can write to a standby that
-// this manager cannot reach.
-bool may_hold_second_copy(const ShardEditor& editor, const proto::GrantRecord& standby) {
-  const proto::ShardConfig& config = editor.get_config();
-  if (config.replicas_size() != 2 || FEDPOOL_PLANTED_BUG("pool.drop_standby_early")) return false;
-  // Only a complete_sync() of this pass shows that the replicas have merged the writes of a standby without a vote.
-  const proto::ShardConfig& committed = editor.get_state().get_shards()[editor.get_index()].config();
-  if (!committed.is_standby_voter()) return config.converged_number() == committed.converged_number();
-  return !config.is_standby_voter() || config.standbys(0).grant_id() == standby.grant().grant_id();
+// Two replicas tolerate no failure without the vote of `standby`, so it stays until its successor votes.
+bool awaits_hand_over(const proto::ShardConfig& config, const proto::GrantRecord& standby, const RecordList& selected) {
+  return config.replicas_size() == 2 && config.is_standby_voter() && !selected.empty() &&
+         config.standbys(0).grant_id() == standby.grant().grant_id();
 }
 
 bool needs_standby(const ShardEditor& editor, const RecordList& selected, const RecordList& replicas) {
@@ -100,17 +91,10 @@ void update_standbys(ShardEditor& editor) {
   const RecordList selected = select_standbys(candidates, replicas);
   const bool is_short = needs_standby(editor, selected, replicas);
 
-  bool needs_demotion = false;
   // A standby that is silent or slow is better than none. One that has to go waits until an auction has had its turn.
   RecordList next = filter_records(present, [&](const proto::GrantRecord& standby) {
-    if (has_record(selected, get_grant_id(standby)) || (is_short && !must_leave(editor, standby, selected)) ||
-        !can_drop_standby(editor, standby)) {
-      return true;
-    }
-    const bool is_retained = may_hold_second_copy(editor, standby);
-    needs_demotion |=
-        is_retained && (editor.get_config().is_standby_voter() || !replication::is_sync_pending(editor.get_config()));
-    return is_retained;
+    return has_record(selected, get_grant_id(standby)) || (is_short && !must_leave(editor, standby, selected)) ||
+           !can_drop_standby(editor, standby) || awaits_hand_over(editor.get_config(), standby, selected);
   });
   for (const proto::GrantRecord* intent : intents) {
     if (has_record(selected, get_grant_id(*intent)) && next.size() < kMaxStandbyCount) {
@@ -124,9 +108,6 @@ void update_standbys(ShardEditor& editor) {
   if (needs_hand_over && !editor.get_config().is_standby_leaving()) {
     FEDPOOL_COVER("pool.hand_over_vote");
     editor.set_config(replication::hand_over_vote(editor.get_config()));
-  } else if (needs_demotion && !needs_hand_over) {
-    FEDPOOL_COVER("pool.demote_standby");
-    editor.set_config(replication::demote_standby(editor.get_config()));
   }
 
   if (is_short && next.size() < kMaxStandbyCount && editor.can_demand() &&

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
+#include "base/disk_evidence.h"
 #include "base/quantity.h"
 #include "base/test_hooks.h"
 #include "pool/reconciler/shard_rules.h"
+#include "replication/write_history.h"
 
 namespace fedpool::pool {
 namespace {
-
-using replication::MemberSet;
 
 // A server with this many recent outages is moved off even if it has returned.
 constexpr uint32_t kFlappingOutageCount = 2;
@@ -42,52 +42,6 @@ bool is_first_report_pending(const ShardEditor& editor) {
            const MemberView& member = observations.get_member(record);
            return !member.is_silent() && !member.has_report;
          });
-}
-
-// Whether the replicas could synchronize if every server returned that is not removed.
-bool can_sync_without_removed(const Observations& observations, const replication::ShardQuorum& quorum) {
-  const MemberSet survivors = quorum.select_members(
-      [&](const auto& member) { return !observations.members.at(get_server_id(member.server())).peer.is_removed; });
-  // Only a member that reports so is known to need a recovery.
-  const MemberSet recovering = observations.select_usable(quorum) & ~observations.select_current(quorum);
-  MemberSet current = survivors & ~recovering;
-  for (size_t index = 0; index < quorum.get_members().size(); ++index) {
-    if (recovering[index] && quorum.is_recovery_quorum(index, survivors)) current.set(index);
-  }
-  return quorum.is_sync_quorum(current);
-}
-
-// A dropped member may have the only surviving copy of a write.
-void restore_dropped_members(ShardEditor& editor) {
-  const proto::ShardConfig& config = editor.get_config();
-  RecordList standbys = list_standbys(editor.get_shard());
-  for (const proto::GrantRecord& record : editor.get_shard().grants()) {
-    if (editor.is_retained(record) && editor.get_observations().is_usable(record) &&
-        config.replicas_size() + standbys.size() < replication::kMaxMembers) {
-      standbys.push_back(&record);
-    }
-  }
-  if (std::ssize(standbys) > config.standbys_size()) {
-    editor.set_config(replication::set_standbys(config, editor.make_members(standbys)));
-  }
-}
-
-void drop_removed_servers(ShardEditor& editor) {
-  const Observations& observations = editor.get_observations();
-  RecordList removed;
-  std::vector<ServerId> server_ids;
-  for (const proto::GrantRecord& record : editor.get_shard().grants()) {
-    if (record.state() != proto::GrantRecord::ACTIVE || !observations.get_member(record).peer.is_removed) continue;
-    removed.push_back(&record);
-    server_ids.push_back(get_server_id(record.server()));
-  }
-  if (removed.empty() || can_sync_without_removed(observations, replication::ShardQuorum(editor.get_config()))) return;
-  Result<proto::ShardConfig> config = replication::remove_lost_servers(editor.get_config(), server_ids);
-  if (!config.ok()) return;  // The pool's status reports the loss.
-  FEDPOOL_COVER("pool.lost_majority");
-  editor.record_event("servers_removed", fmt::format("continues without the removed {}", format_servers(removed)));
-  editor.set_config(*std::move(config));
-  restore_dropped_members(editor);
 }
 
 bool is_renewal_due(const ShardEditor& editor) {
@@ -131,9 +85,10 @@ bool should_compare_members(const ShardEditor& editor, uint64_t committed_number
   const proto::ShardConfig& config = editor.get_config();
   const auto has_rejoined = [&](const auto& replica) { return replica.joined_number() > committed_number; };
   if (!std::ranges::all_of(config.replicas(), has_rejoined)) return false;
-  if (config.replicas_size() == 1 || is_moving(editor.get_shard()) || config.has_lost_majority()) return false;
+  if (config.replicas_size() == 1 || is_moving(editor.get_shard())) return false;
   const replication::ShardQuorum quorum(config);
-  return editor.get_observations().select_usable(quorum) == quorum.get_all();
+  return editor.get_observations().select_usable(quorum) == quorum.get_all() &&
+         replication::WriteHistory(quorum).is_recovery_quorum(quorum.get_all(), {});
 }
 
 // If the replicas are equal and the standbys are empty, a synchronization with all members would change nothing.
@@ -200,13 +155,17 @@ std::string_view find_cancel_reason(const ShardEditor& editor) {
 
 void admit_members(ShardEditor& editor) {
   const uint64_t committed_number = editor.get_config().number();
-  // Uses the reports of the incarnations that the committed config names, and so comes before the rejoins.
-  drop_removed_servers(editor);
   if (is_first_report_pending(editor)) return;
   while (const proto::ShardMember* member = find_restarted_member(editor)) {
     FEDPOOL_COVER("pool.rejoin");
-    const consensus::PeerState& peer = editor.get_observations().members.at(get_server_id(member->server())).peer;
-    editor.set_config(replication::rejoin_server(editor.get_config(), peer.server, peer.incarnation));
+    const MemberView& view = editor.get_observations().members.at(get_server_id(member->server()));
+    const auto has_writes_of = [&](Incarnation earlier) {
+      return FEDPOOL_PLANTED_BUG("pool.trust_every_restart") ||
+             (view.disk_evidence && continues_incarnation(*view.disk_evidence, earlier) &&
+              !FEDPOOL_PLANTED_BUG("pool.ignore_disk_evidence"));
+    };
+    editor.set_config(
+        replication::rejoin_server(editor.get_config(), view.peer.server, view.peer.incarnation, has_writes_of));
   }
   if (should_compare_members(editor, committed_number)) {
     editor.set_config(replication::request_comparison(editor.get_config()));

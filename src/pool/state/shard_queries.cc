@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "replication/quorum.h"
 
 namespace fedpool::pool {
 namespace {
@@ -12,6 +13,15 @@ namespace {
 RecordList list_records(const proto::ShardRecord& shard, const MemberField& members) {
   RecordList records;
   for (const proto::ShardMember& member : members) records.push_back(&get_record(shard, GrantId{member.grant_id()}));
+  return records;
+}
+
+RecordList list_standby_entries(const proto::ShardRecord& shard, bool is_former) {
+  RecordList records;
+  for (const proto::ShardMember& member : shard.config().standbys()) {
+    if (replication::is_former_member(shard.config(), member) != is_former) continue;
+    records.push_back(&get_record(shard, GrantId{member.grant_id()}));
+  }
   return records;
 }
 
@@ -72,7 +82,8 @@ RecordList list_leaving_replicas(const proto::ShardRecord& shard) {
   return subtract_records(list_replicas(shard), list_final_replicas(shard));
 }
 
-RecordList list_standbys(const proto::ShardRecord& shard) { return list_records(shard, shard.config().standbys()); }
+RecordList list_standbys(const proto::ShardRecord& shard) { return list_standby_entries(shard, false); }
+RecordList list_former_members(const proto::ShardRecord& shard) { return list_standby_entries(shard, true); }
 RecordList list_replica_intents(const proto::ShardRecord& shard) { return list_intents(shard, false); }
 RecordList list_standby_intents(const proto::ShardRecord& shard) { return list_intents(shard, true); }
 

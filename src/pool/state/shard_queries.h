@@ -47,7 +47,9 @@ RecordList list_replicas(const proto::ShardRecord& shard);
 RecordList list_final_replicas(const proto::ShardRecord& shard);
 RecordList list_new_replicas(const proto::ShardRecord& shard);
 RecordList list_leaving_replicas(const proto::ShardRecord& shard);
+// Omits the former members.
 RecordList list_standbys(const proto::ShardRecord& shard);
+RecordList list_former_members(const proto::ShardRecord& shard);
 RecordList list_replica_intents(const proto::ShardRecord& shard);
 RecordList list_standby_intents(const proto::ShardRecord& shard);
 

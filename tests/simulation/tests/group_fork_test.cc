@@ -228,6 +228,8 @@ TEST_F(RecreatedGroup, FindsAReplicaThatNoRosterNames) {
   }
   for (const int index : {0, 1}) lost_names.insert(get_replica(index)->get_name());
   destroy_servers();
+  // The standby was a voter too, so it and the two replicas may have been the only holders of a write.
+  ASSERT_OK(cluster.run_task(cluster.get_admin().accept_loss("db")));
   const Result<Block> block = cluster.read_block(pool_id, 0, 1);
   ASSERT_OK(block);
   EXPECT_EQ(*block, make_block(7));

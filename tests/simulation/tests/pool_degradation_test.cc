@@ -1,5 +1,6 @@
 #include <set>
 
+#include "replication/quorum.h"
 #include "simulation/tests/pool_test_support.h"
 #include "store/format/geometry.h"
 
@@ -279,7 +280,8 @@ TEST(LostMajority, DroppedStandbySuppliesTheLastCopyOfAWrite) {
                                   {&get_server(config.replicas(2))->get_process()});
   ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
   get_server(config.standbys(0))->pause();
-  ASSERT_TRUE(cluster.wait_until([&] { return get_config().has_dropped_member(); }, 30s, 0s));
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return replication::ShardQuorum(get_config()).get_former_members().any(); }, 30s, 0s));
   for (const int index : {0, 1}) get_server(config.replicas(index))->crash();
   get_server(config.standbys(0))->resume();
   cluster.advance_time(10s);
@@ -310,7 +312,8 @@ TEST(LostMajority, LossOfEveryReplicaIsReportedAndThePoolCanBeDeleted) {
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 2});
   const proto::PoolStatus initial = cluster.get_pool_status(pool_id);
   remove_servers(cluster, {initial.members().begin(), initial.members().end()});
-  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "lost every replica", 10s));
+  EXPECT_TRUE(
+      wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "may have lost acknowledged writes", 10s));
   EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());
   EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
   EXPECT_OK(cluster.wait_until_settled());

@@ -52,6 +52,11 @@ inline void restart_server(SimulatedServer& server) {
   server.start();
 }
 
+inline void reboot_server(SimulatedServer& server) {
+  server.crash(CrashKind::kPowerLoss);
+  server.start();
+}
+
 inline uint64_t count_copied_bytes(const SimulatedServer& server) {
   uint64_t copied_bytes = 0;
   for (const auto& [grant_id, grant] : server.get_instance()->get_ledger().get_grants()) {

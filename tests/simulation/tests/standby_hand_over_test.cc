@@ -91,7 +91,7 @@ TEST(LostStandby, IsReplacedAsSoonAsItsSilenceIsDetected) {
   const auto get_config = [&] { return cluster.get_pool_layout(pool_id).shards(0); };
   SimulatedServer& standby = cluster.get_server(get_config().standbys(0).server().name());
   while (cluster.find_manager(pool_id) == &standby) {
-    restart_server(standby);
+    reboot_server(standby);
     ASSERT_OK(cluster.wait_until_settled());
   }
   standby.pause();
@@ -109,7 +109,7 @@ TEST(LostStandby, IsNamedIfARestartedReplicaCannotCatchUpWithoutIt) {
   SimulatedServer& standby = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).standbys(0).server().name());
   SimulatedServer& replica = cluster.get_plain_member(pool_id);
   standby.crash();
-  restart_server(replica);
+  reboot_server(replica);
   const std::string reason =
       fmt::format("{} in {} is unreachable; restore the servers", standby.get_name(), standby.get_rack());
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, reason, 20s));

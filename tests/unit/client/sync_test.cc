@@ -140,8 +140,16 @@ TEST_F(Sync, SurvivorsOfALostMajorityKeepEveryAcknowledgedWrite) {
   stop_server(0);
   stop_server(1);
   rejoin_server(2);
-  commit_config(*replication::remove_lost_servers(config, {ServerId{1}, ServerId{2}}));
+  proto::ShardConfig removed = config;
+  for (const int index : {0, 1}) {
+    removed = replication::record_disk_state(removed, GrantId{config.replicas(index).grant_id()},
+                                             proto::ShardMember::REMOVED);
+  }
+  commit_config(replication::drop_removed_replicas(removed));
   commit_config(replication::begin_move(config, make_members({2, 4, 5})));
+  EXPECT_EQ(read_block(gateway, 0), kFailedRead) << "the disk of the only replica may be old";
+  commit_config(
+      replication::record_disk_state(config, GrantId{config.replicas(0).grant_id()}, proto::ShardMember::INTACT));
   converge_shard();
   stop_server(2);
   EXPECT_EQ(read_block(gateway, 0), 2);

@@ -70,6 +70,7 @@ class Reconciler : public testing::Test {
       member.peer.server.set_rack(fmt::format("rack-{}", number));
       member.peer.incarnation = Incarnation{1};
       member.has_report = true;
+      member.disk_evidence.emplace();
       proto::Grant grant = demands.at(0).shard.grant;
       grant.set_grant_id(number);
       grant.set_is_standby(std::ranges::count(standby_numbers, number) > 0);
@@ -199,11 +200,9 @@ TEST_F(Reconciler, MoveIsRedirectedIfItsDestinationStartsToDrain) {
   ASSERT_THAT(demands, SizeIs(1));
   commit_intents(demands, {6});
   run_until_stable();
-  EXPECT_FALSE(replication::ShardQuorum(get_config()).find_member(GrantId{5}));
-  for (int sync_count = 0; sync_count < 2; ++sync_count) {
-    report_sync({2, 3, 6});
-    run_until_stable();
-  }
+  EXPECT_TRUE(has_record(list_former_members(state_.get_shards()[0]), GrantId{5}));
+  report_sync({2, 3, 6});
+  run_until_stable();
   EXPECT_THAT(get_member(1).grants, IsEmpty());
   EXPECT_THAT(get_member(5).grants, IsEmpty());
   EXPECT_EQ(state_.get_snapshot().counters().completed_move_count(), 1);
@@ -231,13 +230,13 @@ TEST_F(Reconciler, DrainingStandbyStaysUntilTheReplicasHaveItsWrites) {
   set_silent(1, 0s);
   commit_intents(run_pass().demands, {}, {5});
   run_until_stable();
-  EXPECT_THAT(get_config().standbys(), SizeIs(2));
+  EXPECT_THAT(list_standbys(state_.get_shards()[0]), SizeIs(2));
   get_member(1).peer.is_responsive = true;
   run_until_stable();
-  EXPECT_THAT(get_config().standbys(), SizeIs(2));
+  EXPECT_THAT(list_standbys(state_.get_shards()[0]), SizeIs(2));
   report_sync({1, 2, 3});
   run_until_stable();
-  EXPECT_THAT(get_config().standbys(), SizeIs(1));
+  EXPECT_THAT(list_standbys(state_.get_shards()[0]), SizeIs(1));
   // A write under the last config that named the standby may count on it.
   EXPECT_THAT(get_member(4).grants, SizeIs(1));
   report_sync({1, 2, 3});

@@ -4,25 +4,11 @@
 
 #include <set>
 
-#include "replication/config_transitions.h"
+#include "replication/write_history.h"
+#include "unit/replication/test_configs.h"
 
 namespace fedpool::replication {
 namespace {
-
-// Member i has the grant i + 1 and a rack of its own.
-MemberList make_members(size_t first, size_t count) {
-  MemberList members(count);
-  for (size_t index = 0; index < count; ++index) {
-    members[index].set_grant_id(first + index + 1);
-    members[index].mutable_server()->set_server_id(first + index + 1);
-    members[index].mutable_server()->set_rack(std::to_string(first + index));
-  }
-  return members;
-}
-
-proto::ShardConfig make_config(size_t copies, size_t standby_count) {
-  return make_initial_config(PoolId{1}, 0, make_members(0, copies), make_members(copies, standby_count));
-}
 
 // Returns each subset that satisfies `predicate` as a set of grant numbers, so that configs can be compared.
 std::vector<MemberSet> list_quorums(const proto::ShardConfig& config, bool (ShardQuorum::*predicate)(MemberSet) const) {
@@ -85,11 +71,12 @@ TEST_P(QuorumByCopies, WriteDuringMoveKeepsAllCopiesAfterIt) {
 
 TEST_P(QuorumByCopies, RecoverySourcesIntersectEveryWriteQuorum) {
   for (const proto::ShardConfig& tested : {config, replace_first_replica()}) {
-    const ShardQuorum quorum(tested);
     const size_t restarted = copies - 1;
-    EXPECT_TRUE(quorum.is_recovery_quorum(restarted, quorum.get_all().reset(restarted)));
+    const ShardQuorum quorum(rejoin_server(tested, make_members(restarted, 1)[0].server(), Incarnation{2}));
+    const WriteHistory history(quorum);
+    EXPECT_TRUE(history.is_recovery_quorum(quorum.get_all(), {}));
     for (uint64_t sources = 0; copies > 1 && sources <= quorum.get_all().to_ullong(); ++sources) {
-      if (MemberSet(sources)[restarted] || !quorum.is_recovery_quorum(restarted, sources)) continue;
+      if (MemberSet(sources)[restarted] || !history.is_recovery_quorum(MemberSet(sources).set(restarted), {})) continue;
       for (uint64_t holders = 0; holders <= quorum.get_all().to_ullong(); ++holders) {
         ASSERT_TRUE(!quorum.is_write_quorum(holders) || (holders & sources) != 0) << holders << " " << sources;
       }
@@ -117,7 +104,7 @@ TEST(Quorum, TwoReplicasTolerateOneFailureDuringAHandOver) {
     EXPECT_TRUE(quorum.is_read_quorum(survivors, 0b0111) && quorum.is_write_quorum(survivors)) << failed_index;
   }
   expect_majorities_intersect(config, joint);
-  for (const auto& later : {complete_sync(joint), demote_standby(joint), set_standbys(joint, make_members(2, 1))}) {
+  for (const auto& later : {complete_sync(joint), set_standbys(joint, {}), set_standbys(joint, make_members(2, 1))}) {
     expect_majorities_intersect(joint, later);
     EXPECT_FALSE(later.is_standby_leaving());
   }
@@ -142,14 +129,21 @@ TEST(ConfigTransitions, MoveCompletesOnlyAfterEveryNextReplicaHasSynchronized) {
   EXPECT_FALSE(is_sync_pending(complete_sync(moving)));
 }
 
-TEST(ConfigTransitions, RemovingEveryReplicaIsDataLoss) {
-  EXPECT_TRUE(absl::IsDataLoss(remove_lost_servers(make_config(2, 1), {ServerId{1}, ServerId{2}}).status()));
+TEST(ConfigTransitions, LossOfEveryReplicaIsAcceptedOnlyWithANewReplica) {
+  proto::ShardConfig config = make_config(2, 1);
+  for (const GrantId grant_id : {GrantId{1}, GrantId{2}}) {
+    config = record_disk_state(config, grant_id, proto::ShardMember::REMOVED);
+  }
+  EXPECT_FALSE(accept_loss(config));
+  EXPECT_EQ(accept_loss(begin_move(config, make_members(10, 2))).value_or(config).replicas(0).grant_id(), 11);
 }
 
-TEST(RecoveryQuorum, IncludesDemotedStandbyOfTwoReplicas) {
-  const ShardQuorum quorum(demote_standby(make_config(2, 1)));
-  EXPECT_FALSE(quorum.is_recovery_quorum(0, MemberSet(0b010)));
-  EXPECT_TRUE(quorum.is_recovery_quorum(0, MemberSet(0b110)));
+TEST(ConfigTransitions, PartialRepairKeepsTheWriteQuorum) {
+  const proto::ShardConfig moving = begin_move(make_config(3, 0), make_members(1, 2), 3);
+  for (const proto::ShardConfig& config : {moving, complete_sync(moving)}) {
+    const ShardQuorum quorum(config);
+    EXPECT_FALSE(quorum.is_write_quorum(quorum.get_all()));
+  }
 }
 
 }  // namespace

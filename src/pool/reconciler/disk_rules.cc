@@ -1,0 +1,109 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "pool/reconciler/shard_availability.h"
+#include "pool/reconciler/shard_rules.h"
+
+namespace fedpool::pool {
+namespace {
+
+using proto::ShardMember;
+using replication::MemberSet;
+using replication::ShardQuorum;
+
+// Returns the state that the observations show, or `recorded` if they show nothing more.
+ShardMember::DiskState observe_disk(const Observations& observations, const ShardMember& member,
+                                    ShardMember::DiskState recorded) {
+  const MemberView& view = observations.members.at(get_server_id(member.server()));
+  if (view.peer.is_removed || recorded == ShardMember::REMOVED) return ShardMember::REMOVED;
+  if (!view.is_reachable() || view.is_busy) return recorded;
+  const proto::GrantReport* report = observations.find_report(member.server(), GrantId{member.grant_id()});
+  if (report == nullptr) return ShardMember::OLD;
+  if (recorded != ShardMember::UNVERIFIED || report->is_current() || !view.disk_evidence ||
+      view.peer.incarnation != Incarnation{member.incarnation()}) {
+    return recorded;
+  }
+  if (view.disk_evidence->is_rolled_back()) return ShardMember::OLD;
+  return view.disk_evidence->is_confirmed() ? ShardMember::INTACT : recorded;
+}
+
+// Makes durable what only the members' reports show: they have caught up since their restart.
+void record_caught_up_members(ShardEditor& editor) {
+  const ShardQuorum quorum(editor.get_config());
+  const MemberSet caught_up =
+      editor.get_observations().select_current(quorum) & ~quorum.select_by_disk_state(ShardMember::INTACT);
+  for (const size_t index : replication::MemberIndices(caught_up)) {
+    const GrantId grant_id{quorum.get_members()[index]->grant_id()};
+    editor.set_config(replication::record_disk_state(editor.get_config(), grant_id, ShardMember::INTACT));
+  }
+}
+
+void maybe_drop_removed_replicas(ShardEditor& editor) {
+  const RecordList replicas = list_replicas(editor.get_shard());
+  const RecordList removed = filter_records(
+      replicas, [&](const auto& replica) { return editor.get_observations().get_member(replica).peer.is_removed; });
+  if (removed.empty()) return;
+  const ShardQuorum quorum(editor.get_config());
+  const MemberSet survivors = quorum.get_replicas() & ~quorum.select_by_disk_state(ShardMember::REMOVED);
+  // A standby does not catch up, so its vote counts only if its disk is intact.
+  if (survivors.none() || quorum.is_sync_quorum(survivors | quorum.select_by_disk_state(ShardMember::INTACT))) return;
+  FEDPOOL_COVER("pool.lost_majority");
+  editor.record_event("servers_removed", fmt::format("continues without the removed {}", format_servers(removed)));
+  record_caught_up_members(editor);
+  editor.set_config(replication::drop_removed_replicas(editor.get_config()));
+}
+
+// A member that the config omits may have the only surviving copy of a write.
+void restore_dropped_members(ShardEditor& editor) {
+  RecordList standbys = list_standbys(editor.get_shard());
+  const size_t present_count = standbys.size();
+  for (const proto::GrantRecord& record : editor.get_shard().grants()) {
+    if (editor.is_retained(record) && editor.get_observations().is_usable(record) &&
+        standbys.size() < kMaxStandbyCount) {
+      standbys.push_back(&record);
+    }
+  }
+  if (standbys.size() > present_count) {
+    editor.set_config(replication::set_standbys(editor.get_config(), editor.make_members(standbys)));
+  }
+}
+
+void apply_accepted_loss(ShardEditor& editor) {
+  if (needs_operator(ShardQuorum(editor.get_config()), editor.get_observations())) {
+    std::optional<proto::ShardConfig> config = replication::accept_loss(editor.get_config());
+    if (!config) return;  // update_replicas() acquires a replica first.
+    FEDPOOL_COVER("pool.loss_accepted");
+    editor.record_event("loss_accepted", "continues with the data that remains, as the operator has decided");
+    editor.set_config(*std::move(config));
+    restore_dropped_members(editor);
+  }
+  if (editor.get_shard().is_loss_accepted()) editor.clear_accepted_loss();
+}
+
+}  // namespace
+
+void record_disk_states(ShardEditor& editor) {
+  std::map<GrantId, ShardMember::DiskState> changes;
+  const proto::ShardConfig& config = editor.get_config();
+  for (const MemberField* members : {&config.replicas(), &config.next_replicas(), &config.standbys()}) {
+    for (const ShardMember& member : *members) {
+      const ShardMember::DiskState recorded = replication::get_disk_state(config, member);
+      const ShardMember::DiskState observed = observe_disk(editor.get_observations(), member, recorded);
+      if (observed != recorded) changes[GrantId{member.grant_id()}] = observed;
+    }
+  }
+  for (const auto& [grant_id, state] : changes) {
+    editor.set_config(replication::record_disk_state(editor.get_config(), grant_id, state));
+  }
+}
+
+void handle_losses(ShardEditor& editor) {
+  maybe_drop_removed_replicas(editor);
+  if (editor.get_shard().is_loss_accepted() || FEDPOOL_PLANTED_BUG("pool.removal_accepts_loss")) {
+    apply_accepted_loss(editor);
+  }
+}
+
+}  // namespace fedpool::pool

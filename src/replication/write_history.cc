@@ -1,0 +1,85 @@
+#include "replication/write_history.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::replication {
+
+using proto::ShardMember;
+
+WriteHistory::WriteHistory(const ShardQuorum& quorum) : quorum_(quorum) {
+  const proto::ShardConfig& config = quorum.get_config();
+  const auto select_former = [&](ShardMember::FormerRole role) {
+    return quorum.get_former_members() &
+           quorum.select_members([&](const ShardMember& member) { return member.former_role() == role; });
+  };
+  replicas_ = quorum.get_replicas() | select_former(ShardMember::REPLICA);
+  // Servers and gateways of version 0.3.0 use any former member as a standby.
+  const MemberSet destinations =
+      select_former(ShardMember::DESTINATION) & quorum.select_members(&ShardMember::knows_former_role);
+  const MemberSet standbys = quorum.get_standbys() & ~replicas_ & ~destinations;
+  // A standby gains its vote only with a convergence, but may have lost it since.
+  possible_voters_ = replicas_ | quorum.get_voters();
+  if (replicas_.count() % 2 == 0 && !config.is_standby_voter()) possible_voters_ |= standbys;
+  relocated_ = quorum.select_members(
+      [&](const ShardMember& member) { return member.rack_change_number() > config.converged_number(); });
+
+  rules_.push_back({replicas_ | standbys, config.copies()});
+  rules_.push_back({quorum.get_next_replicas() | standbys, get_required_copies(config)});
+  for (const proto::CancelledMove& move : config.cancelled_moves()) {
+    if (move.cancelled_number() <= config.converged_number()) continue;
+    const MemberSet next_replicas = quorum.select_members([&](const ShardMember& member) {
+      return std::ranges::count(move.next_replica_grant_ids(), member.grant_id()) > 0;
+    });
+    rules_.push_back({next_replicas | standbys, move.copies()});
+  }
+}
+
+bool WriteHistory::may_be_majority(MemberSet members) const {
+  const size_t replica_count = (members & replicas_).count();
+  // Any of the replicas may have been the only survivor for a time.
+  if (quorum_.get_config().has_lost_majority()) return replica_count > 0;
+  const size_t standby_vote_count = (members & possible_voters_ & ~replicas_).any() ? 1 : 0;
+  return 2 * replica_count + standby_vote_count > replicas_.count();
+}
+
+bool WriteHistory::may_be_only_holders(MemberSet members) const {
+  if ((replicas_ & ~members).none()) return true;
+  if (!may_be_majority(members)) return false;
+  return quorum_.get_config().has_dropped_member() || std::ranges::any_of(rules_, [&](const WriteRule& rule) {
+           const MemberSet holders = members & rule.copy_holders;
+           if (FEDPOOL_PLANTED_BUG("recovery_ignores_racks")) return holders.count() >= rule.copies;
+           return quorum_.count_racks(holders & ~relocated_) + (holders & relocated_).count() >= rule.copies;
+         });
+}
+
+MemberSet WriteHistory::select_server_members(size_t member_index) const {
+  const uint64_t server_id = quorum_.get_members()[member_index]->server().server_id();
+  return quorum_.select_members([&](const ShardMember& member) { return member.server().server_id() == server_id; });
+}
+
+bool WriteHistory::is_recovery_quorum(MemberSet merged, MemberSet current) const {
+  const proto::ShardConfig& config = quorum_.get_config();
+  const MemberSet missing = quorum_.get_all() & ~merged;
+  const MemberSet old_disks = quorum_.select_by_disk_state(ShardMember::OLD) & ~current;
+  if (may_be_only_holders(missing | old_disks)) return false;
+
+  // A value that was read without a write quorum is only on a majority. If the known losses may have left it on absent
+  // members alone, these must return or be removed.
+  const MemberSet absent = missing & ~quorum_.select_by_disk_state(ShardMember::REMOVED);
+  if (config.has_lost_majority() && absent.any()) return false;
+  if (may_be_majority(missing | old_disks) && (absent & possible_voters_).any() &&
+      !FEDPOOL_PLANTED_BUG("recovery_ignores_read_values")) {
+    return false;
+  }
+
+  // A single copy has nothing to be compared with.
+  if (config.copies() == 1) return true;
+  for (const size_t index : MemberIndices(merged & ~current & quorum_.select_by_disk_state(ShardMember::UNVERIFIED))) {
+    if (may_be_only_holders(missing | select_server_members(index))) return false;
+  }
+  return true;
+}
+
+}  // namespace fedpool::replication

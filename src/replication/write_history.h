@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "replication/quorum.h"
+
+namespace fedpool::replication {
+
+// The sets of members that may be the only holders of an acknowledged write: the replicas, for a write from before the
+// last convergence, and each write quorum since. docs/internals/recovery.md derives the rules.
+class WriteHistory {
+ public:
+  // `quorum` must outlive this object.
+  explicit WriteHistory(const ShardQuorum& quorum);
+
+  // Whether an acknowledged write may exist only on `members`.
+  [[nodiscard]] bool may_be_only_holders(MemberSet members) const;
+
+  // Whether the disks of `merged` together have every acknowledged write, even if any one unverified disk is old. The
+  // disks of `current` count as intact, because those members have caught up since their restart.
+  [[nodiscard]] bool is_recovery_quorum(MemberSet merged, MemberSet current) const;
+
+ private:
+  // A write was acknowledged once `copies` racks of `copy_holders`, and a majority, had it.
+  struct WriteRule {
+    MemberSet copy_holders;
+    size_t copies = 0;
+  };
+
+  [[nodiscard]] bool may_be_majority(MemberSet members) const;
+  [[nodiscard]] MemberSet select_server_members(size_t member_index) const;
+
+  const ShardQuorum& quorum_;
+  MemberSet replicas_;  // As of the last convergence.
+  MemberSet possible_voters_;
+  MemberSet relocated_;  // Has changed its rack.
+  absl::InlinedVector<WriteRule, 2> rules_;
+};
+
+}  // namespace fedpool::replication

@@ -1,0 +1,128 @@
+// Overlapping faults at the members of one shard.
+
+#include "replication/config_transitions.h"
+#include "replication/quorum.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using ServerList = std::vector<SimulatedServer*>;
+
+// A pool with one shard, whose block 0 has the value 1.
+class ShardRecovery : public testing::Test {
+ protected:
+  void create_shard(const ClusterOptions& options, const PoolOptions& pool = {.capacity_bytes = kMiB, .iops = 100}) {
+    cluster_ = std::make_unique<LoadedCluster>(options);
+    pool_id_ = cluster_->create_pool(pool);
+    cluster_->add_tenant(pool_id_, pool.name, kBlockBytes);
+    ASSERT_OK(cluster_->write_block(pool_id_, 0, make_block(1)));
+    ASSERT_OK(cluster_->wait_until_settled());
+    const proto::ShardConfig config = get_config();
+    for (const proto::ShardMember& replica : config.replicas()) replicas_.push_back(get_server(replica));
+    if (!config.standbys().empty()) standby_ = get_server(config.standbys(0));
+  }
+
+  proto::ShardConfig get_config() { return cluster_->get_pool_layout(pool_id_).shards(0); }
+  SimulatedServer* get_server(const proto::ShardMember& member) {
+    return &cluster_->get_server(member.server().name());
+  }
+
+  // Writes the value 2, which the last replica does not receive.
+  void write_without_last_replica() {
+    replicas_.back()->pause();
+    const PartitionId partition_id = cluster_->get_network().isolate({&replicas_.back()->get_process()});
+    ASSERT_OK(cluster_->write_block(pool_id_, 0, make_block(2)));
+    cluster_->get_network().reset_connections(replicas_.back()->get_process());
+    cluster_->get_network().heal(partition_id);
+  }
+
+  void remove_servers(const ServerList& servers) {
+    std::vector<std::string> names;
+    for (SimulatedServer* server : servers) {
+      server->crash(CrashKind::kPowerLoss);
+      names.push_back(server->get_name());
+    }
+    cluster_->advance_time(5s);
+    ASSERT_OK(cluster_->run_task(cluster_->get_admin().remove_servers(names)));
+  }
+
+  Status accept_loss() { return cluster_->run_task(cluster_->get_admin().accept_loss("db")); }
+
+  // Returns an empty block if the read fails.
+  Block read_block() { return cluster_->read_block(pool_id_, 0).value_or(Block()); }
+
+  testing::AssertionResult wait_until_unavailable(const std::string& reason_part) {
+    return wait_for_state(*cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, reason_part, 30s);
+  }
+
+  std::unique_ptr<LoadedCluster> cluster_;
+  PoolId pool_id_{};
+  ServerList replicas_;
+  SimulatedServer* standby_ = nullptr;
+};
+
+TEST_F(ShardRecovery, RemovalOfTwoOfFourRacksLeavesReadsButNoWrites) {
+  create_shard({.rack_count = 4, .servers_per_rack = 2});
+  ServerList removed;
+  for (SimulatedServer& server : cluster_->get_servers()) {
+    if (server.get_rack() == replicas_[0]->get_rack() || server.get_rack() == replicas_[1]->get_rack()) {
+      removed.push_back(&server);
+    }
+  }
+  remove_servers(removed);
+  ASSERT_TRUE(cluster_->wait_until([&] { return get_config().replicas_size() == 2; }, 60s));
+  EXPECT_EQ(read_block(), make_block(1));
+  EXPECT_FALSE(cluster_->write_block(pool_id_, 1, make_block(2)).ok());
+  cluster_->refresh_join_addresses();
+  cluster_->add_server("new-rack");
+  EXPECT_OK(cluster_->write_block(pool_id_, 1, make_block(2)));
+}
+
+TEST_F(ShardRecovery, RemovalWaitsForTheSilentHolderOfAWrite) {
+  create_shard({.rack_count = 9, .servers_per_rack = 1});
+  write_without_last_replica();
+  // The last replica stays a voter, but reaches no holder of the write.
+  const PartitionId partition_id = cluster_->get_network().partition(
+      {&replicas_[2]->get_process()},
+      {&replicas_[0]->get_process(), &replicas_[1]->get_process(), &standby_->get_process()});
+  replicas_[2]->resume();
+  for (const int index : {0, 1}) replicas_[index]->crash();
+  cluster_->advance_time(10s);
+  standby_->pause();
+  cluster_->get_network().heal(partition_id);
+  remove_servers({replicas_[0], replicas_[1]});
+  EXPECT_EQ(read_block(), Block());
+  EXPECT_TRUE(wait_until_unavailable(standby_->get_name()));
+  EXPECT_THAT(accept_loss(), has_error(absl::StatusCode::kFailedPrecondition));
+  standby_->resume();
+  EXPECT_EQ(read_block(), make_block(2));
+  EXPECT_OK(cluster_->wait_until_settled());
+}
+
+TEST_F(ShardRecovery, RemovalOfEveryHolderFailsReadsUntilTheLossIsAccepted) {
+  create_shard({.rack_count = 9, .servers_per_rack = 1});
+  write_without_last_replica();
+  replicas_[2]->resume();
+  remove_servers({replicas_[0], replicas_[1], standby_});
+  EXPECT_TRUE(wait_until_unavailable("fedpool pool accept-loss"));
+  EXPECT_EQ(read_block(), Block());
+  ASSERT_OK(accept_loss());
+  EXPECT_EQ(read_block(), make_block(1));
+  EXPECT_OK(cluster_->wait_until_settled());
+  EXPECT_THAT(accept_loss(), has_error(absl::StatusCode::kFailedPrecondition));
+}
+
+TEST_F(ShardRecovery, AcceptedLossOfEveryReplicaKeepsTheWritesOfTheStandby) {
+  create_shard({.rack_count = 9, .servers_per_rack = 1});
+  write_without_last_replica();
+  remove_servers(replicas_);
+  EXPECT_TRUE(wait_until_unavailable("fedpool pool accept-loss"));
+  ASSERT_OK(accept_loss());
+  EXPECT_EQ(read_block(), make_block(2));
+  EXPECT_OK(cluster_->write_block(pool_id_, 1, make_block(3)));
+  EXPECT_OK(cluster_->wait_until_settled());
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -1,6 +1,16 @@
 #include "runtime/scheduler.h"
 
+#include <utility>
+
 namespace fedpool {
+namespace {
+
+constexpr int kAveragedSampleCount = 16;
+// A sample counts as at most the larger of kMinSampleLimit and this multiple of the mean.
+constexpr int kSampleLimitFactor = 4;
+constexpr Duration kMinSampleLimit = 2ms;
+
+}  // namespace
 
 void Timer::start_at(TimePoint deadline) {
   cancel();
@@ -24,7 +34,17 @@ void Timer::cancel() {
   TimerSetHook::unlink();
 }
 
+// A timer that was started with a past deadline is no sample.
+void Scheduler::sample_scheduling_delay(TimePoint time) {
+  const TimePoint previous_time = std::exchange(last_run_time_, time);
+  const TimePoint deadline = scheduled_timers_.empty() ? TimePoint::max() : scheduled_timers_.begin()->deadline_;
+  if (deadline <= previous_time || deadline > time) return;
+  const Duration limit = std::max(kMinSampleLimit, kSampleLimitFactor * scheduling_delay_);
+  scheduling_delay_ += (std::min(get_time() - deadline, limit) - scheduling_delay_) / kAveragedSampleCount;
+}
+
 void Scheduler::run_timers_due_by(TimePoint time) {
+  sample_scheduling_delay(time);
   while (get_next_deadline().value_or(TimePoint::max()) <= time) {
     Timer& timer = posted_timers_.empty() ? *scheduled_timers_.begin() : posted_timers_.front();
     timer.cancel();

@@ -58,6 +58,9 @@ class Scheduler {
   virtual void record_polled_request() {}
   // Zero in simulated time.
   [[nodiscard]] virtual LongestStep get_longest_step() const { return {}; }
+  // Returns how late the recent timers have run on average, which shows how long this thread waits for a processor.
+  // A single pause hardly raises it.
+  [[nodiscard]] Duration get_scheduling_delay() const { return scheduling_delay_; }
 
  protected:
   // Runs posted and expired timers until none remains.
@@ -71,6 +74,10 @@ class Scheduler {
  private:
   friend class Timer;
 
+  void sample_scheduling_delay(TimePoint time);
+
+  Duration scheduling_delay_{};
+  TimePoint last_run_time_;
   IntrusiveList<Timer> posted_timers_;
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> scheduled_timers_;
 };

@@ -24,7 +24,6 @@ constexpr double kSlowOperationFraction = 0.7;
 constexpr double kSlowRatio = 3;
 constexpr Duration kLatencyTolerance = 300us;
 constexpr Duration kSlowTimeLimit = 5s;
-constexpr Duration kDelaySampleWait = 10ms;
 constexpr Duration kProbeInterval = 500ms;
 // A probe of one block would show the latency, but not the throughput.
 constexpr Duration kProbeServiceTime = 2ms;
@@ -122,7 +121,9 @@ void MeteredDevice::record_latency(Duration latency, Duration service_time, Dura
   period_min_slowdown_ =
       std::min(period_min_slowdown_, to_seconds(latency) / to_seconds(declared_latency + kLatencyTolerance));
   ++period_operation_count_;
-  if (latency > kSlowRatio * (declared_latency + kLatencyTolerance + scheduling_delay_)) ++period_late_count_;
+  if (latency > kSlowRatio * (declared_latency + kLatencyTolerance + scheduler_.get_scheduling_delay())) {
+    ++period_late_count_;
+  }
 }
 
 Task<> MeteredDevice::probe_while_slow() {
@@ -134,18 +135,9 @@ Task<> MeteredDevice::probe_while_slow() {
   }
 }
 
-void MeteredDevice::record_scheduling_delay() {
-  const Duration delay = std::min(scheduler_.get_time() - delay_sample_time_, kMeasurementPeriod);
-  scheduling_delay_ += (delay - scheduling_delay_) / 16;
-}
-
 void MeteredDevice::update_slow_state(TimePoint now) {
   const bool is_period_slow =
       std::exchange(period_late_count_, 0) > kSlowOperationFraction * std::exchange(period_operation_count_, 0);
-  if ((is_period_slow || period_min_slowdown_ > kSlowRatio) && !delay_sample_timer_.is_pending()) {
-    delay_sample_time_ = now + kDelaySampleWait;
-    delay_sample_timer_.start_at(delay_sample_time_);
-  }
   const Duration change = is_period_slow ? std::min(now - period_start_, 2 * kMeasurementPeriod) : -kMeasurementPeriod;
   slow_time_ = std::clamp(slow_time_ + change, Duration::zero(), kSlowTimeLimit);
   if (slow_time_ == kSlowTimeLimit) is_slow_ = true;

@@ -62,7 +62,6 @@ class MeteredDevice final : public Device {
   void record_latency(Duration latency, Duration service_time, Duration queued_time);
   void update_slow_state(TimePoint now);
   void finish_period(TimePoint now);
-  void record_scheduling_delay();
   // A slow device loses its traffic, so only these reads can show that it has recovered.
   Task<> probe_while_slow();
 
@@ -91,10 +90,6 @@ class MeteredDevice final : public Device {
   int period_late_count_ = 0;
   Duration slow_time_{};  // Of the slow periods, less that of the others.
   bool is_slow_ = false;
-  // The mean lateness of this process's timers, which a busy host adds to every latency. Sampled after slow periods.
-  Duration scheduling_delay_{};
-  TimePoint delay_sample_time_;
-  Timer delay_sample_timer_{scheduler_, [this] { record_scheduling_delay(); }};
   Timer probe_timer_;
   TaskScope probes_;
 };

@@ -8,7 +8,6 @@
 
 #include "base/token_bucket.h"
 #include "runtime/condition.h"
-#include "shaper/repair_pacer.h"
 
 namespace fedpool::shaper {
 namespace {
@@ -45,6 +44,9 @@ constexpr double kBackgroundFloor = 0.02;
 // A tenant request that has waited this long in a lower tier may use its pool's grant.
 constexpr Duration kOverdueTime = 1s;
 constexpr int kUrgentRepairWeight = 8;
+// The servers of one host share its processors. Above this scheduling delay, repair gets a fraction of the device time.
+constexpr Duration kContendedDelay = 250us;
+constexpr int kContendedSlowdown = 5;
 // A background request claims the floor after this wait.
 constexpr Duration kStarvationTime = 100ms;
 constexpr Duration kSpeedProbeInterval = 20s;
@@ -281,7 +283,7 @@ class DeadlineShaper final : public Shaper {
   // tenants. Pacing is suspended on a faster device, and for two measurement periods now and then to detect one.
   [[nodiscard]] TimePoint get_paced_time(Tier tier, TimePoint now) {
     if (tier < kMaintenance || meter_.is_faster_than_declared()) return now;
-    if (tier == kRepair && now < repair_pacer_.get_next_repair_time()) return repair_pacer_.get_next_repair_time();
+    if (tier == kRepair && now < next_repair_time_) return next_repair_time_;
     const TimePoint idle_time = meter_.get_declared_idle_time() - get_lead_time(tier);
     if (idle_time > now && now >= probe_end_time_ + kSpeedProbeInterval) {
       probe_end_time_ = now + 2 * MeteredDevice::kMeasurementPeriod;
@@ -321,11 +323,9 @@ class DeadlineShaper final : public Shaper {
 
   void dispatch_requests() {
     const TimePoint now = scheduler_.get_time();
-    repair_pacer_.record_wakeup(now);
     for (const Tier tier : {kAboveGrant, kBestEffort}) promote_overdue_requests(tier, now);
     for (Tier tier = find_first_tier(); tier != kTierCount && has_window_capacity(tier); tier = find_first_tier()) {
       if (const TimePoint paced_time = get_paced_time(tier, now); paced_time > now) {
-        repair_pacer_.expect_wakeup(paced_time);
         dispatch_timer_.start_at(paced_time);
         return;
       }
@@ -340,7 +340,9 @@ class DeadlineShaper final : public Shaper {
     queue.virtual_time = request.tag;
 
     queue.next_floor_time = now + from_seconds(to_seconds(request.service_time) / kBackgroundFloor);
-    if (tier == kRepair) repair_pacer_.record_repair(now, request.service_time);
+    if (tier == kRepair && scheduler_.get_scheduling_delay() > kContendedDelay) {
+      next_repair_time_ = now + kContendedSlowdown * request.service_time;
+    }
     dispatch_request(request, request.service_time);
     if (request.write_bytes > 0) dispatch_further_writes(tier, request.write_bytes);
   }
@@ -385,7 +387,7 @@ class DeadlineShaper final : public Shaper {
   Scheduler& scheduler_;
   DeviceProfile profile_;
   MeteredDevice meter_;
-  RepairPacer repair_pacer_;
+  TimePoint next_repair_time_ = TimePoint::min();
   // Queued requests share ownership, because a share may be removed while they wait.
   absl::flat_hash_map<PoolId, std::shared_ptr<Pool>> pools_;
   std::shared_ptr<Pool> default_pool_ = std::make_shared<Pool>();

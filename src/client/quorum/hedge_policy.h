@@ -9,6 +9,8 @@ namespace fedpool::client {
 struct RequestOptions {
   TimePoint deadline;
   bool is_above_budget = false;
+  // The pool is above its promised rate, within its burst or not, so its own requests may delay this one.
+  bool is_above_rate = false;
 };
 
 // Decides, for one pool, which replica serves a read and when a request is also sent to another member.

@@ -1,8 +1,14 @@
 #include "client/quorum/member_requests.h"
 
 namespace fedpool::client {
+namespace {
 
 using replication::ReplyStatus;
+
+static_assert(replication::kMaxMembers <= ReplyReceiver::kTimedFlag);
+constexpr Duration kMaxTimedSendDelay = 100us;
+
+}  // namespace
 
 MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type, BlockRange blocks,
                                const RequestOptions& options, Condition& wakeup, ReplyObserver* observer)
@@ -10,7 +16,9 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
       wakeup_(wakeup),
       observer_(observer),
       header_(ownership.make_header(type)),
-      first_request_id_(ownership.get_state().gateway.router.add_receiver(*this)) {
+      first_request_id_(ownership.get_state().gateway.router.add_receiver(*this)),
+      is_timed_(!options.is_above_rate && type != replication::FrameType::kProbe &&
+                blocks.size() * kBlockBytes <= kIoUnitBytes) {
   header_.blocks = blocks;
   if (options.is_above_budget) header_.flags |= replication::RequestHeader::kAboveBudget;
   if (ownership.get_runtime().is_polling_requested()) header_.flags |= replication::RequestHeader::kPolled;
@@ -26,6 +34,9 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
     return;
   }
   header_.request_id = first_request_id_ + member_index;
+  if (is_timed_ && ownership_.get_state().gateway.router.get_receiver_age(first_request_id_) < kMaxTimedSendDelay) {
+    header_.request_id |= kTimedFlag;
+  }
   header_.grant_id = ownership_.get_route().get_grant_id(member_index);
   replication::send_request(link, header_, checksums, data);
   pending_.set(member_index);

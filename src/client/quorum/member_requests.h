@@ -49,6 +49,7 @@ class MemberRequests : private ReplyReceiver {
   ReplyObserver* observer_;
   replication::RequestHeader header_;
   uint64_t first_request_id_;
+  bool is_timed_;
   MemberSet pending_;
   MemberSet succeeded_;
   MemberSet failed_;

@@ -1,8 +1,14 @@
 #include "client/transport/frame_router.h"
 
 namespace fedpool::client {
+namespace {
 
 using replication::FrameType;
+
+// A receiver's number is its creation time in this unit, so its 56 bits last for 36 years of uptime.
+constexpr Duration kReceiverNumberInterval = 16ns;
+
+}  // namespace
 
 FrameRouter::FrameRouter(Scheduler& scheduler, rpc::Endpoint& endpoint) : scheduler_(scheduler), endpoint_(endpoint) {
   endpoint_.set_frame_handler(this);
@@ -24,8 +30,15 @@ std::shared_ptr<PeerChannel> FrameRouter::get_channel(const Address& address) {
 
 uint64_t FrameRouter::add_receiver(ReplyReceiver& receiver) {
   receivers_.push_back(receiver);
-  receivers_by_number_[++receiver_count_] = &receiver;
-  return receiver_count_ << ReplyReceiver::kTagBits;
+  last_receiver_number_ =
+      std::max<uint64_t>(last_receiver_number_ + 1, scheduler_.get_time().time_since_epoch() / kReceiverNumberInterval);
+  receivers_by_number_[last_receiver_number_] = &receiver;
+  return last_receiver_number_ << ReplyReceiver::kTagBits;
+}
+
+Duration FrameRouter::get_receiver_age(uint64_t request_id) const {
+  const auto number = static_cast<int64_t>(request_id >> ReplyReceiver::kTagBits);
+  return scheduler_.get_time().time_since_epoch() - number * kReceiverNumberInterval;
 }
 
 void FrameRouter::remove_receiver(uint64_t request_id) {
@@ -44,10 +57,13 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
     channel->second->record_reply();
     const uint64_t latency_ns = std::min<uint64_t>(reply->header.expected_latency_ns, Duration(1h).count());
     if (request_id != 0) channel->second->set_expected_latency(Duration(latency_ns));
+    if ((request_id & ReplyReceiver::kTimedFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
+      channel->second->get_latencies().add_sample(get_receiver_age(request_id), scheduler_.get_time());
+    }
   }
   const auto receiver = receivers_by_number_.find(request_id >> ReplyReceiver::kTagBits);
   if (receiver == receivers_by_number_.end()) return;
-  receiver->second->handle_reply(request_id % (1 << ReplyReceiver::kTagBits), *std::move(reply));
+  receiver->second->handle_reply(request_id % ReplyReceiver::kTimedFlag, *std::move(reply));
 }
 
 void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {

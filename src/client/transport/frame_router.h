@@ -17,6 +17,9 @@ namespace fedpool::client {
 class ReplyReceiver : public ListHook {
  public:
   static constexpr int kTagBits = 8;
+  // Set in the identifier of a request that is sent at once. Its channel then records its latency, even if the receiver
+  // no longer exists.
+  static constexpr uint64_t kTimedFlag = 1 << (kTagBits - 1);
 
   virtual ~ReplyReceiver() = default;
 
@@ -37,9 +40,11 @@ class FrameRouter : private rpc::FrameHandler {
   // The channel closes some time after its last reference is dropped. The router must outlive it.
   std::shared_ptr<PeerChannel> get_channel(const Address& address);
 
-  // Returns the request identifier with the tag 0.
+  // Returns the request identifier with the tag 0. It encodes the present time.
   uint64_t add_receiver(ReplyReceiver& receiver);
   void remove_receiver(uint64_t request_id);
+  // Returns the time since the add_receiver() call for `request_id`.
+  [[nodiscard]] Duration get_receiver_age(uint64_t request_id) const;
 
   void add_owner(uint64_t owner_id, ReleaseHandler handler) { owners_[owner_id] = std::move(handler); }
   void remove_owner(uint64_t owner_id) { owners_.erase(owner_id); }
@@ -53,7 +58,7 @@ class FrameRouter : private rpc::FrameHandler {
   rpc::Endpoint& endpoint_;
   PeerChannel::LinkIndex link_index_;
   absl::flat_hash_map<Address, std::weak_ptr<PeerChannel>> channels_;
-  uint64_t receiver_count_ = 0;
+  uint64_t last_receiver_number_ = 0;
   absl::flat_hash_map<uint64_t, ReplyReceiver*> receivers_by_number_;
   IntrusiveList<ReplyReceiver> receivers_;
   absl::flat_hash_map<uint64_t, ReleaseHandler> owners_;

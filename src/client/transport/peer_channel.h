@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "client/transport/recent_latencies.h"
 #include "rpc/endpoint.h"
 #include "runtime/scheduler.h"
 
@@ -44,6 +45,8 @@ class PeerChannel {
   [[nodiscard]] Duration get_expected_latency() const { return expected_latency_; }
   // Whether the server has recently reported a latency above `limit`.
   [[nodiscard]] bool is_saturated(Duration limit) const;
+  // Of the reads and writes of one I/O unit that have a latency target, as this gateway measures them.
+  RecentLatencies& get_latencies() { return latencies_; }
 
  private:
   [[nodiscard]] Duration get_silence(TimePoint now) const;
@@ -59,6 +62,7 @@ class PeerChannel {
   TimePoint next_ping_time_ = TimePoint::min();
   Duration expected_latency_{};
   TimePoint report_time_;
+  RecentLatencies latencies_;
 };
 
 }  // namespace fedpool::client

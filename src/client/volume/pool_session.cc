@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "client/volume/late_servers.h"
 
 namespace fedpool::client {
 namespace {
@@ -96,6 +97,10 @@ Task<> PoolSession::report_traffic() {
     report.set_interval_us((runtime.get_time() - start_time) / 1us);
     for (const GrantId grant_id : std::exchange(blocking_grant_ids_, {})) {
       report.add_blocking_grant_ids(to_number(grant_id));
+    }
+    const Duration p99 = std::chrono::microseconds(layout_.target().p99_us());
+    for (const ServerId server_id : find_late_servers(locators_, p99, runtime.get_time())) {
+      report.add_late_server_ids(to_number(server_id));
     }
     tasks_.spawn(send_report(std::move(report)));
   }

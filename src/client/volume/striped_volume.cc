@@ -64,7 +64,8 @@ Task<Status> StripedVolume::run_requests(size_t count, bool is_write, UnitFuncti
     const double io_units = get_units(index);
     total_units += io_units;
     const PoolBudget::Ticket ticket = co_await pool_->get_budget().admit_request(io_units, is_write);
-    co_return co_await operation(index, RequestOptions{runtime.get_time() + request_timeout_, ticket.is_above_budget});
+    co_return co_await operation(index, RequestOptions{runtime.get_time() + request_timeout_, ticket.is_above_budget,
+                                                       pool_->get_budget().was_exceeded_since(start_time)});
   });
   pool_->record_request(is_write, total_units, start_time, status);
   co_return status;

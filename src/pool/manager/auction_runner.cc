@@ -146,12 +146,16 @@ market::PlacementRequest AuctionRunner::make_request(Kind kind, const std::vecto
     if (is_only_rejected && backoff.failure_count < market::kMissesUntilBorrowing) continue;
     request.miss_count = std::max(request.miss_count, backoff.failure_count);
   }
+  // Only a repair that has found nothing else accepts a late server.
+  if (kind.purpose != market::Purpose::kRepair || kind.is_for_standbys || request.miss_count == 0) {
+    request.excluded_servers = context_.observations.late_servers.list_excluded_servers(context_.get_time());
+  }
   for (const auto& [server_id, member] : context_.observations.members) {
     const bool is_unstable = member.outage_count > 0 && context_.get_time() < member.return_time + kOutageExclusionTime;
     if (member.is_silent()) request.suspected_racks.insert(member.peer.server.rack());
     if (member.is_silent() || (is_unstable && request.miss_count == 0)) {
       request.excluded_servers.insert(server_id);
-    } else {
+    } else if (!request.excluded_servers.contains(server_id)) {
       request.members.push_back(member.peer.server);
     }
   }

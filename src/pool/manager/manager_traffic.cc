@@ -30,6 +30,22 @@ TimePoint get_recorded_miss_end_time(const ManagerContext& context) {
   return context.get_time() + std::chrono::milliseconds(std::min<uint64_t>(remaining_ms, kLatencyWindow / 1ms));
 }
 
+void record_late_servers(ManagerContext& context, const proto::ReportTrafficRequest& report) {
+  Observations& observations = context.observations;
+  std::set<ServerId> late_ids;
+  std::set<ServerId> silent_ids;
+  for (const uint64_t number : report.late_server_ids()) {
+    const auto member = observations.members.find(ServerId{number});
+    if (member == observations.members.end()) continue;
+    late_ids.insert(member->first);
+    if (member->second.is_silent()) silent_ids.insert(member->first);
+  }
+  const TimePoint now = context.get_time();
+  observations.late_servers.add_report(report.gateway_id(), late_ids, silent_ids, now);
+  const auto is_late = [&](ServerId server_id) { return observations.late_servers.is_late(server_id, now); };
+  if (std::ranges::any_of(late_ids, is_late)) context.notify_change();
+}
+
 }  // namespace
 
 bool Manager::has_inherited_latency_miss() const { return context_.get_time() < inherited_miss_end_time_; }
@@ -104,6 +120,7 @@ Task<> Manager::shift_grants() {
 void Manager::record_traffic(const proto::ReportTrafficRequest& report) {
   const TimePoint now = context_.get_time();
   traffic_.add_report(now, report, context_.state.get_shards().size());
+  record_late_servers(context_, report);
   has_unpolled_writes_ |= report.write_count() > 0;
   for (const uint64_t grant_id : report.blocking_grant_ids()) {
     context_.observations.blocking_grants[GrantId{grant_id}] = now + kBlockingReportLifetime;

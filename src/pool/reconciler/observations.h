@@ -9,6 +9,7 @@
 
 #include "consensus/peer_monitor.h"
 #include "pool/member.pb.h"
+#include "pool/reconciler/late_server_tracker.h"
 #include "pool/state/shard_queries.h"
 #include "replication/quorum.h"
 
@@ -87,6 +88,7 @@ struct Observations {
   std::map<GrantId, TimePoint> read_shift_requests;
   // Until when a gateway's report counts that the grant blocks a write quorum.
   std::map<GrantId, TimePoint> blocking_grants;
+  LateServerTracker late_servers;
 
   [[nodiscard]] const MemberView& get_member(const proto::GrantRecord& record) const {
     return members.at(get_server_id(record.server()));

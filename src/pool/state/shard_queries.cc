@@ -123,6 +123,8 @@ std::string_view describe_cause(proto::MoveCause cause) {
       return "the server is draining";
     case proto::MOVE_CAUSE_SLOW:
       return "the disk is slower than advertised";
+    case proto::MOVE_CAUSE_LATE:
+      return "the server keeps answering the gateways late";
     case proto::MOVE_CAUSE_RESIZE:
       return "the server cannot meet the new target";
     case proto::MOVE_CAUSE_REDUCED_REPAIR:

@@ -20,5 +20,61 @@ TEST(MtuBlackHole, GatewayPortCausesNoError) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+struct LateServer : testing::Test {
+  LateServer() { cluster.advance_time(5s); }
+
+  [[nodiscard]] bool wait_for_evacuation() {
+    return cluster.wait_until([&] { return server.get_instance()->get_ledger().get_grants().empty(); }, 3min);
+  }
+
+  void expect_no_move() {
+    cluster.advance_time(1min);
+    EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0);
+  }
+
+  void TearDown() override { EXPECT_OK(cluster.verify_final_state()); }
+
+  LoadedCluster cluster{{.rack_count = 5}};
+  PoolId pool_id = cluster.create_loaded_pool();
+  SimulatedServer& server = cluster.get_plain_member(pool_id);
+  SimulatedProcess& gateway = cluster.get_gateways().front().get_process();
+};
+
+TEST_F(LateServer, StallingHostIsEvacuated) {
+  server.get_process().set_stalls(0.4, 20ms);
+  EXPECT_TRUE(wait_for_evacuation());
+}
+
+TEST_F(LateServer, ServerThatOnlyTheManagerReachesIsEvacuated) {
+  cluster.get_network().partition({&gateway}, {&server.get_process()});
+  EXPECT_TRUE(wait_for_evacuation());
+}
+
+TEST_F(LateServer, ServerThatReturnsWithinEveryGracePeriodIsEvacuated) {
+  TaskScope tasks;
+  tasks.spawn([&]() -> Task<> {
+    while (true) {
+      server.pause();
+      co_await sleep_for(cluster.get_simulation(), 3s);
+      server.resume();
+      co_await sleep_for(cluster.get_simulation(), 1s);
+    }
+  });
+  EXPECT_TRUE(wait_for_evacuation());
+  server.resume();
+}
+
+TEST_F(LateServer, OnePauseMovesNothing) {
+  server.pause();
+  cluster.advance_time(4s);
+  server.resume();
+  expect_no_move();
+}
+
+TEST_F(LateServer, StallingGatewayMovesNothing) {
+  gateway.set_stalls(0.4, 20ms);
+  expect_no_move();
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

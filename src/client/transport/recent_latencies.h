@@ -1,0 +1,29 @@
+#pragma once
+
+#include <array>
+
+#include "base/units.h"
+
+namespace fedpool::client {
+
+// A histogram of one server's latencies, in which the weight of a sample halves every kHalfLife.
+class RecentLatencies {
+ public:
+  static constexpr Duration kHalfLife = 2s;
+
+  void add_sample(Duration latency, TimePoint now);
+  // Returns the fraction of the samples above `limit`. It is biased toward zero while there are few recent samples.
+  [[nodiscard]] double get_fraction_above(Duration limit, TimePoint now) const;
+
+ private:
+  static constexpr int kBucketsPerOctave = 4;
+  static constexpr Duration kResolution = 128us;
+
+  static size_t find_bucket(Duration latency);
+
+  std::array<float, 14 * kBucketsPerOctave> weights_{};  // Up to 2 s.
+  float total_weight_ = 0;
+  TimePoint decay_time_;  // When the weights were last halved.
+};
+
+}  // namespace fedpool::client

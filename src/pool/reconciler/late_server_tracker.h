@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace fedpool::pool {
+
+// Finds the servers that answer the manager's heartbeats, but stay late for most of a pool's gateways. The cause may be
+// a busy host, a lossy or flapping link, or an overloaded disk. Performs no I/O.
+class LateServerTracker {
+ public:
+  // How long a gateway must report a server without interruption. Time in which the server is silent does not count.
+  static constexpr Duration kMinLateTime = 15s;
+
+  // `silent_ids` holds the servers that the manager cannot reach either.
+  void add_report(uint64_t gateway_id, const std::set<ServerId>& late_ids, const std::set<ServerId>& silent_ids,
+                  TimePoint now);
+  [[nodiscard]] bool is_late(ServerId server_id, TimePoint now) const;
+  // Returns the servers that were late recently. They should get no new member, although their reports have ended.
+  [[nodiscard]] std::set<ServerId> list_excluded_servers(TimePoint now) const;
+
+ private:
+  struct Gateway {
+    TimePoint report_time;
+    std::map<ServerId, Duration> late_times;
+  };
+
+  std::map<uint64_t, Gateway> gateways_;
+  std::map<ServerId, TimePoint> last_late_times_;
+};
+
+}  // namespace fedpool::pool

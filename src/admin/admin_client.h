@@ -10,6 +10,7 @@
 #include "directory/directory_client.h"
 #include "membership/fleet_client.h"
 #include "pool/pool.pb.h"
+#include "rpc/cluster_secret.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
 
@@ -48,6 +49,16 @@ enum class CreateOutcome {
   kCreated,
   kAlreadyExists,  // With the same name and the same parameters.
   kWouldFit,       // A dry run found room.
+};
+
+struct GatewayCredential {
+  std::string text;  // The contents of the gateway's secret file.
+};
+
+struct GatewayRevocation {
+  size_t closed_link_count = 0;
+  // These learn of the revocation by gossip once they are reachable.
+  std::vector<std::string> silent_servers;
 };
 
 using DrainStatus = proto::GetDrainStatusRequest::Response;
@@ -114,6 +125,13 @@ class AdminClient {
   // Returns the labels.
   Task<Result<std::vector<std::string>>> list_credentials(std::string pool_name);
 
+  // Readmits a revoked name; its earlier credentials stay invalid. `secret` must be the cluster secret.
+  Task<Result<GatewayCredential>> issue_gateway_credential(std::string gateway_name, rpc::ClusterSecret secret);
+  // Returns once every server that answers has closed the gateway's links, and refuses new ones.
+  Task<Result<GatewayRevocation>> revoke_gateway(std::string gateway_name);
+  // Fails with kFailedPrecondition unless every running server has the keys of `secret`, and no link uses its second.
+  Task<Status> check_secret_rollout(rpc::ClusterSecret secret);
+
  private:
   static constexpr Duration kServerTimeout = 5s;
 
@@ -123,6 +141,9 @@ class AdminClient {
   Task<Result<typename Request::Response>> call_server(std::string server_name, Request request);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
+  Task<Result<uint32_t>> get_gateway_generation(std::string gateway_name);
+  // Calls every server. Raises `generation` to the highest one that any of them has.
+  Task<Result<GatewayRevocation>> broadcast_gateway_generation(std::string gateway_name, uint32_t& generation);
   Task<Status> send_pool_creation(proto::CreatePoolRequest request);
 
   Runtime& runtime_;

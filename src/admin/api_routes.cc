@@ -130,6 +130,14 @@ Reply revoke_credential(const ApiCall& call) {
   co_return make_response(co_await call.admin.revoke_credential(call.names[0], call.names[1]));
 }
 
+Reply issue_gateway_credential(const ApiCall& call) {
+  co_return make_response(co_await call.admin.issue_gateway_credential(call.names[0], call.secret));
+}
+
+Reply revoke_gateway(const ApiCall& call) {
+  co_return make_response(co_await call.admin.revoke_gateway(call.names[0]));
+}
+
 Reply get_cluster_metrics(const ApiCall& call) {
   co_return make_metrics_response(co_await call.admin.get_cluster_status(PoolDetail::kSummary));
 }
@@ -172,6 +180,8 @@ std::span<const ApiRoute> get_api_routes() {
       {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
       {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},
       {"DELETE", "/api/v1/pools/{pool}/credentials/{label}", revoke_credential},
+      {"PUT", "/api/v1/gateways/{gateway}/credential", issue_gateway_credential},
+      {"DELETE", "/api/v1/gateways/{gateway}/credential", revoke_gateway},
       {"GET", "/metrics", get_cluster_metrics},
       {"GET", "/metrics/servers", get_server_metrics}};
   return kRoutes;

@@ -10,6 +10,7 @@ namespace fedpool::admin {
 // An authorized request whose path, query and body are valid for its route.
 struct ApiCall {
   AdminClient& admin;
+  const rpc::ClusterSecret& secret;
   // The path segments that the route has in braces, in order.
   std::vector<std::string> names;
   // The fields of the body. Those that end in "_ms" are converted to microseconds.

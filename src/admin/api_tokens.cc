@@ -6,9 +6,9 @@
 
 namespace fedpool::admin {
 
-std::string derive_token(const rpc::ClusterSecret& secret, Role role) {
+std::string derive_token(const rpc::SecretKey& key, Role role) {
   const rpc::ClusterSecret::Mac mac =
-      secret.compute_mac(role == Role::kAdministrator ? "http administrator token" : "http reader token");
+      key.compute_mac(role == Role::kAdministrator ? "http administrator token" : "http reader token");
   return absl::BytesToHexString(std::string(to_text(mac)));
 }
 
@@ -17,7 +17,9 @@ std::optional<Role> authenticate_header(const rpc::ClusterSecret& secret, const 
   if (!absl::StartsWithIgnoreCase(authorization, kScheme)) return std::nullopt;
   const std::string token(absl::StripAsciiWhitespace(authorization.substr(kScheme.size())));
   for (const Role role : {Role::kReader, Role::kAdministrator}) {
-    if (rpc::is_same_mac(to_bytes(token), to_bytes(derive_token(secret, role)))) return role;
+    for (const rpc::SecretKey& key : secret.get_keys()) {
+      if (rpc::is_same_mac(to_bytes(token), to_bytes(derive_token(key, role)))) return role;
+    }
   }
   return std::nullopt;
 }

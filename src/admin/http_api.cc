@@ -9,6 +9,7 @@
 #include "admin/api_routes.h"
 #include "admin/api_tokens.h"
 #include "admin/resources.h"
+#include "base/log.h"
 #include "base/names.h"
 
 namespace fedpool::admin {
@@ -20,9 +21,9 @@ constexpr double kMaxFieldValue = 0x1p53;
 unsigned get_http_status_code(const Status& status) {
   using enum absl::StatusCode;
   static const std::map<absl::StatusCode, unsigned> kHttpCodes{
-      {kInvalidArgument, 400}, {kOutOfRange, 400},         {kNotFound, 404},
-      {kAlreadyExists, 409},   {kFailedPrecondition, 409}, {kResourceExhausted, 409},
-      {kAborted, 503},         {kUnavailable, 503},        {kDeadlineExceeded, 503}};
+      {kInvalidArgument, 400},    {kOutOfRange, 400},        {kNotFound, 404}, {kAlreadyExists, 409},
+      {kFailedPrecondition, 409}, {kResourceExhausted, 409}, {kAborted, 503},  {kUnavailable, 503},
+      {kDeadlineExceeded, 503},   {kPermissionDenied, 403}};
   return kHttpCodes.contains(status.code()) ? kHttpCodes.at(status.code()) : 500;
 }
 
@@ -132,7 +133,11 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSec
     const std::optional<std::vector<std::string>> names = match_path(route, segments);
     if (names) allowed_methods.push_back(route.method);
     if (!names || route.method != request.method) continue;
-    Result<HttpResponse> response = co_await call_route(route, {admin, *names}, query, request.body);
+    Result<HttpResponse> response = co_await call_route(route, {admin, secret, *names}, query, request.body);
+    if (request.method != "GET") {
+      log_info("audit: caller=http address={} requests: {} {:.300}: {}", request.peer_address, request.method,
+               request.target, absl::StatusCodeToString(response.status().code()));
+    }
     if (!response.ok()) co_return make_error_response(get_http_status_code(response.status()), response.status());
     co_return *std::move(response);
   }

@@ -71,8 +71,9 @@ class HttpServer::Connection final : public StreamHandler {
     const auto& request = parser.get();
     const bool is_head = request.method() == http::verb::head;
     is_idle_ = false;
-    const HttpResponse response = co_await handler({is_head ? "GET" : request.method_string(), request.target(),
-                                                    request[http::field::authorization], request.body()});
+    const HttpResponse response =
+        co_await handler({is_head ? "GET" : request.method_string(), request.target(),
+                          request[http::field::authorization], request.body(), stream_->get_peer_address()});
     const bool is_sent = co_await write_response(response, request.keep_alive(), !is_head);
     is_idle_ = true;
     co_return is_sent&& request.keep_alive();

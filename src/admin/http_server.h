@@ -17,6 +17,7 @@ struct HttpRequest {
   std::string target;
   std::string authorization;
   std::string body;
+  Address peer_address;
 };
 
 struct HttpResponse {

@@ -149,6 +149,12 @@ Json make_json(const proto::PoolCredential& credential) {
   return {{"identity", credential.identity()}, {"key", absl::BytesToHexString(credential.key())}};
 }
 
+Json make_json(const GatewayCredential& credential) { return {{"credential", credential.text}}; }
+
+Json make_json(const GatewayRevocation& revocation) {
+  return {{"closed_link_count", revocation.closed_link_count}, {"silent_servers", revocation.silent_servers}};
+}
+
 Json make_json(const ClusterStatus& status) {
   Json document = make_rack_totals(sum_racks(status.racks));
   document["pool_counts"] = make_state_counts(count_pools_by_state(status.pools));

@@ -21,6 +21,8 @@ Json make_json(const proto::PoolStatus& pool);
 Json make_json(const proto::PoolEvent& event);
 Json make_json(const VolumeInfo& volume);
 Json make_json(const proto::PoolCredential& credential);
+Json make_json(const GatewayCredential& credential);
+Json make_json(const GatewayRevocation& revocation);
 Json make_json(const ClusterStatus& status);
 inline Json make_json(const std::string& text) { return text; }
 

@@ -1,5 +1,11 @@
 #include "cli/cluster_access.h"
 
+#include <filesystem>
+
+#include "base/log.h"
+#include "rpc/secret_file.h"
+#include "runtime/condition.h"
+
 namespace fedpool::cli {
 
 Status require_join_addresses(const Arguments& arguments) {
@@ -18,6 +24,24 @@ Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments) {
   return rpc::EndpointOptions{.secret = *secret,
                               .encrypts_local_links = arguments.is_enabled("--encrypt-local-links"),
                               .uses_unix_links = arguments.is_enabled("--unix-links")};
+}
+
+Task<> follow_secret_file(Runtime& runtime, std::string path, rpc::ClusterSecret secret, rpc::Endpoint* endpoint) {
+  constexpr Duration kPollInterval = 1s;
+  // A pipe can be read only once.
+  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) co_return;
+  for (Status previous_status;; co_await sleep_until(runtime, runtime.get_next_tick(kPollInterval))) {
+    const Result<rpc::ClusterSecret> loaded = rpc::read_secret_file(path);
+    Status status = loaded.status();
+    if (loaded.ok() && loaded->get_keys() != secret.get_keys()) {
+      status = secret.replace_keys(*loaded);
+      if (status.ok()) log_info("loaded the changed secret file {}", path);
+    }
+    if (status != std::exchange(previous_status, status) && !status.ok()) {
+      log_warning("keeping the present secret instead of {}: {}", path, get_message(status));
+    }
+    if (endpoint != nullptr) endpoint->review_links();
+  }
 }
 
 Parameter make_busy_poll_parameter(std::string default_value) {

@@ -16,26 +16,25 @@ Status print_document(const Arguments& /*arguments*/) {
 }  // namespace
 
 std::vector<CommandGroup> make_command_groups() {
-  return {
-      make_cluster_commands(),
-      make_server_commands(),
-      make_pool_commands(),
-      make_volume_commands(),
-      {"gateway", "Serve volumes over NBD, and the dashboard, API and metrics over HTTP", {make_gateway_run_command()}},
-      make_credential_commands(),
-      make_secret_commands(),
-      {"generate",
-       "Print the manual page or the shell completion",
-       {{.name = "man-page",
-         .summary = "Print the manual page in roff format",
-         .example = "| man -l -",
-         .run = print_document<format_man_page>,
-         .reads_config_file = false},
-        {.name = "completion",
-         .summary = "Print the completion script for Bash",
-         .example = "> ~/.local/share/bash-completion/completions/fedpool",
-         .run = print_document<format_bash_completion>,
-         .reads_config_file = false}}}};
+  return {make_cluster_commands(),
+          make_server_commands(),
+          make_pool_commands(),
+          make_volume_commands(),
+          make_gateway_commands(),
+          make_credential_commands(),
+          make_secret_commands(),
+          {"generate",
+           "Print the manual page or the shell completion",
+           {{.name = "man-page",
+             .summary = "Print the manual page in roff format",
+             .example = "| man -l -",
+             .run = print_document<format_man_page>,
+             .reads_config_file = false},
+            {.name = "completion",
+             .summary = "Print the completion script for Bash",
+             .example = "> ~/.local/share/bash-completion/completions/fedpool",
+             .run = print_document<format_bash_completion>,
+             .reads_config_file = false}}}};
 }
 
 std::vector<Parameter> make_global_parameters() {
@@ -45,7 +44,7 @@ std::vector<Parameter> make_global_parameters() {
            .environment_variable = "FEDPOOL_JOIN"},
           {.name = "--secret-file",
            .type = ValueType::kPath,
-           .help = "The cluster secret, from 'fedpool secret create'",
+           .help = "The cluster secret, from 'fedpool secret create', or a gateway credential",
            .environment_variable = "FEDPOOL_SECRET_FILE"},
           {.name = "--config",
            .type = ValueType::kPath,

@@ -7,6 +7,8 @@
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
 #include "cli/files.h"
+#include "cli/local_addresses.h"
+#include "cli/service_manager.h"
 #include "cli/session.h"
 #include "client/cluster_catalog.h"
 #include "nbd/export_router.h"
@@ -27,17 +29,20 @@ Task<Status> serve_http(Session session) {
   const Address address = session.arguments.get_text("--http-listen");
   FEDPOOL_CO_RETURN_IF_ERROR(server.listen(address));
   log_info("serving the dashboard, API and metrics at http://{}; 'fedpool secret token' prints the token", address);
+  notify_service_manager("READY=1");
   co_await session.runtime.wait_for_termination_signal();
   co_return absl::OkStatus();
 }
 
 // Runs `function` with its own event loop and links. Its failure stops the process.
-std::future<Status> start_thread(const Arguments& arguments, std::function<Task<Status>(Session)> function) {
-  return std::async(std::launch::async, [&arguments, function = std::move(function)] {
-    Status status = run_session(arguments, function);
-    if (!status.ok()) kill(getpid(), SIGTERM);
-    return status;
-  });
+std::future<Status> start_thread(const Arguments& arguments, std::function<Task<Status>(Session)> function,
+                                 std::optional<std::string> gateway_name) {
+  return std::async(std::launch::async,
+                    [&arguments, function = std::move(function), gateway_name = std::move(gateway_name)] {
+                      Status status = run_session(arguments, function, gateway_name);
+                      if (!status.ok()) kill(getpid(), SIGTERM);
+                      return status;
+                    });
 }
 
 // All that the threads share. Otherwise each is a gateway of its own to the cluster.
@@ -106,10 +111,15 @@ Task<Status> serve_volumes(Session session) {
   std::list<std::future<Status>> threads;
   for (Mailbox& mailbox : mailboxes) {
     threads.push_back(start_thread(
-        arguments, [&limits, &mailbox](Session own) { return serve_transferred_connections(own, limits, mailbox); }));
+        arguments, [&limits, &mailbox](Session own) { return serve_transferred_connections(own, limits, mailbox); },
+        arguments.get_text("--name")));
   }
   // HTTP has its own thread, so that a listing of a large fleet does not delay block I/O.
-  if (arguments.contains("--http-listen")) threads.push_back(start_thread(arguments, serve_http));
+  if (arguments.contains("--http-listen")) {
+    threads.push_back(start_thread(arguments, serve_http, std::nullopt));
+  } else {
+    notify_service_manager("READY=1");
+  }
 
   co_await termination;
   co_await service.server->shut_down(kShutdownTimeout);
@@ -130,7 +140,8 @@ Status run_gateway(const Arguments& given_arguments) {
   const unsigned default_thread_count = std::min(std::thread::hardware_concurrency() / 4, 4U);
   arguments.set_default("--threads", {.number = std::max(default_thread_count, 1U)});
   arguments.set_default("--io-threads", {.number = default_thread_count});
-  return run_session(arguments, serve_volumes);
+  arguments.set_default("--name", {.text = get_host_name()});
+  return run_session(arguments, serve_volumes, arguments.get_text("--name"));
 }
 
 }  // namespace
@@ -143,7 +154,10 @@ Command make_gateway_run_command() {
           "Run one on each host that uses volumes; it keeps no durable state. Stays in the foreground, logs to "
           "standard error and stops cleanly on SIGTERM.",
       .example = "--nbd-socket /run/fedpool/nbd.sock --http-listen 127.0.0.1:7080",
-      .parameters = {{.name = "--nbd-socket",
+      .parameters = {{.name = "--name",
+                      .type = ValueType::kName,
+                      .help = "Name of this gateway, unless its credential has one [default: HOSTNAME]"},
+                     {.name = "--nbd-socket",
                       .type = ValueType::kPath,
                       .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME"},
                      {.name = "--nbd-socket-group",

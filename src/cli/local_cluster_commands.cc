@@ -7,6 +7,7 @@
 #include "cli/files.h"
 #include "cli/local_fleet.h"
 #include "cli/session.h"
+#include "rpc/secret_file.h"
 #include "runtime/condition.h"
 
 namespace fedpool::cli {
@@ -95,7 +96,7 @@ void print_fleet_summary(const LocalFleet& fleet, const rpc::ClusterSecret& secr
   print_line("  Volumes      nbd+unix:///POOL/VOLUME?socket={}", fleet.get_socket_path().string());
   if (settings.contains("--http-listen")) {
     print_line("  Dashboard    http://{}/#token={}", settings.get_text("--http-listen"),
-               admin::derive_token(secret, admin::Role::kReader));
+               admin::derive_token(secret.get_primary_key(), admin::Role::kReader));
   }
   print_line("  Stop         fedpool cluster down --dir {}", quote_for_shell(fleet.get_directory()));
 }

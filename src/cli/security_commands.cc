@@ -2,6 +2,7 @@
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
 #include "cli/session.h"
+#include "rpc/secret_file.h"
 
 namespace fedpool::cli {
 namespace {
@@ -29,12 +30,37 @@ Status create_secret(const Arguments& arguments) {
                           path);
 }
 
+Task<Status> rotate_secret(Session session) {
+  const std::string path = session.arguments.get_text("--secret-file");
+  if (session.secret.get_subject()) co_return absl::PermissionDeniedError(path + " is a gateway credential");
+  Result<rpc::SecretFile> contents = rpc::parse_secret_file(path);
+  if (!contents.ok()) co_return contents.status();
+  if (!session.arguments.is_enabled("--force")) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await session.admin.check_secret_rollout(contents->to_secret()));
+  }
+  contents = rpc::rotate_secret_file(path, *contents);
+  if (!contents.ok()) co_return contents.status();
+  if (!contents->next.empty()) {
+    print_line(
+        "Step 1 of 3: {} also accepts a new secret. Copy it to every host that has it, then repeat this command.",
+        path);
+  } else if (!contents->previous.empty()) {
+    print_line(
+        "Step 2 of 3: {} uses the new secret. Copy it again, replace all gateway credentials and HTTP tokens, then "
+        "repeat this command.",
+        path);
+  } else {
+    print_line("Step 3 of 3: {} refuses the previous secret. Copy it again to complete the rotation.", path);
+  }
+  co_return absl::OkStatus();
+}
+
 Status print_token(const Arguments& arguments) {
   const Result<rpc::EndpointOptions> options = load_endpoint_options(arguments);
   if (!options.ok()) return options.status();
-  print_line("{}",
-             admin::derive_token(options->secret, arguments.is_enabled("--read-only") ? admin::Role::kReader
-                                                                                      : admin::Role::kAdministrator));
+  print_line("{}", admin::derive_token(options->secret.get_primary_key(), arguments.is_enabled("--read-only")
+                                                                              ? admin::Role::kReader
+                                                                              : admin::Role::kAdministrator));
   return absl::OkStatus();
 }
 
@@ -68,7 +94,7 @@ CommandGroup make_credential_commands() {
 CommandGroup make_secret_commands() {
   return {
       "secret",
-      "Create the cluster secret and derive tokens from it",
+      "Create and rotate the cluster secret, and derive tokens from it",
       {{.name = "create",
         .summary = "Write a new cluster secret",
         .details = "The file gets mode 0600. An existing file is never overwritten.",
@@ -76,6 +102,12 @@ CommandGroup make_secret_commands() {
         .parameters = {{.name = "PATH", .type = ValueType::kPath, .help = "The file to create", .is_required = true}},
         .run = create_secret,
         .reads_config_file = false},
+       {.name = "rotate",
+        .summary = "Take the next of the three steps that replace the cluster secret without downtime",
+        .details = "Rewrites --secret-file. Running processes load a changed file within a second; with systemd, after "
+                   "'systemctl reload'. A step is refused until the previous one has reached every running server.",
+        .parameters = {{.name = "--force", .help = "Take the step even if that disconnects processes"}},
+        .run = run_in_session<rotate_secret>},
        {.name = "token",
         .summary = "Print the bearer token for the dashboard, API and metrics",
         .parameters = {{.name = "--read-only", .help = "Print the token that permits only GET requests"}},

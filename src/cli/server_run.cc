@@ -1,3 +1,7 @@
+#include <unistd.h>
+
+#include <thread>
+
 #include "base/log.h"
 #include "base/quantity.h"
 #include "base/task_scope.h"
@@ -6,6 +10,7 @@
 #include "cli/files.h"
 #include "cli/local_addresses.h"
 #include "cli/server_device.h"
+#include "cli/service_manager.h"
 #include "runtime/condition.h"
 #include "runtime/emulated_device.h"
 #include "server/server.h"
@@ -14,6 +19,7 @@ namespace fedpool::cli {
 namespace {
 
 constexpr Duration kSlowdownPollInterval = 250ms;
+constexpr Duration kDevicePollInterval = 250ms;
 constexpr Duration kRemovalPollInterval = 3s;
 
 std::string get_server_name(const Arguments& arguments) {
@@ -53,6 +59,7 @@ Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::
            options.rack, format_size(device.get_size_bytes()), options.advertised_address,
            format_count(options.profile.iops), format_byte_rate(options.profile.bandwidth_bytes_per_second),
            format_duration(options.profile.latency));
+  notify_service_manager("READY=1");
   TaskScope scope;
   scope.spawn([&]() -> Task<> {
     co_await Task<>(std::move(termination));
@@ -68,6 +75,16 @@ Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::
   co_return *exit_status;
 }
 
+// udev creates the device node before it sets its owner.
+void wait_for_device(const std::string& path) {
+  const auto is_accessible = [&] { return access(path.c_str(), R_OK | W_OK) == 0; };
+  if (is_accessible()) return;
+  log_warning("waiting for --device {}: {}", path, strerror(errno));
+  notify_service_manager("STATUS=Waiting for " + path);
+  while (!is_accessible()) std::this_thread::sleep_for(kDevicePollInterval);
+  notify_service_manager("STATUS=");
+}
+
 Status run_server(const Arguments& given_arguments) {
   Arguments arguments = given_arguments;
   if (arguments.contains("--instance")) {
@@ -78,8 +95,13 @@ Status run_server(const Arguments& given_arguments) {
   if (arguments.contains("--slowdown-file") && !is_emulated) {
     return absl::InvalidArgumentError("--slowdown-file requires --emulate-device");
   }
+  if (arguments.is_enabled("--wait-for-device") && arguments.contains("--device"))
+    wait_for_device(arguments.get_text("--device"));
   const Result<rpc::EndpointOptions> endpoint_options = load_endpoint_options(arguments);
   if (!endpoint_options.ok()) return endpoint_options.status();
+  if (endpoint_options->secret.get_subject()) {
+    return absl::InvalidArgumentError("--secret-file is a gateway credential, but a server needs the cluster secret");
+  }
   const Result<Address> advertised_address =
       find_advertised_address(arguments.get_text(arguments.contains("--advertise") ? "--advertise" : "--listen"),
                               arguments.get_items("--join"));
@@ -96,6 +118,7 @@ Status run_server(const Arguments& given_arguments) {
 
   EmulatedDevice emulated_device(runtime, **device, *profile);
   TaskScope scope;
+  scope.spawn(follow_secret_file(runtime, arguments.get_text("--secret-file"), endpoint_options->secret, nullptr));
   if (arguments.contains("--slowdown-file")) {
     scope.spawn(follow_slowdown_file(runtime, emulated_device, *profile, arguments.get_text("--slowdown-file")));
   }
@@ -138,6 +161,7 @@ Command make_server_run_command() {
       {.name = "--device",
        .type = ValueType::kPath,
        .help = "Block device to use instead of a data file; one with foreign data is refused"},
+      {.name = "--wait-for-device", .help = "Wait until --device exists and is accessible, instead of failing"},
       {.name = "--capacity",
        .type = ValueType::kSize,
        .help = "Size of a new data file, or how much of --device to use"}};

@@ -32,8 +32,10 @@ struct Session {
   }
 };
 
-// Connects to the cluster that --join and --secret-file name, and runs `function` to completion.
-Status run_session(const Arguments& arguments, const std::function<Task<Status>(Session)>& function);
+// Connects to the cluster that --join and --secret-file name, and runs `function` to completion. With a
+// `gateway_name`, the servers permit only what a gateway may do.
+Status run_session(const Arguments& arguments, const std::function<Task<Status>(Session)>& function,
+                   const std::optional<std::string>& gateway_name = std::nullopt);
 
 // Adapts a coroutine to Command::run.
 template <Task<Status> (*kFunction)(Session)>

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+
 namespace fedpool::membership {
 
 bool ClusterState::is_newer(uint64_t cluster_id, uint64_t version) const {
@@ -19,7 +21,8 @@ Status ClusterState::check_cluster_id(uint64_t cluster_id) const {
 
 bool ClusterState::is_behind(const proto::GossipState& peer) const {
   return is_newer(peer.cluster_id(), peer.cluster_version()) ||
-         (peer.forgotten_checksum() != 0 && peer.forgotten_checksum() != removed_.get_checksum());
+         (peer.forgotten_checksum() != 0 && peer.forgotten_checksum() != removed_.get_checksum()) ||
+         (peer.gateway_checksum() != 0 && peer.gateway_checksum() != gateway_checksum_);
 }
 
 bool ClusterState::merge_record(const proto::ClusterRecord& record) {
@@ -28,12 +31,33 @@ bool ClusterState::merge_record(const proto::ClusterRecord& record) {
   return true;
 }
 
+uint32_t ClusterState::get_gateway_generation(const std::string& name) const {
+  const auto entry = gateway_generations_.find(name);
+  return entry == gateway_generations_.end() ? 0 : entry->second;
+}
+
+bool ClusterState::raise_gateway_generation(const std::string& name, uint32_t generation) {
+  const uint32_t previous = get_gateway_generation(name);
+  if (generation <= previous) return false;
+  gateway_generations_[name] = generation;
+  gateway_checksum_ += (generation - previous) * (compute_crc32c(to_bytes(name)) | 1);
+  return true;
+}
+
 void ClusterState::write_header(proto::GossipState& state) const {
   state.set_cluster_id(record_.cluster_id());
   state.set_cluster_version(record_.version());
   state.set_forgotten_checksum(removed_.get_checksum());
+  state.set_gateway_checksum(gateway_checksum_);
 }
 
-void ClusterState::write_content(proto::GossipState& state) const { *state.mutable_cluster() = record_; }
+void ClusterState::write_content(proto::GossipState& state) const {
+  *state.mutable_cluster() = record_;
+  for (const auto& [name, generation] : gateway_generations_) {
+    proto::GossipState::GatewayGeneration& entry = *state.add_gateways();
+    entry.set_name(name);
+    entry.set_generation(generation);
+  }
+}
 
 }  // namespace fedpool::membership

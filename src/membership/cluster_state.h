@@ -9,7 +9,7 @@
 
 namespace fedpool::membership {
 
-// The state that every server holds in full: the cluster record and the set of forgotten servers.
+// The state that every server holds in full: the cluster record, the forgotten servers and the gateways' generations.
 class ClusterState {
  public:
   [[nodiscard]] const proto::ClusterRecord& get_record() const { return record_; }
@@ -17,12 +17,14 @@ class ClusterState {
   [[nodiscard]] Status check_cluster_id(uint64_t cluster_id) const;
   [[nodiscard]] bool is_forgotten(ServerId server_id) const { return removed_.contains(server_id); }
   [[nodiscard]] const RemovedServers& get_removed_servers() const { return removed_; }
+  [[nodiscard]] uint32_t get_gateway_generation(const std::string& name) const;
   // Whether the header of `peer` shows that it holds something that this state lacks.
   [[nodiscard]] bool is_behind(const proto::GossipState& peer) const;
 
-  // Both return whether the state changed.
+  // These return whether the state changed.
   bool merge_record(const proto::ClusterRecord& record);
   bool add_forgotten(ServerId server_id) { return removed_.insert(server_id); }
+  bool raise_gateway_generation(const std::string& name, uint32_t generation);
 
   void write_header(proto::GossipState& state) const;
   // Omits the removed servers.
@@ -33,6 +35,8 @@ class ClusterState {
 
   proto::ClusterRecord record_;
   RemovedServers removed_;
+  std::map<std::string, uint32_t> gateway_generations_;
+  uint32_t gateway_checksum_ = 0;
 };
 
 }  // namespace fedpool::membership

@@ -292,6 +292,10 @@ void FleetView::forget_server(ServerId server_id) {
   observer_.handle_cluster_change();
 }
 
+void FleetView::raise_gateway_generation(const std::string& name, uint32_t generation) {
+  if (cluster_.raise_gateway_generation(name, generation)) observer_.handle_cluster_change();
+}
+
 Status FleetView::merge_state(const proto::GossipState& state, Rotation rotation) {
   if (!is_valid_record(state.sender()) || state.time() > GossipClock::kMaxTime / 2 ||
       state.heartbeat_racks_size() != state.heartbeat_ages_size()) {
@@ -302,6 +306,7 @@ Status FleetView::merge_state(const proto::GossipState& state, Rotation rotation
   if (clock_.advance_to(state.time()) > kLargeClockJumpMs) reissue_own_record(own_record_.version(), false);
   merge_cluster_record(state.cluster());
   for (const auto& entry : state.forgotten()) forget_server(ServerId{entry.server_id()});
+  for (const auto& entry : state.gateways()) raise_gateway_generation(entry.name(), entry.generation());
   for (const proto::RackSummary& summary : state.summaries()) merge_summary(summary);
   merge_record(state.sender(), rotation);
   for (const ServerRecord& record : state.records()) {

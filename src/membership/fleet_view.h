@@ -88,6 +88,7 @@ class FleetView {
   void merge_record(const proto::ServerRecord& record, Rotation rotation = Rotation::kKeepSample);
   void merge_cluster_record(const proto::ClusterRecord& record);
   void forget_server(ServerId server_id);
+  void raise_gateway_generation(const std::string& name, uint32_t generation);
   // Fails and changes nothing if `state` is malformed or belongs to another cluster.
   Status merge_state(const proto::GossipState& state, Rotation rotation);
   // Counts a missed check for each rack whose heartbeat is older than `max_age`, and returns those not yet silent.

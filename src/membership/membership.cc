@@ -96,6 +96,14 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   bool is_forgotten(ServerId server_id) const override { return view_.get_cluster().is_forgotten(server_id); }
   const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
 
+  uint32_t get_gateway_generation(const std::string& name) const override {
+    return view_.get_cluster().get_gateway_generation(name);
+  }
+
+  void raise_gateway_generation(const std::string& name, uint32_t generation) override {
+    view_.raise_gateway_generation(name, generation);
+  }
+
   Status publish_cluster_record(const proto::ClusterRecord& record) override {
     FEDPOOL_RETURN_IF_ERROR(view_.get_cluster().check_cluster_id(record.cluster_id()));
     view_.merge_cluster_record(record);

@@ -56,6 +56,10 @@ class Membership {
   // True only if forget_server() was called for it on some server.
   [[nodiscard]] virtual bool is_forgotten(ServerId server_id) const = 0;
 
+  // See membership/gateway_access.h. The highest generation spreads to every server.
+  [[nodiscard]] virtual uint32_t get_gateway_generation(const std::string& name) const = 0;
+  virtual void raise_gateway_generation(const std::string& name, uint32_t generation) = 0;
+
   // Survives a restart, though the latest version may take a moment to become durable.
   [[nodiscard]] virtual const proto::ClusterRecord& get_cluster_record() const = 0;
   // Spreads `record` if its version is higher than the present one's. Fails with kFailedPrecondition if this server

@@ -3,21 +3,20 @@
 
 #include "rpc/cluster_secret.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/strip.h>
-#include <fcntl.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 
-#include "base/file_descriptor.h"
+#include "base/checksum.h"
+#include "base/names.h"
 
 namespace fedpool::rpc {
 namespace {
 
-constexpr size_t kMinSecretBytes = 16;
-constexpr size_t kMaxSecretFileBytes = 4096;
+constexpr const char* kCredentialPrefix = "gateway";
 
 SHA256_CTX start_keyed_hash(const ClusterSecret::Mac& key, uint8_t padding) {
   std::array<uint8_t, SHA256_CBLOCK> block{};
@@ -31,9 +30,12 @@ SHA256_CTX start_keyed_hash(const ClusterSecret::Mac& key, uint8_t padding) {
 
 }  // namespace
 
-ClusterSecret::ClusterSecret(std::string_view text) { key_ = compute_mac("cluster secret", {to_bytes(text)}); }
+SecretKey::SecretKey(std::string_view text) {
+  key_ = compute_mac("cluster secret", {to_bytes(text)});
+  fingerprint_ = compute_crc32c(compute_mac("fingerprint")) | 1;
+}
 
-ClusterSecret::Mac ClusterSecret::compute_mac(std::string_view purpose, std::initializer_list<ByteSpan> parts) const {
+SecretKey::Mac SecretKey::compute_mac(std::string_view purpose, std::initializer_list<ByteSpan> parts) const {
   constexpr uint8_t kInnerPadding = 0x36;
   constexpr uint8_t kOuterPadding = 0x5c;
   Mac mac;
@@ -52,36 +54,39 @@ bool is_same_mac(ByteSpan left, ByteSpan right) {
   return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
 
-Status create_secret_file(const std::string& path) {
-  std::array<char, 32> entropy{};
-  if (getentropy(entropy.data(), entropy.size()) != 0) return absl::ErrnoToStatus(errno, "getentropy failed");
-  const std::string text = absl::BytesToHexString({entropy.data(), entropy.size()}) + "\n";
-
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file.is_open()) return absl::ErrnoToStatus(errno, "cannot create secret file " + path);
-  if (write(file.get(), text.data(), text.size()) == std::ssize(text) && fsync(file.get()) == 0) {
-    return absl::OkStatus();
-  }
-  Status status = absl::ErrnoToStatus(errno != 0 ? errno : ENOSPC, "cannot write secret file " + path);
-  unlink(path.c_str());
-  return status;
+std::string CredentialSubject::to_string() const {
+  return fmt::format("{}:{}:{}", kCredentialPrefix, name, generation);
 }
 
-Result<ClusterSecret> read_secret_file(const std::string& path) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(fopen(path.c_str(), "re"), fclose);
-  std::string content(kMaxSecretFileBytes + 1, '\0');
-  if (file) content.resize(fread(content.data(), 1, content.size(), file.get()));
-  if (!file || ferror(file.get()) != 0) return absl::ErrnoToStatus(errno, "cannot read secret file " + path);
-  if (content.size() > kMaxSecretFileBytes) {
-    return absl::InvalidArgumentError(fmt::format("secret file {} is larger than {} bytes", path, kMaxSecretFileBytes));
+std::optional<CredentialSubject> parse_credential_subject(const std::string& text) {
+  const std::vector<std::string> fields = absl::StrSplit(text, ':');
+  uint32_t generation = 0;
+  if (fields.size() < 3 || fields[0] != kCredentialPrefix || !validate_name(fields[1]).ok() ||
+      !absl::SimpleAtoi(fields[2], &generation)) {
+    return std::nullopt;
   }
-  const std::string text(absl::StripAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF")));
-  if (text.size() < kMinSecretBytes) {
-    return absl::InvalidArgumentError(
-        fmt::format("secret file {} holds {} characters, but at least {} are required; use `fedpool secret create`",
-                    path, text.size(), kMinSecretBytes));
+  return CredentialSubject{fields[1], generation};
+}
+
+std::string make_gateway_credential(const SecretKey& key, const CredentialSubject& subject) {
+  const std::string prefix = subject.to_string();
+  const SecretKey::Mac mac = key.compute_mac("gateway credential", {to_bytes(prefix)});
+  return prefix + ":" + absl::BytesToHexString(std::string(to_text(mac)));
+}
+
+ClusterSecret::ClusterSecret(std::string_view text, std::string_view accepted_text)
+    : state_(std::make_shared<State>(State{{SecretKey(text)}, parse_credential_subject(std::string(text))})) {
+  if (!accepted_text.empty()) state_->keys.emplace_back(accepted_text);
+}
+
+Status ClusterSecret::replace_keys(const ClusterSecret& successor) {
+  const bool is_rotation_step = std::ranges::count(get_keys(), successor.get_primary_key()) > 0 &&
+                                std::ranges::count(successor.get_keys(), get_primary_key()) > 0;
+  if (!is_rotation_step && !(get_subject() && successor.get_subject())) {
+    return absl::FailedPreconditionError("the new secret is not the next step of a rotation");
   }
-  return ClusterSecret(text);
+  *state_ = *successor.state_;
+  return absl::OkStatus();
 }
 
 }  // namespace fedpool::rpc

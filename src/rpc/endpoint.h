@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/buffer.h"
@@ -21,6 +22,24 @@ inline constexpr size_t kMaxFramePayloadBytes = 32 * kMiB;
 // A link closes if its peer leaves more than this unread.
 inline constexpr size_t kMaxPendingWriteBytes = 128 * kMiB;
 
+template <typename Request>
+uint32_t get_method_id() {
+  static const uint32_t method_id = compute_crc32c(to_bytes(Request().GetTypeName()));
+  return method_id;
+}
+
+// Who opened a link. A holder of the cluster secret declares this, and the holder of a gateway credential proves it.
+struct PeerIdentity {
+  std::string name;  // Empty for a server.
+  bool is_gateway = false;
+  std::optional<uint32_t> credential_generation;
+};
+
+struct LinkReview {
+  size_t closed_count = 0;
+  std::string secondary_key_peer;  // The name or address of a peer whose link does not use the primary key.
+};
+
 // One authenticated connection. A closed link stays closed; Endpoint::get_link then returns a new one.
 class Link {
  public:
@@ -31,6 +50,8 @@ class Link {
   // False while connecting.
   [[nodiscard]] virtual bool is_closed() const = 0;
   [[nodiscard]] virtual size_t get_pending_write_bytes() const = 0;
+  [[nodiscard]] virtual const Address& get_peer_address() const = 0;
+  [[nodiscard]] virtual const PeerIdentity& get_peer_identity() const = 0;
 };
 
 using LinkPtr = std::shared_ptr<Link>;
@@ -64,6 +85,9 @@ class Endpoint {
   virtual LinkPtr get_link(const Address& address) = 0;
   // Sets the receiver of all data frames; nullptr discards them.
   virtual void set_frame_handler(FrameHandler* handler) = 0;
+  // Closes the links whose key or peer is no longer accepted, and some outgoing ones that do not use the primary key.
+  // Call it about once a second if either can change.
+  virtual LinkReview review_links() { return {}; }
 
   RoundTripEstimator& get_round_trip() { return round_trip_; }
 
@@ -103,12 +127,6 @@ class Endpoint {
   virtual Registration register_method(uint32_t method_id, MethodHandler handler) = 0;
 
  private:
-  template <typename Request>
-  static uint32_t get_method_id() {
-    static const uint32_t method_id = compute_crc32c(to_bytes(Request().GetTypeName()));
-    return method_id;
-  }
-
   template <typename Message>
   static Result<Message> parse_message(Buffer body) {
     Message message;

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "rpc/black_hole_detector.h"
 #include "rpc/method_table.h"
+#include "rpc/rpc.pb.h"
 #include "runtime/memory_stream.h"
 
 namespace fedpool::rpc {
@@ -17,6 +18,8 @@ constexpr Duration kMaxReconnectInterval = 250ms;
 // How long the reconnect interval of an address is remembered after its link has closed.
 constexpr Duration kDestinationLifetime = 2s;
 constexpr Duration kRefusalLogInterval = 10s;
+// Spreads the handshakes that follow a change of the primary key.
+constexpr size_t kMaxReconnectionsPerReview = 16;
 
 Address get_unix_address(const Address& address) { return "abstract:fedpool/" + address; }
 
@@ -37,6 +40,27 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
 
   LinkPtr get_link(const Address& address) override { return get_outgoing_link(address); }
   void set_frame_handler(FrameHandler* handler) override { frame_handler_ = handler; }
+
+  LinkReview review_links() override {
+    LinkReview review;
+    size_t reconnection_count = 0;
+    for (const auto& [link_id, link] : links_) {
+      const uint32_t fingerprint = link->get_key_fingerprint();
+      if (fingerprint == 0 || link->is_closed()) continue;
+      if (std::ranges::count(options_.secret.get_keys(), fingerprint, &SecretKey::get_fingerprint) == 0 ||
+          !check_peer(*link).ok()) {
+        link->close(absl::StatusCode::kUnavailable, "the peer is no longer accepted");
+        ++review.closed_count;
+      } else if (fingerprint != options_.secret.get_primary_key().get_fingerprint()) {
+        const std::string& name = link->get_peer_identity().name;
+        review.secondary_key_peer = name.empty() ? link->get_peer_address() : name;
+        if (link->is_outgoing() && ++reconnection_count <= kMaxReconnectionsPerReview) {
+          link->close(absl::StatusCode::kUnavailable, "the secret has changed");
+        }
+      }
+    }
+    return review;
+  }
 
  private:
   struct Destination {
@@ -84,8 +108,29 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
       destination.link = &add_link(HandshakeRole::kClient, address);
       const bool is_own_address = address == options_.listen_address || address == options_.advertised_address;
       destination.link->start(attempt_time - now, is_own_address ? connect_to_self() : connect_to_peer(address));
+      declare_identity(*destination.link);
     }
     return destination.link->shared_from_this();
+  }
+
+  void declare_identity(PeerLink& link) const {
+    if (options_.identity.name.empty()) return;
+    proto::IdentifyRequest request;
+    request.set_name(options_.identity.name);
+    request.set_is_gateway(options_.identity.is_gateway);
+    link.send_notification(get_method_id<proto::IdentifyRequest>(), to_bytes(request.SerializeAsString()));
+  }
+
+  static void accept_identity(PeerLink& link, const Frame& frame) {
+    proto::IdentifyRequest request;
+    if (request.ParseFromArray(frame.payload.data(), static_cast<int>(frame.payload.size()))) {
+      link.set_declared_identity({request.name(), request.is_gateway()});
+    }
+    link.send_response(frame.get_call_header().call_id, SerializedMessage());
+  }
+
+  Status check_peer(const PeerLink& link) const {
+    return options_.access_policy != nullptr ? options_.access_policy->admit_peer(link.get_peer_identity()) : Status();
   }
 
   Task<Result<AuthenticatedStream>> connect_to_peer(Address address) {
@@ -116,10 +161,20 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   }
 
   void handle_data_frame(const LinkPtr& link, Frame frame) override {
+    if (auto& peer_link = static_cast<PeerLink&>(*link); !peer_link.is_admitted()) {
+      if (!check_peer(peer_link).ok()) return peer_link.close(absl::StatusCode::kUnavailable, "the peer is refused");
+      peer_link.mark_admitted();
+    }
     if (frame_handler_ != nullptr) frame_handler_->handle_frame(link, frame.header, std::move(frame.payload));
   }
 
   void handle_request(PeerLinkPtr link, Frame frame) override {
+    const CallHeader header = frame.get_call_header();
+    if (header.method_id == get_method_id<proto::IdentifyRequest>()) return accept_identity(*link, frame);
+    if (options_.access_policy != nullptr) {
+      const Status status = options_.access_policy->admit_request(*link, header.method_id, frame.payload);
+      if (!status.ok()) return link->send_response(header.call_id, status);
+    }
     methods_.dispatch_request(std::move(link), std::move(frame));
   }
 

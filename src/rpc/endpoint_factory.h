@@ -9,6 +9,17 @@
 
 namespace fedpool::rpc {
 
+// Decides what authenticated peers may do.
+class AccessPolicy {
+ public:
+  virtual ~AccessPolicy() = default;
+
+  // The first data frame of a refused peer closes its link.
+  virtual Status admit_peer(const PeerIdentity& peer) const = 0;
+  // Called before each handler. Must also refuse the peers that admit_peer() refuses.
+  virtual Status admit_request(const Link& link, uint32_t method_id, ByteSpan body) const = 0;
+};
+
 struct EndpointOptions {
   ClusterSecret secret;
   // Without it, the endpoint has outgoing links only.
@@ -24,6 +35,10 @@ struct EndpointOptions {
   // saves about a tenth of the CPU time. Off because firewall rules and traffic shaping on the loopback device then no
   // longer apply. Turn it on for a fleet on one host that has neither. See "Third round" in journal/data-path-speed.md.
   bool uses_unix_links = false;
+  // Declared on each outgoing link, unless the name is empty.
+  PeerIdentity identity;
+  // nullptr admits everything. Must outlive the endpoint.
+  const AccessPolicy* access_policy = nullptr;
 };
 
 // Fails if listen_address cannot be bound. Calls to a peer with another secret fail with kUnauthenticated, and calls to

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "rpc/wire_version.h"
 #include "runtime/condition.h"
 #include "runtime/tls_stream.h"
@@ -10,6 +12,7 @@ namespace fedpool::rpc {
 namespace {
 
 using Mac = ClusterSecret::Mac;
+using KeyHint = std::array<uint8_t, 4>;
 
 constexpr std::array<char, 7> kMagic{'f', 'e', 'd', 'p', 'o', 'o', 'l'};
 constexpr size_t kMaxBufferedBytes = 64 * kKiB;
@@ -23,9 +26,16 @@ struct Preamble {
 struct Hello {
   Preamble preamble;
   uint8_t uses_encryption = 0;
-  std::array<uint8_t, 16> nonce{};
+  std::array<uint8_t, 12> nonce{};
+  KeyHint key_hint{};  // Of the sender's primary key. If the client's matches no key, the server uses its primary one.
   Mac channel_binding{};
 };
+
+KeyHint compute_key_hint(const SecretKey& key, const Hello& hello) {
+  KeyHint hint;
+  std::copy_n(key.compute_mac("key hint", {hello.nonce}).begin(), hint.size(), hint.begin());
+  return hint;
+}
 
 Status make_secret_mismatch_error() { return absl::UnauthenticatedError("the peer has a different cluster secret"); }
 
@@ -34,6 +44,7 @@ class Handshake final : private StreamHandler {
   Handshake(Runtime& runtime, const EndpointOptions& options, std::unique_ptr<Stream> stream)
       : runtime_(runtime),
         options_(options),
+        key_(options.secret.get_primary_key()),
         deadline_(runtime.get_time() + kHandshakeTimeout),
         stream_event_(runtime),
         stream_(std::move(stream)) {
@@ -45,8 +56,9 @@ class Handshake final : private StreamHandler {
     stream_->write_copy(get_object_bytes(client_hello_));
     FEDPOOL_CO_RETURN_IF_ERROR(co_await read_hello(server_hello_));
     if (client_hello_.uses_encryption != 0 || server_hello_.uses_encryption != 0) {
+      const std::string identity = options_.secret.get_subject() ? options_.secret.get_subject()->to_string() : "peer";
       co_return finish_tls(co_await connect_tls(runtime_, std::move(stream_),
-                                                {"peer", compute_tls_key(), deadline_ - runtime_.get_time()}));
+                                                {identity, compute_tls_key(), deadline_ - runtime_.get_time()}));
     }
     FEDPOOL_CO_RETURN_IF_ERROR(co_await verify_proof("server proof"));
     stream_->write_copy(compute_transcript_mac("client proof"));
@@ -64,6 +76,7 @@ class Handshake final : private StreamHandler {
     }
     stream_->write_copy(get_object_bytes(server_hello_));
     if (server_hello_.uses_encryption != 0) co_return finish_tls(co_await accept_encrypted_stream());
+    select_client_key();
     stream_->write_copy(compute_transcript_mac("server proof"));
     FEDPOOL_CO_RETURN_IF_ERROR(co_await verify_proof("client proof"));
     co_return finish_plaintext();
@@ -73,14 +86,25 @@ class Handshake final : private StreamHandler {
   Hello make_hello() {
     // The binding is hashed with a public key: peers with different secrets must not mistake each other for a proxy.
     static const ClusterSecret public_key("");
-    Hello hello{.uses_encryption = options_.encrypts_local_links || !stream_->is_local(),
-                .channel_binding = public_key.compute_mac("channel", {to_bytes(stream_->get_channel_binding())})};
+    Hello hello{
+        .uses_encryption = options_.encrypts_local_links || !stream_->is_local() || options_.secret.get_subject(),
+        .channel_binding = public_key.compute_mac("channel", {to_bytes(stream_->get_channel_binding())})};
     runtime_.fill_secure_random(hello.nonce);
+    hello.key_hint = compute_key_hint(key_, hello);
     return hello;
   }
 
+  void select_client_key() {
+    if (!subject_ && options_.secret.get_keys().size() == 1) return;
+    for (const SecretKey& key : std::views::reverse(options_.secret.get_keys())) {
+      key_fingerprint_ = key.get_fingerprint();
+      key_ = subject_ ? SecretKey(make_gateway_credential(key, *subject_)) : key;
+      if (compute_key_hint(key_, client_hello_) == client_hello_.key_hint) return;
+    }
+  }
+
   [[nodiscard]] Mac compute_transcript_mac(std::string_view purpose) const {
-    return options_.secret.compute_mac(purpose, {get_object_bytes(client_hello_), get_object_bytes(server_hello_)});
+    return key_.compute_mac(purpose, {get_object_bytes(client_hello_), get_object_bytes(server_hello_)});
   }
 
   [[nodiscard]] std::string compute_tls_key() const { return std::string(to_text(compute_transcript_mac("TLS key"))); }
@@ -112,14 +136,18 @@ class Handshake final : private StreamHandler {
   }
 
   Task<Result<std::unique_ptr<Stream>>> accept_encrypted_stream() {
-    const auto find_key = [this](std::string) -> Task<Result<std::string>> { co_return compute_tls_key(); };
+    const auto find_key = [this](std::string identity) -> Task<Result<std::string>> {
+      subject_ = parse_credential_subject(identity);
+      select_client_key();
+      co_return compute_tls_key();
+    };
     auto accepted = co_await accept_tls(runtime_, std::move(stream_), {find_key, deadline_ - runtime_.get_time()});
     if (!accepted.ok()) co_return accepted.status();
     co_return std::move(accepted->stream);
   }
 
-  static Result<AuthenticatedStream> finish_tls(Result<std::unique_ptr<Stream>> stream) {
-    if (stream.ok()) return AuthenticatedStream{*std::move(stream)};
+  Result<AuthenticatedStream> finish_tls(Result<std::unique_ptr<Stream>> stream) {
+    if (stream.ok()) return AuthenticatedStream{*std::move(stream), {}, key_fingerprint_, subject_};
     if (absl::IsUnauthenticated(stream.status())) return make_secret_mismatch_error();
     return absl::UnavailableError(stream.status().message());
   }
@@ -127,7 +155,7 @@ class Handshake final : private StreamHandler {
   Result<AuthenticatedStream> finish_plaintext() {
     FEDPOOL_RETURN_IF_ERROR(close_error_);
     stream_->set_reading(true);
-    return AuthenticatedStream{std::move(stream_), input_.take_bytes(input_.size())};
+    return AuthenticatedStream{std::move(stream_), input_.take_bytes(input_.size()), key_fingerprint_};
   }
 
   Task<Status> wait_for_stream() {
@@ -149,6 +177,9 @@ class Handshake final : private StreamHandler {
 
   Runtime& runtime_;
   const EndpointOptions& options_;
+  SecretKey key_;
+  uint32_t key_fingerprint_ = key_.get_fingerprint();
+  std::optional<CredentialSubject> subject_;  // Of the client, on the server side.
   TimePoint deadline_;
   Hello client_hello_;
   Hello server_hello_;

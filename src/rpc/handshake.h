@@ -13,7 +13,8 @@
 //   without:           the server and then the client send a MAC of both Hello messages
 //
 // Encryption is used if either side asks for it, or if the channel bindings differ. The latter keeps a local process
-// from relaying the handshake between two peers and then injecting frames.
+// from relaying the handshake between two peers and then injecting frames. A client with a gateway credential always
+// asks for it, and sends the credential's subject as its TLS identity.
 
 namespace fedpool::rpc {
 
@@ -26,6 +27,10 @@ struct AuthenticatedStream {
   std::unique_ptr<Stream> stream;
   // Bytes that followed the handshake.
   Buffer early_input;
+  // Of the key in EndpointOptions::secret on which the authentication rests. 0 within a process.
+  uint32_t key_fingerprint = 0;
+  // Present if the peer has proved only that it holds this gateway credential.
+  std::optional<CredentialSubject> subject;
 };
 
 // Errors: kUnauthenticated (another secret), kFailedPrecondition (another protocol or wire version), kUnavailable.

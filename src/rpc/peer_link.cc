@@ -42,6 +42,10 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   const TimePoint start_time = scheduler_.get_time();
   Result<AuthenticatedStream> result = co_await connection;
   if (!result.ok()) co_return close(result.status().code(), get_message(result.status()));
+  key_fingerprint_ = result->key_fingerprint;
+  if (const auto& subject = result->subject) {
+    peer_identity_ = {.name = subject->name, .is_gateway = true, .credential_generation = subject->generation};
+  }
   stream_ = std::move(result->stream);
   stream_->set_handler(*this);
   while (!queued_output_.empty()) stream_->write(queued_output_.take_buffer());
@@ -52,6 +56,12 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   }
   input_.push(std::move(result->early_input));
   if (!input_.empty()) early_input_timer_.post();
+}
+
+void PeerLink::set_declared_identity(PeerIdentity identity) {
+  if (peer_identity_.credential_generation) return;
+  peer_identity_ = std::move(identity);
+  is_admitted_ = false;
 }
 
 void PeerLink::send_frame(ByteSpan header, Buffer payload) {
@@ -102,6 +112,11 @@ Task<Result<Buffer>> PeerLink::call(uint32_t method_id, std::string body, Durati
   if (call.response) co_return *std::move(call.response);
   if (is_closed()) co_return close_error_;
   co_return absl::DeadlineExceededError(fmt::format("{}: no response within {} ms", peer_address_, timeout / 1ms));
+}
+
+void PeerLink::send_notification(uint32_t method_id, ByteSpan body) {
+  const CallHeader header{.call_id = ++last_call_id_, .method_id = method_id};
+  write_frame(FrameType::kRequest, get_object_bytes(header), body);
 }
 
 void PeerLink::send_response(uint64_t call_id, const Result<SerializedMessage>& response) {

@@ -38,6 +38,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
 
   // Runs `connection` after `delay`. Frames are queued until it completes.
   void start(Duration delay, Task<Result<AuthenticatedStream>> connection);
+  void close(absl::StatusCode code, std::string_view reason);
   // Closes the link without a callback to the owner.
   void shut_down();
 
@@ -47,10 +48,21 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
 
   // The caller must hold a reference to the link until the task ends.
   Task<Result<Buffer>> call(uint32_t method_id, std::string body, Duration timeout);
+  // Sends a request whose response is discarded.
+  void send_notification(uint32_t method_id, ByteSpan body);
   void send_response(uint64_t call_id, const Result<SerializedMessage>& response);
 
   [[nodiscard]] uint64_t get_link_id() const { return link_id_; }
-  [[nodiscard]] const Address& get_peer_address() const { return peer_address_; }
+  [[nodiscard]] const Address& get_peer_address() const override { return peer_address_; }
+  [[nodiscard]] const PeerIdentity& get_peer_identity() const override { return peer_identity_; }
+  // Has no effect on an identity that the handshake has proved.
+  void set_declared_identity(PeerIdentity identity);
+  // Whether the access policy has admitted get_peer_identity().
+  [[nodiscard]] bool is_admitted() const { return is_admitted_; }
+  void mark_admitted() { is_admitted_ = true; }
+  // See AuthenticatedStream. 0 while connecting.
+  [[nodiscard]] uint32_t get_key_fingerprint() const { return key_fingerprint_; }
+  [[nodiscard]] bool is_outgoing() const { return role_ == HandshakeRole::kClient; }
   [[nodiscard]] const Status& get_close_error() const { return close_error_; }
   [[nodiscard]] bool has_received_input() const { return last_input_time_ != TimePoint::min(); }
   // Whether the link was established, and then closed after kSilenceTimeout.
@@ -72,7 +84,6 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   void report_progress();
   void schedule_liveness_check();
   void check_liveness();
-  void close(absl::StatusCode code, std::string_view reason);
   void release_resources();
 
   Scheduler& scheduler_;
@@ -81,6 +92,9 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   HandshakeRole role_;
   Address peer_address_;
   uint64_t link_id_;
+  PeerIdentity peer_identity_;
+  bool is_admitted_ = false;
+  uint32_t key_fingerprint_ = 0;
 
   std::unique_ptr<Stream> stream_;  // Null while connecting.
   ByteQueue queued_output_;         // Used while connecting.

@@ -9,6 +9,7 @@
 #include "pool/pool_service.h"
 #include "pool/status_relay.h"
 #include "replication/replica_service.h"
+#include "server/access_policy.h"
 #include "server/disk_witness.h"
 #include "server/name_guard.h"
 #include "shaper/store_pacing.h"
@@ -54,7 +55,10 @@ class StorageServer final : public Server {
       : runtime_(runtime),
         options_(fill_defaults(std::move(options))),
         incarnation_(runtime.get_random().draw_id<Incarnation>()),
-        offer_timer_(runtime, [this] { publish_offer(); }) {}
+        offer_timer_(runtime, [this] {
+          secondary_secret_peer_ = endpoint_->review_links().secondary_key_peer.substr(0, kMaxNameLength);
+          publish_offer();
+        }) {}
 
   Task<Status> start(Device& device) {
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.name));
@@ -123,7 +127,8 @@ class StorageServer final : public Server {
                                                                   .listen_address = options_.listen_address,
                                                                   .advertised_address = options_.advertised_address,
                                                                   .encrypts_local_links = options_.encrypts_local_links,
-                                                                  .uses_unix_links = options_.uses_unix_links});
+                                                                  .uses_unix_links = options_.uses_unix_links,
+                                                                  .access_policy = &access_policy_});
     FEDPOOL_RETURN_IF_ERROR(endpoint.status());
     endpoint_ = *std::move(endpoint);
     replica_host_ =
@@ -164,6 +169,8 @@ class StorageServer final : public Server {
     pool_service_.emplace(*context_, *agent_);
     status_relay_ = pool::serve_status_relay(runtime_, *endpoint_);
     market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
+    server_registrations_ = rpc::serve_methods<proto::SetGatewayGenerationRequest>(
+        *endpoint_, [this](auto request) { return handle_request(std::move(request)); });
     name_guard_.emplace(runtime_, *endpoint_, *membership_,
                         NameGuardOptions{ref_, [this] { return agent_->is_empty(); }, options_.handle_fatal_error});
     confirm_registration_ = endpoint_->serve<proto::ConfirmDiskRequest>(
@@ -177,6 +184,21 @@ class StorageServer final : public Server {
     return absl::OkStatus();
   }
 
+  rpc::ResponseTask<proto::SetGatewayGenerationRequest> handle_request(proto::SetGatewayGenerationRequest request) {
+    FEDPOOL_CO_RETURN_IF_ERROR(validate_name(request.name()));
+    membership_->raise_gateway_generation(request.name(), request.generation());
+    proto::SetGatewayGenerationRequest::Response response;
+    response.set_generation(membership_->get_gateway_generation(request.name()));
+    response.set_closed_link_count(endpoint_->review_links().closed_count);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_->wait_for_cluster_save());
+    co_return response;
+  }
+
+  [[nodiscard]] std::string get_pool_name(PoolId pool_id) const {
+    const pool::PoolVoter* voter = pool_service_->find_voter(pool_id);
+    return voter != nullptr ? voter->get_state().get_header().name() : fmt::format("{:016x}", to_number(pool_id));
+  }
+
   [[nodiscard]] proto::ServerOffer make_offer() const {
     const proto::Bid& bid = ledger_->get_totals();
     proto::ServerOffer offer;
@@ -188,6 +210,8 @@ class StorageServer final : public Server {
     offer.set_granted_capacity_bytes(bid.granted_bytes());
     offer.set_granted_iops(static_cast<uint64_t>(std::ceil(bid.granted_iops())));
     offer.set_latency_us(bid.device_latency_us());
+    for (const rpc::SecretKey& key : options_.secret.get_keys()) offer.add_secret_fingerprints(key.get_fingerprint());
+    offer.set_secondary_secret_peer(secondary_secret_peer_);
     offer.set_used_bytes(published_used_bytes_);
     const replication::ScrubProgress scrub = replica_host_->get_scrub_progress();
     offer.set_scrub_percent(scrub.percent);
@@ -216,6 +240,10 @@ class StorageServer final : public Server {
   proto::ServerRef ref_;
   uint64_t published_used_bytes_ = 0;
   DiskWitness witness_;
+  std::string secondary_secret_peer_;
+  ServerAccessPolicy access_policy_{
+      [this](const std::string& name) { return membership_->get_gateway_generation(name); },
+      [this](PoolId pool_id) { return get_pool_name(pool_id); }};
   std::unique_ptr<shaper::Shaper> shaper_;
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<rpc::Endpoint> endpoint_;
@@ -232,6 +260,7 @@ class StorageServer final : public Server {
   std::optional<pool::PoolService> pool_service_;
   std::vector<rpc::Registration> market_registrations_;
   rpc::Registration status_relay_;
+  std::vector<rpc::Registration> server_registrations_;
   std::optional<NameGuard> name_guard_;
   rpc::Registration confirm_registration_;
   Timer offer_timer_;

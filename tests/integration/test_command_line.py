@@ -44,7 +44,7 @@ def test_bash_completion(cli: Cli, words: str, expected: str) -> None:
     ("command", "expected_message"),
     [
         ("", "missing command"),
-        ("secret", "missing command: expected one of create, token (see 'fedpool secret --help')"),
+        ("secret", "missing command: expected one of create, rotate, token (see 'fedpool secret --help')"),
         ("pool craete db", "unknown command 'craete': expected one of create, set,"),
         ("pool list --jsno", "unknown option '--jsno'"),
         ("pool delete db list", "unexpected argument 'list'"),

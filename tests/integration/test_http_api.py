@@ -68,6 +68,8 @@ def connect_socket(api: ApiClient) -> socket.socket:
 
 def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> None:
     assert api.send_request("PUT", "cluster") == {"outcome": "already_exists"}
+    assert api.send_request("DELETE", "gateways/host-1/credential") == {"closed_link_count": 0, "silent_servers": []}
+    assert api.send_request("PUT", "gateways/host-1/credential")["credential"].startswith("gateway:host-1:2:")
     assert api.send_request("PUT", "pools/db?dry_run=true", TARGET) == {"outcome": "would_fit"}
     assert api.send_request("PUT", "pools/db", TARGET, expected_status=201) == {"outcome": "created"}
     assert api.send_request("PUT", "pools/db", TARGET) == {"outcome": "already_exists"}

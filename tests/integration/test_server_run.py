@@ -1,6 +1,7 @@
 """`server run` on files and block devices."""
 
 import os
+import socket
 import struct
 import subprocess
 from collections.abc import Callable, Iterator
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness.cli import Cli, CommandError, JsonObject
+from harness.logs import wait_for_log_text
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
 
@@ -136,3 +138,21 @@ def test_bad_capacity_creates_nothing(server: SingleServer, tmp_path: Path, flag
     with pytest.raises(CommandError, match=r"exited 2.*--capacity"):
         server.cli.run(*server.command, *flags)
     assert not (tmp_path / "data").exists()
+
+
+def test_server_waits_for_a_late_device_and_then_signals_readiness(server: SingleServer, tmp_path: Path) -> None:
+    flags = ("--wait-for-device", "--device", tmp_path / "late", "--iops=1000", "--bandwidth=24MiB/s", "--latency=1ms")
+    server.cli.environment["NOTIFY_SOCKET"] = str(tmp_path / "notify")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as service_manager:
+        service_manager.bind(str(tmp_path / "notify"))
+        service_manager.settimeout(60)
+        with server.cli.start_process(server.log_path, *server.command, *flags) as process:
+            try:
+                wait_for_log_text(server.log_path, "waiting for --device")
+                (tmp_path / "image").write_bytes(bytes(DEVICE_BYTES))
+                (tmp_path / "image").rename(tmp_path / "late")
+                while service_manager.recv(4096) != b"READY=1":
+                    pass
+                assert len(server.cli.list_servers()) == 1
+            finally:
+                process.terminate()

@@ -132,6 +132,8 @@ class Fleet::OfferSnapshot final : public membership::Membership {
   Task<Result<proto::ServerRecord>> locate_server(proto::ServerRef server) override {
     co_return absl::NotFoundError(server.name());
   }
+  [[nodiscard]] uint32_t get_gateway_generation(const std::string& /*name*/) const override { return 0; }
+  void raise_gateway_generation(const std::string& /*name*/, uint32_t /*generation*/) override {}
   void forget_server(ServerId /*server_id*/) override {}
   [[nodiscard]] bool is_forgotten(ServerId /*server_id*/) const override { return false; }
   [[nodiscard]] const proto::ClusterRecord& get_cluster_record() const override {

@@ -205,6 +205,24 @@ paths:
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/gateways/{gateway}/credential:
+    parameters: [{$ref: "#/components/parameters/gateway"}]
+    put:
+      operationId: issueGatewayCredential
+      summary: Get a secret file that permits block I/O and queries only. Readmits a revoked name.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GatewayCredential"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: revokeGateway
+      summary: Disconnect a gateway from every server, and invalidate its credentials.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GatewayRevocation"}}}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: getClusterMetrics
@@ -229,6 +247,7 @@ components:
     server: {name: server, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     pool: {name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     volume: {name: volume, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    gateway: {name: gateway, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     label: {name: label, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
   responses:
     Creation:
@@ -408,6 +427,17 @@ components:
       properties:
         identity: {type: string, description: "The TLS user name, POOL+LABEL."}
         key: {type: string, description: "Hexadecimal."}
+    GatewayCredential:
+      type: object
+      required: [credential]
+      properties:
+        credential: {type: string, description: "The contents of the gateway's secret file."}
+    GatewayRevocation:
+      type: object
+      required: [closed_link_count, silent_servers]
+      properties:
+        closed_link_count: {type: integer}
+        silent_servers: {$ref: "#/components/schemas/Strings"}
     Creation:
       type: object
       required: [outcome]

@@ -6,12 +6,16 @@ namespace fedpool::simulation {
 
 SimulatedGateway::SimulatedGateway(Simulation& simulation, std::string name, rpc::ClusterSecret secret,
                                    std::vector<Address> join_addresses)
-    : process_(simulation.add_process(std::move(name))), secret_(secret), join_addresses_(std::move(join_addresses)) {}
+    : process_(simulation.add_process(std::move(name))),
+      secret_(std::move(secret)),
+      join_addresses_(std::move(join_addresses)) {}
 
 void SimulatedGateway::start() {
   FEDPOOL_CHECK(!catalog_, "gateway {} is already running", process_.get_name());
   if (process_.is_crashed()) process_.restart();
-  endpoint_ = rpc::create_endpoint(process_, {.secret = secret_}).value();
+  endpoint_ =
+      rpc::create_endpoint(process_, {.secret = secret_, .identity = {.name = process_.get_name(), .is_gateway = true}})
+          .value();
   join_addresses_ = next_join_addresses_;
   directory_.emplace(process_, *endpoint_, join_addresses_);
   catalog_ = client::make_volume_catalog(process_, *endpoint_, *directory_);

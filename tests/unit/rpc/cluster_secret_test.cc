@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "rpc/datagram_authentication.h"
+#include "rpc/secret_file.h"
 #include "simulation/runtime/status_matchers.h"
 #include "unit/runtime/temporary_directory.h"
 

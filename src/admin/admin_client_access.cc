@@ -1,0 +1,101 @@
+// The operations on gateway credentials and on the cluster secret.
+
+#include <fmt/format.h>
+
+#include "admin/admin_client.h"
+#include "base/name_list.h"
+#include "membership/gateway_access.h"
+#include "membership/server_record.h"
+#include "runtime/parallel.h"
+#include "server/server.pb.h"
+
+namespace fedpool::admin {
+namespace {
+
+constexpr size_t kBroadcastWindowSize = 256;
+constexpr size_t kMaxListedNameCount = 8;
+
+}  // namespace
+
+Task<Result<uint32_t>> AdminClient::get_gateway_generation(std::string gateway_name) {
+  const auto contact = co_await fleet_.get_cluster_record();
+  if (!contact.ok()) co_return contact.status();
+  proto::SetGatewayGenerationRequest request;
+  request.set_name(gateway_name);
+  const auto response = co_await endpoint_.call(contact->server().address(), request, kServerTimeout);
+  if (!response.ok()) co_return response.status();
+  co_return response->generation();
+}
+
+Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::string gateway_name,
+                                                                          uint32_t& generation) {
+  const Result<std::vector<proto::ServerRecord>> servers = co_await fleet_.list_servers();
+  if (!servers.ok()) co_return servers.status();
+  proto::SetGatewayGenerationRequest request;
+  request.set_name(gateway_name);
+  request.set_generation(generation);
+  GatewayRevocation result;
+  Status status;
+  co_await run_in_parallel(runtime_, servers->size(), kBroadcastWindowSize, [&](size_t index) -> Task<> {
+    const proto::ServerRef& server = (*servers)[index].server();
+    const auto response = co_await endpoint_.call(server.address(), request, kServerTimeout);
+    if (response.ok()) {
+      generation = std::max(generation, response->generation());
+      result.closed_link_count += response->closed_link_count();
+    } else if (absl::IsUnimplemented(response.status())) {
+      status = absl::FailedPreconditionError(fmt::format("server '{}' must be upgraded first", server.name()));
+    } else {
+      result.silent_servers.push_back(server.name());
+    }
+  });
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  if (result.silent_servers.size() == servers->size())
+    co_return absl::UnavailableError("no server confirmed the change");
+  std::ranges::sort(result.silent_servers);
+  co_return result;
+}
+
+Task<Result<GatewayCredential>> AdminClient::issue_gateway_credential(std::string gateway_name,
+                                                                      rpc::ClusterSecret secret) {
+  Result<uint32_t> generation = co_await get_gateway_generation(gateway_name);
+  if (!generation.ok()) co_return generation.status();
+  while (membership::is_revoked_generation(*generation)) {
+    FEDPOOL_CO_RETURN_IF_ERROR((co_await broadcast_gateway_generation(gateway_name, ++*generation)).status());
+  }
+  co_return GatewayCredential{rpc::make_gateway_credential(secret.get_primary_key(), {gateway_name, *generation})};
+}
+
+Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_name) {
+  Result<uint32_t> generation = co_await get_gateway_generation(gateway_name);
+  if (!generation.ok()) co_return generation.status();
+  // Repeats if the first server had missed a later credential.
+  while (true) {
+    if (!membership::is_revoked_generation(*generation)) ++*generation;
+    Result<GatewayRevocation> result = co_await broadcast_gateway_generation(gateway_name, *generation);
+    if (!result.ok() || membership::is_revoked_generation(*generation)) co_return result;
+  }
+}
+
+Task<Status> AdminClient::check_secret_rollout(rpc::ClusterSecret secret) {
+  const Result<std::vector<proto::ServerRecord>> servers = co_await fleet_.list_servers();
+  if (!servers.ok()) co_return servers.status();
+  std::set<std::string> outdated_servers;
+  std::set<std::string> outdated_peers;
+  for (const proto::ServerRecord& record : *servers) {
+    const proto::ServerOffer& offer = record.offer();
+    if (!membership::is_alive(record)) continue;
+    if (!std::ranges::equal(offer.secret_fingerprints(), secret.get_keys(), {}, {}, &rpc::SecretKey::get_fingerprint)) {
+      outdated_servers.insert(record.server().name());
+    }
+    if (!offer.secondary_secret_peer().empty()) outdated_peers.insert(offer.secondary_secret_peer());
+  }
+  if (!outdated_servers.empty()) {
+    co_return absl::FailedPreconditionError("these servers have not loaded the present secret file: " +
+                                            format_name_list(outdated_servers, kMaxListedNameCount));
+  }
+  if (outdated_peers.empty()) co_return absl::OkStatus();
+  co_return absl::FailedPreconditionError("these peers still use the previous secret, or a credential from it: " +
+                                          format_name_list(outdated_peers, kMaxListedNameCount));
+}
+
+}  // namespace fedpool::admin

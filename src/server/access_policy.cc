@@ -1,0 +1,52 @@
+#include "server/access_policy.h"
+
+#include "base/log.h"
+#include "consensus/consensus.pb.h"
+#include "directory/directory.pb.h"
+#include "membership/gateway_access.h"
+#include "replication/replication.pb.h"
+#include "server/change_description.h"
+
+namespace fedpool::server {
+namespace {
+
+template <typename... Requests>
+bool is_one_of(uint32_t method_id) {
+  return ((method_id == rpc::get_method_id<Requests>()) || ...);
+}
+
+bool is_gateway_method(uint32_t method_id) {
+  const bool is_data_path = is_one_of<proto::FenceRequest, proto::TurnRequest, proto::SealRequest,
+                                      proto::ExchangeConfigRequest, proto::ReportTrafficRequest>(method_id);
+  const bool is_lookup = is_one_of<proto::GetPoolLayoutRequest, proto::FindPoolRequest, proto::ListDirectoryRequest,
+                                   proto::FindLeaderRequest, proto::GetClusterRecordRequest, proto::GetRacksRequest,
+                                   proto::ListRackRequest>(method_id);
+  const bool is_monitoring = is_one_of<proto::GetPoolStatusRequest, proto::RelayPoolStatusRequest,
+                                       proto::ListPoolEventsRequest, proto::GetDrainStatusRequest>(method_id);
+  return is_data_path || is_lookup || is_monitoring;
+}
+
+}  // namespace
+
+Status ServerAccessPolicy::admit_peer(const rpc::PeerIdentity& peer) const {
+  if (!peer.is_gateway) return absl::OkStatus();
+  const uint32_t generation = get_generation_(peer.name);
+  const bool is_revoked = peer.credential_generation ? *peer.credential_generation < generation
+                                                     : membership::is_revoked_generation(generation);
+  return is_revoked ? absl::PermissionDeniedError(fmt::format("the gateway '{}' is revoked", peer.name)) : Status();
+}
+
+Status ServerAccessPolicy::admit_request(const rpc::Link& link, uint32_t method_id, ByteSpan body) const {
+  const rpc::PeerIdentity& peer = link.get_peer_identity();
+  FEDPOOL_RETURN_IF_ERROR(admit_peer(peer));
+  if (peer.is_gateway && !is_gateway_method(method_id)) {
+    return absl::PermissionDeniedError("a gateway may not make this request, which needs the cluster secret");
+  }
+  if (const std::optional<std::string> change = describe_change(method_id, body, get_pool_name_)) {
+    log_info("audit: caller={} address={} requests: {}", peer.name.empty() ? "unnamed" : peer.name,
+             link.get_peer_address(), *change);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace fedpool::server

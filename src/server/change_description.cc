@@ -1,0 +1,106 @@
+#include "server/change_description.h"
+
+#include <fmt/format.h>
+
+#include "directory/directory.pb.h"
+#include "membership/gateway_access.h"
+#include "rpc/endpoint.h"
+#include "server/disk_witness.pb.h"
+#include "server/server.pb.h"
+
+namespace fedpool::server {
+namespace {
+
+using Description = std::optional<std::string>;
+using PoolNameLookup = std::function<std::string(PoolId)>;
+
+Description describe_request(const proto::CreateDirectoryRequest& /*request*/) { return "cluster init"; }
+
+Description describe_request(const proto::SetDrainRequest& request) {
+  return request.is_draining() ? "server drain" : "server drain cancel=true";
+}
+
+Description describe_request(const proto::ConfirmDiskRequest& /*request*/) { return "server confirm"; }
+
+Description describe_request(const proto::ForgetServersRequest& request) {
+  return fmt::format("server remove ids={:016x}", fmt::join(request.server_ids(), ","));
+}
+
+Description describe_request(const proto::SetGatewayGenerationRequest& request) {
+  if (request.generation() == 0) return std::nullopt;
+  return fmt::format("gateway {} name={}",
+                     membership::is_revoked_generation(request.generation()) ? "revoke" : "credential", request.name());
+}
+
+Description describe_request(const proto::CreatePoolRequest& request) {
+  return request.is_dry_run() ? Description() : "pool create pool=" + request.name();
+}
+
+Description describe_request(const proto::SetPoolTargetRequest& request) {
+  std::string fields;
+  if (request.has_capacity_bytes()) fields += fmt::format(" capacity_bytes={}", request.capacity_bytes());
+  if (request.has_iops()) fields += fmt::format(" iops={}", request.iops());
+  if (request.has_p99_us()) fields += fmt::format(" p99_us={}", request.p99_us());
+  if (request.has_copies()) fields += fmt::format(" copies={}", request.copies());
+  if (request.has_write_percent()) fields += fmt::format(" write_percent={}", request.write_percent());
+  return fields.empty() ? Description() : "pool set" + fields;
+}
+
+Description describe_request(const proto::AcceptLossRequest& /*request*/) { return "pool accept-loss"; }
+
+Description describe_request(const proto::DeletePoolRequest& /*request*/) { return "pool delete"; }
+
+Description describe_request(const proto::DeleteVoterlessPoolRequest& request) {
+  return "pool delete pool=" + request.name();
+}
+
+Description describe_request(const proto::CreateVolumeRequest& request) {
+  return fmt::format("volume create volume={} size_bytes={}", request.name(), request.size_bytes());
+}
+
+Description describe_request(const proto::ResizeVolumeRequest& request) {
+  return fmt::format("volume resize volume={} size_bytes={}", request.name(), request.size_bytes());
+}
+
+Description describe_request(const proto::DeleteVolumeRequest& request) {
+  return "volume delete volume=" + request.name();
+}
+
+Description describe_request(const proto::IssueCredentialRequest& request) {
+  return "credential issue identity=" + request.identity();
+}
+
+Description describe_request(const proto::RevokeCredentialRequest& request) {
+  return "credential revoke identity=" + request.identity();
+}
+
+template <typename Request>
+Description describe_body(ByteSpan body, const PoolNameLookup& get_pool_name) {
+  Request request;
+  if (!request.ParseFromArray(body.data(), static_cast<int>(body.size()))) return std::nullopt;
+  Description description = describe_request(request);
+  if constexpr (requires { request.pool_id(); }) {
+    if (description) *description += " pool=" + get_pool_name(PoolId{request.pool_id()});
+  }
+  return description;
+}
+
+template <typename... Requests>
+auto make_describers() {
+  return std::map{std::pair(rpc::get_method_id<Requests>(), &describe_body<Requests>)...};
+}
+
+}  // namespace
+
+Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLookup& get_pool_name) {
+  static const auto kDescribers =
+      make_describers<proto::CreateDirectoryRequest, proto::SetDrainRequest, proto::ForgetServersRequest,
+                      proto::SetGatewayGenerationRequest, proto::CreatePoolRequest, proto::SetPoolTargetRequest,
+                      proto::DeletePoolRequest, proto::DeleteVoterlessPoolRequest, proto::CreateVolumeRequest,
+                      proto::ResizeVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
+                      proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::AcceptLossRequest>();
+  const auto describer = kDescribers.find(method_id);
+  return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
+}
+
+}  // namespace fedpool::server

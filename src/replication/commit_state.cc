@@ -25,6 +25,7 @@ void CommitState::drop_seals(Version floor) {
 void CommitState::merge(const proto::CommitState& other) {
   advance_watermark(decode_object<Version>(to_bytes(other.watermark())));
   mark_incomplete(decode_object<Version>(to_bytes(other.incomplete_through())));
+  mark_complete(decode_object<Version>(to_bytes(other.complete_through())));
   std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.seals())), std::back_inserter(seals_));
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
 }
@@ -35,6 +36,7 @@ proto::CommitState CommitState::to_message() const {
   *message.mutable_seal_floor() = to_text(get_object_bytes(seal_floor_));
   *message.mutable_seals() = to_text(get_array_bytes(seals_));
   *message.mutable_incomplete_through() = to_text(get_object_bytes(incomplete_through_));
+  *message.mutable_complete_through() = to_text(get_object_bytes(complete_through_));
   return message;
 }
 

@@ -22,7 +22,13 @@ class CommitState {
 
   // No settled version above this one lacks a write quorum.
   [[nodiscard]] Version get_incomplete_through() const { return incomplete_through_; }
+  // Whether a settled version between the last convergence and `version` may lack a write quorum.
+  [[nodiscard]] bool may_have_incomplete(Version converged_through, Version version) const {
+    return incomplete_through_ >= converged_through && version > complete_through_;
+  }
 
+  // Requires !may_have_incomplete(..., version). Keeps that result when higher versions become incomplete.
+  void mark_complete(Version version) { complete_through_ = std::max(complete_through_, version); }
   void mark_incomplete(Version version) { incomplete_through_ = std::max(incomplete_through_, version); }
   void advance_watermark(Version watermark) { watermark_ = std::max(watermark_, watermark); }
   void add_seal(VersionRange seal);
@@ -38,6 +44,7 @@ class CommitState {
   Version watermark_;
   Version seal_floor_;
   Version incomplete_through_;
+  Version complete_through_;
   std::vector<VersionRange> seals_;
 };
 

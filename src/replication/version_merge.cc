@@ -14,10 +14,12 @@ void add_candidate(MergedExtent& highest, const Extent& candidate, size_t member
   if (candidate.version == highest.version) highest.holders.set(member_index);
 }
 
-// `can_ignore(highest void version, members without one)` decides whether the non-void reports suffice.
-template <typename VoidPredicate, typename IgnorePredicate>
+enum class VoidVerdict { kIgnore, kUndecided, kAccept };
+
+// `judge_void(highest void version, members without one)` returns a VoidVerdict.
+template <typename VoidPredicate, typename VerdictFunction>
 MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, VoidPredicate is_void,
-                             IgnorePredicate can_ignore) {
+                             VerdictFunction judge_void) {
   MergedExtents merged;
   while (!blocks.empty()) {
     BlockRange piece = blocks;
@@ -31,7 +33,9 @@ MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, V
       add_candidate(non_void_members[index] ? highest : highest_void, extent, index);
     }
     if (highest_void.version > highest.version) {
-      if (!can_ignore(highest_void.version, non_void_members)) highest = highest_void;
+      const VoidVerdict verdict = judge_void(highest_void.version, non_void_members);
+      if (verdict != VoidVerdict::kIgnore) highest = highest_void;
+      highest.is_undecided = verdict == VoidVerdict::kUndecided;
       highest.void_holders = highest_void.holders;
     }
     highest.blocks = piece;
@@ -41,25 +45,39 @@ MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, V
   return merged;
 }
 
+// Whether `members` hold whatever `void_version` has overwritten on other members.
+bool has_previous_contents(Version void_version, MemberSet members, MemberSet current, const CommitState& commit_state,
+                           const ShardQuorum& quorum) {
+  const MemberSet trusted = members & current;
+  const Version converged_through = get_config_start(quorum.get_config().converged_number());
+  if (void_version < converged_through && (trusted & quorum.get_replicas()).any()) return true;
+  const WriteHistory history(quorum);
+  return quorum.is_sync_quorum(trusted) || history.is_recovery_quorum(members, current) ||
+         (!commit_state.may_have_incomplete(converged_through, void_version) && !history.may_be_only_holders(~trusted));
+}
+
 }  // namespace
 
 MergedExtents merge_highest_versions(BlockRange blocks, const VersionReports& reports) {
-  const auto return_false = [](auto...) { return false; };
-  return merge_versions(blocks, reports, return_false, return_false);
+  return merge_versions(
+      blocks, reports, [](Version) { return false; }, [](auto...) { return VoidVerdict::kIgnore; });
 }
 
 MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports, const CommitState& commit_state,
-                               const ShardQuorum& quorum, MemberSet current) {
-  const auto can_ignore = [&](Version void_version, MemberSet others) {
+                               const ShardQuorum& quorum, MemberSet current, MemberSet unreadable) {
+  const auto judge_void = [&](Version version, MemberSet others) {
     FEDPOOL_COVER("replication.void_version_reported");
-    others &= current;
-    const Version converged_through = get_config_start(quorum.get_config().converged_number());
-    // After convergence, each replica holds whatever a void version from an earlier config has overwritten.
-    if (void_version < converged_through && (others & quorum.get_replicas()).any()) return true;
-    return quorum.is_sync_quorum(others) || (commit_state.get_incomplete_through() < converged_through &&
-                                             !WriteHistory(quorum).may_be_only_holders(~others));
+    if (has_previous_contents(version, others, current, commit_state, quorum)) return VoidVerdict::kIgnore;
+    const MemberSet absent = quorum.get_all() & ~reports.get_members() & ~unreadable &
+                             ~quorum.select_by_disk_state(proto::ShardMember::REMOVED);
+    // A restarted replica catches up by itself, but other members only with the convergence that this verdict delays.
+    const MemberSet later_current = current | absent | quorum.get_replicas();
+    const bool can_decide_later = has_previous_contents(version, others | absent, later_current, commit_state, quorum);
+    return can_decide_later && !FEDPOOL_PLANTED_BUG("accept_void_version") ? VoidVerdict::kUndecided
+                                                                           : VoidVerdict::kAccept;
   };
-  return merge_versions(blocks, reports, [&](Version version) { return commit_state.is_void(version); }, can_ignore);
+  return merge_versions(
+      blocks, reports, [&](Version version) { return commit_state.is_void(version); }, judge_void);
 }
 
 Extent find_extent(const ExtentList& extents, uint64_t block) {

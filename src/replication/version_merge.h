@@ -28,6 +28,8 @@ class VersionReports {
 struct MergedExtent : Extent {
   MemberSet holders;       // The members that reported this version.
   MemberSet void_holders;  // The members that reported a void version that is at least this one.
+  // This version is void, and further reports could show what it has overwritten.
+  bool is_undecided = false;
 };
 
 // Covers a range completely. Never-written blocks appear as zero extents with the zero version.
@@ -38,10 +40,9 @@ MergedExtents merge_highest_versions(BlockRange blocks, const VersionReports& re
 
 // Returns the version that defines the contents of each block: the highest that is not void. A member with a void
 // version has overwritten what it held before, so if the other reports could miss an acknowledged write, the void
-// version is returned instead: an unacknowledged write may appear late, but an acknowledged one must not be rolled
-// back.
+// version is returned instead. `unreadable` will never supply the blocks. See docs/internals/failed-writes.md.
 MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports, const CommitState& commit_state,
-                               const ShardQuorum& quorum, MemberSet current);
+                               const ShardQuorum& quorum, MemberSet current, MemberSet unreadable = {});
 
 // Returns the stored extent that contains `block`, or the never-written one that starts there.
 Extent find_extent(const ExtentList& extents, uint64_t block);

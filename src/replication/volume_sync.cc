@@ -148,8 +148,17 @@ Task<Result<MergedExtents>> VolumeSync::list_missing_extents(BlockRange blocks, 
   reports.add_report(sources.own_index, local_extents);
   const CommitState& commit_state = member_.get_volume_state(object_id_.volume_id).commit_state;
   MergedExtents missing;
-  for (const MergedExtent& extent : resolve_versions(blocks, reports, commit_state, *sources.quorum, sources.current)) {
-    if (find_extent(local_extents, extent.blocks.begin).version < extent.version) missing.push_back(extent);
+  // A restarted replica must not wait, because its other blocks would be unreadable too.
+  const bool can_wait = sources.current[sources.own_index] || !sources.quorum->get_replicas()[sources.own_index];
+  for (const MergedExtent& extent : resolve_versions(blocks, reports, commit_state, *sources.quorum, sources.current,
+                                                     sources_.members & ~sources.members)) {
+    if (find_extent(local_extents, extent.blocks.begin).version >= extent.version) continue;
+    if (extent.is_undecided && can_wait && !FEDPOOL_PLANTED_BUG("copy_undecided_version")) {
+      postponed_status_ = absl::UnavailableError(fmt::format("a failed write hides block {} of volume_id={}",
+                                                             extent.blocks.begin, to_number(object_id_.volume_id)));
+    } else {
+      missing.push_back(extent);
+    }
   }
   co_return missing;
 }

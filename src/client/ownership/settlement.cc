@@ -48,7 +48,7 @@ std::vector<BlockRange> merge_overlapping_ranges(std::vector<BlockRange> ranges)
   return merged;
 }
 
-Task<Status> update_seals(Ownership& ownership, const FenceResult& fence) {
+Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, bool were_writes_complete) {
   replication::CommitState& commit_state = ownership.get_state().commit_state;
   replication::CommitState sealed = commit_state;
   const Version epoch_start = replication::get_epoch_start(ownership.get_epoch());
@@ -61,6 +61,7 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence) {
   } else if (!is_clean_handover && !FEDPOOL_PLANTED_BUG("no_seal")) {
     FEDPOOL_COVER("client.seal_added");
     sealed.add_seal({sealed.get_watermark(), epoch_start});
+    if (were_writes_complete) sealed.mark_complete(epoch_start);
   }
   // A rewrite without a write quorum must be on record before the watermark passes it.
   if (sealed.get_seals() == commit_state.get_seals() && sealed.get_incomplete_through() <= sealed.get_watermark()) {
@@ -76,6 +77,9 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence) {
 Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult& fence) {
   if (sent_writes_.empty()) own_epochs_.clear();
   own_epochs_.insert(ownership->get_epoch());
+  const bool were_writes_complete = !ownership->get_state().commit_state.may_have_incomplete(
+      replication::get_config_start(ownership->get_route().get_config().converged_number()),
+      replication::get_epoch_start(ownership->get_epoch()));
   std::vector<BlockRange> ranges = list_unsettled_ranges(*ownership, fence);
   unsettled_ranges_.clear();  // After a failure, the read that needs a range adds it again.
   const size_t rewrite_count = FEDPOOL_PLANTED_BUG("no_restamp_on_read") ? 0 : ranges.size();
@@ -85,7 +89,7 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
   const auto settle = [&](size_t index) { return settle_range(ownership, ranges[index], index < rewrite_count); };
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await run_until_failure(ownership->get_runtime(), ranges.size(), kMaxConcurrentRanges, settle));
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await update_seals(*ownership, fence));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await update_seals(*ownership, fence, were_writes_complete));
   ownership->mark_settled();
   co_return absl::OkStatus();
 }

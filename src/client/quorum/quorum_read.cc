@@ -128,15 +128,8 @@ void QuorumRead::maybe_resolve_versions() {
     if (extents.size() >= replication::kMaxListedExtents)
       covered.end = std::min(covered.end, extents.back().blocks.end);
   }
-  const replication::CommitState& commit_state = ownership_.get_state().commit_state;
-  required_ = resolve_versions(covered, reports, commit_state, route_, current_);
-  if (std::ranges::none_of(required_, is_void_required) || mode_ == Mode::kAnyVersions) return;
-  // A void version is accepted only if no report of the other members could show what it has overwritten.
-  const ExtentList no_extents;
-  for (const size_t index : MemberIndices(route_.get_all() & ~reported_)) reports.add_report(index, no_extents);
-  const auto best_case = resolve_versions(covered, reports, commit_state, route_, route_.get_all());
-  if (!std::ranges::equal(required_, best_case, {}, is_void_required, is_void_required) &&
-      !FEDPOOL_PLANTED_BUG("accept_void_version")) {
+  required_ = resolve_versions(covered, reports, ownership_.get_state().commit_state, route_, current_, excluded_);
+  if (mode_ != Mode::kAnyVersions && std::ranges::any_of(required_, &MergedExtent::is_undecided)) {
     needs_all_versions_ = true;
     required_.clear();
   }

@@ -168,7 +168,7 @@ TEST_F(Takeover, CompetingGatewaysAreServedInTurn) {
   }
 }
 
-TEST_F(Takeover, ResentPartialWriteKeepsAnAbandonedWriteThatHasAppeared) {
+TEST_F(Takeover, ResentPartialWriteDoesNotExposeAnAbandonedWrite) {
   Gateway& second = hide_abandoned_write();
   // The first attempt reads the rest of the block, but its write reaches no member.
   for (const size_t index : {0, 1}) servers[index].device.set_stalled(true);
@@ -187,11 +187,12 @@ TEST_F(Takeover, ResentPartialWriteKeepsAnAbandonedWriteThatHasAppeared) {
   commit_config(replication::renew_config(config));
   simulation.get_network().heal_all();
   simulation.advance_time(10s);
+  rejoin_server(3);
   rejoin_server(0);
   ASSERT_OK(resume_write(second));
   const Buffer data = simulation.run_task(second.volume.read(0, kBlockBytes)).value();
   EXPECT_EQ(data.data()[0], 7);
-  EXPECT_EQ(data.data()[16], 2);
+  EXPECT_EQ(data.data()[16], 1);
 }
 
 TEST_F(Takeover, WriteThatFailedOnTheDeviceIsNotRepeatedAfterAnOverwrite) {

@@ -9,11 +9,11 @@ import traceback
 from pathlib import Path
 from typing import Any
 
-from size import server_cases
+from size import gateway_cases, server_cases, wide_pool_cases
 from size.report import Report
 from size.suite import GB, Options, Suite
 
-SUITES: list[Suite[Any]] = [server_cases.SUITE]
+SUITES: list[Suite[Any]] = [server_cases.SUITE, wide_pool_cases.SUITE, gateway_cases.SUITE]
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -1,0 +1,95 @@
+"""The cases whose cost could grow with the shards and volumes of a pool."""
+
+import select
+import signal
+import time
+from collections.abc import Callable
+
+import nbd
+
+from size.suite import MIB, Figure, Suite
+from size.wide_pool import REQUEST_RATE, WidePool, run_wide_pool
+
+SAMPLE_COUNT = 20
+# CPU time on a shared host varies by about this factor.
+MAX_CREATION_COST_RATIO = 1.5
+
+
+def measure_volume_creation(pool: WidePool) -> list[Figure]:
+    manager = pool.get_manager_name()
+
+    def measure_cpu_ms(total_count: int) -> float:
+        pool.create_volumes(total_count - SAMPLE_COUNT)
+        start_seconds = pool.fleet.read_cpu_seconds(manager)
+        pool.create_volumes(total_count)
+        return 1e3 * (pool.fleet.read_cpu_seconds(manager) - start_seconds) / SAMPLE_COUNT
+
+    time.sleep(2)  # The manager places the standbys.
+    first_ms, last_ms = measure_cpu_ms(1 + SAMPLE_COUNT), measure_cpu_ms(pool.max_volume_count)
+    return [
+        Figure("first_manager_cpu_ms", first_ms),
+        Figure("last_manager_cpu_ms", last_ms, MAX_CREATION_COST_RATIO * first_ms),
+        Figure("manager_memory_mib", pool.fleet.read_peak_memory_bytes(manager) / MIB, 64),
+    ]
+
+
+def connect_all(uris: list[str]) -> list[nbd.NBD]:
+    """Run all handshakes concurrently. Raise nbd.Error if one fails."""
+    connections = [nbd.NBD() for _ in uris]
+    pending: dict[int, nbd.NBD] = {}
+    poller = select.poll()
+    for connection, uri in zip(connections, uris, strict=True):
+        connection.aio_connect_uri(uri)
+        connection.poll(0)
+        pending[connection.aio_get_fd()] = connection
+        poller.register(connection.aio_get_fd(), select.POLLIN)
+    while pending := {descriptor: entry for descriptor, entry in pending.items() if not entry.aio_is_ready()}:
+        for descriptor, _ in poller.poll():
+            pending[descriptor].poll(0)
+    return connections
+
+
+def make_attach_case(gateway_count: int) -> Callable[[WidePool], list[Figure]]:
+    def measure_attaches(pool: WidePool) -> list[Figure]:
+        fleet, manager = pool.fleet, pool.get_manager_name()
+        pool.create_volumes(pool.max_volume_count)
+        gateways = ["gateway", *(f"gateway-{index}" for index in range(1, gateway_count))]
+        for name in gateways[1:]:
+            fleet.start_gateway(name, "--threads=1")
+        uris = [fleet.get_uri(name, gateways[index % gateway_count]) for index, name in enumerate(pool.export_names)]
+        with pool.tenant.run_load(REQUEST_RATE):
+            start_time = time.monotonic()
+            connect_all(2 * uris)
+            duration_s = time.monotonic() - start_time
+            time.sleep(max(0, 10 - duration_s))  # Completes one window.
+        fleet.stop_processes(*gateways[1:])
+        return [
+            Figure("duration_s", duration_s, 5),
+            Figure("missed_window_count", pool.tenant.missed_window_count, 0),
+            Figure("longest_request_ms", pool.tenant.longest_request_ms),
+            Figure("manager_change_count", int(pool.get_manager_name() != manager), 0),
+        ]
+
+    return measure_attaches
+
+
+def measure_silent_rack(pool: WidePool) -> list[Figure]:
+    """The rack includes the manager, and stays silent until the repairs have started."""
+    names = pool.list_rack_servers(pool.fleet.server_names.index(pool.get_manager_name()))
+    with pool.tenant.run_load(REQUEST_RATE):
+        for signal_number, duration_s in ((signal.SIGSTOP, 15), (signal.SIGCONT, 5)):
+            for name in names:
+                pool.fleet.processes[name].send_signal(signal_number)
+            time.sleep(duration_s)
+    return [Figure("longest_request_ms", pool.tenant.longest_request_ms, 100), Figure("p99_ms", pool.tenant.p99_ms)]
+
+
+SUITE = Suite(
+    run_wide_pool,
+    {
+        "volume_creation": measure_volume_creation,
+        "attach_one_gateway": make_attach_case(1),
+        "attach_50_gateways": make_attach_case(50),
+        "silent_rack": measure_silent_rack,
+    },
+)

@@ -59,8 +59,7 @@ bool has_previous_contents(Version void_version, MemberSet members, MemberSet cu
 }  // namespace
 
 MergedExtents merge_highest_versions(BlockRange blocks, const VersionReports& reports) {
-  return merge_versions(
-      blocks, reports, [](Version) { return false; }, [](auto...) { return VoidVerdict::kIgnore; });
+  return merge_versions(blocks, reports, [](Version) { return false; }, [](auto...) { return VoidVerdict::kIgnore; });
 }
 
 MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports, const CommitState& commit_state,
@@ -76,8 +75,7 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
     return can_decide_later && !FEDPOOL_PLANTED_BUG("accept_void_version") ? VoidVerdict::kUndecided
                                                                            : VoidVerdict::kAccept;
   };
-  return merge_versions(
-      blocks, reports, [&](Version version) { return commit_state.is_void(version); }, judge_void);
+  return merge_versions(blocks, reports, [&](Version version) { return commit_state.is_void(version); }, judge_void);
 }
 
 Extent find_extent(const ExtentList& extents, uint64_t block) {

@@ -21,12 +21,13 @@ enum class BlockState {
 // One attempt to repair one corrupt block of an active member.
 class BlockRepair {
  public:
-  BlockRepair(Member& member, VolumeId volume_id, uint64_t block)
+  BlockRepair(Member& member, VolumeId volume_id, uint64_t block, Version stored_version)
       : member_(member),
         quorum_(member.get_quorum()),
         own_index_(member.get_index()),
         volume_id_(volume_id),
         blocks_{block, block + 1},
+        stored_version_(stored_version),
         copies_(quorum_->get_members().size()) {}
 
   Task<BlockState> repair_block() {
@@ -40,7 +41,7 @@ class BlockRepair {
       intact_members.set(index);
       copies_[index] = *std::move(copy);
       const Version version = get_copy_extent(index).version;
-      if (version == get_stored_version() || (version > get_stored_version() && !get_commit_state().is_void(version))) {
+      if (version == stored_version_ || (version > stored_version_ && !get_commit_state().is_void(version))) {
         co_return co_await store_copy(index, version);
       }
     }
@@ -57,10 +58,6 @@ class BlockRepair {
     return extent;
   }
 
-  [[nodiscard]] Version get_stored_version() const {
-    return find_extent(member_.list_extents(volume_id_, blocks_), blocks_.begin).version;
-  }
-
   [[nodiscard]] const CommitState& get_commit_state() const {
     return member_.get_volume_state(volume_id_).commit_state;
   }
@@ -68,22 +65,21 @@ class BlockRepair {
   // No other replica has the corrupt version. If one still has a lower version after a convergence, the write never
   // reached a majority and no longer can, so the version gets the contents that the write replaced.
   Task<BlockState> undo_unacknowledged_write(MemberSet other_replicas) {
-    const Version stored_version = get_stored_version();
     VersionReports reports;
     bool has_lower_version = false;
     for (const size_t index : MemberIndices(other_replicas)) {
       reports.add_report(index, copies_[index].extents);
-      has_lower_version |= get_copy_extent(index).version < stored_version;
+      has_lower_version |= get_copy_extent(index).version < stored_version_;
     }
     const proto::ShardConfig& config = quorum_->get_config();
     if (!has_lower_version || is_sync_pending(config)) co_return BlockState::kCorrupt;
-    if (stored_version > get_config_start(config.converged_number())) {
+    if (stored_version_ > get_config_start(config.converged_number())) {
       member_.request_sync();
       co_return BlockState::kCorrupt;
     }
     FEDPOOL_COVER("replication.corrupt_unacknowledged_write_undone");
     const MergedExtents previous = resolve_versions(blocks_, reports, get_commit_state(), *quorum_, other_replicas);
-    co_return co_await store_copy(*MemberIndices(previous.front().holders).begin(), stored_version);
+    co_return co_await store_copy(*MemberIndices(previous.front().holders).begin(), stored_version_);
   }
 
   Task<BlockState> store_copy(size_t source_index, Version version) {
@@ -114,14 +110,17 @@ class BlockRepair {
   size_t own_index_;
   VolumeId volume_id_;
   BlockRange blocks_;
+  Version stored_version_;
   std::vector<store::BlockData> copies_;  // By member index.
 };
 
 Task<BlockState> verify_block(Member& member, VolumeId volume_id, uint64_t block) {
+  // Read first, so that a repair cannot replace a write that follows the failed read.
+  const Result<ExtentList> extents = co_await member.read_extents(volume_id, {block, block + 1});
   const Status status = (co_await member.read_blocks(shaper::IoClass::kRepair, volume_id, {block, block + 1})).status();
   if (status.ok()) co_return BlockState::kIntact;
-  if (!absl::IsDataLoss(status) || !member.is_active()) co_return BlockState::kCorrupt;
-  co_return co_await BlockRepair(member, volume_id, block).repair_block();
+  if (!absl::IsDataLoss(status) || !extents.ok() || !member.is_active()) co_return BlockState::kCorrupt;
+  co_return co_await BlockRepair(member, volume_id, block, find_extent(*extents, block).version).repair_block();
 }
 
 // Requires calls in ascending order.

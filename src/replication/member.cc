@@ -23,8 +23,8 @@ void compute_digests(Member& member, ReplicaStatus& status) {
   status.seal_digest = 1;
   for (const VolumeId volume_id : member.list_stored_volumes()) {
     if (member.is_deleted(volume_id)) continue;
-    if (!member.list_extents(volume_id, kAllBlocks).empty()) {
-      const uint64_t digest = member.get_context().store.get_digest(member.get_object_id(volume_id), kAllBlocks);
+    if (member.has_extents(volume_id)) {
+      const uint64_t digest = member.get_context().store.get_summary(member.get_object_id(volume_id)).digest;
       status.block_digest += XXH3_64bits_withSeed(&digest, sizeof(digest), to_number(volume_id));
     }
     const CommitState& commit_state = member.get_volume_state(volume_id).commit_state;
@@ -94,7 +94,6 @@ void Member::mark_recovered() {
 
 void Member::mark_synced() {
   status_.synced_number = get_config().number();
-  status_.remaining_bytes = 0;
   mark_recovered();
 }
 
@@ -133,7 +132,7 @@ void Member::set_volumes(std::vector<VolumeId> volume_ids, VolumeId next_volume_
   if (next_volume_id == next_volume_id_ && volume_ids == live_volume_ids_) return;
   live_volume_ids_ = std::move(volume_ids);
   next_volume_id_ = next_volume_id;
-  changed_.notify_all();
+  wake_waiters();
 }
 
 bool Member::is_deleted(VolumeId volume_id) const {
@@ -144,17 +143,14 @@ Version Member::get_handed_off_version() const {
   return uses_standby_space() ? get_config_start(get_config().converged_number()) : Version{};
 }
 
-ExtentList Member::list_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions) const {
+Task<Result<ExtentList>> Member::read_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions) const {
   versions.after = std::max(versions.after, get_handed_off_version());
-  return context_.store.list_extents(get_object_id(volume_id), blocks, versions, kMaxListedExtents);
+  return context_.store.read_extents(get_object_id(volume_id), blocks, versions, kMaxListedExtents);
 }
 
-uint64_t Member::count_missing_blocks(VolumeId volume_id, BlockRange blocks, Version version) const {
-  uint64_t missing_count = blocks.size();
-  for (const Extent& stored : list_extents(volume_id, blocks)) {
-    if (stored.version >= version) missing_count -= stored.blocks.size();
-  }
-  return missing_count;
+bool Member::has_extents(VolumeId volume_id) const {
+  const store::ObjectSummary summary = context_.store.get_summary(get_object_id(volume_id));
+  return summary.digest != 0 && summary.version_bound > get_handed_off_version();
 }
 
 Task<Status> Member::write_blocks(store::BlockWrite write) {
@@ -169,8 +165,13 @@ Task<Status> Member::write_blocks(store::BlockWrite write) {
     FEDPOOL_CO_RETURN_IF_ERROR(block_count.status());
     state.recorded_block_count = *block_count;
   }
+  const Version version = write.version;
   Status status = co_await context_.store.write_blocks(std::move(write));
-  if (is_deleted(volume_id)) changed_.notify_all();  // The blocks must be reclaimed.
+  if (state.commit_state.is_void(version)) {
+    state.empty_seals.clear();
+    ++state.void_write_count;
+  }
+  if (is_deleted(volume_id)) wake_waiters();  // The blocks must be reclaimed.
   write_completed_.notify_all();
   co_return status;
 }
@@ -256,13 +257,13 @@ void Member::mark_quorum_missed() {
   request_sync();
 }
 
-void Member::add_copied_bytes(uint64_t byte_count) {
-  status_.copied_bytes += byte_count;
-  status_.remaining_bytes -= std::min(status_.remaining_bytes, byte_count);
+void Member::wake_waiters() {
+  ++change_count_;
+  changed_.notify_all();
 }
 
 void Member::notify_change() {
-  changed_.notify_all();
+  wake_waiters();
   if (context_.status_listener && !is_deactivated_) context_.status_listener(pool_id_, grant_id_);
 }
 

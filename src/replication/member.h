@@ -41,6 +41,8 @@ struct VolumeState {
   TurnQueue turns;
   uint64_t recorded_block_count = 0;  // The latest result of the LayoutRecorder.
   CommitState commit_state;
+  std::vector<VersionRange> empty_seals;  // Sorted. The member stores no version within these.
+  uint64_t void_write_count = 0;
 };
 
 // The state of one replica or standby, and its only path for changing the store.
@@ -92,17 +94,11 @@ class Member {
 
   // Returns the highest version that a standby has handed off and must no longer report; zero on a replica.
   [[nodiscard]] Version get_handed_off_version() const;
-  // Returns at most kMaxListedExtents extents.
-  [[nodiscard]] ExtentList list_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions = {}) const;
-
-  // Unlike list_extents(), this includes the versions that a standby has handed off.
-  [[nodiscard]] bool has_stored_blocks(VolumeId volume_id, VersionRange versions) const {
-    return !context_.store.list_extents(get_object_id(volume_id), kAllBlocks, versions, 1).empty();
-  }
-
-  // Returns how many of `blocks` have a lower version than `version`. Blocks beyond kMaxListedExtents extents count
-  // too.
-  [[nodiscard]] uint64_t count_missing_blocks(VolumeId volume_id, BlockRange blocks, Version version) const;
+  // Returns the first kMaxListedExtents extents that are not handed off.
+  [[nodiscard]] Task<Result<ExtentList>> read_extents(VolumeId volume_id, BlockRange blocks,
+                                                      VersionRange versions = {}) const;
+  // Whether the volume has such an extent.
+  [[nodiscard]] bool has_extents(VolumeId volume_id) const;
 
   // Requires a permit. The caller must not be cancelled while the member exists; see write_detached().
   Task<Status> write_blocks(store::BlockWrite write);
@@ -133,11 +129,12 @@ class Member {
   void request_sync();
   // Requests syncs until the replicas have converged under a later config than the present one.
   void mark_quorum_missed();
-  void set_remaining_bytes(uint64_t byte_count) { status_.remaining_bytes = byte_count; }
-  void add_copied_bytes(uint64_t byte_count);
+  void add_copied_bytes(uint64_t byte_count) { status_.copied_bytes += byte_count; }
   // Wakes the waiters of get_change_condition() and calls the status listener.
   void notify_change();
   Condition& get_change_condition() { return changed_; }
+  // Counts the notifications of that condition.
+  [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
   // Notified when an owner releases its epoch or the config changes.
   Condition& get_release_condition() { return released_; }
 
@@ -146,6 +143,7 @@ class Member {
     uint64_t number = 0;
   };
 
+  void wake_waiters();
   [[nodiscard]] std::string get_seal_key(std::optional<VolumeId> volume_id) const;
 
   MemberContext& context_;
@@ -171,6 +169,7 @@ class Member {
   uint64_t write_count_ = 0;
   IntrusiveList<RunningWrite> running_writes_;
   Condition write_completed_;
+  uint64_t change_count_ = 0;
   Condition changed_;
   Condition released_;
   TaskScope detached_writes_;

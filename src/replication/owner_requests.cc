@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
+#include "replication/tail.h"
 
 namespace fedpool::replication {
 namespace {
@@ -94,18 +95,11 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   co_return absl::IsCancelled(status) ? check_epoch(member, header) : to_reply_status(status);
 }
 
-// Returns the first kMaxListedExtents extents from `first_block` on that are not settled.
-ExtentList list_tail(const Member& member, VolumeId volume_id, const CommitState& commit_state, uint64_t first_block) {
-  const BlockRange blocks{std::min(first_block, kAllBlocks.end), kAllBlocks.end};
-  const Version watermark = commit_state.get_watermark();
-  ExtentList tail = member.list_extents(volume_id, blocks, {.after = watermark});
-  for (const VersionRange& seal : commit_state.get_seals()) {
-    std::ranges::copy(member.list_extents(volume_id, blocks, {seal.after, std::min(seal.through, watermark)}),
-                      std::back_inserter(tail));
-  }
-  std::ranges::sort(tail, {}, &Extent::blocks);
-  tail.resize(std::min(tail.size(), kMaxListedExtents));
-  return tail;
+Task<Result<store::BlockData>> serve_probe(Member& member, const RequestHeader& header) {
+  if ((header.flags & RequestHeader::kQuorumMissed) != 0) member.mark_quorum_missed();
+  Result<ExtentList> extents = co_await member.read_extents(header.volume_id, header.blocks);
+  if (!extents.ok()) co_return extents.status();
+  co_return store::BlockData{*std::move(extents)};
 }
 
 bool has_other_owner(const VolumeState& state, uint64_t owner_id) {
@@ -176,15 +170,16 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
       status = check_epoch(*member, header);
     }
   }
+  // A synchronization may end while the device reads an outdated version.
+  const bool is_current = member->is_current();
   if (status == ReplyStatus::kOk) {
     if (header.type == FrameType::kWrite) {
       status = co_await serve_write(*member, request);
-    } else if (header.type == FrameType::kProbe) {
-      if ((header.flags & RequestHeader::kQuorumMissed) != 0) member->mark_quorum_missed();
-      blocks.extents = member->list_extents(header.volume_id, header.blocks);
     } else {
-      Result<store::BlockData> data =
-          co_await member->read_blocks(get_io_class(header), header.volume_id, header.blocks);
+      Task<Result<store::BlockData>> read =
+          header.type == FrameType::kProbe ? serve_probe(*member, header)
+                                           : member->read_blocks(get_io_class(header), header.volume_id, header.blocks);
+      Result<store::BlockData> data = co_await read;
       status = data.ok() ? check_epoch(*member, header) : to_reply_status(data.status());
       if (status == ReplyStatus::kOk) blocks = *std::move(data);
     }
@@ -192,7 +187,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   const Duration latency = member->get_context().shaper.get_expected_latency(member->get_pool_id());
   send_reply(*link,
              {.status = status,
-              .is_current = member->is_current(),
+              .is_current = is_current,
               .is_standby_nearly_full = is_standby_nearly_full(*member, header),
               .request_id = header.request_id,
               .expected_latency_ns = static_cast<uint64_t>(latency.count())},
@@ -220,7 +215,11 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   state.commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
   *response.mutable_commit_state() = state.commit_state.to_message();
-  response.set_tail(encode_extents(list_tail(member, volume_id, state.commit_state, request.first_tail_block())));
+  const Result<ExtentList> tail = co_await read_tail(member, volume_id, request.first_tail_block());
+  if (!tail.ok()) co_return tail.status();
+  response.set_tail(encode_extents(*tail));
+  // A standby discards versions under a newer config.
+  if (attach_newer_config(member, request.config(), response)) response.set_is_granted(false);
   co_return response;
 }
 
@@ -254,6 +253,8 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   FEDPOOL_CO_RETURN_IF_ERROR(co_await member.persist_seals(volume_id));
   // A sync may have started to store a version that is void from now on; it must be visible to the owner's first read.
   co_await member.wait_for_writes();
+  // Finds a new seal empty while few writes follow it, so that later fences need not search for its versions.
+  (co_await read_tail(member, volume_id, 0)).IgnoreError();
   co_return proto::SealRequest::Response();
 }
 

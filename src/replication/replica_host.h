@@ -30,7 +30,6 @@ struct ReplicaStatus {
   bool needs_sync = false;     // Asks for renew_config(): a standby has writes to hand off or space to free.
   uint64_t used_bytes = 0;
   uint64_t copied_bytes = 0;                 // Fetched from peers since the process started.
-  uint64_t remaining_bytes = 0;              // Estimate for the synchronization in progress.
   uint64_t corrupt_block_count = 0;          // Detected and not yet repaired.
   std::vector<CorruptRange> corrupt_ranges;  // The first of those.
   // Both are 0 unless is_comparing() holds for the config, and describe the member when it received that config.

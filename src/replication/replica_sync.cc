@@ -1,7 +1,5 @@
 #include "replication/replica_sync.h"
 
-#include <list>
-
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "replication/config_transitions.h"
@@ -75,19 +73,15 @@ class SyncPass {
   }
 
   Task<Status> merge_volumes() {
-    std::list<VolumeSync> volumes;
-    uint64_t remaining_bytes = 0;
+    Status postponed_status;
     for (const auto& [volume_id, end_block] : end_blocks_) {
       if (member_.is_deleted(volume_id)) continue;
       FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.persist_seals(volume_id));
-      const Result<uint64_t> byte_count =
-          co_await volumes.emplace_back(member_, sources_, volume_id).find_differences(end_block);
-      if (!byte_count.ok()) co_return byte_count.status();
-      remaining_bytes += *byte_count;
+      VolumeSync volume(member_, sources_, volume_id);
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await volume.sync_range({0, end_block}));
+      postponed_status.Update(volume.get_postponed_status());
     }
-    member_.set_remaining_bytes(remaining_bytes);
-    for (VolumeSync& volume : volumes) FEDPOOL_CO_RETURN_IF_ERROR(co_await volume.copy_differences());
-    co_return absl::OkStatus();
+    co_return postponed_status;
   }
 
   Member& member_;

@@ -28,7 +28,9 @@ uint64_t ShapedStore::get_max_piece_blocks(shaper::IoClass io_class) const {
 
 Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class, store::ObjectId object_id,
                                                         BlockRange blocks) {
-  store::BlockData whole{store_.list_extents(object_id, blocks, {}, blocks.size())};
+  Result<ExtentList> extents = co_await store_.read_extents(object_id, blocks, {}, blocks.size());
+  if (!extents.ok()) co_return extents.status();
+  store::BlockData whole{*std::move(extents)};
   if (std::ranges::all_of(whole.extents, &Extent::is_zero)) co_return whole;
   // Scrub and repair must read the device.
   const bool is_tenant_read = shaper::is_tenant_class(io_class);

@@ -16,10 +16,6 @@ constexpr Duration kMaxHoldTime = 5min;
 constexpr uint64_t kMinPromptHandOffBytes = 128 * kKiB;
 constexpr Duration kMaxRetryDelay = 1min;
 
-bool has_volume_writes(const Member& member, VolumeId volume_id) {
-  return member.has_stored_blocks(volume_id, {.after = member.get_handed_off_version()});
-}
-
 // Returns whether every replica stores `extents`. Also fetches their watermarks, which an idle standby gets from no
 // gateway.
 Task<bool> confirm_extents(Member& member, std::shared_ptr<const ShardQuorum> quorum, VolumeId volume_id,
@@ -38,18 +34,19 @@ Task<bool> confirm_extents(Member& member, std::shared_ptr<const ShardQuorum> qu
 // Discards the versions up to the watermark if all replicas store them, and returns whether they do. Such a version is
 // committed, so a copy of it that arrives after the listing counts toward no quorum.
 Task<bool> discard_replicated_writes(Member& member, std::shared_ptr<const ShardQuorum> quorum, VolumeId volume_id) {
-  if (!has_volume_writes(member, volume_id)) co_return true;
+  if (!member.has_extents(volume_id)) co_return true;
   const VolumeState& state = member.get_volume_state(volume_id);
   const VersionRange versions{.through = state.commit_state.get_watermark()};
   // The watermark also covers the writes of a deposed owner, which can complete a quorum here until it is fenced.
   if (state.epoch < versions.through.epoch || member.is_any_write_running(state.earlier_write_count)) co_return false;
   BlockRange rest = kAllBlocks;
-  ExtentList extents;
+  Result<ExtentList> extents;
   do {
-    extents = member.list_extents(volume_id, rest, versions);
-    if (!co_await confirm_extents(member, quorum, volume_id, extents) || member.get_quorum() != quorum) co_return false;
-    if (!extents.empty()) rest.begin = extents.back().blocks.end;
-  } while (extents.size() == kMaxListedExtents);
+    extents = co_await member.read_extents(volume_id, rest, versions);
+    if (!extents.ok() || !co_await confirm_extents(member, quorum, volume_id, *extents)) co_return false;
+    if (member.get_quorum() != quorum) co_return false;
+    if (!extents->empty()) rest.begin = extents->back().blocks.end;
+  } while (extents->size() == kMaxListedExtents);
   if (rest == kAllBlocks) co_return true;
   FEDPOOL_COVER("replication.hedges_discarded");
   store::BlockStore& store = member.get_context().store;
@@ -62,7 +59,7 @@ bool needs_hand_off(const Member& member) {
 
 bool has_writes(const Member& member) {
   return std::ranges::any_of(member.get_context().store.list_volumes(member.get_grant_id()),
-                             [&](VolumeId volume_id) { return has_volume_writes(member, volume_id); });
+                             [&](VolumeId volume_id) { return member.has_extents(volume_id); });
 }
 
 }  // namespace

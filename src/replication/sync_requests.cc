@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <bit>
+
 #include "replication/owner_requests.h"
 #include "replication/wire.h"
 
@@ -24,15 +26,14 @@ Status check_range(const Member& member, const proto::SyncRange& range, uint64_t
   return absl::OkStatus();
 }
 
-// Returns a power of two above the index of every stored block.
-uint64_t find_end_block(const Member& member, VolumeId volume_id) {
-  uint64_t end_block = store::kDigestRegionBlocks;
-  const store::BlockStore& store = member.get_context().store;
-  while (end_block < kAllBlocks.end &&
-         !store.list_extents(member.get_object_id(volume_id), {end_block, kAllBlocks.end}, {}, 1).empty()) {
-    end_block *= 2;
+// Whether the member has at least the version of `expected` in each of its blocks. May be false for a long extent.
+Task<bool> has_extent(const Member& member, VolumeId volume_id, Extent expected) {
+  const Result<ExtentList> extents = co_await member.read_extents(volume_id, expected.blocks);
+  uint64_t block_count = 0;
+  for (const Extent& stored : extents.value_or(ExtentList())) {
+    if (stored.version >= expected.version) block_count += stored.blocks.size();
   }
-  return end_block;
+  co_return block_count == expected.blocks.size();
 }
 
 }  // namespace
@@ -51,7 +52,8 @@ Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member,
     if (member.is_deleted(volume_id)) continue;
     proto::StartSyncRequest::Volume& volume = *response.add_volumes();
     volume.set_volume_id(to_number(volume_id));
-    volume.set_end_block(find_end_block(member, volume_id));
+    const uint64_t end_block = member.get_context().store.get_summary(member.get_object_id(volume_id)).end_block;
+    volume.set_end_block(std::bit_ceil(std::max(end_block, store::kDigestRegionBlocks)));
     *volume.mutable_commit_state() = member.get_volume_state(volume_id).commit_state.to_message();
   }
   co_return response;
@@ -63,12 +65,17 @@ Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& mem
   const VolumeId volume_id{request.range().volume_id()};
   const BlockRange blocks{request.range().begin_block(), request.range().end_block()};
   proto::ListExtentsRequest::Response response;
-  response.set_is_equal(member.get_context().store.get_digest(member.get_object_id(volume_id), blocks) ==
-                        request.digest());
-  if (response.is_equal()) co_return response;
-  const ExtentList extents = member.list_extents(volume_id, blocks);
-  response.set_has_too_many_extents(extents.size() == kMaxListedExtents && blocks.size() > kMaxListedExtents);
-  if (!response.has_too_many_extents()) response.set_extents(encode_extents(extents));
+  const Result<uint64_t> digest =
+      co_await member.get_context().store.read_digest(member.get_object_id(volume_id), blocks);
+  if (!digest.ok()) co_return digest.status();
+  response.set_is_equal(*digest == request.digest());
+  if (!response.is_equal()) {
+    const Result<ExtentList> extents = co_await member.read_extents(volume_id, blocks);
+    if (!extents.ok()) co_return extents.status();
+    response.set_has_too_many_extents(extents->size() == kMaxListedExtents && blocks.size() > kMaxListedExtents);
+    if (!response.has_too_many_extents()) response.set_extents(encode_extents(*extents));
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, request.range(), kAllBlocks.size()));
   co_return response;
 }
 
@@ -79,9 +86,9 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Membe
   const std::optional<ExtentList> extents = decode_extents(to_bytes(request.extents()));
   if (!extents) co_return absl::InvalidArgumentError("malformed extent list");
   proto::ConfirmExtentsRequest::Response response;
-  response.set_is_confirmed(std::ranges::all_of(*extents, [&](const Extent& extent) {
-    return member.count_missing_blocks(volume_id, extent.blocks, extent.version) == 0;
-  }));
+  bool is_confirmed = true;
+  for (const Extent& extent : *extents) is_confirmed = is_confirmed && co_await has_extent(member, volume_id, extent);
+  response.set_is_confirmed(is_confirmed);
   const Version watermark = member.get_volume_state(volume_id).commit_state.get_watermark();
   *response.mutable_watermark() = to_text(get_object_bytes(watermark));
   co_return response;

@@ -1,54 +1,45 @@
 #pragma once
 
-#include <set>
-
-#include "replication/sync_requests.h"
-#include "replication/version_merge.h"
+#include "replication/extent_copier.h"
 
 namespace fedpool::replication {
 
-// The members that a replica merges in one pass, under one config.
-struct SyncSources {
-  std::shared_ptr<const ShardQuorum> quorum;
-  size_t own_index = 0;
-  MemberSet members;                                  // Excludes own_index.
-  MemberSet current;                                  // Includes own_index if the replica is current.
-  std::array<uint32_t, kMaxMembers> fetch_weights{};  // See proto::StartSyncRequest.
-
-  // Whether merging `members` makes the replica current.
-  [[nodiscard]] bool can_recover() const;
-  // Whether merging `members` completes the replica's synchronization.
-  [[nodiscard]] bool can_sync() const;
-};
-
-// Raises each block of one volume on a replica to the version that the sources define. Cost follows the difference.
+// Raises each block of one volume on a replica to the version that the sources define. It compares digests of ever
+// smaller ranges until the sources can list their extents, so its cost follows the difference.
 class VolumeSync {
  public:
+  // `sources` must outlive this object.
   VolumeSync(Member& member, const SyncSources& sources, VolumeId volume_id);
 
-  // Finds the regions below `end_block` in which a source has a higher version, and returns the bytes to copy.
-  Task<Result<uint64_t>> find_differences(uint64_t end_block);
-  Task<Status> copy_differences();
+  // Leaves out the blocks that must wait for an unreachable member. get_postponed_status() then describes one of them.
+  Task<Status> sync_range(BlockRange blocks);
+  [[nodiscard]] const Status& get_postponed_status() const { return postponed_status_; }
 
  private:
-  Task<Status> compare_range(size_t source_index, BlockRange blocks, uint64_t& missing_bytes);
-  void record_missing_blocks(const Extent& remote, uint64_t& missing_bytes);
-  Task<Status> copy_range(BlockRange blocks, SyncSources sources);
-  Task<Result<MergedExtents>> list_missing_extents(BlockRange blocks, const SyncSources& sources);
-  Task<Status> copy_batch(MergedExtents batch, SyncSources sources);
-  Task<Status> copy_corrupt_batch(const MergedExtents& batch, SyncSources sources);
-  Task<Status> mark_block_lost(const MergedExtent& extent);
-  Task<Status> store_batch(const MergedExtents& batch, const store::BlockData& data);
-  Task<Status> write_batch(const MergedExtents& batch, const store::BlockData& data);
+  // The answers of the sources for one range.
+  struct Comparison {
+    MemberSet equal;                  // Has the same digest as the replica.
+    MemberSet listed;                 // Has another digest, and few enough extents to list them.
+    std::vector<ExtentList> extents;  // By member index.
+
+    [[nodiscard]] VersionReports make_reports() const;
+  };
+
+  Task<Result<bool>> try_sync_whole_range(BlockRange blocks);
+  Task<Result<Comparison>> compare_range(BlockRange blocks, MemberSet members);
+  Task<Result<MergedExtents>> select_newer_extents(BlockRange blocks, const Comparison& comparison);
+  Task<Result<MergedExtents>> resolve_missing_extents(BlockRange blocks, MemberSet members);
+  Task<Status> copy_extents(MergedExtents extents);
+  Task<Status> copy_single_block(uint64_t block);
+  Task<Status> handle_lost_block(MergedExtent extent);
 
   Member& member_;
-  store::BlockStore& store_;
-  SyncSources sources_;
+  const SyncSources& sources_;
+  VolumeId volume_id_;
+  const CommitState& commit_state_;
   PeerMembers peers_;
-  store::ObjectId object_id_;
-  Status postponed_status_;  // The failure of a block that the other blocks do not wait for.
-  std::set<uint64_t> differing_regions_;
-  std::array<size_t, kMaxMembers> pending_fetch_counts_{};  // By member index.
+  ExtentCopier copier_;
+  Status postponed_status_;
 };
 
 }  // namespace fedpool::replication

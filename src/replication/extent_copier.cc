@@ -1,0 +1,149 @@
+#include "replication/extent_copier.h"
+
+#include <algorithm>
+
+#include "base/stop_point.h"
+#include "base/test_hooks.h"
+#include "replication/lost_block.h"
+
+namespace fedpool::replication {
+namespace {
+
+// The first limit applies to batches of the maximum size. More of the smaller ones share a message and a commit.
+constexpr uint64_t kMinConcurrentBatches = 8;
+constexpr uint64_t kMaxConcurrentBatches = 32;
+// A fetch includes the blocks between the extents of its batch.
+constexpr uint64_t kMaxGapBlocks = kIoUnitBytes / kBlockBytes - 1;
+
+BlockRange get_batch_blocks(const MergedExtents& batch) {
+  return {batch.front().blocks.begin, batch.back().blocks.end};
+}
+
+MemberSet get_common_holders(const MergedExtents& batch) {
+  MemberSet holders = batch.front().holders;
+  for (const MergedExtent& extent : batch) holders &= extent.holders;
+  return holders;
+}
+
+uint64_t count_data_blocks(const MergedExtents& extents) {
+  uint64_t block_count = 0;
+  for (const MergedExtent& extent : extents) block_count += extent.is_zero ? 0 : extent.blocks.size();
+  return block_count;
+}
+
+// Groups extents into batches: one of all zero extents, and others that one read from one source can supply.
+std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t max_batch_blocks) {
+  std::vector<MergedExtents> batches;
+  MergedExtents zero_extents;
+  for (MergedExtent extent : extents) {
+    if (extent.is_zero) {
+      zero_extents.push_back(extent);
+      continue;
+    }
+    for (BlockRange rest = extent.blocks; !rest.empty(); rest.begin = extent.blocks.end) {
+      if (batches.empty() || rest.begin >= get_batch_blocks(batches.back()).begin + max_batch_blocks ||
+          rest.begin > get_batch_blocks(batches.back()).end + kMaxGapBlocks ||
+          (get_common_holders(batches.back()) & extent.holders).none()) {
+        batches.emplace_back();
+      }
+      const uint64_t batch_begin = batches.back().empty() ? rest.begin : get_batch_blocks(batches.back()).begin;
+      extent.blocks = rest.intersect({batch_begin, batch_begin + max_batch_blocks});
+      batches.back().push_back(extent);
+    }
+  }
+  if (!zero_extents.empty()) batches.push_back(std::move(zero_extents));
+  return batches;
+}
+
+}  // namespace
+
+ExtentCopier::ExtentCopier(Member& member, const SyncSources& sources, VolumeId volume_id)
+    : member_(member),
+      sources_(sources),
+      peers_(member.get_context().endpoint, sources.quorum),
+      object_id_(member.get_object_id(volume_id)) {}
+
+Task<Result<MergedExtents>> ExtentCopier::copy_extents(MergedExtents extents) {
+  const uint64_t max_batch_blocks = member_.get_shaped_store().get_max_piece_blocks(shaper::IoClass::kRepair);
+  const std::vector<MergedExtents> batches = make_batches(extents, max_batch_blocks);
+  const uint64_t concurrency =
+      kMinConcurrentBatches * max_batch_blocks * batches.size() / (count_data_blocks(extents) + 1);
+  MergedExtents unreadable;
+  const auto copy = [&](size_t index) -> Task<Status> {
+    Status status = co_await copy_batch(batches[index]);
+    if (!absl::IsDataLoss(status)) co_return status;
+    std::ranges::copy(batches[index], std::back_inserter(unreadable));
+    co_return absl::OkStatus();
+  };
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await run_until_failure(member_.get_context().runtime, batches.size(),
+                                 std::clamp(concurrency, kMinConcurrentBatches, kMaxConcurrentBatches), copy));
+  co_return unreadable;
+}
+
+Task<Status> ExtentCopier::store_lost_block(MergedExtent extent) {
+  FEDPOOL_COVER("replication.block_lost");
+  const Buffer marker = make_lost_block_marker(object_id_, extent.blocks.begin, extent.version);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await store_batch({extent}, {{extent}, marker, compute_block_checksums(marker)}));
+  member_.add_suspect_blocks(object_id_.volume_id, extent.blocks);
+  co_return absl::OkStatus();
+}
+
+Task<Status> ExtentCopier::copy_batch(const MergedExtents& batch) {
+  if (batch.front().is_zero) co_return co_await store_batch(batch, {ExtentList(batch.begin(), batch.end())});
+  for (const size_t index : rank_holders(get_common_holders(batch))) {
+    ++pending_fetch_counts_[index];
+    const Result<store::BlockData> data =
+        co_await peers_.fetch_blocks(index, object_id_.volume_id, get_batch_blocks(batch));
+    --pending_fetch_counts_[index];
+    if (data.ok()) co_return co_await store_batch(batch, *data);
+    if (!absl::IsDataLoss(data.status())) co_return data.status();
+  }
+  co_return absl::DataLossError("each holder has a corrupt block");
+}
+
+std::vector<size_t> ExtentCopier::rank_holders(MemberSet holders) const {
+  std::vector<size_t> indices;
+  for (const size_t index : MemberIndices(holders)) indices.push_back(index);
+  std::ranges::shuffle(indices, member_.get_context().runtime.get_random());
+  // A source that answers sooner than its weight suggests has fewer pending fetches. The square spares
+  // slow devices, which need their time as destinations of the same repair.
+  const bool has_weights =
+      std::ranges::all_of(indices, [&](size_t index) { return sources_.fetch_weights[index] > 0; });
+  std::ranges::sort(indices, {}, [&](size_t index) {
+    const double weight = has_weights ? sources_.fetch_weights[index] : 1;
+    return (pending_fetch_counts_[index] + 1.0) / (weight * weight);
+  });
+  return indices;
+}
+
+Task<Status> ExtentCopier::store_batch(const MergedExtents& batch, const store::BlockData& data) {
+  const uint64_t byte_count = count_data_blocks(batch) * kBlockBytes;
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_shaped_store().run_with_permit(shaper::IoClass::kRepair, true,
+                                                                                 byte_count, write_batch(batch, data)));
+  member_.add_copied_bytes(byte_count);
+  if (!sources_.quorum->get_replicas()[sources_.own_index]) check_stop_point("batch_copied");
+  co_return absl::OkStatus();
+}
+
+Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::BlockData& data) {
+  if (!member_.has_config(sources_.quorum->get_config().number()) || member_.is_deleted(object_id_.volume_id)) {
+    co_return absl::AbortedError("the config or the volume changed");
+  }
+  const CommitState& commit_state = member_.get_volume_state(object_id_.volume_id).commit_state;
+  std::vector<store::BlockWrite> writes;
+  for (const MergedExtent& expected : batch) {
+    for (uint64_t block = expected.blocks.begin; block < expected.blocks.end; block = writes.back().blocks.end) {
+      Extent fetched = find_extent(data.extents, block);
+      fetched.blocks = fetched.blocks.intersect({block, expected.blocks.end});
+      const bool is_void_expected = (expected.holders & expected.void_holders).any();
+      if (fetched.version < expected.version || (commit_state.is_void(fetched.version) && !is_void_expected)) {
+        co_return absl::AbortedError("a source's versions changed");
+      }
+      writes.push_back(make_extent_write(object_id_, data, get_batch_blocks(batch), fetched));
+    }
+  }
+  co_return co_await member_.write_detached(std::move(writes));
+}
+
+}  // namespace fedpool::replication

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "replication/sync_requests.h"
+#include "replication/sync_sources.h"
+#include "replication/version_merge.h"
+
+namespace fedpool::replication {
+
+// Copies extents of one volume from their holders to a replica. Fails with kAborted once the config has changed.
+class ExtentCopier {
+ public:
+  // `sources` must outlive this object.
+  ExtentCopier(Member& member, const SyncSources& sources, VolumeId volume_id);
+
+  // Returns the extents that it has left out, because each holder has a corrupt block in or near them.
+  Task<Result<MergedExtents>> copy_extents(MergedExtents extents);
+  // Stores the marker of lost_block.h for an extent of one block.
+  Task<Status> store_lost_block(MergedExtent extent);
+
+ private:
+  // Fails with kDataLoss if each holder has a corrupt block within the batch.
+  Task<Status> copy_batch(const MergedExtents& batch);
+  [[nodiscard]] std::vector<size_t> rank_holders(MemberSet holders) const;
+  Task<Status> store_batch(const MergedExtents& batch, const store::BlockData& data);
+  Task<Status> write_batch(const MergedExtents& batch, const store::BlockData& data);
+
+  Member& member_;
+  const SyncSources& sources_;
+  PeerMembers peers_;
+  store::ObjectId object_id_;
+  std::array<size_t, kMaxMembers> pending_fetch_counts_{};  // By member index.
+};
+
+}  // namespace fedpool::replication

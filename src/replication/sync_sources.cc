@@ -1,0 +1,38 @@
+#include "replication/sync_sources.h"
+
+#include <set>
+
+#include "base/test_hooks.h"
+#include "replication/write_history.h"
+
+namespace fedpool::replication {
+
+bool SyncSources::can_recover() const {
+  if (current[own_index] || quorum->is_sync_quorum(members & current)) return true;
+  if (!quorum->get_replicas()[own_index]) return false;
+  if (FEDPOOL_PLANTED_BUG("restart_merge_from_one") && (members & quorum->get_replicas()).any()) return true;
+  return WriteHistory(*quorum).is_recovery_quorum(MemberSet(members).set(own_index), current);
+}
+
+bool SyncSources::can_sync() const {
+  if (FEDPOOL_PLANTED_BUG("backfill_from_one") && (members & current & quorum->get_replicas()).any()) return true;
+  return can_recover() && quorum->is_sync_quorum((members & current).set(own_index));
+}
+
+bool SyncSources::may_omit_majority() const {
+  const MemberSet omitted = get_omitted_members();
+  std::set<uint64_t> server_ids;
+  for (const size_t index : MemberIndices(omitted))
+    server_ids.insert(quorum->get_members()[index]->server().server_id());
+  // One of two replicas and a standby on another server may have been a majority under an earlier config.
+  return quorum->get_config().has_lost_majority() || quorum->is_sync_quorum(omitted) ||
+         (quorum->get_replicas().count() == 2 && server_ids.size() >= 2);
+}
+
+SyncSources SyncSources::select_members(MemberSet selected) const {
+  SyncSources sources = *this;
+  sources.members &= selected;
+  return sources;
+}
+
+}  // namespace fedpool::replication

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "replication/quorum.h"
+
+namespace fedpool::replication {
+
+// The members that a replica merges in one pass, under one config.
+struct SyncSources {
+  std::shared_ptr<const ShardQuorum> quorum;
+  size_t own_index = 0;
+  MemberSet members;                                  // Excludes own_index.
+  MemberSet current;                                  // Includes own_index if the replica is current.
+  std::array<uint32_t, kMaxMembers> fetch_weights{};  // See proto::StartSyncRequest.
+
+  // Whether merging `members` makes the replica current.
+  [[nodiscard]] bool can_recover() const;
+  // Whether merging `members` completes the replica's synchronization.
+  [[nodiscard]] bool can_sync() const;
+  // Returns the members other than the sources and the replica.
+  [[nodiscard]] MemberSet get_omitted_members() const { return (quorum->get_all() & ~members).reset(own_index); }
+  // Whether those could be a majority that holds a version.
+  [[nodiscard]] bool may_omit_majority() const;
+  // Returns these sources as if only `selected` had answered.
+  [[nodiscard]] SyncSources select_members(MemberSet selected) const;
+};
+
+}  // namespace fedpool::replication

@@ -27,12 +27,13 @@ Duration compute_scrub_interval(Duration read_duration, uint64_t read_bytes, uin
 Scrubber::Scrubber(const MemberContext& context, std::function<MemberPtr(GrantId)> find_member)
     : context_(context), find_member_(std::move(find_member)), persist_time_(context.runtime.get_time()) {
   if (!cursor_.ParseFromString(context_.metadata.get_metadata(kCursorKey).value_or(""))) cursor_.Clear();
+  update_progress();
   task_.spawn(run_passes());
 }
 
-ScrubProgress Scrubber::get_progress() const {
+void Scrubber::update_progress() {
   const uint64_t total_bytes = std::max(context_.store.get_used_bytes(), cursor_.read_bytes() + 1);
-  return {static_cast<uint32_t>(100 * cursor_.read_bytes() / total_bytes), cursor_.completion_time_s()};
+  progress_ = {static_cast<uint32_t>(100 * cursor_.read_bytes() / total_bytes), cursor_.completion_time_s()};
 }
 
 Task<> Scrubber::run_passes() {
@@ -45,9 +46,7 @@ Task<> Scrubber::run_passes() {
       }
     }
     cursor_.Clear();
-    // In whole minutes, because each change is gossiped.
-    cursor_.set_completion_time_s(std::chrono::floor<std::chrono::minutes>(runtime.get_wall_time()).time_since_epoch() /
-                                  1s);
+    cursor_.set_completion_time_s(runtime.get_wall_time().time_since_epoch() / 1s);
   }
 }
 
@@ -103,6 +102,7 @@ Task<uint64_t> Scrubber::read_next_blocks(Member& member, VolumeId volume_id) {
 Task<> Scrubber::maybe_persist_cursor() {
   if (context_.runtime.get_time() < persist_time_ + kPersistInterval) co_return;
   persist_time_ = context_.runtime.get_time();
+  update_progress();
   store::MetadataChange change{std::string(kCursorKey), cursor_.SerializeAsString()};
   // A stale cursor only repeats reads.
   (co_await context_.metadata.commit_metadata({std::move(change)})).IgnoreError();

@@ -19,7 +19,8 @@ class Scrubber {
   // `find_member` returns nullptr for a grant that has no member.
   Scrubber(const MemberContext& context, std::function<MemberPtr(GrantId)> find_member);
 
-  [[nodiscard]] ScrubProgress get_progress() const;
+  // Changes at most once a minute, because each change is gossiped.
+  [[nodiscard]] ScrubProgress get_progress() const { return progress_; }
 
  private:
   Task<> run_passes();
@@ -27,10 +28,12 @@ class Scrubber {
   // Reads the next stored blocks from the cursor on, and returns their size in bytes.
   Task<uint64_t> read_next_blocks(Member& member, VolumeId volume_id);
   Task<> maybe_persist_cursor();
+  void update_progress();
 
   const MemberContext& context_;
   std::function<MemberPtr(GrantId)> find_member_;
   proto::ScrubCursor cursor_;
+  ScrubProgress progress_;
   TimePoint persist_time_;
   TaskScope task_;
 };

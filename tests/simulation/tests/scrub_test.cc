@@ -11,13 +11,16 @@ TEST(ScrubPass, ResumesAfterARestart) {
   cluster.get_tenant(pool_id).stop_traffic();
   SimulatedServer& server = cluster.get_plain_member(pool_id);
   const auto get_progress = [&] { return server.get_instance()->get_replica_host().get_scrub_progress(); };
-  ASSERT_TRUE(cluster.wait_until([&] { return get_progress().percent >= 90; }, 20min, 100ms));
-  const uint64_t completion_time_s = get_progress().completion_time_s;
+  ASSERT_TRUE(cluster.wait_until([&] { return get_progress().percent >= 30; }, 20min, 100ms));
+  const replication::ScrubProgress progress = get_progress();
+  cluster.advance_time(1s);
 
   restart_server(server);
   ASSERT_TRUE(cluster.wait_until([&] { return server.is_serving(); }, 10s));
-  EXPECT_GE(get_progress().percent, 30);
-  EXPECT_TRUE(cluster.wait_until([&] { return get_progress().completion_time_s > completion_time_s; }, 95s));
+  EXPECT_EQ(get_progress().percent, progress.percent);
+  cluster.advance_time(65s);
+  EXPECT_TRUE(get_progress().percent >= progress.percent + 30 ||
+              get_progress().completion_time_s > progress.completion_time_s);
 }
 
 TEST(ScrubPass, OfAFullDiskEndsWithinItsPeriod) {

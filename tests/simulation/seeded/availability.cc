@@ -71,17 +71,14 @@ class ReachableFleet {
     return is_majority(members, [&](const auto& member) { return get_presence(member) != Presence::kAbsent; });
   }
 
-  // Whether a write may have been acknowledged by absent members and one rebooted server alone.
+  // Whether a write may have been acknowledged by absent members and at most one rebooted server alone.
   [[nodiscard]] bool may_hide_write(const proto::ShardConfig& config) const {
     const auto configs = context_.control_plane.list_unconverged_configs(config);
-    for (const proto::ShardMember* member : configs.back()->get_members()) {
-      if (get_presence(*member) == Presence::kRebooted && std::ranges::any_of(configs, [&](const auto* earlier) {
-            return may_have_acknowledged(*earlier, get_server_id(member->server()));
-          })) {
-        return true;
-      }
-    }
-    return false;
+    return std::ranges::any_of(configs.back()->get_members(), [&](const proto::ShardMember* member) {
+      return get_presence(*member) != Presence::kPresent && std::ranges::any_of(configs, [&](const auto* earlier) {
+               return may_have_acknowledged(*earlier, get_server_id(member->server()));
+             });
+    });
   }
 
   // Judges each voter list that a reachable replica of the group has.
@@ -169,6 +166,8 @@ bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, Pool
   const ReachableFleet fleet(context, gateway.get_process(), std::move(damaged_servers));
   const replication::ShardQuorum& latest = context.control_plane.get_latest_config(pool_id, shard_index);
   if (!fleet.has_majority(list_voters(latest.get_config()))) return false;
+  // The survivors of a removed majority are no majority of the copies until the repair ends.
+  if (latest.get_config().has_lost_majority()) return false;
   if (fleet.may_hide_write(latest.get_config())) {
     FEDPOOL_COVER("exception.write_hidden_by_reboot");
     return false;

@@ -220,6 +220,7 @@ void remove_servers(RunContext& context, const std::vector<SimulatedServer*>& se
       FEDPOOL_CHECK(context.simulation.get_time() < deadline, "liveness: failed removal: {}", status.ToString());
       context.cluster.advance_time(context.random.add_jitter(1s));
       status = context.cluster.remove_all_identities(server->get_name());
+      log_info("remove {}: {}", server->get_name(), status.ToString());
     }
   }
 }

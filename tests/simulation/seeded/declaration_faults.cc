@@ -38,6 +38,8 @@ void change_rack(RunContext& context, SimulatedServer& server) {
 }
 
 void change_name(RunContext& context, SimulatedServer& server) {
+  if (context.durability.is_disk_damaged(server.get_name())) return;
+  context.renamed_server_names.insert(server.get_name());
   stop_for_change(context, server);
   server.get_options().name = context.random.draw_bool(0.5)
                                   ? draw_element(context.random, context.cluster.get_servers()).get_name()

@@ -16,7 +16,7 @@ constexpr store::ObjectId kFiller{GrantId{1}, VolumeId{1}};
 
 // Returns whether the fault model lets `server` lose data now, and if so records that it does.
 bool try_damage_disk(RunContext& context, SimulatedServer& server) {
-  if (context.scenario.allows_single_copy) return false;
+  if (context.scenario.allows_single_copy || context.renamed_server_names.contains(server.get_name())) return false;
   if (context.damaged_server != nullptr && context.damaged_server != &server &&
       (context.has_latent_corruption || !check_recovery(context).ok())) {
     return false;

@@ -49,6 +49,8 @@ struct RunContext {
   std::vector<Rollback> rollbacks;
   // The servers that have had an empty disk installed, and so have former identities.
   std::set<std::string> erased_server_names;
+  // An empty disk replaces a server only under the same name, so no server is both renamed and damaged.
+  std::set<std::string> renamed_server_names;
   std::set<std::string> removed_server_names;
   // By server name, while a fault has changed them.
   std::map<std::string, server::ServerOptions> original_options;

@@ -146,7 +146,6 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       return plan_lost_blocks(scenario, random);
     case Focus::kFailedWrites:
       scenario.overlap = FaultOverlap::kAny;
-      scenario.bounds_failed_writes = true;
       scenario.focused_faults = {"hidden_unacknowledged_writes", "shard_quorum_shift", "rack_isolation", "partition",
                                  "gateway_crash_while_writing"};
       break;

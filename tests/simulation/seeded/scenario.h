@@ -99,7 +99,6 @@ struct Scenario {
   Duration max_outage_step_interval = 30s;
   // Enables the faults and checks that the product does not pass yet.
   bool is_strict = false;
-  bool bounds_failed_writes = false;
   // Between two requests of a tenant, outside bursts.
   Duration max_idle_interval = 10s;
   // If it names fault kinds of a scope, the run draws only these.

@@ -144,7 +144,8 @@ void CheckedVolume::check_history() {
   if (!context_.scenario.is_single_failure()) {
     split_history_by_block();
     if (std::ranges::any_of(context_.cluster.get_servers(), [&](const SimulatedServer& server) {
-          return server.get_last_power_loss_time() != TimePoint::min() || context_.durability.is_disk_damaged(server.get_name());
+          return server.get_last_power_loss_time() != TimePoint::min() ||
+                 context_.durability.is_disk_damaged(server.get_name());
         })) {
       allow_late_writes(history_);
     }

@@ -117,7 +117,6 @@ class SeedRun {
   void run_permitted_operator_step() {
     if (!context_.scenario.is_strict) {
       if (!context_.scenario.is_single_failure() || has_shard_without_majority(context_)) remove_erased_disks();
-      return;
     }
     const OperatorStep step = find_permitted_operator_step(context_);
     if (step >= OperatorStep::kConfirmation) confirm_intact_disks();

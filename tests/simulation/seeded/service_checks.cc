@@ -85,12 +85,15 @@ Status compare_server_list(RunContext& context) {
     const auto record = std::ranges::find(*records, server->get_instance()->get_ref().server_id(),
                                           [](const auto& other) { return other.server().server_id(); });
     if (record == records->end() || record->server().rack() != server->get_rack()) {
-      return absl::InternalError(fmt::format("unlisted server: {} in {}: {}", server->get_name(), server->get_rack(), record == records->end() ? "no record" : "listed in " + record->server().rack()));
+      return absl::InternalError(
+          fmt::format("unlisted server: {} in {}: {}", server->get_name(), server->get_rack(),
+                      record == records->end() ? "no record" : "listed in " + record->server().rack()));
     }
     const proto::ServerOffer& offer = record->offer();
     FEDPOOL_CHECK(offer.granted_iops() <= offer.advertised_iops() &&
                       offer.granted_capacity_bytes() <= offer.advertised_capacity_bytes(),
-                  "overcommit: {} lists granted_iops={} granted_capacity_bytes={}", server->get_name(), offer.granted_iops(), offer.granted_capacity_bytes());
+                  "overcommit: {} lists granted_iops={} granted_capacity_bytes={}", server->get_name(),
+                  offer.granted_iops(), offer.granted_capacity_bytes());
   }
   return absl::OkStatus();
 }

@@ -1,6 +1,7 @@
 #include "replication/config_invariants.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/test_hooks.h"
@@ -17,6 +18,10 @@ void check_transition(const proto::ShardConfig& previous, const proto::ShardConf
   FEDPOOL_CHECK(next.number() >= previous.number() && next.converged_number() >= previous.converged_number(),
                 "shard_index={} goes from number={} converged_number={} to number={} converged_number={}", shard_index,
                 previous.number(), previous.converged_number(), next.number(), next.converged_number());
+
+  FEDPOOL_CHECK(next.next_replicas().empty() ||
+                    std::cmp_equal(next_quorum.get_next_replicas().count(), next.next_replicas_size()),
+                "shard_index={} names a next replica twice", shard_index);
 
   const size_t min_copies = std::min({size_t{previous.copies()}, get_required_copies(previous), target_copies});
   FEDPOOL_CHECK(get_required_copies(next) >= min_copies, "shard_index={} requires {} copies instead of {}", shard_index,

@@ -100,6 +100,7 @@ void record_cancelled_move(proto::ShardConfig& config) {
   if (move.copies() < config.copies()) config.set_has_dropped_member(true);
   config.clear_next_replicas();
   config.clear_next_copies();
+  config.clear_learning_number();
 }
 
 // No majority of the previous voters remains, so each replica must merge all other members.
@@ -134,6 +135,7 @@ proto::ShardConfig make_initial_config(PoolId pool_id, uint32_t shard_index, con
 }
 
 proto::ShardConfig renew_config(proto::ShardConfig config, uint64_t increment) {
+  if (has_learners(config)) config.set_learning_number(config.number() + increment);
   config.set_number(config.number() + increment);
   return config;
 }
@@ -221,6 +223,16 @@ proto::ShardConfig begin_move(proto::ShardConfig config, const MemberList& next_
   return config;
 }
 
+proto::ShardConfig make_learners(proto::ShardConfig config) {
+  config.set_learning_number(config.number());
+  return config;
+}
+
+proto::ShardConfig promote_learners(proto::ShardConfig config) {
+  config.clear_learning_number();
+  return renew_config(std::move(config));
+}
+
 proto::ShardConfig cancel_move(proto::ShardConfig config) {
   config = renew_config(std::move(config));
   record_cancelled_move(config);
@@ -245,6 +257,7 @@ bool can_complete_sync(const proto::ShardConfig& config, const SyncedNumberLooku
 }
 
 proto::ShardConfig complete_sync(proto::ShardConfig config) {
+  FEDPOOL_CHECK(!has_learners(config), "shard_index={} cannot converge with learners", config.shard_index());
   config.set_copies(get_required_copies(config));
   if (!config.next_replicas().empty()) *config.mutable_replicas() = std::exchange(*config.mutable_next_replicas(), {});
   config.clear_next_copies();

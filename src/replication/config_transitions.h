@@ -61,6 +61,12 @@ proto::ShardConfig hand_over_vote(proto::ShardConfig config);
 // write needs as many racks as there are next replicas, and at least `min_copies`.
 proto::ShardConfig begin_move(proto::ShardConfig config, const MemberList& next_replicas, size_t min_copies = 0);
 
+// Lets a move that has just begun serve reads with any majority of the present replicas while it copies. Does not
+// change the number, so `config` must not be committed yet.
+proto::ShardConfig make_learners(proto::ShardConfig config);
+// Must precede complete_sync(). The replicas synchronize once more, by which a majority learns that the move may end.
+proto::ShardConfig promote_learners(proto::ShardConfig config);
+
 // Makes the new replicas of the move in progress former members.
 proto::ShardConfig cancel_move(proto::ShardConfig config);
 

@@ -93,7 +93,7 @@ void Member::mark_recovered() {
 }
 
 void Member::mark_synced() {
-  status_.synced_number = get_config().number();
+  (has_learners(get_config()) ? status_.learned_number : status_.synced_number) = get_config().number();
   mark_recovered();
 }
 

@@ -55,7 +55,8 @@ ShardQuorum::ShardQuorum(proto::ShardConfig config) : config_(std::move(config))
   copy_holders_ = (next_replicas_ | standbys_) & ~former_members_ & ~(is_joint ? select_standby(0) : MemberSet());
   required_copies_ = get_required_copies(config_);
   voters_ = select_voters(replicas_, voting_standby);
-  next_voters_ = select_voters(next_replicas_, is_joint ? select_standby(1) : voting_standby);
+  next_voters_ =
+      has_learners(config_) ? voters_ : select_voters(next_replicas_, is_joint ? select_standby(1) : voting_standby);
   for (const proto::ShardMember* member : members_) {
     const MemberSet rack =
         select_members([&](const auto& other) { return other.server().rack() == member->server().rack(); });

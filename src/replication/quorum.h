@@ -19,6 +19,9 @@ Status validate_config(const proto::ShardConfig& config);
 [[nodiscard]] inline bool is_former_member(const proto::ShardConfig& config, const proto::ShardMember& member) {
   return member.left_number() > config.converged_number();
 }
+[[nodiscard]] inline bool has_learners(const proto::ShardConfig& config) {
+  return config.learning_number() == config.number();
+}
 // Returns what the config records about the disk of the incarnation that it names.
 proto::ShardMember::DiskState get_disk_state(const proto::ShardConfig& config, const proto::ShardMember& member);
 // Returns the number of racks in a write quorum.
@@ -49,7 +52,8 @@ class ShardQuorum {
   [[nodiscard]] MemberSet select_by_disk_state(proto::ShardMember::DiskState state) const;
   [[nodiscard]] size_t count_racks(MemberSet members) const;
 
-  // Whether `members` has a majority of the present and of the next voters. Any two such sets intersect.
+  // Whether `members` has a majority of the present and, unless these are learners, of the next voters. Any two such
+  // sets intersect.
   [[nodiscard]] bool is_majority(MemberSet members) const;
   // Whether the highest version among `members` is at least that of every acknowledged write. `current` holds the
   // members that have caught up since their last restart.

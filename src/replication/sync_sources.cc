@@ -6,9 +6,17 @@
 #include "replication/write_history.h"
 
 namespace fedpool::replication {
+namespace {
+
+bool has_every_majority_write(const SyncSources& sources, MemberSet current) {
+  return sources.quorum->is_sync_quorum(current) ||
+         WriteHistory(*sources.quorum).intersects_every_majority(sources.members | current, current);
+}
+
+}  // namespace
 
 bool SyncSources::can_recover() const {
-  if (current[own_index] || quorum->is_sync_quorum(members & current)) return true;
+  if (current[own_index] || has_every_majority_write(*this, members & current)) return true;
   if (!quorum->get_replicas()[own_index]) return false;
   if (FEDPOOL_PLANTED_BUG("restart_merge_from_one") && (members & quorum->get_replicas()).any()) return true;
   return WriteHistory(*quorum).is_recovery_quorum(MemberSet(members).set(own_index), current);
@@ -16,7 +24,7 @@ bool SyncSources::can_recover() const {
 
 bool SyncSources::can_sync() const {
   if (FEDPOOL_PLANTED_BUG("backfill_from_one") && (members & current & quorum->get_replicas()).any()) return true;
-  return can_recover() && quorum->is_sync_quorum((members & current).set(own_index));
+  return can_recover() && has_every_majority_write(*this, (members & current).set(own_index));
 }
 
 bool SyncSources::may_omit_majority() const {

@@ -82,4 +82,9 @@ bool WriteHistory::is_recovery_quorum(MemberSet merged, MemberSet current) const
   return true;
 }
 
+bool WriteHistory::intersects_every_majority(MemberSet merged, MemberSet current) const {
+  if (quorum_.get_config().has_lost_majority() || quorum_.get_config().has_dropped_member()) return false;
+  return !may_be_majority(~(merged & (current | quorum_.select_by_disk_state(ShardMember::INTACT))));
+}
+
 }  // namespace fedpool::replication

@@ -20,6 +20,10 @@ class WriteHistory {
   // disks of `current` count as intact, because those members have caught up since their restart.
   [[nodiscard]] bool is_recovery_quorum(MemberSet merged, MemberSet current) const;
 
+  // Whether the members of `merged` that are intact or `current` intersect every majority since the last convergence.
+  // With an even number of voters, that takes less than a majority.
+  [[nodiscard]] bool intersects_every_majority(MemberSet merged, MemberSet current) const;
+
  private:
   // A write was acknowledged once `copies` racks of `copy_holders`, and a majority, had it.
   struct WriteRule {

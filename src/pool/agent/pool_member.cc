@@ -33,6 +33,7 @@ void add_addresses(std::vector<Address>& addresses,
 void set_replica_status(proto::GrantReport& report, const replication::ReplicaStatus& status) {
   report.set_config_number(status.config_number);
   report.set_synced_number(status.synced_number);
+  report.set_learned_number(status.learned_number);
   report.set_is_current(status.is_current);
   report.set_needs_sync(status.needs_sync);
   report.set_block_digest(status.block_digest);

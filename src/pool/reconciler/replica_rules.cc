@@ -51,7 +51,8 @@ bool is_intent_needed(const ShardEditor& editor, const proto::GrantRecord& inten
     if (is_undersized(intent.cause()) && meets_target(editor, replaced)) return false;
     erase_grant(replicas, replaced_id);
   }
-  return replicas.size() < editor.get_state().get_target().copies() && !has_rack(replicas, intent.server());
+  return replicas.size() < editor.get_state().get_target().copies() && !has_rack(replicas, intent.server()) &&
+         !has_server(replicas, intent.server());
 }
 
 // A server that already has a replica, which the move in progress would drop, keeps that one instead of a second.
@@ -87,7 +88,7 @@ void resume_cancelled_moves(const ShardEditor& editor, MovePlan& plan) {
     for (const Vacancy& vacancy : find_repair_vacancies(editor, plan.replicas)) {
       RecordList replicas = plan.replicas;
       erase_grant(replicas, vacancy.replaced_grant_id);
-      if (has_rack(replicas, former->server())) continue;
+      if (has_rack(replicas, former->server()) || has_server(replicas, former->server())) continue;
       replicas.push_back(former);
       plan.replicas = std::move(replicas);
       plan.resumed.push_back(former);
@@ -156,6 +157,14 @@ void record_move_start(ShardEditor& editor, const MovePlan& plan) {
   }
 }
 
+// A member of version 0.3.0 would let a manager of that version complete the move without a promotion.
+bool should_start_with_learners(const ShardEditor& editor) {
+  const auto is_outdated = [](const auto& entry) { return entry.second.has_report && !entry.second.disk_evidence; };
+  return !list_new_replicas(editor.get_shard()).empty() &&
+         std::ranges::none_of(editor.get_observations().members, is_outdated) &&
+         !FEDPOOL_PLANTED_BUG("pool.destination_votes_at_once");
+}
+
 void start_move(ShardEditor& editor) {
   // A standby that takes over the vote must join in the same config as the replica that displaces its predecessor.
   if (editor.get_config().replicas_size() == 2 &&
@@ -177,6 +186,7 @@ void start_move(ShardEditor& editor) {
   const proto::MoveCause cause = choose_move_cause(editor, plan);
   if (is_moving(shard)) FEDPOOL_COVER("pool.change_move");
   editor.set_config(replication::begin_move(shard.config(), editor.make_members(plan.replicas), min_copies));
+  if (should_start_with_learners(editor)) editor.set_config(replication::make_learners(editor.get_config()));
   editor.set_move_cause(cause);
 }
 

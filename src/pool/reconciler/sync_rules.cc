@@ -61,7 +61,7 @@ bool is_renewal_due(const ShardEditor& editor) {
 
 uint64_t get_synced_number(const ShardEditor& editor, GrantId grant_id) {
   const proto::GrantReport* report = editor.get_observations().find_report(get_record(editor.get_shard(), grant_id));
-  return report == nullptr ? 0 : report->synced_number();
+  return report == nullptr ? 0 : std::max(report->synced_number(), report->learned_number());
 }
 
 uint64_t record_copied_bytes(ShardEditor& editor) {
@@ -71,6 +71,8 @@ uint64_t record_copied_bytes(ShardEditor& editor) {
 }
 
 void complete_sync(ShardEditor& editor) {
+  if (replication::has_learners(editor.get_config()))
+    return editor.set_config(replication::promote_learners(editor.get_config()));
   if (is_moving(editor.get_shard())) {
     editor.record_event("move_completed", fmt::format("the replicas are on {}; copied {}",
                                                       format_servers(list_final_replicas(editor.get_shard())),

@@ -12,10 +12,12 @@ using ServerList = std::vector<SimulatedServer*>;
 // A pool with one shard, whose block 0 has the value 1.
 class ShardRecovery : public testing::Test {
  protected:
-  void create_shard(const ClusterOptions& options, const PoolOptions& pool = {.capacity_bytes = kMiB, .iops = 100}) {
+  void create_shard(const ClusterOptions& options, const PoolOptions& pool = {.capacity_bytes = kMiB, .iops = 100},
+                    uint64_t data_bytes = kBlockBytes) {
     cluster_ = std::make_unique<LoadedCluster>(options);
     pool_id_ = cluster_->create_pool(pool);
-    cluster_->add_tenant(pool_id_, pool.name, kBlockBytes);
+    ASSERT_EQ(cluster_->get_pool_layout(pool_id_).shards_size(), 1);
+    ASSERT_OK(cluster_->run_task(cluster_->add_tenant(pool_id_, pool.name, data_bytes).write_all_blocks()));
     ASSERT_OK(cluster_->write_block(pool_id_, 0, make_block(1)));
     ASSERT_OK(cluster_->wait_until_settled());
     const proto::ShardConfig config = get_config();
@@ -45,6 +47,26 @@ class ShardRecovery : public testing::Test {
     }
     cluster_->advance_time(5s);
     ASSERT_OK(cluster_->run_task(cluster_->get_admin().remove_servers(names)));
+  }
+
+  // A copy of this shard takes about a second.
+  void create_slow_shard(size_t rack_count, size_t servers_per_rack) {
+    create_shard({.rack_count = rack_count, .servers_per_rack = servers_per_rack, .hardware = kSlowHardware},
+                 {.capacity_bytes = 4 * kMiB, .iops = 10, .p99 = 200ms}, 4 * kMiB);
+  }
+
+  SimulatedServer* wait_for_destination() {
+    FEDPOOL_CHECK(cluster_->wait_until([&] { return !get_config().next_replicas().empty(); }, 30s),
+                  "no move has started");
+    SimulatedServer* destination = get_server(*get_config().next_replicas().rbegin());
+    cluster_->advance_time(100ms);
+    return destination;
+  }
+
+  static void restart_with_disk(SimulatedServer& server, const DiskImage& image, CrashKind crash_kind) {
+    server.crash(crash_kind);
+    server.get_device().restore_image(image);
+    server.start();
   }
 
   Status accept_loss() { return cluster_->run_task(cluster_->get_admin().accept_loss("db")); }
@@ -122,6 +144,88 @@ TEST_F(ShardRecovery, AcceptedLossOfEveryReplicaKeepsTheWritesOfTheStandby) {
   EXPECT_EQ(read_block(), make_block(2));
   EXPECT_OK(cluster_->write_block(pool_id_, 1, make_block(3)));
   EXPECT_OK(cluster_->wait_until_settled());
+}
+
+TEST_F(ShardRecovery, ReadsSurviveTheLossOfDestinationReplicaAndVoterQuorum) {
+  create_slow_shard(7, 1);
+  ASSERT_OK(set_drain(*cluster_, *replicas_[0]));
+  const SimulatedServer* destination = wait_for_destination();
+  ASSERT_LT(count_copied_bytes(*destination), 4 * kMiB);
+  for (SimulatedServer& server : cluster_->get_servers()) {
+    if (&server != replicas_[0] && &server != replicas_[1]) server.crash();
+  }
+  EXPECT_EQ(read_block(), make_block(1));
+}
+
+TEST_F(ShardRecovery, MoveEndsAfterItsDestinationLosesTheGrant) {
+  create_slow_shard(7, 1);
+  std::map<const SimulatedServer*, DiskImage> images;
+  for (SimulatedServer& server : cluster_->get_servers()) images[&server] = server.get_device().get_image();
+  ASSERT_OK(set_drain(*cluster_, *replicas_[0]));
+  SimulatedServer* destination = wait_for_destination();
+  replicas_[1]->crash();  // Its repair changes the move.
+  restart_with_disk(*destination, images[destination], CrashKind::kPowerLoss);
+  EXPECT_OK(cluster_->wait_until_settled());
+  EXPECT_EQ(read_block(), make_block(1));
+}
+
+TEST_F(ShardRecovery, RepairResumesOnTheDestinationOfItsCancelledMove) {
+  create_slow_shard(4, 2);
+  for (SimulatedServer* server : cluster_->list_rack_servers(replicas_[0]->get_rack())) server->crash();
+  SimulatedServer* destination = wait_for_destination();
+  const uint64_t grant_id = get_config().next_replicas().rbegin()->grant_id();
+  for (SimulatedServer* server : cluster_->list_rack_servers(destination->get_rack())) server->crash();
+  ASSERT_TRUE(cluster_->wait_until([&] { return get_config().next_replicas().empty(); }, 60s));
+  destination->start();
+  ASSERT_OK(cluster_->wait_until_settled());
+  EXPECT_EQ(get_config().replicas().rbegin()->grant_id(), grant_id);
+}
+
+TEST_F(ShardRecovery, RebootedReplicasOfTwoOfThreeRacksServeReads) {
+  create_shard({.rack_count = 3, .servers_per_rack = 3});
+  for (SimulatedServer& server : cluster_->get_servers()) {
+    server.crash(CrashKind::kPowerLoss);
+    if (server.get_rack() != replicas_[0]->get_rack()) server.start();
+  }
+  EXPECT_EQ(read_block(), make_block(1));
+}
+
+TEST_F(ShardRecovery, RebootedReplicaWaitsForAbsentHoldersOrAConfirmation) {
+  create_shard({.rack_count = 9, .servers_per_rack = 1});
+  replicas_[0]->crash();
+  standby_->crash();
+  reboot_server(*replicas_[1]);
+  EXPECT_TRUE(wait_until_unavailable("fedpool server confirm"));
+  EXPECT_EQ(read_block(), Block());
+  ASSERT_OK(cluster_->run_task(cluster_->get_admin().confirm_servers({replicas_[1]->get_name()})));
+  EXPECT_EQ(read_block(), make_block(1));
+  EXPECT_OK(cluster_->wait_until_settled());
+}
+
+TEST_F(ShardRecovery, ValueThatWasReadSurvivesADiskThatIsKnownToBeOld) {
+  create_shard({.rack_count = 3, .servers_per_rack = 3});
+  const DiskImage image = replicas_[1]->get_device().get_image();
+  const ServerList first_rack = cluster_->list_rack_servers(replicas_[0]->get_rack());
+  for (SimulatedServer* server : first_rack) server->crash(CrashKind::kPowerLoss);
+  ASSERT_FALSE(cluster_->write_block(pool_id_, 0, make_block(2)).ok());
+  ASSERT_EQ(read_block(), make_block(2));
+  replicas_[2]->pause();
+  restart_with_disk(*replicas_[1], image, CrashKind::kKill);
+  for (SimulatedServer* server : first_rack) server->start();
+  EXPECT_EQ(read_block(), Block());
+  replicas_[2]->resume();
+  EXPECT_EQ(read_block(), make_block(2));
+}
+
+TEST_F(ShardRecovery, SingleCopyThatIsKnownToBeOldFailsReadsUntilTheLossIsAccepted) {
+  create_shard({}, {.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
+  const DiskImage image = replicas_[0]->get_device().get_image();
+  ASSERT_OK(cluster_->write_block(pool_id_, 0, make_block(2)));
+  restart_with_disk(*replicas_[0], image, CrashKind::kKill);
+  EXPECT_TRUE(wait_until_unavailable("fedpool pool accept-loss"));
+  EXPECT_EQ(read_block(), Block());
+  ASSERT_OK(accept_loss());
+  EXPECT_EQ(read_block(), make_block(1));
 }
 
 }  // namespace

@@ -156,6 +156,16 @@ TEST_F(Sync, SurvivorsOfALostMajorityKeepEveryAcknowledgedWrite) {
   EXPECT_OK(write_blocks(gateway, 0, 3));
 }
 
+TEST_F(Sync, OneOfTwoReplicasWithoutAStandbyCompletesARepair) {
+  create_shard(2, 0);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  stop_server(0);
+  commit_config(replication::begin_move(config, make_members({1, 4})));
+  converge_shard();
+  EXPECT_EQ(read_block(gateway, 0), 1);
+}
+
 TEST_F(Sync, MoveOfEveryReplicaUnderWritesKeepsTheLatestData) {
   create_shard(3, 1);
   Gateway& gateway = add_gateway();

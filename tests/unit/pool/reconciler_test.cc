@@ -187,6 +187,12 @@ TEST_F(Reconciler, OldGrantIsReleasedOnlyAfterEveryNextReplicaHasSynchronized) {
   EXPECT_THAT(get_member(1).grants, SizeIs(1));
   report_sync({3});
   run_until_stable();
+  EXPECT_FALSE(replication::has_learners(get_config()));
+  report_sync({1, 2, 5});
+  run_until_stable();
+  EXPECT_THAT(get_member(1).grants, SizeIs(1));
+  report_sync({3});
+  run_until_stable();
   EXPECT_THAT(get_member(1).grants, IsEmpty());
   EXPECT_THAT(state_.get_shards()[0].grants(), SizeIs(4));
 }
@@ -201,8 +207,10 @@ TEST_F(Reconciler, MoveIsRedirectedIfItsDestinationStartsToDrain) {
   commit_intents(demands, {6});
   run_until_stable();
   EXPECT_TRUE(has_record(list_former_members(state_.get_shards()[0]), GrantId{5}));
-  report_sync({2, 3, 6});
-  run_until_stable();
+  for (int sync_count = 0; sync_count < 2; ++sync_count) {
+    report_sync({2, 3, 6});
+    run_until_stable();
+  }
   EXPECT_THAT(get_member(1).grants, IsEmpty());
   EXPECT_THAT(get_member(5).grants, IsEmpty());
   EXPECT_EQ(state_.get_snapshot().counters().completed_move_count(), 1);

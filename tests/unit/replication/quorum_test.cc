@@ -61,6 +61,10 @@ TEST_P(QuorumByCopies, MajoritiesOfConsecutiveConfigsIntersect) {
     expect_majorities_intersect(pending, complete_sync(pending));
   }
   expect_majorities_intersect(moving, cancel_move(moving));
+  const proto::ShardConfig learning = make_learners(moving);
+  expect_majorities_intersect(config, learning);
+  expect_majorities_intersect(learning, promote_learners(learning));
+  expect_majorities_intersect(learning, cancel_move(learning));
 }
 
 TEST_P(QuorumByCopies, WriteDuringMoveKeepsAllCopiesAfterIt) {

@@ -6,6 +6,7 @@ are in [docs/](../docs).
 | Area | Entry | Subject |
 |---|---|---|
 | Data path | [data-path](data-path.md) | Replication without failover; unacknowledged writes of a former owner |
+| | [holders](holders.md) | Former members, the recovery rule, removals and learners |
 | | [store-layout](store-layout.md) | Four disk layouts and their device cost |
 | | [store-background-work](store-background-work.md) | Pacing, caching, backfill on full disks, defragmentation |
 | | [store-write-cost](store-write-cost.md) | Where the extra units go; packed blocks; the overload by mixed writes |

@@ -9,8 +9,8 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 # Each module may depend only on those before it.
-set(FEDPOOL_MODULES base runtime rpc store shaper membership consensus market replication pool directory server
-                    client nbd admin cli)
+set(FEDPOOL_MODULES base runtime rpc store shaper membership health consensus market replication pool directory
+                    server client nbd admin cli)
 add_modules(${FEDPOOL_MODULES})
 
 enable_testing()

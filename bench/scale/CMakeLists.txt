@@ -7,7 +7,7 @@ if(FEDPOOL_BUILD_TESTS)
   add_test(NAME scale_benchmark_small_fleet
            COMMAND scale_benchmark --idle-delay-seconds 10
                    --servers 120 --rack-size 10 --sold 0.4 --churn-seconds 120 --cold-start --threads 1 --no-targets)
-  # Above membership::kMaxSmallFleetSize.
+  # Gossip holds only a sample of this fleet.
   add_test(NAME scale_benchmark_large_fleet
            COMMAND scale_benchmark --idle-delay-seconds 10
                    --servers 750 --rack-size 30 --sold 0.05 --no-rack-failure --cold-start --threads 1)

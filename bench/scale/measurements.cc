@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "pool/reconciler/grace_period.h"
+#include "pool/reconciler/repair_deadline.h"
 
 namespace fedpool::scale {
 namespace {
@@ -50,7 +50,8 @@ std::vector<double> estimate_repair_seconds(Fleet& fleet, const CopysetBytes& co
     const double bandwidth = std::transform_reduce(copyset.begin(), copyset.end(), 0.0, std::plus(), get_bandwidth);
     for (const size_t failed : copyset) {
       const Duration grace_period =
-          pool::compute_grace_period(fleet.get_servers()[failed].generation.capacity_bytes, 0);
+          pool::compute_repair_deadline({.stored_bytes = fleet.get_servers()[failed].generation.capacity_bytes}, {})
+              .time_since_epoch();
       for (const size_t source : copyset) {
         if (source == failed) continue;
         const double seconds = seconds_by_pair[{failed, source}] += bytes / (bandwidth - get_bandwidth(failed));

@@ -35,6 +35,11 @@ class ModelEndpoint final : public rpc::Endpoint {
     std::optional<Result<std::string>> response;
   };
 
+  [[nodiscard]] bool has_link(const Address& address) const override {
+    return server_.has_link(Node::parse_index(address));
+  }
+  Scheduler& get_scheduler() override { return server_; }
+
   rpc::Registration register_method(uint32_t method_id, MethodHandler handler) override {
     return std::make_unique<Method>(methods_[method_id], std::move(handler));
   }

@@ -57,10 +57,16 @@ void Node::set_state(State state) {
   handle_earlier_deadline();
 }
 
+bool Node::has_link(size_t peer_index) const {
+  const auto entry = link_use_times_.find(peer_index);
+  return peer_index == index_ ||
+         (entry != link_use_times_.end() && get_time() < entry->second + rpc::PeerLink::kIdleTimeout);
+}
+
 MessageKind Node::use_link(size_t peer_index) {
-  const auto [entry, is_new] = link_use_times_.try_emplace(peer_index);
-  const bool is_open = get_time() < std::exchange(entry->second, get_time()) + rpc::PeerLink::kIdleTimeout && !is_new;
-  return is_open || peer_index == index_ ? MessageKind::kStream : MessageKind::kStreamWithHandshake;
+  const bool is_open = has_link(peer_index);
+  link_use_times_[peer_index] = get_time();
+  return is_open ? MessageKind::kStream : MessageKind::kStreamWithHandshake;
 }
 
 size_t Node::count_links_used_since(TimePoint time) const {

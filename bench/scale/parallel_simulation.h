@@ -53,6 +53,7 @@ class Node : public Runtime, private Network {
   void send_message(size_t recipient_index, MessageKind kind, size_t byte_count, Delivery delivery);
   // Returns the kind of a request to the peer, which needs a handshake unless this process has called it lately.
   MessageKind use_link(size_t peer_index);
+  [[nodiscard]] bool has_link(size_t peer_index) const;
   [[nodiscard]] size_t count_links_used_since(TimePoint time) const;
 
   [[nodiscard]] TimePoint get_time() const override;

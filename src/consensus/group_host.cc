@@ -240,7 +240,7 @@ class Host final : public GroupHost, private ReplicaOwner {
 }  // namespace
 
 std::unique_ptr<GroupHost> start_group_host(Runtime& runtime, rpc::Endpoint& endpoint, store::MetadataStore& metadata,
-                                            membership::Membership& membership, PeerMonitor& monitor,
+                                            membership::Membership& membership, health::PeerMonitor& monitor,
                                             const proto::DiskEvidence& disk_evidence) {
   return std::make_unique<Host>(HostContext{runtime, endpoint, metadata, membership, monitor, disk_evidence});
 }

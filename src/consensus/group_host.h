@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "consensus/group.h"
-#include "consensus/peer_monitor.h"
 #include "consensus/raft.pb.h"
+#include "health/peer_monitor.h"
 #include "store/metadata_store.h"
 
 namespace fedpool::consensus {
@@ -44,7 +44,7 @@ class GroupHost {
 
 // The references must outlive the result.
 std::unique_ptr<GroupHost> start_group_host(Runtime& runtime, rpc::Endpoint& endpoint, store::MetadataStore& metadata,
-                                            membership::Membership& membership, PeerMonitor& monitor,
+                                            membership::Membership& membership, health::PeerMonitor& monitor,
                                             const proto::DiskEvidence& disk_evidence);
 
 }  // namespace fedpool::consensus

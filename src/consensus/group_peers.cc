@@ -8,7 +8,7 @@ void GroupPeers::set_watched_servers(const std::vector<proto::ServerRef>& server
   auto previous_watches = std::exchange(watches_, {});
   for (const proto::ServerRef& server : servers) {
     watches_.insert(previous_watches.extract(get_server_id(server)));
-    std::unique_ptr<PeerWatch>& watch = watches_[get_server_id(server)];
+    std::unique_ptr<health::PeerWatch>& watch = watches_[get_server_id(server)];
     if (!watch) watch = monitor_.watch_peer(server, listener_);
     watch->set_urgent(false);
     watch->set_subscribers({});
@@ -16,23 +16,28 @@ void GroupPeers::set_watched_servers(const std::vector<proto::ServerRef>& server
 }
 
 void GroupPeers::watch_leader(ServerId leader_id, const std::vector<proto::ServerRef>& voters) {
-  PeerWatch& watch = *watches_.at(leader_id);
-  if (!membership_.is_large_fleet()) return watch.set_urgent(true);
-  auto followers = voters | std::views::filter([&](const auto& voter) { return get_server_id(voter) != leader_id; });
-  if (followers.empty() || followers.front().server_id() != monitor_.get_local_state().server.server_id()) return;
+  health::PeerWatch& watch = *watches_.at(leader_id);
+  std::vector<proto::ServerRef> followers = voters;
+  std::erase_if(followers, [&](const proto::ServerRef& voter) { return get_server_id(voter) == leader_id; });
+  auto watcher = std::ranges::find_if(
+      followers, [&](const auto& voter) { return voter.rack() != watch.get_state().server.rack(); });
+  if (watcher == followers.end()) watcher = followers.begin();
+  if (followers.empty() || watcher->server_id() != monitor_.get_local_state().server.server_id()) return;
+  followers.erase(watcher);
   std::vector<Address> addresses;
-  for (const proto::ServerRef& follower : followers | std::views::drop(1)) addresses.push_back(follower.address());
+  addresses.reserve(followers.size());
+  for (const proto::ServerRef& follower : followers) addresses.push_back(follower.address());
   watch.set_urgent(true);
   watch.set_subscribers(std::move(addresses));
 }
 
 const proto::ServerRef& GroupPeers::get_current_reference(const proto::ServerRef& server) const {
-  const PeerState* state = find_state(get_server_id(server));
+  const health::PeerState* state = find_state(get_server_id(server));
   return state == nullptr ? server : state->server;
 }
 
 bool GroupPeers::is_responsive(ServerId server_id) const {
-  const PeerState* state = find_state(server_id);
+  const health::PeerState* state = find_state(server_id);
   return state == nullptr || state->is_responsive;
 }
 

@@ -5,21 +5,21 @@
 #include <memory>
 #include <vector>
 
-#include "consensus/peer_monitor.h"
 #include "consensus/raft_recovery.h"
+#include "health/peer_monitor.h"
 
 namespace fedpool::consensus {
 
 // The servers that one replica watches.
 class GroupPeers final : public PeerView {
  public:
-  GroupPeers(PeerMonitor& monitor, const membership::Membership& membership, std::function<void()> listener)
+  GroupPeers(health::PeerMonitor& monitor, const membership::Membership& membership, std::function<void()> listener)
       : monitor_(monitor), membership_(membership), listener_(std::move(listener)) {}
 
   void set_watched_servers(const std::vector<proto::ServerRef>& servers);
-  // Makes the watch of `leader_id` urgent. In a large fleet only the first follower does so, for all of `voters`.
+  // On the first follower outside its rack, makes the watch of `leader_id` urgent on behalf of all `voters`.
   void watch_leader(ServerId leader_id, const std::vector<proto::ServerRef>& voters);
-  [[nodiscard]] const PeerState* find_state(ServerId server_id) const { return monitor_.find_state(server_id); }
+  [[nodiscard]] const health::PeerState* find_state(ServerId server_id) const { return monitor_.find_state(server_id); }
   [[nodiscard]] const proto::ServerRef& get_current_reference(const proto::ServerRef& server) const;
 
   // True for a server that is not watched.
@@ -28,10 +28,10 @@ class GroupPeers final : public PeerView {
   [[nodiscard]] bool is_removed(ServerId server_id) const override { return membership_.is_forgotten(server_id); }
 
  private:
-  PeerMonitor& monitor_;
+  health::PeerMonitor& monitor_;
   const membership::Membership& membership_;
   std::function<void()> listener_;
-  std::map<ServerId, std::unique_ptr<PeerWatch>> watches_;
+  std::map<ServerId, std::unique_ptr<health::PeerWatch>> watches_;
 };
 
 }  // namespace fedpool::consensus

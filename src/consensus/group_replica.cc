@@ -55,7 +55,7 @@ void GroupReplica::bootstrap_group(std::string snapshot, std::vector<proto::Serv
 
 void GroupReplica::handle_message(const proto::RaftMessage& message) {
   const proto::ServerRef& sender = message.sender();
-  const PeerState* state = peers_.find_state(get_server_id(sender));
+  const health::PeerState* state = peers_.find_state(get_server_id(sender));
   // The sender is a clone, or the monitor has yet to confirm its new address.
   if (state != nullptr && state->server.address() != sender.address()) return;
   node_.handle_message(message, context_.runtime.get_time());

@@ -16,7 +16,7 @@ struct HostContext {
   rpc::Endpoint& endpoint;
   store::MetadataStore& metadata;
   membership::Membership& membership;
-  PeerMonitor& monitor;
+  health::PeerMonitor& monitor;
   const proto::DiskEvidence& disk_evidence;
 };
 

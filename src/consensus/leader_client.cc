@@ -7,14 +7,12 @@
 #include "consensus/consensus.pb.h"
 #include "rpc/call_errors.h"
 #include "rpc/gathered_call.h"
+#include "rpc/retry_policy.h"
 #include "runtime/condition.h"
 
 namespace fedpool::consensus {
 namespace {
 
-constexpr Duration kHedgeDelay = 25ms;
-constexpr Duration kMinPollInterval = 20ms;
-constexpr Duration kMaxPollInterval = 500ms;
 // No new leader can be elected sooner.
 constexpr Duration kLeaderCheckDelay = 500ms;
 // Finding the leader again also refreshes the voters.
@@ -34,7 +32,7 @@ void LeaderClient::add_voters(const std::vector<proto::ServerRef>& voters) {
 
 Task<Status> LeaderClient::run_attempts(const Attempt& attempt, Duration timeout) {
   const TimePoint deadline = runtime_.get_time() + timeout;
-  for (Duration delay = kMinPollInterval;; delay = std::min(2 * delay, kMaxPollInterval)) {
+  for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kForeground);;) {
     if (!leader_address_ || runtime_.get_time() >= leader_expiry_time_) {
       const Result<Address> address = co_await find_leader(deadline, std::nullopt);
       FEDPOOL_CO_RETURN_IF_ERROR(address.status());
@@ -45,6 +43,7 @@ Task<Status> LeaderClient::run_attempts(const Attempt& attempt, Duration timeout
     const Status status = co_await run_until_leader_changes(attempt, address, deadline);
     if (!rpc::is_outcome_unknown(status)) co_return status;
     if (leader_address_ == address) leader_address_.reset();
+    const Duration delay = retry.draw_delay();
     if (runtime_.get_time() + delay >= deadline) co_return absl::UnavailableError(status.message());
     if (!leader_address_) co_await sleep_for(runtime_, delay);
   }
@@ -81,7 +80,7 @@ Task<Result<Address>> LeaderClient::find_leader(TimePoint deadline, std::optiona
   std::set<Address> polled_addresses = {ignored_address.value_or(""), ""};
   Condition progress(runtime_);
   const auto poll_server = [&](Address address) -> Task<> {
-    for (Duration delay = kMinPollInterval; !result.ok(); delay = std::min(2 * delay, kMaxPollInterval)) {
+    for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kForeground); !result.ok();) {
       const auto response = co_await endpoint_.call(address, request, deadline - runtime_.get_time());
       progress.notify_all();
       if (result.ok()) co_return;
@@ -95,7 +94,7 @@ Task<Result<Address>> LeaderClient::find_leader(TimePoint deadline, std::optiona
                      ? Result<Address>(address)
                      : absl::UnavailableError("the voters have no leader; a majority must be running");
       }
-      co_await sleep_for(runtime_, delay);
+      co_await retry.wait();
     }
   };
   TaskScope pollers;
@@ -107,7 +106,7 @@ Task<Result<Address>> LeaderClient::find_leader(TimePoint deadline, std::optiona
   };
   start_pollers(1);
   if (!pollers.is_empty())
-    co_await progress.wait_for(endpoint_.get_round_trip().extend_delay(kHedgeDelay, rpc::kHedgeRoundTripCount));
+    co_await progress.wait_for(endpoint_.get_round_trip().extend_delay(rpc::kHedgeDelay, rpc::kHedgeRoundTripCount));
   while (!result.ok() && runtime_.get_time() < deadline) {
     start_pollers(voters_.size());
     if (pollers.is_empty()) break;
@@ -130,7 +129,8 @@ Task<std::vector<proto::ServerRef>> collect_voters(Runtime& runtime, rpc::Endpoi
     if (addresses.empty()) break;
     const auto result = co_await rpc::gather_responses(
         runtime, endpoint, std::move(addresses), request,
-        {.hedge_delay = kHedgeDelay, .grace_period = kCollectionTimeout, .timeout = kCollectionTimeout}, is_leader);
+        {.hedge_delay = rpc::kHedgeDelay, .grace_period = kCollectionTimeout, .timeout = kCollectionTimeout},
+        is_leader);
     for (const auto& [address, response] : result.responses) {
       has_leader |= response.is_leader();
       voters.insert(voters.end(), response.voters().begin(), response.voters().end());

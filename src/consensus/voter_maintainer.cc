@@ -166,7 +166,7 @@ ServerList VoterMaintainer::list_retained_voters(TimePoint now, ServerList& fail
 // A drain without a replacement must not leave the group's state on a single disk.
 void VoterMaintainer::retain_draining_voters(ServerList& voters) const {
   for (const proto::ServerRef& voter : node_.get_log().get_config().voters()) {
-    const PeerState* state = peers_.find_state(get_server_id(voter));
+    const health::PeerState* state = peers_.find_state(get_server_id(voter));
     if (voters.size() < kMinFaultTolerantVoterCount && state != nullptr && state->is_draining && !state->is_removed &&
         !state->is_replaced) {
       voters.push_back(voter);
@@ -211,7 +211,7 @@ bool VoterMaintainer::is_eligible(const proto::ServerRef& server) const {
 }
 
 bool VoterMaintainer::is_leaving(ServerId server_id) const {
-  const PeerState* state = peers_.find_state(server_id);
+  const health::PeerState* state = peers_.find_state(server_id);
   return state != nullptr && (state->is_draining || state->is_removed || state->is_replaced);
 }
 

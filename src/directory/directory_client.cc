@@ -3,13 +3,13 @@
 #include <fmt/core.h>
 
 #include "base/test_hooks.h"
-#include "base/throttle.h"
 #include "consensus/leader_client.h"
 #include "directory/cluster_record.h"
 #include "directory/directory.pb.h"
 #include "directory/layout_finder.h"
 #include "membership/membership.h"
 #include "rpc/hedged_call.h"
+#include "rpc/retry_policy.h"
 #include "runtime/timeout.h"
 
 namespace fedpool::directory {
@@ -19,45 +19,11 @@ using LayoutResult = Result<proto::GetPoolLayoutRequest::Response>;
 
 // Covers the detection of a failed manager and one election.
 constexpr Duration kFailoverTimeout = 2s;
-constexpr Duration kMinPollInterval = 25ms;
-constexpr Duration kMaxPollInterval = 500ms;
 constexpr Duration kPromptTimeout = 300ms;
-// The voters are looked up again at this interval.
-constexpr Duration kAttemptTimeout = 3s;
-constexpr Duration kRetryDelay = 200ms;
-constexpr Duration kDirectoryQueryInterval = 10s;
 constexpr Duration kMovedPoolSearchInterval = 10s;
-constexpr Duration kLayoutRetryDelay = 1s;
-constexpr Duration kFullLookupInterval = 8s;
-constexpr Duration kSearchDelayPerServer = 10ms;
-constexpr Duration kMaxSearchDelay = 30s;
-// How long the news of an initialization may take to reach a server.
-constexpr Duration kGossipTimeout = 2s;
-constexpr rpc::HedgeOptions kStaleReadOptions = {.delay = 25ms, .timeout = 500ms};
-
-// The lookups of one pool that its manager has not answered.
-struct LookupHistory {
-  // Call it before each lookup. An outage ends with the manager's answer, or when the lookups cease.
-  void extend_outage(TimePoint now) {
-    if (now > outage_expiry_time) {
-      outage_start_time = now;
-      full_lookup_time = now + kFullLookupInterval;
-    }
-    outage_expiry_time = now + kMaxSearchDelay;
-  }
-
-  // A search costs one connection per server.
-  [[nodiscard]] bool may_search_fleet(uint64_t server_count, TimePoint now) const {
-    return !membership::is_large_fleet_size(server_count) ||
-           now - outage_start_time >= std::min<Duration>(server_count * kSearchDelayPerServer, kMaxSearchDelay);
-  }
-
-  TimePoint outage_start_time;
-  TimePoint outage_expiry_time = TimePoint::min();
-  TimePoint full_lookup_time;
-  TimePoint moved_pool_search_time = TimePoint::min();
-  Throttle directory_throttle{kDirectoryQueryInterval};
-};
+// A fleet search lists every server and may call each. It waits as long as that takes at this rate.
+constexpr double kSearchedServersPerSecond = 2000;
+constexpr rpc::HedgeOptions kStaleReadOptions = {.delay = rpc::kHedgeDelay, .timeout = 500ms};
 
 }  // namespace
 
@@ -72,68 +38,34 @@ class DirectoryClient::Implementation {
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, Duration timeout,
                                                        LayoutPredicate is_sufficient) {
     const TimePoint start_time = runtime_.get_time();
-    for (Duration interval = kMinPollInterval;; interval *= 2) {
+    rpc::RetryPolicy search_retry(runtime_, endpoint_, rpc::Priority::kBackground);
+    for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kForeground);;) {
       LayoutResult answer = co_await find_layout(pool_name, Confirmation::kRequired);
       if (!answer.ok() && (!absl::IsUnavailable(answer.status()) || !leader_client_)) co_return answer.status();
       const Duration elapsed_time = runtime_.get_time() - start_time;
-      if (answer.ok()) {
+      const bool has_answer = answer.ok();
+      if (has_answer) {
         const bool is_usable = elapsed_time >= kFailoverTimeout && !answer->is_from_restarted_server() &&
                                (!is_sufficient || is_sufficient(answer->layout()));
         if (answer->is_from_manager() || is_usable) co_return std::move(*answer->mutable_layout());
-        // Without an answer the interval keeps growing, because each attempt searches the fleet.
-        interval = std::min(interval, kMaxPollInterval);
         answer = absl::UnavailableError(
             fmt::format("pool '{}' has no manager; a majority of its voters must be running", pool_name));
       }
       if (elapsed_time >= timeout) co_return answer.status();
-      co_await sleep_for(runtime_, std::min(interval, timeout - elapsed_time));
+      co_await (has_answer ? retry : search_retry).wait(start_time + timeout);
     }
   }
 
-  // Voters that are only overloaded look like lost ones. If all gateways of a large fleet then ran full lookups, their
-  // connections would keep it overloaded.
   Task<LayoutResult> find_layout(std::string pool_name, Confirmation confirmation) {
-    const std::shared_ptr<LookupHistory> history = get_lookup_history(pool_name);
-    while (true) {
-      history->extend_outage(runtime_.get_time());
-      const Duration delay = is_large_fleet_ ? history->full_lookup_time - runtime_.get_time() : 0s;
-      std::optional<LayoutResult> layout;
-      if (delay > 0s) {
-        auto answer = co_await run_with_timeout(runtime_, delay, run_voter_lookup(pool_name, confirmation, *history));
-        if (!answer) continue;
-        if (*answer) layout = **std::move(answer);
-      } else {
-        // Only this confirmation makes a voter of a large fleet collect the configs that it has missed.
-        layout =
-            co_await run_full_lookup(pool_name, is_large_fleet_ ? Confirmation::kRequired : confirmation, *history);
-        history->full_lookup_time = runtime_.get_time() + kFullLookupInterval;
-      }
-      if (layout) {
-        if (layout->ok() && (*layout)->is_from_manager()) history->outage_expiry_time = TimePoint::min();
-        if (absl::IsNotFound(layout->status())) lookup_histories_.erase(pool_name);
-        co_return *std::move(layout);
-      }
-      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(kLayoutRetryDelay));
+    const TimePoint start_time = runtime_.get_time();
+    for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kBackground);; co_await retry.wait()) {
+      if (auto layout = co_await run_lookup(pool_name, confirmation, start_time)) co_return *std::move(layout);
     }
   }
 
-  // Asks the known voters, and those that the directory lists. Returns nullopt if none answers.
-  Task<std::optional<LayoutResult>> run_voter_lookup(std::string pool_name, Confirmation confirmation,
-                                                     LookupHistory& history) {
-    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, confirmation);
-    if (answer && answer->is_from_manager()) co_return *std::move(answer);
-    // In an overload, every gateway refreshes its layouts once a second and misses their managers.
-    if (confirmation == Confirmation::kRequired || history.directory_throttle.try_acquire(runtime_.get_time())) {
-      const Status status = (co_await query_listed_voters(pool_name, 0s, confirmation, answer)).status();
-      if (!status.ok() && !absl::IsUnavailable(status)) co_return status;
-    }
-    if (!answer) co_return std::nullopt;
-    co_return *std::move(answer);
-  }
-
-  // Also asks members, follows changes of address, and searches the fleet. Returns nullopt if that search is not due.
-  Task<std::optional<LayoutResult>> run_full_lookup(std::string pool_name, Confirmation confirmation,
-                                                    LookupHistory& history) {
+  // Asks the known servers, then those that the directory lists, then the fleet. Returns nullopt if the last is not
+  // due: voters that are only starting or overloaded look like lost ones.
+  Task<std::optional<LayoutResult>> run_lookup(std::string pool_name, Confirmation confirmation, TimePoint start_time) {
     LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, confirmation);
     if (!answer) answer = co_await finder_.query_located_servers(make_fleet_client(), pool_name, confirmation);
     if (answer && answer->is_from_manager()) co_return *std::move(answer);
@@ -146,14 +78,14 @@ class DirectoryClient::Implementation {
       if (!error.ok() && !absl::IsUnavailable(error)) co_return error;
       if (!answer) {
         const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
-        if (!history.may_search_fleet(server_count.value_or(0), runtime_.get_time())) co_return std::nullopt;
+        if (runtime_.get_time() < start_time + get_search_delay(server_count.value_or(0))) co_return std::nullopt;
         proto::PoolRef name_only;
         name_only.set_name(pool_name);
         if (server_count.ok())
           answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only), confirmation);
       }
       if (answer && answer->lacks_majority()) {
-        LayoutAnswer other = co_await search_moved_pool(answer->layout(), confirmation, history);
+        LayoutAnswer other = co_await search_moved_pool(answer->layout(), confirmation);
         if (other) answer = std::move(other);
       }
       if (answer) co_return *std::move(answer);
@@ -207,47 +139,52 @@ class DirectoryClient::Implementation {
   Task<Result<typename Request::Response>> call_leader(Request request, Duration timeout) {
     if (is_location_stale_) FEDPOOL_CO_RETURN_IF_ERROR(co_await locate_directory());
     const TimePoint deadline = runtime_.get_time() + timeout;
-    while (true) {
+    for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kBackground);;) {
       const std::shared_ptr<consensus::LeaderClient> client = leader_client_;
-      auto response = co_await client->call_leader(request, std::min(kAttemptTimeout, timeout));
+      auto response = co_await client->call_leader(request, std::min(rpc::kCallTimeout, timeout));
       is_location_stale_ = absl::IsUnavailable(response.status());
       if (!is_location_stale_) co_return response;
       if (runtime_.get_time() + kPromptTimeout >= deadline) {
         co_return absl::UnavailableError("the directory is unavailable: " + get_message(response.status()));
       }
-      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(kRetryDelay));
+      co_await retry.wait(deadline - kPromptTimeout);
       FEDPOOL_CO_RETURN_IF_ERROR(co_await locate_directory());
     }
   }
 
   Task<Status> wait_for_cluster(Duration timeout) {
+    rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kForeground);
     for (const TimePoint deadline = runtime_.get_time() + timeout; !leader_client_;) {
       const Status status = co_await locate_directory();
       const bool is_transient = absl::IsUnavailable(status) || absl::IsFailedPrecondition(status);
       if (!is_transient || runtime_.get_time() >= deadline) co_return status;
-      co_await sleep_for(runtime_, kRetryDelay);
+      co_await retry.wait();
     }
     co_return absl::OkStatus();
   }
 
  private:
-  std::shared_ptr<LookupHistory> get_lookup_history(const std::string& pool_name) {
-    std::shared_ptr<LookupHistory>& history = lookup_histories_[pool_name];
-    if (!history) history = std::make_shared<LookupHistory>();
-    return history;
+  [[nodiscard]] Duration get_search_delay(uint64_t server_count) const {
+    const Duration delay = membership::FleetSize(server_count).get_shared_interval(kSearchedServersPerSecond);
+    return endpoint_.get_round_trip().extend_delay(delay, 4 * rpc::kTimeoutRoundTripCount);
   }
 
   // A server with an old disk may know only servers that have left the pool or are silent.
-  Task<LayoutAnswer> search_moved_pool(const proto::PoolLayout& layout, Confirmation confirmation,
-                                       LookupHistory& history) {
+  Task<LayoutAnswer> search_moved_pool(const proto::PoolLayout& layout, Confirmation confirmation) {
     const TimePoint now = runtime_.get_time();
-    if (now < history.moved_pool_search_time) co_return std::nullopt;
-    history.moved_pool_search_time = now + kMovedPoolSearchInterval;
+    std::erase_if(moved_pool_search_times_,
+                  [&](const auto& entry) { return now > entry.second + kMovedPoolSearchInterval; });
+    const auto entry = moved_pool_search_times_.find(layout.pool_id());
+    const bool has_waited = entry != moved_pool_search_times_.end();
+    if (has_waited && now < entry->second) co_return std::nullopt;
     const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
-    if (!server_count.ok() || !history.may_search_fleet(*server_count, now)) co_return std::nullopt;
+    if (!server_count.ok()) co_return std::nullopt;
+    const Duration delay = get_search_delay(*server_count);
+    const bool is_due = has_waited || delay < kPromptTimeout;
     // Every lasting loss of all majorities repeats this search.
-    history.moved_pool_search_time =
-        now + std::max<Duration>(kMovedPoolSearchInterval, *server_count * kSearchDelayPerServer);
+    moved_pool_search_times_[layout.pool_id()] =
+        now + (is_due ? std::max(kMovedPoolSearchInterval, 16 * delay) : delay);
+    if (!is_due) co_return std::nullopt;
     proto::PoolRef pool;
     pool.set_pool_id(layout.pool_id());
     pool.set_name(layout.name());
@@ -266,7 +203,6 @@ class DirectoryClient::Implementation {
       }
       leader_client_->add_voters({voters.begin(), voters.end()});
       is_location_stale_ = false;
-      is_large_fleet_ = response->is_large_fleet();
     }
     if (leader_client_) co_return absl::OkStatus();
     if (absl::IsDeadlineExceeded(response.status())) co_return absl::UnavailableError(response.status().message());
@@ -291,9 +227,8 @@ class DirectoryClient::Implementation {
   consensus::GroupId group_id_{};
   std::shared_ptr<consensus::LeaderClient> leader_client_;
   bool is_location_stale_ = true;
-  bool is_large_fleet_ = false;  // When the directory was last located.
   LayoutFinder finder_;
-  std::map<std::string, std::shared_ptr<LookupHistory>> lookup_histories_;  // By pool name.
+  std::map<uint64_t, TimePoint> moved_pool_search_times_;  // The earliest next search, by pool_id.
 };
 
 DirectoryClient::DirectoryClient(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> join_addresses)
@@ -353,7 +288,8 @@ Task<Status> DirectoryClient::register_pool(proto::PoolRef pool, uint64_t revisi
   proto::RegisterPoolRequest request;
   *request.mutable_pool() = std::move(pool);
   request.set_revision(revision);
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_cluster(kGossipTimeout));
+  // The news of an initialization may not have reached this server yet.
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_cluster(rpc::kCallTimeout));
   co_return (co_await implementation_->call_leader(request, kLeaderTimeout)).status();
 }
 

@@ -10,8 +10,11 @@ namespace fedpool::directory {
 namespace {
 
 // A member, or a voter without a leader, first collects the parts of the layout from all members.
-constexpr rpc::GatherOptions kQueryOptions = {.hedge_delay = 25ms, .grace_period = 50ms, .timeout = 2s};
-constexpr rpc::HedgeOptions kSearchOptions = {.delay = 5ms, .timeout = 1s};
+constexpr rpc::GatherOptions kQueryOptions = {.hedge_delay = rpc::kHedgeDelay,
+                                              .grace_period = 50ms,
+                                              .timeout = rpc::kCallTimeout,
+                                              .hedge_priority = rpc::Priority::kBackground};
+constexpr rpc::HedgeOptions kSearchOptions = {.delay = 5ms, .timeout = 1s, .priority = rpc::Priority::kBackground};
 constexpr size_t kSearchBatchSize = 512;
 constexpr size_t kMaxKnownMemberCount = 3;
 

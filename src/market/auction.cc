@@ -217,7 +217,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
   Random& random = runtime_.get_random();
   request.should_pack_tightly =
       request.purpose == Purpose::kGrowth && is_nearly_sold_out(membership_.get_rack_summaries());
-  request.is_large_fleet = membership_.is_large_fleet() && !request.should_pack_tightly;
+  request.is_large_fleet = membership_.get_fleet_size().get_server_count() > 720 && !request.should_pack_tightly;
   request.rack_limit = choose_rack_limit(request);
   BidCollector collector(runtime_, endpoint_, request);
   size_t grant_count = 0;

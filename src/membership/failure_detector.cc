@@ -162,8 +162,10 @@ void FailureDetector::handle_ack(const GossipDatagram& ack) {
 
 // Dead servers send no acknowledgments, so a late one shows an overload.
 void FailureDetector::record_late_ack() {
-  timeout_multiplier_ =
-      std::min(timeout_multiplier_ + view_.get_policy().late_ack_timeout_increase, kMaxLateAckTimeoutMultiplier);
+  constexpr int kServersPerIncrease = 16;
+  const int increase =
+      std::min(static_cast<int>(view_.get_own_rack().records.size()) / kServersPerIncrease, kMaxTimeoutMultiplier);
+  timeout_multiplier_ = std::min(timeout_multiplier_ + increase, kMaxLateAckTimeoutMultiplier);
 }
 
 void FailureDetector::add_suspicion(const ServerRecord& record, bool is_confirmed) {

@@ -4,7 +4,6 @@
 
 #include "base/names.h"
 #include "base/server_ref.h"
-#include "membership/fleet_policy.h"
 #include "membership/rack_mirror.h"
 #include "membership/server_record.h"
 #include "rpc/call_errors.h"
@@ -24,12 +23,10 @@ constexpr rpc::HedgeOptions kJoinOptions = {.delay = 25ms, .timeout = 5s};
 constexpr rpc::HedgeOptions kInitializedJoinOptions = {.delay = 25ms, .timeout = 250ms};
 constexpr Duration kContactHedgeDelay = 100ms;
 constexpr Duration kContactTimeout = 1200ms;
-// For a rack that gossip already knows to be silent.
-constexpr Duration kSilentSummaryContactTimeout = 550ms;
 // The callee may take 600 ms to probe its rack.
 constexpr rpc::HedgeOptions kRackOptions = {.delay = 700ms, .timeout = 1400ms};
 constexpr Duration kMirrorTimeout = 300ms;
-constexpr rpc::HedgeOptions kLocateOptions = {.delay = 100ms, .timeout = 500ms};
+constexpr rpc::HedgeOptions kLocateOptions = {.delay = 100ms, .timeout = 500ms, .priority = rpc::Priority::kBackground};
 
 template <typename Request>
 Task<Result<typename Request::Response>> call_join_address(Runtime& runtime, rpc::Endpoint& endpoint,
@@ -83,11 +80,8 @@ class RackCollector {
   Task<std::vector<Address>> find_contacts(size_t rack_index) {
     const GetRacksRequest::Rack& rack = fleet_.racks(rack_index);
     std::vector<Address> addresses(rack.addresses().begin(), rack.addresses().end());
-    Duration timeout = kContactTimeout;
-    if (omits_records_) {
-      const FleetPolicy& policy = get_fleet_policy(is_large_fleet_size(count_fleet_servers(fleet_)));
-      timeout = count_live_servers(rack.summary()) == 0 ? kSilentSummaryContactTimeout : policy.rack_summary_timeout;
-    }
+    // The mirrors of a rack have nearly the same summary, so a status waits less for it.
+    const Duration timeout = omits_records_ ? kContactTimeout / 2 : kContactTimeout;
     const auto contact = co_await rpc::call_any(runtime_, endpoint_, addresses, GetClusterRecordRequest(),
                                                 {.delay = kContactHedgeDelay, .timeout = timeout});
     if (!contact.ok()) co_return std::vector<Address>();

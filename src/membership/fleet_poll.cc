@@ -1,6 +1,5 @@
 #include "membership/fleet_poll.h"
 
-#include "base/backoff.h"
 #include "base/server_ref.h"
 #include "membership/fleet_client.h"
 #include "runtime/parallel.h"
@@ -26,7 +25,7 @@ Task<std::set<std::string>> FleetPoll::ask_servers(std::vector<proto::ServerRef>
 }
 
 Task<std::set<std::string>> FleetPoll::ask_fleet() {
-  if (round_count_++ > 0) co_await sleep_for(runtime_, compute_backoff(250ms, 4s, round_count_));
+  if (std::exchange(has_asked_fleet_, true)) co_await retry_.wait();
   std::set<std::string> silent_names = co_await ask_listed_servers(local_address_);
   if (!silent_names.empty() || remote_sources_.empty()) co_return silent_names;
   co_return co_await ask_listed_servers(remote_sources_[runtime_.get_random().draw_below(remote_sources_.size())]);

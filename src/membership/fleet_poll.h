@@ -3,6 +3,7 @@
 #include <set>
 
 #include "membership/membership.h"
+#include "rpc/retry_policy.h"
 
 namespace fedpool::membership {
 
@@ -39,7 +40,8 @@ class FleetPoll {
   Question question_;
   std::set<ServerId> answered_ids_;
   std::vector<Address> remote_sources_;  // Of the other servers that have answered.
-  uint32_t round_count_ = 0;
+  bool has_asked_fleet_ = false;
+  rpc::RetryPolicy retry_{runtime_, endpoint_, rpc::Priority::kBackground};
 };
 
 }  // namespace fedpool::membership

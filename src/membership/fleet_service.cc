@@ -29,7 +29,6 @@ auto FleetService::handle_request(GetClusterRecordRequest request) -> rpc::Respo
   GetClusterRecordRequest::Response response;
   *response.mutable_cluster() = view_.get_cluster().get_record();
   *response.mutable_server() = view_.get_own_record().server();
-  response.set_is_large_fleet(view_.is_large_fleet());
   co_return response;
 }
 

@@ -98,7 +98,7 @@ proto::RackSummary FleetView::get_own_summary() const {
 void FleetView::update_fleet_size() {
   uint64_t count = 0;
   for (const auto& [name, rack] : racks_) count += std::max<uint64_t>(rack.records.size(), count_servers(rack.summary));
-  is_large_fleet_ = is_large_fleet_size(count);
+  fleet_size_ = FleetSize(count);
 }
 
 size_t FleetView::get_sample_limit() const { return std::max(kMinSampleSize, kTotalSampleSize / racks_.size()); }

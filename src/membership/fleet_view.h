@@ -6,7 +6,7 @@
 
 #include "base/throttle.h"
 #include "membership/cluster_state.h"
-#include "membership/fleet_policy.h"
+#include "membership/fleet_size.h"
 #include "membership/gossip_clock.h"
 #include "membership/server_record.h"
 #include "runtime/runtime.h"
@@ -75,9 +75,9 @@ class FleetView {
   [[nodiscard]] const Rack* find_rack(std::string_view name) const;
   [[nodiscard]] const proto::ServerRecord* find_record(ServerId server_id) const;
   [[nodiscard]] proto::RackSummary get_own_summary() const;
-  // See Membership::is_large_fleet. Changes only in update_fleet_size().
-  [[nodiscard]] bool is_large_fleet() const { return is_large_fleet_; }
-  [[nodiscard]] const FleetPolicy& get_policy() const { return get_fleet_policy(is_large_fleet_); }
+  // Changes only in update_fleet_size().
+  [[nodiscard]] FleetSize get_fleet_size() const { return fleet_size_; }
+  [[nodiscard]] uint32_t get_periods_per_probe() const { return 1 + fleet_size_.scale_period(1s) / 4s; }
   // The number of records kept of each other rack.
   [[nodiscard]] size_t get_sample_limit() const;
 
@@ -122,7 +122,7 @@ class FleetView {
   proto::ServerRecord own_record_;
   Racks racks_;
   Rack& own_rack_;
-  bool is_large_fleet_ = false;
+  FleetSize fleet_size_;
   Throttle clone_refutations_{10s};
   // Caches, reset by each change of the own rack.
   mutable std::optional<proto::RackSummary> own_summary_;

@@ -146,7 +146,8 @@ void GossipSender::start_burst(int& remaining_round_count) {
 
 void GossipSender::run_burst_round() {
   if (rack_burst_round_count_ == 0 && fleet_burst_round_count_ == 0) return;
-  if (!burst_budget_.try_consume(view_.get_policy().tokens_per_burst_round, runtime_.get_time())) return;
+  // At the start of a large fleet, every server hears of hundreds of urgent changes.
+  if (!burst_budget_.try_consume(to_seconds(view_.get_fleet_size().scale_period(1s)), runtime_.get_time())) return;
   if (rack_burst_round_count_ > 0) {
     --rack_burst_round_count_;
     send_ping(view_.get_own_rack().draw_live_record(runtime_.get_random(), view_.get_own_id()));

@@ -18,7 +18,7 @@ using proto::ServerRecord;
 
 // All periodic work shares one timer, so that an idle server wakes up rarely.
 constexpr Duration kProtocolPeriod = 1s;
-constexpr rpc::HedgeOptions kLocateOptions = {.delay = 400ms, .timeout = 1s};
+constexpr rpc::HedgeOptions kLocateOptions = {.delay = 400ms, .timeout = 1s, .priority = rpc::Priority::kBackground};
 // Each call costs a connection, and in an overload all servers look for many peers at once.
 constexpr size_t kLocateAddressCount = 2;
 
@@ -60,7 +60,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
 
   std::vector<proto::RackSummary> get_rack_summaries() const override { return summarize_racks(view_); }
 
-  bool is_large_fleet() const override { return view_.is_large_fleet(); }
+  FleetSize get_fleet_size() const override { return view_.get_fleet_size(); }
 
   std::vector<ServerRecord> list_known_servers() const override { return list_newest_identities(view_); }
 
@@ -129,7 +129,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
 
   void run_period() {
     period_timer_.start_at(runtime_.get_next_tick(kProtocolPeriod));
-    if (++period_count_ % get_policy().periods_per_probe == 0) {
+    if (++period_count_ % view_.get_periods_per_probe() == 0) {
       view_.update_fleet_size();
       detector_.run_period();
       synchronizer_.run_period();

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "membership/fleet_policy.h"
+#include "membership/fleet_size.h"
 #include "membership/membership.pb.h"
 #include "rpc/cluster_secret.h"
 #include "rpc/endpoint.h"
@@ -38,9 +38,8 @@ class Membership {
   virtual std::vector<proto::ServerRecord> sample_candidates(const CandidateQuery& query) = 0;
   // Sorted by rack. All servers of a silent rack count as down.
   [[nodiscard]] virtual std::vector<proto::RackSummary> get_rack_summaries() const = 0;
-  // Whether the fleet had more than kMaxSmallFleetSize servers a second ago. Costs nothing.
-  [[nodiscard]] virtual bool is_large_fleet() const = 0;
-  [[nodiscard]] const FleetPolicy& get_policy() const { return get_fleet_policy(is_large_fleet()); }
+  // At most 2 s old. Costs nothing.
+  [[nodiscard]] virtual FleetSize get_fleet_size() const = 0;
 
   // Returns the newest identity of each name in the local view, alive or not.
   [[nodiscard]] virtual std::vector<proto::ServerRecord> list_known_servers() const = 0;

@@ -12,9 +12,10 @@ constexpr Duration kMaxIsolatedJoinInterval = 1s;
 // Once connected, the whole fleet sends each join address one datagram in this time.
 constexpr Duration kJoinIntervalPerServer = 3s;
 constexpr uint64_t kMaxCountedServers = 100'000;
+constexpr uint64_t kMaxEagerServerCount = 200;
 constexpr size_t kMaxFanOut = 8;
 constexpr uint32_t kPeriodsPerDigest = 2;
-// In a large fleet, a server halves its rate of digests once it has had this many periods to learn the racks.
+// A server lowers its rate of digests with that of its probes once it has had this many periods to learn the racks.
 constexpr uint64_t kLearningPeriodCount = 30;
 
 }  // namespace
@@ -43,7 +44,7 @@ void PeerDiscovery::run_period() {
 }
 
 uint32_t PeerDiscovery::get_periods_per_digest() const {
-  return view_.is_large_fleet() && period_count_ > kLearningPeriodCount ? 2 * kPeriodsPerDigest : kPeriodsPerDigest;
+  return kPeriodsPerDigest * (period_count_ > kLearningPeriodCount ? view_.get_periods_per_probe() : 1);
 }
 
 void PeerDiscovery::resample_racks() {
@@ -56,9 +57,9 @@ void PeerDiscovery::resample_racks() {
 }
 
 void PeerDiscovery::ping_join_addresses() {
-  // In a cold start, all servers of a large fleet would flood the same few addresses. They try their known peers first.
-  if (view_.is_large_fleet() && join_interval_ < kMaxIsolatedJoinInterval) {
-    if (has_contact_) join_interval_ = kMaxIsolatedJoinInterval;
+  // In a cold start, all servers would flood the same few addresses. Most of them try their known peers first.
+  if (join_interval_ < kMaxIsolatedJoinInterval &&
+      runtime_.get_random().draw_below(view_.get_fleet_size().get_server_count()) >= kMaxEagerServerCount) {
     return join_timer_.start_after(draw_join_delay());
   }
   const auto batch_end = join_addresses_.begin() + std::min<ptrdiff_t>(std::ssize(join_addresses_), kMaxFanOut);

@@ -86,7 +86,7 @@ Task<> Synchronizer::exchange_state(Address address, Scope scope) {
       make_state(scope == SyncMembershipRequest::SAMPLES ? SyncMembershipRequest::CLUSTER : scope);
   view_.get_cluster().get_removed_servers().write_request(*request.mutable_state());
   request.set_scope(scope);
-  auto pending_call = endpoint_.call(address, request, view_.get_policy().view_sync_timeout);
+  auto pending_call = endpoint_.call(address, request);
   request.clear_state();  // Frees the copy of the view before the response arrives.
   const auto response = co_await pending_call;
   const Status status =

@@ -31,10 +31,11 @@ Task<CreationResult> wait_for_creation(const ServerContext& server, PoolId pool_
   co_return response->response();
 }
 
-// In a large fleet, a draw from the gossip samples alone would put all managers on the same few hundred servers.
+// If gossip holds only a sample of the fleet, a draw from it would put all managers on the same few hundred servers.
 Task<proto::ServerRef> choose_delegate(const ServerContext& server) {
   std::vector<proto::ServerRecord> candidates = server.membership.sample_candidates({.count = 1});
-  if (!candidates.empty() && server.membership.is_large_fleet()) {
+  if (!candidates.empty() &&
+      server.membership.get_fleet_size().get_server_count() > server.membership.list_known_servers().size()) {
     std::set<std::string> racks = {candidates.front().server().rack()};
     candidates = co_await membership::fetch_candidates(server.runtime, server.endpoint, server.membership,
                                                        std::move(racks), kDelegateSampleSize);

@@ -119,18 +119,14 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::find_layout(PoolId pool_i
   proto::GetPoolLayoutRequest::Response response;
   response.set_is_from_manager(find_manager(pool_id) != nullptr);
   proto::PoolLayout& layout = *response.mutable_layout();
-  bool has_seen_manager = agent_.has_received_update(pool_id);
   if (const PoolVoter* voter = find_voter(pool_id)) {
-    has_seen_manager |= voter->get_group().has_caught_up();
     if (voter->get_state().get_phase() == proto::PoolHeader::DELETING) co_return not_found;
     layout = voter->make_layout();
     // A voter that has restarted or was cut off may lack a volume.
     if (voter->get_group().is_current()) co_return response;
     // An attached gateway needs only newer configs. In an overload, all gateways ask for those at once.
-    if (server_.membership.is_large_fleet() && !needs_all_volumes) co_return response;
+    if (server_.endpoint.get_round_trip().is_overloaded() && !needs_all_volumes) co_return response;
   }
-  // Restarted members serve nothing before a manager has admitted them, so the layout can wait for it too.
-  if (server_.is_fleet_starting() && !has_seen_manager) co_return make_no_manager_error();
   proto::LayoutPart part = agent_.load_part(pool_id);
   if (layout.revision() == 0) layout = std::move(*part.mutable_catalog());
   if (layout.revision() == 0) co_return not_found;

@@ -1,10 +1,11 @@
 #pragma once
 
 #include "consensus/group_host.h"
-#include "consensus/peer_monitor.h"
+#include "health/peer_monitor.h"
 #include "market/auction.h"
 #include "pool/pool.pb.h"
 #include "rpc/method_set.h"
+#include "rpc/retry_policy.h"
 
 namespace fedpool::pool {
 
@@ -12,7 +13,6 @@ using rpc::ResponseTask;
 
 // A shard record takes about 1 KiB. The rest is for the log and for other pools.
 inline constexpr uint64_t kMetadataBytesPerShard = 8 * kKiB;
-inline constexpr Duration kColdStartDuration = 90s;
 
 // The methods of directory::DirectoryClient that pools need. The directory is a higher layer.
 class PoolDirectory {
@@ -30,7 +30,7 @@ struct ServerContext {
   Runtime& runtime;
   rpc::Endpoint& endpoint;
   membership::Membership& membership;
-  consensus::PeerMonitor& monitor;
+  health::PeerMonitor& monitor;
   consensus::GroupHost& group_host;
   market::Auction& auction;
   PoolDirectory& directory;
@@ -40,18 +40,13 @@ struct ServerContext {
 
   [[nodiscard]] const proto::ServerRef& get_local_server() const { return monitor.get_local_state().server; }
 
-  // Whether a large fleet may be in a cold start. Its hosts are then busy with connections, so silence means little,
-  // and work that would open further connections should wait.
-  [[nodiscard]] bool is_fleet_starting() const {
-    return membership.is_large_fleet() && runtime.get_time() < restart_time + kColdStartDuration;
-  }
-
   // Returns the interval at which every server may call the directory for the fleet to make `calls_per_second`.
   [[nodiscard]] Duration get_directory_call_interval(double calls_per_second) const {
-    double server_count = 0;
-    for (const proto::RackSummary& rack : membership.get_rack_summaries())
-      server_count += rack.up_count() + rack.down_count();
-    return runtime.get_random().add_jitter(from_seconds(server_count / calls_per_second));
+    return runtime.get_random().add_jitter(membership.get_fleet_size().get_shared_interval(calls_per_second));
+  }
+
+  [[nodiscard]] rpc::RetryPolicy make_retry_policy(rpc::Priority priority) const {
+    return {runtime, endpoint, priority};
   }
 
   // Every voter stores the record of every shard, so a small metadata map limits the count.

@@ -12,7 +12,8 @@
 #include "base/task.h"
 #include "base/units.h"
 #include "rpc/attached_data.h"
-#include "rpc/round_trip_estimator.h"
+#include "rpc/connection_budget.h"
+#include "runtime/condition.h"
 
 namespace fedpool::rpc {
 
@@ -39,6 +40,9 @@ struct LinkReview {
   size_t closed_count = 0;
   std::string secondary_key_peer;  // The name or address of a peer whose link does not use the primary key.
 };
+// For a call whose handler does not wait, and before a second server is asked. Both grow with the round trips.
+inline constexpr Duration kCallTimeout = 2s;
+inline constexpr Duration kHedgeDelay = 25ms;
 
 // One authenticated connection. A closed link stays closed; Endpoint::get_link then returns a new one.
 class Link {
@@ -92,11 +96,20 @@ class Endpoint {
   RoundTripEstimator& get_round_trip() { return round_trip_; }
 
   // Sends `request` once, also to this endpoint's own address. Returns the handler's result, kUnavailable if the link
-  // fails, or kDeadlineExceeded. `request` is serialized before this function returns.
+  // fails, or kDeadlineExceeded. `request` is serialized before this function returns. A background call that needs
+  // a new link first waits for the ConnectionBudget, for up to another `timeout`.
   template <typename Request>
-  Task<Result<typename Request::Response>> call(const Address& address, const Request& request, Duration timeout) {
+  Task<Result<typename Request::Response>> call(const Address& address, const Request& request, Duration timeout,
+                                                Priority priority = Priority::kForeground) {
+    const auto method = priority == Priority::kBackground ? &Endpoint::call_within_budget : &Endpoint::call_method;
     return parse_response<typename Request::Response>(
-        call_method(address, get_method_id<Request>(), request.SerializeAsString(), timeout));
+        (this->*method)(address, get_method_id<Request>(), request.SerializeAsString(), timeout));
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(const Address& address, const Request& request,
+                                                Priority priority = Priority::kForeground) {
+    return call(address, request, round_trip_.extend_delay(kCallTimeout, 2 * kTimeoutRoundTripCount), priority);
   }
 
   // As call(), but does not copy the response's field `data`.
@@ -125,8 +138,12 @@ class Endpoint {
 
   virtual Task<Result<Buffer>> call_method(Address address, uint32_t method_id, std::string body, Duration timeout) = 0;
   virtual Registration register_method(uint32_t method_id, MethodHandler handler) = 0;
+  [[nodiscard]] virtual bool has_link(const Address& address) const = 0;
+  virtual Scheduler& get_scheduler() = 0;
 
  private:
+  Task<Result<Buffer>> call_within_budget(Address address, uint32_t method_id, std::string body, Duration timeout);
+
   template <typename Message>
   static Result<Message> parse_message(Buffer body) {
     Message message;
@@ -135,6 +152,7 @@ class Endpoint {
   }
 
   RoundTripEstimator round_trip_;
+  ConnectionBudget connection_budget_;
 
   template <typename Response>
   static Task<Result<Response>> parse_response(Task<Result<Buffer>> pending_call) {

@@ -75,6 +75,13 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     co_return co_await link->call(method_id, std::move(body), timeout);
   }
 
+  [[nodiscard]] bool has_link(const Address& address) const override {
+    const auto destination = destinations_.find(address);
+    return destination != destinations_.end() && destination->second.link != nullptr;
+  }
+
+  Scheduler& get_scheduler() override { return runtime_; }
+
   Registration register_method(uint32_t method_id, MethodHandler handler) override {
     return methods_.register_method(method_id, std::move(handler));
   }

@@ -12,6 +12,7 @@ struct GatherOptions {
   Duration hedge_delay{};   // How long only the first address is called.
   Duration grace_period{};  // How long to wait for the others after the first successful response.
   Duration timeout{};
+  Priority hedge_priority = Priority::kForeground;  // Of the calls after the first.
 };
 
 template <typename Response>
@@ -33,7 +34,9 @@ Task<GatheredResponses<typename Request::Response>> gather_responses(Scheduler& 
   TimePoint deadline = scheduler.get_time() + options.timeout;
   Condition call_finished(scheduler);
   const auto call_address = [&](const Address& address) -> Task<> {
-    auto response = co_await endpoint.call(address, request, options.timeout);
+    auto response =
+        co_await endpoint.call(address, request, options.timeout,
+                               address == addresses.front() ? Priority::kForeground : options.hedge_priority);
     if (response.ok()) {
       deadline = std::min(deadline, scheduler.get_time() + (is_final(*response) ? 0s : options.grace_period));
       result.responses.emplace_back(address, *std::move(response));

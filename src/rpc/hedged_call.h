@@ -13,6 +13,7 @@ namespace fedpool::rpc {
 struct HedgeOptions {
   Duration delay{};    // The number of calls in progress doubles after each delay.
   Duration timeout{};  // For all calls together.
+  Priority priority = Priority::kForeground;
 };
 
 // Sends an idempotent request to `addresses` in order, and returns the first successful response. A failed call is
@@ -32,7 +33,8 @@ Task<Result<typename Request::Response>> call_any(
   const auto run_worker = [&]() -> Task<> {
     while (!result.ok() && next_index < addresses.size() && scheduler.get_time() < deadline) {
       const size_t index = next_index++;
-      auto response = co_await endpoint.call(addresses[index], request, deadline - scheduler.get_time());
+      auto response =
+          co_await endpoint.call(addresses[index], request, deadline - scheduler.get_time(), options.priority);
       if (response.ok() && is_usable && !is_usable(*response)) {
         response = absl::FailedPreconditionError("the response of " + addresses[index] + " is not usable");
       }

@@ -51,7 +51,7 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   while (!queued_output_.empty()) stream_->write(queued_output_.take_buffer());
   if (role_ == HandshakeRole::kClient) {
     const TimePoint now = scheduler_.get_time();
-    round_trip_.add_sample(peer_address_, (now - start_time) / kHandshakeRoundTripCount, now);
+    round_trip_.add_sample(peer_address_, (now - start_time) / kHandshakeRoundTripCount);
     schedule_liveness_check();
   }
   input_.push(std::move(result->early_input));

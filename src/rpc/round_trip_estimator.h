@@ -16,33 +16,23 @@ inline constexpr int kTimeoutRoundTripCount = 16;
 // Timeouts and retry intervals grow with it, because shorter ones would repeat work that is only late.
 class RoundTripEstimator {
  public:
-  void add_sample(std::string_view peer_address, Duration round_trip, TimePoint now) {
+  void add_sample(std::string_view peer_address, Duration round_trip) {
     if (round_trip <= median_) {
       median_ = std::max(median_ * 2 / 3, kMinMedian);
     } else if (peer_address != last_late_address_) {
       last_late_address_ = peer_address;
       median_ = std::min(median_ * 3 / 2, kMaxMedian);
     }
-    raise_peak(round_trip, now);
-  }
-
-  void raise_peak(Duration round_trip, TimePoint now) {
-    if (round_trip < get_peak(now)) return;
-    peak_ = std::min(round_trip, kMaxPeak);
-    peak_time_ = now;
   }
 
   // Neither a minority of late samples nor a single slow peer raises it, even if no other peer is sampled.
   [[nodiscard]] Duration get_median() const { return std::max(median_ - kNegligibleMedian, Duration::zero()); }
-  // The largest recent sample, decayed. Unlike the median, it shows an overload from its first late response.
-  [[nodiscard]] Duration get_peak(TimePoint now) const {
-    if (peak_ == 0s) return peak_;
-    return from_seconds(to_seconds(peak_) * std::exp2(-to_seconds(now - peak_time_) / to_seconds(kPeakHalfLife)));
-  }
   // Returns the larger of `minimum` and `round_trip_count` median round trips.
   [[nodiscard]] Duration extend_delay(Duration minimum, int round_trip_count) const {
     return std::max(minimum, round_trip_count * get_median());
   }
+  // From 0 on an idle network to nearly 1 in a severe overload.
+  [[nodiscard]] double get_saturation() const { return to_seconds(get_median()) / to_seconds(kMaxMedian); }
   // Whether optional calls should wait.
   [[nodiscard]] bool is_overloaded() const { return median_ >= kOverloadMedian; }
 
@@ -51,13 +41,9 @@ class RoundTripEstimator {
   static constexpr Duration kNegligibleMedian = kMinMedian * 3 / 2;
   static constexpr Duration kOverloadMedian = 50ms;
   static constexpr Duration kMaxMedian = 250ms;
-  static constexpr Duration kMaxPeak = 1s;
-  static constexpr Duration kPeakHalfLife = 15s;
 
   Duration median_ = kMinMedian;
   std::string last_late_address_;  // Of the sample that last raised median_.
-  Duration peak_{};
-  TimePoint peak_time_;
 };
 
 }  // namespace fedpool::rpc

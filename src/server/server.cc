@@ -151,10 +151,10 @@ class StorageServer final : public Server {
                                                     .join_addresses = options_.join_addresses});
     FEDPOOL_RETURN_IF_ERROR(membership.status());
     membership_ = *std::move(membership);
-    monitor_ = consensus::start_peer_monitor(runtime_, *endpoint_, *membership_,
-                                             {.server = ref_, .incarnation = incarnation_, .is_disk_stalled = [this] {
-                                                return shaper_->get_device_health().is_stalled;
-                                              }});
+    monitor_ = health::start_peer_monitor(runtime_, *endpoint_, *membership_,
+                                          {.server = ref_, .incarnation = incarnation_, .is_disk_stalled = [this] {
+                                             return shaper_->get_device_health().is_stalled;
+                                           }});
     group_host_ =
         consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_, witness_.get_evidence());
     directory_service_ =
@@ -250,7 +250,7 @@ class StorageServer final : public Server {
   std::unique_ptr<replication::ReplicaHost> replica_host_;
   std::optional<market::Ledger> ledger_;
   std::unique_ptr<membership::Membership> membership_;
-  std::unique_ptr<consensus::PeerMonitor> monitor_;
+  std::unique_ptr<health::PeerMonitor> monitor_;
   std::unique_ptr<consensus::GroupHost> group_host_;
   std::unique_ptr<directory::DirectoryService> directory_service_;
   std::optional<DirectoryAdapter> directory_;

@@ -21,6 +21,8 @@ class Fleet::DirectEndpoint final : public rpc::Endpoint {
 
  private:
   Task<Result<Buffer>> call_method(Address address, uint32_t method_id, std::string body, Duration timeout) override;
+  [[nodiscard]] bool has_link(const Address& /*address*/) const override { return true; }
+  Scheduler& get_scheduler() override { return fleet_.process_; }
   rpc::Registration register_method(uint32_t method_id, MethodHandler handler) override {
     handlers_[method_id] = std::move(handler);
     return nullptr;
@@ -62,7 +64,7 @@ Task<Result<Buffer>> Fleet::DirectEndpoint::call_method(Address address, uint32_
 
 class Fleet::OfferSnapshot final : public membership::Membership {
  public:
-  [[nodiscard]] bool is_large_fleet() const override { return membership::is_large_fleet_size(records_.size()); }
+  [[nodiscard]] membership::FleetSize get_fleet_size() const override { return membership::FleetSize(records_.size()); }
 
   void replace_offers(std::vector<proto::Bid> bids) {
     const auto get_weight = [](const proto::Bid& bid) {

@@ -118,7 +118,7 @@ Task<> PoolSession::send_report(proto::ReportTrafficRequest report) {
     const auto response = co_await context_.gateway.endpoint.call(
         address, report, round_trip.extend_delay(kReportTimeout, rpc::kTimeoutRoundTripCount));
     const TimePoint now = get_runtime().get_time();
-    if (response.ok()) round_trip.add_sample(address, now - start_time, now);
+    if (response.ok()) round_trip.add_sample(address, now - start_time);
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
     if (manager_address_ == address) break;

@@ -33,7 +33,6 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
     if (!pools_.contains(pool_id)) layout_store_.erase_pool(pool_id);
   }
   context_.server.monitor.set_draining(context_.ledger.is_draining());
-  schedule_reports();
   rebalancer_.check_reserve();
   if (is_newly_formatted) rebalancer_.handle_arrival();
   registrations_ =

@@ -34,10 +34,6 @@ class MemberAgent {
   [[nodiscard]] bool is_empty() const;
   [[nodiscard]] bool is_drained() const { return context_.ledger.is_draining() && is_empty(); }
   [[nodiscard]] std::optional<PoolId> find_pool_id(std::string_view pool_name) const;
-  // Whether a manager of the pool has called since this process started.
-  [[nodiscard]] bool has_received_update(PoolId pool_id) const {
-    return pools_.contains(pool_id) && pools_.at(pool_id).has_received_update();
-  }
   // Has no catalog if this server is no member of the pool.
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id) const { return layout_store_.load_part(pool_id); }
 

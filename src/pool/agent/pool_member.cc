@@ -14,14 +14,10 @@ namespace {
 constexpr Duration kReportInterval = 30s;
 // A grant without a config may come from a late award that the manager has since given up.
 constexpr Duration kUnconfiguredGrantReportInterval = 3s;
-// In a large fleet, a member without a manager waits this long for its call. A search costs a connection to every
-// voter.
-constexpr Duration kManagerCallTimeout = 30s;
-constexpr Duration kLargeFleetReportTimeout = 15s;
-constexpr uint32_t kLargeFleetReportAttemptCount = 3;
 constexpr Duration kBatchDelay = 2ms;
-constexpr Duration kMaxRetryDelay = 4s;
-constexpr rpc::HedgeOptions kReportHedging{.delay = 300ms, .timeout = 3s};
+constexpr rpc::HedgeOptions kReportHedging{
+    .delay = 300ms, .timeout = rpc::kCallTimeout, .priority = rpc::Priority::kBackground};
+constexpr double kFleetDirectoryLookupsPerSecond = 50;
 // The directory rarely knows more, and every member of every pool would call it during an overload.
 constexpr uint32_t kFailuresPerDirectoryLookup = 4;
 
@@ -66,9 +62,8 @@ proto::MemberReport AgentContext::make_empty_report() {
 
 bool AgentContext::try_acquire_directory_call() {
   const TimePoint now = server.runtime.get_time();
-  const Duration interval =
-      server.get_directory_call_interval(server.membership.get_policy().directory_lookups_per_second);
-  if (interval < kMaxRetryDelay) return true;
+  const Duration interval = server.get_directory_call_interval(kFleetDirectoryLookupsPerSecond);
+  if (interval < kUnconfiguredGrantReportInterval) return true;
   // The first call after a quiet period waits too.
   if (!directory_call_time || now > *directory_call_time + interval + 1min)
     directory_call_time = now + from_seconds(to_seconds(interval) * server.runtime.get_random().draw_fraction());
@@ -90,9 +85,8 @@ bool PoolMember::prune_grants() {
 
 void PoolMember::apply_update(proto::UpdateMemberRequest update) {
   const bool has_new_manager = std::exchange(manager_address_, update.manager_address()) != manager_address_;
-  if (has_new_manager && !context_.server.membership.is_large_fleet()) report_scheduled_.notify_all();
-  manager_called_.notify_all();
-  has_received_update_ = is_applying_update_ = true;
+  if (has_new_manager && is_report_due_) report_scheduled_.notify_all();
+  is_applying_update_ = true;
   blocked_reason_ = update.blocked_reason();
   provisional_ = update.provisional();
   proto::LayoutPart& changes = *update.mutable_changes();
@@ -117,7 +111,7 @@ Task<> PoolMember::fetch_catalog_from(proto::ServerRef server) {
   request.set_pool_id(to_number(pool_id_));
   request.set_server_id(server.server_id());
   request.set_known_revision(catalog_revision_);
-  const auto response = co_await context_.server.endpoint.call(server.address(), request, kNotificationTimeout);
+  const auto response = co_await context_.server.endpoint.call(server.address(), request);
   if (response.ok()) adopt_catalog(response->part().catalog());
 }
 
@@ -182,14 +176,13 @@ Task<> PoolMember::run_reports() {
     return context_.replica_host.get_status(grant_id).value_or(replication::ReplicaStatus()).config_number == 0;
   };
   // In a cold start, the managers' calls fetch the first reports without further connections.
-  Duration interval = context_.server.is_fleet_starting() ? kColdStartDuration : kUnconfiguredGrantReportInterval;
-  for (uint32_t failure_count = 0;;) {
-    if (failure_count > 0 || !is_report_due_) {
-      co_await report_scheduled_.wait_for(runtime.get_random().add_jitter(interval));
-    }
+  Duration delay = runtime.get_random().add_jitter(
+      context_.server.membership.get_fleet_size().scale_period(kUnconfiguredGrantReportInterval) -
+      kUnconfiguredGrantReportInterval);
+  for (rpc::RetryPolicy retry = context_.server.make_retry_policy(rpc::Priority::kBackground);;) {
+    const uint32_t failure_count = retry.get_failure_count();
+    if (failure_count > 0 || !is_report_due_) co_await report_scheduled_.wait_for(delay);
     co_await sleep_for(runtime, kBatchDelay);
-    const bool is_large_fleet = context_.server.membership.is_large_fleet();
-    if (is_large_fleet) co_await wait_for_manager_call();
     is_report_due_ = false;
     std::vector<Address> addresses;
     if (manager_address_.empty()) {
@@ -197,43 +190,33 @@ Task<> PoolMember::run_reports() {
     } else {
       addresses.push_back(manager_address_);
     }
-    const bool retains_manager = is_large_fleet && failure_count + 1 < kLargeFleetReportAttemptCount;
-    Status status = co_await send_report(std::move(addresses), retains_manager);
-    const bool is_lookup_due = is_large_fleet ? failure_count >= kLargeFleetReportAttemptCount
-                                              : failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0;
+    Status status = co_await send_report(std::move(addresses));
+    const bool is_lookup_due = failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0;
     if (!status.ok() && is_lookup_due && context_.try_acquire_directory_call()) {
       status = co_await report_through_directory();
     }
     if (status.ok()) {
-      failure_count = 0;
-      interval = std::ranges::any_of(grant_ids_, lacks_config) ? kUnconfiguredGrantReportInterval : kReportInterval;
+      retry.reset();
+      delay = runtime.get_random().add_jitter(
+          std::ranges::any_of(grant_ids_, lacks_config) ? kUnconfiguredGrantReportInterval : kReportInterval);
     } else {
       is_report_due_ = true;
-      interval = compute_backoff(context_.server.membership.get_policy().first_report_retry_delay, kMaxRetryDelay,
-                                 failure_count++);
+      delay = retry.draw_delay();
     }
   }
 }
 
-Task<> PoolMember::wait_for_manager_call() {
-  Runtime& runtime = context_.server.runtime;
-  if (!manager_address_.empty()) co_return;
-  co_await manager_called_.wait_for(runtime.get_random().add_jitter(kManagerCallTimeout));
-}
-
-Task<Status> PoolMember::send_report(std::vector<Address> addresses, bool retains_manager) {
+Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
   proto::ReportMemberRequest request;
   request.set_pool_id(to_number(pool_id_));
   *request.mutable_report() = make_report();
   const bool is_stopping = context_.is_stopping;
   const Address previous_address = manager_address_;
-  rpc::HedgeOptions hedging = kReportHedging;
-  if (retains_manager) hedging.timeout = kLargeFleetReportTimeout;
   const auto response = co_await rpc::call_any(context_.server.runtime, context_.server.endpoint, std::move(addresses),
-                                               std::move(request), hedging);
+                                               std::move(request), kReportHedging);
   // If a new manager has called meanwhile, the report may have gone to its deposed predecessor.
   if (manager_address_ == previous_address) {
-    if (response.ok() || !retains_manager) manager_address_ = response.ok() ? response->manager_address() : "";
+    manager_address_ = response.ok() ? response->manager_address() : "";
     has_announced_stop_ |= is_stopping && response.ok();
   } else {
     is_report_due_ = true;

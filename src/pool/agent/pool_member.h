@@ -50,14 +50,13 @@ class PoolMember {
   void schedule_report();
   // Whether the manager has answered a report with is_stopping.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
-  [[nodiscard]] bool has_received_update() const { return has_received_update_; }
   // Sends `request` once, if the manager is known, and ignores the outcome.
   template <typename Request>
   void notify_manager(Request request) {
     if (manager_address_.empty()) return;
     request.set_pool_id(to_number(pool_id_));
     tasks_.spawn([this, request = std::move(request)]() -> Task<> {
-      (co_await context_.server.endpoint.call(manager_address_, request, kNotificationTimeout)).IgnoreError();
+      (co_await context_.server.endpoint.call(manager_address_, request)).IgnoreError();
     });
   }
 
@@ -67,15 +66,12 @@ class PoolMember {
   [[nodiscard]] proto::DrainingPool get_drain_status() const;
 
  private:
-  static constexpr Duration kNotificationTimeout = 3s;
-
   void apply_catalog(const proto::PoolLayout& catalog);
   void adopt_catalog(proto::PoolLayout catalog);
   Task<> fetch_catalog_from(proto::ServerRef server);
   Task<> run_reports();
-  Task<> wait_for_manager_call();
-  // Unless `retains_manager` is set, a failure clears manager_address_.
-  Task<Status> send_report(std::vector<Address> addresses, bool retains_manager = false);
+  // A failure clears manager_address_.
+  Task<Status> send_report(std::vector<Address> addresses);
   Task<Status> report_through_directory();
   Task<Status> release_grants(proto::ReleaseRequest request);
 
@@ -90,10 +86,8 @@ class PoolMember {
   proto::Resources provisional_;
   bool is_report_due_ = false;
   bool is_applying_update_ = false;
-  bool has_received_update_ = false;
   bool has_announced_stop_ = false;
   Condition report_scheduled_;
-  Condition manager_called_{context_.server.runtime};
   TaskScope catalog_calls_;
   TaskScope tasks_;
 };

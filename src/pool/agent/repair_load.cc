@@ -7,7 +7,7 @@
 namespace fedpool::pool {
 
 uint64_t estimate_source_bytes(const AgentContext& context) {
-  if (!context.server.membership.get_policy().bids_source_load) return 0;
+  if (context.server.membership.get_fleet_size().get_server_count() <= 720) return 0;
   std::set<std::string> silent_racks;
   double fleet_iops = 0;
   double server_count = 0;

@@ -115,7 +115,8 @@ class LayoutCollector {
     request.set_pool_id(result_.layout.pool_id());
     request.set_server_id(member.server_id());
     request.set_known_revision(result_.layout.revision());
-    const auto response = co_await server_.endpoint.call(member.address(), request, timeout);
+    const auto response =
+        co_await server_.endpoint.call(member.address(), request, timeout, rpc::Priority::kBackground);
     if (!response.ok()) co_return false;
     answered_ids_.insert(get_server_id(member));
     result_.has_voter |= response->is_voter();

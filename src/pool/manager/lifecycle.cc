@@ -21,6 +21,8 @@ using proto::PoolHeader;
 
 // Keeps a registration small enough for a directory that is short of space to accept it.
 constexpr size_t kMaxRegistrationBytes = 7 * kKiB;
+// Of all pools, if there is one pool per server.
+constexpr uint64_t kMaxRegisteredMemberCount = 16384;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kVoterTimeout = 3s;
 constexpr int kMaxRegistrationAttemptCount = 3;
@@ -153,9 +155,11 @@ proto::PoolRef Lifecycle::make_pool_ref() const {
   });
   *pool.mutable_target() = context_.state.get_header().target();
   std::set<std::string> members;
+  const uint64_t max_member_count = std::max<uint64_t>(
+      16, kMaxRegisteredMemberCount / context_.server.membership.get_fleet_size().get_server_count());
   for (const proto::ShardRecord& shard : context_.state.get_shards()) {
     for (const proto::ShardMember& replica : shard.config().replicas()) members.insert(replica.server().name());
-    if (members.size() > context_.server.membership.get_policy().max_registered_members) return pool;
+    if (members.size() > max_member_count) return pool;
   }
   pool.mutable_members()->Assign(members.begin(), members.end());
   if (pool.ByteSizeLong() > kMaxRegistrationBytes) pool.clear_members();
@@ -196,7 +200,7 @@ Task<Status> Lifecycle::free_name() {
 // Registers again after a change of the directory's voters too, because a rebuilt directory may have lost the entry.
 Task<> Lifecycle::maintain_registration() {
   Runtime& runtime = context_.server.runtime;
-
+  rpc::RetryPolicy retry = context_.server.make_retry_policy(rpc::Priority::kBackground);
   while (!is_in_phase(PoolHeader::DELETING)) {
     if (make_registration() == registered_) {
       co_await context_.changed.wait_for(runtime.get_random().add_jitter(kRegistrationCheckInterval));
@@ -210,9 +214,10 @@ Task<> Lifecycle::maintain_registration() {
     if (absl::IsNotFound(registration_status_)) {
       // The deletion was among the commits that a rebuilt group has lost.
       co_await commit_until_applied([&] { return make_deletion_command(context_.state, absl::OkStatus()); });
-    } else if (!registration_status_.ok()) {
-      const Duration delay = context_.server.membership.get_policy().registration_retry_delay;
-      co_await sleep_for(runtime, runtime.get_random().add_jitter(delay));
+    } else if (registration_status_.ok()) {
+      retry.reset();
+    } else {
+      co_await retry.wait();
     }
   }
 }

@@ -8,9 +8,7 @@
 namespace fedpool::pool {
 namespace {
 
-constexpr Duration kMinSilenceCheckInterval = 100ms;
-constexpr Duration kMinStallTime = 500ms;
-constexpr Duration kReturnGossipTimeout = 5s;
+constexpr Duration kIdlePassInterval = 5s;
 // A pass takes about 10 us per shard, during which the server does no I/O. This limits passes to a tenth of its time.
 constexpr Duration kBatchDelayPerShard = 100us;
 constexpr Duration kCommitRetryDelay = 1s;
@@ -114,19 +112,10 @@ Task<> Manager::run_reconciler() {
     if (context_.change_count == seen_change_count) {
       const TimePoint check_time = std::min(get_next_check_time(), std::max(context_.get_time(), grace_end_time));
       co_await context_.changed.wait_until(check_time);
-      record_stall(context_.get_time() - check_time);
     }
-    const Duration min_delay = context_.observations.policy.pass_batch_delay;
+    // Lets the reports of several members share one pass and one log entry.
+    const Duration min_delay = context_.server.endpoint.get_round_trip().extend_delay(2ms, rpc::kHedgeRoundTripCount);
     co_await sleep_for(runtime, std::max(min_delay, kBatchDelayPerShard * context_.state.get_shards().size()));
-  }
-}
-
-// A server that was silent before this process stalled has had no chance to show that it is back.
-void Manager::record_stall(Duration lateness) {
-  if (lateness < kMinStallTime) return;
-  for (auto& [server_id, member] : context_.observations.members) {
-    if (member.is_silent())
-      member.unobserved_time += std::min(lateness, context_.get_time() - member.peer.silent_since);
   }
 }
 
@@ -134,8 +123,11 @@ void Manager::refresh_observations() {
   Observations& observations = context_.observations;
   const TimePoint now = observations.now = context_.get_time();
   observations.max_command_bytes = context_.group.get_max_command_bytes();
-  observations.policy = context_.server.membership.get_policy();
-  observations.is_fleet_starting = context_.server.is_fleet_starting();
+  observations.fleet_size = context_.server.membership.get_fleet_size();
+  for (auto& [server_id, member] : observations.members) {
+    if (member.is_silent())
+      member.peer.unobserved_time = context_.server.monitor.find_state(server_id)->unobserved_time;
+  }
   std::erase_if(observations.move_requests, [&](const auto& entry) { return now > entry.second.expiry_time; });
   for (auto* expiry_times : {&observations.blocking_grants, &observations.read_shift_requests}) {
     std::erase_if(*expiry_times, [&](const auto& entry) { return now > entry.second; });
@@ -195,7 +187,7 @@ void Manager::start_steps(Steps steps, const std::vector<uint32_t>& reconfigured
 TimePoint Manager::get_next_check_time() const {
   const Observations& observations = context_.observations;
   const TimePoint now = context_.get_time();
-  TimePoint check_time = now + observations.policy.idle_pass_interval;
+  TimePoint check_time = now + observations.fleet_size.scale_period(kIdlePassInterval);
   const auto add_deadline = [&](TimePoint deadline) {
     if (deadline > observations.now) check_time = std::min(check_time, deadline);
   };
@@ -207,10 +199,7 @@ TimePoint Manager::get_next_check_time() const {
   for (const auto& [server_id, member] : observations.members) {
     for (const auto& [grant_id, rejection] : member.rejections) add_deadline(rejection.retry_time);
     // Gossip reports the rack of a returned server a little later, and standbys may then move back to it.
-    if (now < member.return_time + kReturnGossipTimeout) add_deadline(now + kFleetCheckInterval);
-    // Notices the end of any grace period within a twentieth of its length.
-    if (member.is_silent())
-      add_deadline(now + std::max(kMinSilenceCheckInterval, (now - member.peer.silent_since) / 20));
+    if (now < member.return_time + kIdlePassInterval) add_deadline(now + kFleetCheckInterval);
   }
   return check_time;
 }
@@ -218,16 +207,16 @@ TimePoint Manager::get_next_check_time() const {
 // Members report changes of state by themselves, but not changes of byte counts.
 Task<> Manager::poll_members() {
   for (uint64_t poll_count = 1;; ++poll_count) {
-    co_await sleep_until(context_.server.runtime, context_.server.runtime.get_next_tick(kMovePollInterval));
+    co_await sleep_until(
+        context_.server.runtime,
+        context_.server.runtime.get_next_tick(context_.observations.fleet_size.scale_period(kMovePollInterval)));
     if (context_.is_overloaded()) {
       while (context_.is_overloaded()) co_await sleep_for(context_.server.runtime, kMovePollInterval);
       for (auto& [server_id, session] : sessions_) session.notify_change();  // Delivers the roster.
     }
-    const membership::FleetPolicy& policy = context_.observations.policy;
-    if (policy.polls_usage && poll_count % kMovePollsPerUsagePoll == 0 && std::exchange(has_unpolled_writes_, false)) {
+    if (poll_count % kMovePollsPerUsagePoll == 0 && std::exchange(has_unpolled_writes_, false)) {
       for (auto& [server_id, session] : sessions_) session.request_report();
     }
-    if (poll_count % policy.seconds_per_move_poll != 0) continue;
     for (const proto::ShardRecord& shard : context_.state.get_shards()) {
       if (!is_moving(shard)) continue;
       for (const auto* replica : list_new_replicas(shard))

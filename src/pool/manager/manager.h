@@ -48,7 +48,6 @@ class Manager {
   static constexpr Duration kFleetCheckInterval = 1s;
 
   Task<> run_reconciler();
-  void record_stall(Duration lateness);
   void refresh_observations();
   void refresh_fleet_size();
   void start_steps(Steps steps, const std::vector<uint32_t>& reconfigured_shards);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "pool/reconciler/grace_period.h"
+#include "pool/reconciler/repair_deadline.h"
 
 namespace fedpool::pool {
 namespace {
@@ -103,9 +103,10 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
 }
 
 void MemberSession::handle_peer_change() {
-  const consensus::PeerState previous = std::exchange(view_.peer, watch_->get_state());
+  const health::PeerState previous = std::exchange(view_.peer, watch_->get_state());
   const bool has_restarted = previous.incarnation != view_.peer.incarnation;
-  if (!previous.is_responsive && view_.peer.is_responsive) count_outage(context_.get_time() - previous.silent_since);
+  if (!previous.is_responsive && view_.peer.is_responsive)
+    count_outage(context_.get_time() - previous.silent_since - previous.unobserved_time);
   if (has_restarted) {
     delivery_ = {};
     view_.rejections.clear();
@@ -128,7 +129,7 @@ void MemberSession::reset_standby_auctions() {
 void MemberSession::count_outage(Duration silence) {
   const TimePoint now = context_.get_time();
   if (now > view_.return_time + kOutageRetention) view_.outage_count = 0;
-  if (silence - std::exchange(view_.unobserved_time, {}) >= compute_grace_period(0, 0)) ++view_.outage_count;
+  if (silence >= kMinGracePeriod) ++view_.outage_count;
   view_.return_time = now;
 }
 
@@ -198,9 +199,9 @@ void MemberSession::add_catalog(proto::UpdateMemberRequest& request, Delivery& d
 }
 
 void MemberSession::add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const {
-  const bool sends_every_change =
-      context_.roster.members_size() <= context_.observations.policy.max_prompt_roster_size &&
-      !context_.is_overloaded();
+  // Sending each change to every member costs the square of their number.
+  const Duration roster_cost = context_.observations.fleet_size.scale_period(context_.roster.members_size() * 1s);
+  const bool sends_every_change = roster_cost <= kLargeRosterInterval && !context_.is_overloaded();
   const bool is_due =
       delivery.roster_version == 0 || context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
   // The members and voters of a new pool change until it is placed.

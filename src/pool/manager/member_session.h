@@ -53,7 +53,7 @@ class MemberSession {
 
   ManagerContext& context_;
   MemberView& view_;
-  std::unique_ptr<consensus::PeerWatch> watch_;
+  std::unique_ptr<health::PeerWatch> watch_;
   Delivery delivery_;
   bool is_report_due_ = true;
   bool is_abandoned_ = false;

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "consensus/peer_monitor.h"
+#include "health/peer_monitor.h"
 #include "pool/member.pb.h"
 #include "pool/reconciler/late_server_tracker.h"
 #include "pool/state/shard_queries.h"
@@ -26,7 +26,7 @@ struct Backoff {
 };
 
 struct MemberView {
-  consensus::PeerState peer;
+  health::PeerState peer;
   // Whether peer.incarnation has reported since it was last silent. The next six fields are from the last report.
   bool has_report = false;
   TimePoint report_time;
@@ -42,7 +42,6 @@ struct MemberView {
   // When the server last became responsive again, and how many recent silences were long enough to start moves.
   TimePoint return_time = TimePoint::min();
   uint32_t outage_count = 0;
-  Duration unobserved_time{};  // The part of the present silence during which the manager was stalled.
 
   [[nodiscard]] bool is_gone() const { return peer.is_removed || peer.is_replaced; }
   [[nodiscard]] bool is_silent() const { return !peer.is_responsive || is_gone(); }
@@ -75,8 +74,7 @@ struct MoveRequest {
 struct Observations {
   TimePoint now;
   TimePoint restart_time = TimePoint::min();  // See ServerContext.
-  bool is_fleet_starting = false;             // See ServerContext.
-  membership::FleetPolicy policy;
+  membership::FleetSize fleet_size;
   uint32_t server_count = 0;                // Those that are up, by gossip.
   size_t rack_count = 0;                    // Racks with such a server.
   uint64_t max_command_bytes = UINT64_MAX;  // See consensus::Group.
@@ -89,6 +87,9 @@ struct Observations {
   // Until when a gateway's report counts that the grant blocks a write quorum.
   std::map<GrantId, TimePoint> blocking_grants;
   LateServerTracker late_servers;
+
+  // After a power loss of the whole cluster, the servers do not all start at once.
+  [[nodiscard]] TimePoint get_startup_end_time() const { return restart_time + fleet_size.scale_period(20s); }
 
   [[nodiscard]] const MemberView& get_member(const proto::GrantRecord& record) const {
     return members.at(get_server_id(record.server()));

@@ -19,11 +19,6 @@ constexpr int kShardsPerVoluntaryMove = 8;
 
 ReconcileContext make_context(const ReplicatedState& state, const Observations& observations) {
   ReconcileContext context{state, observations, find_silent_servers(state, observations)};
-  for (const auto& [server_id, silence] : context.silent_servers) {
-    if (silence.duration >= silence.grace_period) continue;
-    context.steps.grace_end_time =
-        std::min(context.steps.grace_end_time, observations.now + silence.grace_period - silence.duration);
-  }
   context.voluntary_move_budget = std::max(kMinVoluntaryMoveLimit, state.get_shards().size() / kShardsPerVoluntaryMove);
   for (const proto::ShardRecord& shard : state.get_shards()) {
     if (shard.has_config()) context.placed_bytes += state.get_plan().capacity_bytes(shard.shard_index());

@@ -10,21 +10,8 @@
 namespace fedpool::pool {
 namespace {
 
-// Replacing a standby copies no data, so it only has to outlast the restart of a process.
-constexpr Duration kStandbyGracePeriod = 3s;
-// The least grace periods of a replica whose server has stopped cleanly; the second if writes are waiting for it.
-constexpr Duration kRestartGracePeriod = 15s;
-constexpr Duration kBlockingRestartGracePeriod = 8s;
 // The first rejection may precede the release of the grants that an old ledger wrongly holds.
 constexpr uint32_t kRejectionsUntilLost = 3;
-
-// Staggers the repairs of the pools after a rack failure.
-Duration get_min_grace_period(const ReconcileContext& context) {
-  const membership::FleetPolicy& policy = context.observations.policy;
-  if (context.silent_servers.size() == 1 || policy.grace_period_spread == 0s) return policy.min_grace_period;
-  return policy.min_grace_period +
-         Duration(to_number(context.state.get_pool_id()) % policy.grace_period_spread.count());
-}
 
 auto find_record(proto::ShardRecord& shard, GrantId grant_id) {
   return std::find_if(shard.mutable_grants()->begin(), shard.mutable_grants()->end(),
@@ -72,20 +59,16 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
         rejection != nullptr && !member.grants.contains(grant_id) && rejection->failure_count >= kRejectionsUntilLost;
     return is_lost ? proto::MOVE_CAUSE_LOST : proto::MOVE_CAUSE_NONE;
   }
-  const Silence& silence = context_.silent_servers.at(get_server_id(record.server()));
-  const bool is_reported = observations.blocking_grants.contains(grant_id);
-  if (member.is_stopping && !record.grant().is_standby() &&
-      silence.duration < (is_reported || !has_write_quorum() ? kBlockingRestartGracePeriod : kRestartGracePeriod)) {
-    return proto::MOVE_CAUSE_NONE;
-  }
-  // A report that was queued during a stall of this process is outdated.
-  if (is_reported && member.unobserved_time == 0s) return proto::MOVE_CAUSE_SILENT;
-  if (silence.may_be_starting) return proto::MOVE_CAUSE_NONE;
-  // The standby of two replicas is their third voter.
-  const Duration standby_grace_period = get_config().replicas_size() == 2 ? 0s : kStandbyGracePeriod;
-  const Duration grace_period = std::max(record.grant().is_standby() ? standby_grace_period : silence.grace_period,
-                                         get_min_grace_period(context_));
-  return silence.duration >= grace_period || !has_write_quorum() ? proto::MOVE_CAUSE_SILENT : proto::MOVE_CAUSE_NONE;
+  const bool is_standby = record.grant().is_standby();
+  const TimePoint deadline =
+      compute_repair_deadline(context_.silent_servers.at(get_server_id(record.server())),
+                              {.is_standby = is_standby,
+                               .is_deciding_voter = is_standby && get_config().replicas_size() == 2,
+                               .blocks_writes = !has_write_quorum(),
+                               .is_reported = observations.blocking_grants.contains(grant_id)});
+  if (observations.now >= deadline) return proto::MOVE_CAUSE_SILENT;
+  context_.steps.grace_end_time = std::min(context_.steps.grace_end_time, deadline);
+  return proto::MOVE_CAUSE_NONE;
 }
 
 bool ShardEditor::is_retained(const proto::GrantRecord& record) const {
@@ -124,7 +107,7 @@ GrantAmounts ShardEditor::get_own_repair_amounts(const proto::GrantRecord& recor
 replication::MemberList ShardEditor::make_members(const RecordList& records) const {
   replication::MemberList members;
   for (const proto::GrantRecord* record : records) {
-    const consensus::PeerState& peer = context_.observations.get_member(*record).peer;
+    const health::PeerState& peer = context_.observations.get_member(*record).peer;
     proto::ShardMember& member = members.emplace_back();
     member.set_grant_id(record->grant().grant_id());
     *member.mutable_server() = peer.server;

@@ -3,8 +3,8 @@
 #include <map>
 #include <optional>
 
-#include "pool/reconciler/grace_period.h"
 #include "pool/reconciler/reconciler.h"
+#include "pool/reconciler/repair_deadline.h"
 #include "replication/config_transitions.h"
 
 namespace fedpool::pool {

@@ -21,7 +21,7 @@ const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
   const auto& records = editor.get_shard().grants();
   for (const MemberField* members : {&config.replicas(), &config.next_replicas(), &config.standbys()}) {
     for (const proto::ShardMember& member : *members) {
-      const consensus::PeerState& peer = observations.members.at(get_server_id(member.server())).peer;
+      const health::PeerState& peer = observations.members.at(get_server_id(member.server())).peer;
       if (to_number(peer.incarnation) == member.incarnation() && is_same_ref(peer.server, member.server())) {
         continue;
       }
@@ -38,10 +38,13 @@ const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
 // Each config makes the replicas synchronize again, so in a cold start all members of a shard rejoin in one.
 bool is_first_report_pending(const ShardEditor& editor) {
   const Observations& observations = editor.get_observations();
-  return observations.is_fleet_starting && std::ranges::any_of(editor.get_shard().grants(), [&](const auto& record) {
-           const MemberView& member = observations.get_member(record);
-           return !member.is_silent() && !member.has_report;
-         });
+  return observations.now < observations.get_startup_end_time() &&
+         std::ranges::any_of(
+             editor.get_shard().grants(),
+             [&](const auto& record) {
+               const MemberView& member = observations.get_member(record);
+               return !member.is_silent() && !member.has_report;
+             });
 }
 
 bool is_renewal_due(const ShardEditor& editor) {

@@ -13,7 +13,7 @@ inline constexpr ServerHardware kSlowHardware{
     .profile = {.iops = 1000, .bandwidth_bytes_per_second = 16 * kMiB, .latency = 200us}, .emulates_device = true};
 inline const PoolOptions kLaxPool{.capacity_bytes = 16 * kMiB, .iops = 100, .p99 = 200ms};
 
-// While it exists, every process behaves as in a fleet above membership::kMaxSmallFleetSize.
+// While it exists, every process has the periods of a fleet of 1,000 servers.
 struct LargeFleetMode {
   LargeFleetMode() { test_hooks::get_switches().at("large_fleet") = true; }
   LargeFleetMode(const LargeFleetMode&) = delete;

@@ -408,21 +408,21 @@ TEST_F(GroupHostTest, MonitorReportsSilenceAndNewIncarnation) {
 
 TEST_F(GroupHostTest, MonitorAdoptsOnlyARecentEarlierDetectionOfASilence) {
   add_servers(4, 4);
-  std::vector<std::unique_ptr<PeerWatch>> watches;
-  const auto watch_peer = [&](size_t index, size_t peer_index) -> const PeerState& {
+  std::vector<std::unique_ptr<health::PeerWatch>> watches;
+  const auto watch_peer = [&](size_t index, size_t peer_index) -> const health::PeerState& {
     return watches.emplace_back(servers[index].monitor->watch_peer(servers[peer_index].reference, {}))->get_state();
   };
   watch_peer(1, 0);
   watch_peer(2, 0);
-  const PeerState& first_state = watch_peer(0, 3);
+  const health::PeerState& first_state = watch_peer(0, 3);
   simulation.advance_time(5s);
   servers[3].crash_process();
   simulation.advance_time(2s);
-  const PeerState& second_state = watch_peer(1, 3);
+  const health::PeerState& second_state = watch_peer(1, 3);
   simulation.advance_time(3s);
-  const PeerState& late_state = watch_peer(2, 3);
+  const health::PeerState& late_state = watch_peer(2, 3);
   simulation.advance_time(4s);
-  const auto get_silence_s = [&](size_t index, const PeerState& state) {
+  const auto get_silence_s = [&](size_t index, const health::PeerState& state) {
     return to_seconds(servers[index].process.get_time() - state.silent_since);
   };
   EXPECT_NEAR(get_silence_s(1, second_state), get_silence_s(0, first_state), 0.01);

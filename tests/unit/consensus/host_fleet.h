@@ -39,7 +39,7 @@ struct TestServer {
   proto::DiskEvidence disk_evidence;
   std::unique_ptr<rpc::Endpoint> endpoint;
   std::unique_ptr<membership::Membership> membership;
-  std::unique_ptr<PeerMonitor> monitor;
+  std::unique_ptr<health::PeerMonitor> monitor;
   std::unique_ptr<GroupHost> host;
   std::shared_ptr<void> service;
 };
@@ -65,8 +65,9 @@ class HostFleetTest : public testing::Test {
     server.membership =
         *membership::start_membership(server.process, *server.endpoint, server.metadata, make_test_secret(),
                                       {server.reference, incarnation, {}, address, join_addresses});
-    server.monitor = start_peer_monitor(server.process, *server.endpoint, *server.membership,
-                                        {server.reference, incarnation, [&server] { return server.is_disk_stalled; }});
+    server.monitor =
+        health::start_peer_monitor(server.process, *server.endpoint, *server.membership,
+                                   {server.reference, incarnation, [&server] { return server.is_disk_stalled; }});
     server.disk_evidence.Clear();
     server.disk_evidence.add_continued_incarnations(to_number(incarnation));
     server.host = start_group_host(server.process, *server.endpoint, server.metadata, *server.membership,

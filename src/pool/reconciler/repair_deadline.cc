@@ -1,4 +1,4 @@
-#include "pool/reconciler/grace_period.h"
+#include "pool/reconciler/repair_deadline.h"
 
 #include <algorithm>
 #include <cmath>
@@ -6,12 +6,12 @@
 namespace fedpool::pool {
 namespace {
 
-// Longer than the restart of a server process.
-constexpr Duration kMinGracePeriod = 5s;
 constexpr Duration kMaxGracePeriod = 10min;
 constexpr int kOutageGraceFactor = 3;
-// After a power loss of the whole cluster, the servers do not all start at once.
-constexpr Duration kStartupGracePeriod = 20s;
+// Replacing a standby copies no data, so it only has to outlast the restart of a process.
+constexpr Duration kStandbyGracePeriod = 3s;
+// After a clean stop. Blocked writes wait about half as long.
+constexpr Duration kRestartGracePeriod = 16s;
 // Servers of one rack that fall silent within this time have failed together. A new manager notices some of them late.
 constexpr Duration kRackFailureWindow = 3s;
 constexpr Duration kEmptyPoolBiddingDelay = 250ms;
@@ -30,25 +30,37 @@ Duration compute_bidding_delay(const ReplicatedState& state, const Observations&
          Duration(to_number(state.get_pool_id()) % spread.count());
 }
 
-}  // namespace
-
 Duration compute_grace_period(uint64_t stored_bytes, uint32_t outage_count) {
   // The factor is an integer, so that the size does not decide which of two similar pools bids first.
   const Duration period = kMinGracePeriod * static_cast<int64_t>(std::sqrt(1 + stored_bytes / kGiB));
   return std::min(kMaxGracePeriod, outage_count > 0 ? kOutageGraceFactor * period : period);
 }
 
+}  // namespace
+
+TimePoint compute_repair_deadline(const Silence& silence, const SilentRole& role) {
+  const bool is_blocking = role.blocks_writes || role.is_reported;
+  Duration delay = role.is_standby
+                       ? kStandbyGracePeriod
+                       : compute_grace_period(silence.stored_bytes, silence.outage_count) + silence.bidding_delay;
+  // After a stall or an overload, the answer may be queued just like the report.
+  if (is_blocking || role.is_deciding_voter)
+    delay = silence.is_partly_unobserved ? std::min(delay, kMinGracePeriod) : 0s;
+  if (silence.is_announced && !role.is_standby) delay = std::max(delay, kRestartGracePeriod / (is_blocking ? 2 : 1));
+  return std::max(silence.start_time + delay, role.is_reported ? TimePoint::min() : silence.startup_end_time);
+}
+
 std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, const Observations& observations) {
   std::map<ServerId, uint64_t> stored_bytes;
-  std::map<std::string_view, Duration> rack_silences;
-  const auto get_silence = [&](const MemberView& member) {
-    return observations.now - member.peer.silent_since - member.unobserved_time;
+  std::map<std::string_view, TimePoint> rack_start_times;
+  const auto get_start_time = [](const MemberView& member) {
+    return member.peer.silent_since + member.peer.unobserved_time;
   };
   for (const auto& [server_id, member] : observations.members) {
     if (!member.is_silent()) continue;
     stored_bytes[server_id] = 0;
-    Duration& rack_silence = rack_silences[member.peer.server.rack()];
-    rack_silence = std::max(rack_silence, get_silence(member));
+    TimePoint& rack_time = rack_start_times.try_emplace(member.peer.server.rack(), TimePoint::max()).first->second;
+    rack_time = std::min(rack_time, get_start_time(member));
   }
   if (stored_bytes.empty()) return {};
   for (const proto::ShardRecord& shard : state.get_shards()) {
@@ -61,13 +73,16 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
   std::map<ServerId, Silence> silences;
   for (const auto& [server_id, bytes] : stored_bytes) {
     const MemberView& member = observations.members.at(server_id);
-    const Duration rack_silence = rack_silences.at(member.peer.server.rack());
+    const TimePoint rack_time = rack_start_times.at(member.peer.server.rack());
     silences[server_id] = {
-        .duration = rack_silence < get_silence(member) + kRackFailureWindow ? rack_silence : get_silence(member),
-        .grace_period = compute_grace_period(bytes, member.outage_count) + bidding_delay,
-        .may_be_starting =
-            observations.is_fleet_starting || (member.peer.incarnation == Incarnation{} &&
-                                               observations.now < observations.restart_time + kStartupGracePeriod)};
+        .start_time = get_start_time(member) < rack_time + kRackFailureWindow ? rack_time : get_start_time(member),
+        .is_partly_unobserved = member.peer.unobserved_time >= 500ms,
+        .is_announced = member.is_stopping,
+        .startup_end_time =
+            member.peer.incarnation == Incarnation{} ? observations.get_startup_end_time() : TimePoint::min(),
+        .stored_bytes = bytes,
+        .outage_count = member.outage_count,
+        .bidding_delay = bidding_delay};
   }
   return silences;
 }

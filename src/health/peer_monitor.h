@@ -8,7 +8,7 @@
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
 
-namespace fedpool::consensus {
+namespace fedpool::health {
 
 // A hint: nothing may depend on it for safety, except on is_removed.
 struct PeerState {
@@ -17,7 +17,9 @@ struct PeerState {
   // False after about 1.2 s without a heartbeat, not counting pauses of this process, and while the peer's disk is
   // stalled. A peer starts as responsive when it is first watched.
   bool is_responsive = true;
-  TimePoint silent_since;    // Valid while is_responsive is false.
+  TimePoint silent_since;  // Valid while is_responsive is false.
+  // The part of the silence that a stall of this process or an overload explains. Its growth does not call listeners.
+  Duration unobserved_time{};
   bool is_replaced = false;  // A server with the same name and another identity answers instead.
   bool is_removed = false;   // The operator has declared it permanently gone. Implies !is_responsive.
   bool is_draining = false;
@@ -30,7 +32,7 @@ class PeerWatch {
 
   [[nodiscard]] virtual const PeerState& get_state() const = 0;
   // A peer that is not urgent gets fewer heartbeats. Its silence is noticed up to 1.2 s later by a server that watches
-  // more than eight peers, and up to 20 s later in a large fleet.
+  // more than eight peers, and up to 8 s later in a fleet of 1,000 servers.
   virtual void set_urgent(bool is_urgent) = 0;
   // These servers are asked to check the peer as soon as it misses a heartbeat, so their watches need not be urgent.
   virtual void set_subscribers(std::vector<Address> addresses) = 0;
@@ -70,4 +72,4 @@ struct PeerMonitorOptions {
 std::unique_ptr<PeerMonitor> start_peer_monitor(Runtime& runtime, rpc::Endpoint& endpoint,
                                                 membership::Membership& membership, PeerMonitorOptions options);
 
-}  // namespace fedpool::consensus
+}  // namespace fedpool::health

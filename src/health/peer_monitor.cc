@@ -1,16 +1,16 @@
-#include "consensus/peer_monitor.h"
+#include "health/peer_monitor.h"
 
-#include <bit>
 #include <map>
 #include <utility>
 
+#include "base/backoff.h"
+#include "base/server_ref.h"
 #include "base/task_scope.h"
 #include "base/test_hooks.h"
-#include "consensus/consensus.pb.h"
-#include "consensus/raft_config.h"
+#include "health/heartbeat.pb.h"
 #include "runtime/condition.h"
 
-namespace fedpool::consensus {
+namespace fedpool::health {
 namespace {
 
 // Silence is counted in ticks instead of time, so that a pause of this process does not count against its peers.
@@ -22,15 +22,9 @@ constexpr uint32_t kLongSilenceTickCount = 25;
 constexpr uint32_t kSlowHeartbeatTickCount = 8;
 constexpr size_t kRoutineHeartbeatsPerTick = 8;
 constexpr uint64_t kMaxRoutineTickCount = 4;
-constexpr uint64_t kLargeFleetRoutineTickCount = 20;
-// A burst of heartbeats delays block I/O, so more peers than this are divided into groups that get theirs in turn.
-constexpr size_t kMaxRoutineGroupSize = 16;
-// In the cold start of a large fleet, connections are slow before any round trip has shown it.
-constexpr Duration kInitialPeakRoundTrip = 250ms;
 constexpr size_t kMaxReportedSilenceCount = 8;
 // A silence that another server noticed longer before this one has a different cause, such as a partition.
 constexpr Duration kMaxDetectionSkew = 3s;
-constexpr Duration kHeartbeatTimeout = 2s;
 
 class Watch final : public PeerWatch, public ListHook {
  public:
@@ -55,25 +49,20 @@ struct Peer {
   PeerState state;
   IntrusiveList<Watch> watches;
   uint32_t missed_tick_count = 0;
-  uint32_t skipped_heartbeat_count = 0;  // Routine ones that a heartbeat from the peer has made unnecessary.
-  uint64_t contact_tick = 0;             // When a message from the peer last caused a heartbeat.
+  // The ticks of the latest heartbeat from the peer, of the latest one to the peer, and of the latest message
+  // from the peer that caused one.
+  uint64_t heartbeat_tick = 0;
+  uint64_t call_tick = 0;
+  uint64_t contact_tick = 0;
   bool is_silent = false;
-  bool is_suspected_leader = false;  // Another follower has reported a missed heartbeat.
   bool is_disk_stalled = false;
   bool is_call_pending = false;
-  bool is_reachable = false;         // The latest heartbeat to the peer has succeeded.
-  bool has_recent_heartbeat = true;  // In either direction, since the previous tick.
-  bool has_recent_request = false;
+  bool is_reachable = false;   // The latest heartbeat to the peer has succeeded.
+  bool is_answer_due = false;  // A heartbeat has failed or is pending.
   TaskScope locator;
   TaskScope calls;
 
   [[nodiscard]] bool is_urgent() const { return std::ranges::any_of(watches, &Watch::is_urgent); }
-  [[nodiscard]] bool has_subscribers() const {
-    return std::ranges::any_of(watches, [](const Watch& watch) { return !watch.get_subscribers().empty(); });
-  }
-  [[nodiscard]] bool needs_every_tick() const {
-    return !has_recent_heartbeat || !is_reachable || is_call_pending || is_urgent();
-  }
 };
 
 class HeartbeatMonitor final : public PeerMonitor {
@@ -89,19 +78,18 @@ class HeartbeatMonitor final : public PeerMonitor {
             [this](proto::HeartbeatRequest request) { return handle_heartbeat(std::move(request)); })),
         check_registration_(endpoint.serve<proto::CheckPeerRequest>(
             [this](proto::CheckPeerRequest request) -> Task<Result<proto::CheckPeerRequest::Response>> {
-              suspect_leader(ServerId{request.server_id()});
+              check_peer(ServerId{request.server_id()});
               co_return proto::CheckPeerRequest::Response();
             })) {
     local_.state.server = std::move(options.server);
     local_.state.incarnation = options.incarnation;
-    endpoint.get_round_trip().raise_peak(kInitialPeakRoundTrip, runtime.get_time());
   }
 
   std::unique_ptr<PeerWatch> watch_peer(const proto::ServerRef& server, std::function<void()> listener) override {
     Peer& peer = server.server_id() == local_.state.server.server_id() ? local_ : add_peer(server);
     auto watch = std::make_unique<Watch>(runtime_, peer.state, std::move(listener));
     peer.watches.push_back(*watch);
-    resume_ticks();
+    if (!tick_timer_.is_pending()) schedule_tick();
     return watch;
   }
 
@@ -120,8 +108,7 @@ class HeartbeatMonitor final : public PeerMonitor {
 
   void check_peer(ServerId server_id) override {
     const auto entry = peers_.find(server_id);
-    if (entry == peers_.end() || entry->second.needs_every_tick()) return;
-    entry->second.has_recent_heartbeat = entry->second.has_recent_request = false;
+    if (entry == peers_.end() || entry->second.is_answer_due) return;
     start_heartbeat(entry->second, entry->second.state.server.address());
   }
 
@@ -139,96 +126,75 @@ class HeartbeatMonitor final : public PeerMonitor {
     return peer;
   }
 
-  void suspect_leader(ServerId server_id) {
-    if (const auto entry = peers_.find(server_id); entry != peers_.end()) entry->second.is_suspected_leader = true;
-    check_peer(server_id);
-  }
-
-  void resume_ticks() {
-    if (std::exchange(are_ticks_skipped_, false)) tick_timer_.start_at(runtime_.get_next_tick(kTickInterval));
-  }
-
   void schedule_tick() {
-    are_ticks_skipped_ = true;
-    if (peers_.empty() && local_.watches.empty()) return;
-    tick_timer_.start_at(routine_time_);
-    const auto needs_every_tick = [](const auto& entry) { return entry.second.needs_every_tick(); };
-    if (!membership_.is_large_fleet() || std::ranges::any_of(peers_, needs_every_tick)) resume_ticks();
+    tick_time_ = runtime_.get_next_tick(kTickInterval);
+    tick_timer_.start_at(tick_time_);
   }
 
-  // Returns whether some peers that are not urgent get a heartbeat in this tick: those of is_in_routine_group().
-  bool try_start_routine_tick() {
-    if (!membership_.is_large_fleet()) {
-      const uint64_t tick_count = std::bit_ceil(divide_rounding_up(peers_.size(), kRoutineHeartbeatsPerTick));
-      return tick_count_ % std::min(tick_count, kMaxRoutineTickCount) == 0;
-    }
-    if (runtime_.get_time() < routine_time_) return false;
-    if (++routine_group_index_ >= routine_group_count_) {
-      routine_group_index_ = 0;
-      routine_group_count_ = std::min<uint64_t>(1 + peers_.size() / kMaxRoutineGroupSize, kLargeFleetRoutineTickCount);
-      while (kLargeFleetRoutineTickCount % routine_group_count_ != 0) --routine_group_count_;
-    }
-    routine_time_ = runtime_.get_next_tick(kTickInterval * (kLargeFleetRoutineTickCount / routine_group_count_));
-    return true;
-  }
-
-  [[nodiscard]] bool is_in_routine_group(ServerId server_id) const {
-    return to_number(server_id) % routine_group_count_ == routine_group_index_ || !membership_.is_large_fleet();
-  }
-
-  // In an overload, false alarms add to the load, so the timeouts grow with this.
-  [[nodiscard]] Duration estimate_round_trip() const {
-    const rpc::RoundTripEstimator& round_trip = endpoint_.get_round_trip();
-    return membership_.is_large_fleet() ? round_trip.get_peak(runtime_.get_time()) : round_trip.get_median();
-  }
-
-  [[nodiscard]] uint32_t get_missed_tick_limit() const {
-    return kMaxMissedTickCount + rpc::kTimeoutRoundTripCount * estimate_round_trip() / kTickInterval;
+  // Returns the number of ticks between two heartbeats of a peer that is not urgent.
+  [[nodiscard]] uint64_t get_routine_tick_count() const {
+    const uint64_t tick_count =
+        std::clamp<uint64_t>(divide_rounding_up(peers_.size(), kRoutineHeartbeatsPerTick), 1, kMaxRoutineTickCount);
+    return membership_.get_fleet_size().scale_period(tick_count * kTickInterval) / kTickInterval;
   }
 
   void handle_tick() {
     std::erase_if(peers_, [](const auto& entry) { return entry.second.watches.empty(); });
-    const bool is_slow_tick = ++tick_count_ % kSlowHeartbeatTickCount == 0;
-    const bool is_routine_tick = try_start_routine_tick();
+    ++tick_count_;
     recently_silent_ids_.clear();
+    const uint64_t routine_tick_count = get_routine_tick_count();
+    // A burst of heartbeats delays block I/O. The limit spreads the peers over the ticks.
+    size_t remaining_count = std::max(2 * kRoutineHeartbeatsPerTick, 2 * peers_.size() / routine_tick_count);
     for (auto& [server_id, peer] : peers_) {
-      if (!peer.needs_every_tick()) {
-        if (!is_routine_tick || !is_in_routine_group(server_id)) continue;
-        if (membership_.is_large_fleet() && std::exchange(peer.has_recent_request, false) &&
-            ++peer.skipped_heartbeat_count % kSlowHeartbeatTickCount != 0) {
-          continue;
-        }
+      if (peer.is_answer_due) {
+        count_missed_tick(peer);
+      } else if (peer.is_urgent()) {
+        start_heartbeat(peer, peer.state.server.address());
+      } else if (remaining_count > 0 && is_heartbeat_due(peer, routine_tick_count)) {
+        --remaining_count;
+        update_liveness(peer);
+        peer.missed_tick_count = tick_count_ == peer.heartbeat_tick + routine_tick_count + 1 ? 1 : 0;
+        start_heartbeat(peer, peer.state.server.address());
       }
-      peer.missed_tick_count = std::exchange(peer.has_recent_heartbeat, false) ? 0 : peer.missed_tick_count + 1;
-      const bool is_leader = peer.is_suspected_leader || peer.is_urgent();
-      const Duration allowance = is_leader ? 0s : membership_.get_policy().member_silence_allowance;
-      peer.is_silent |= peer.missed_tick_count >= get_missed_tick_limit() + allowance / kTickInterval;
-      if (peer.missed_tick_count == 1) notify_subscribers(peer);
       update_liveness(peer);
-      if (peer.is_silent && peer.missed_tick_count <= kLongSilenceTickCount &&
-          recently_silent_ids_.size() < kMaxReportedSilenceCount) {
-        recently_silent_ids_.push_back(server_id);
-      }
-      // Subscribers would be told of a skipped heartbeat as of a missed one.
-      const bool is_redundant = std::exchange(peer.has_recent_request, false) && !peer.has_subscribers();
-      const bool is_slow = is_redundant || peer.missed_tick_count > kLongSilenceTickCount;
-      if (!peer.is_call_pending && (is_slow_tick || !is_slow)) start_heartbeat(peer, peer.state.server.address());
-      if (peer.is_silent && !peer.state.is_removed && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
     }
     local_.is_disk_stalled = get_local_heartbeat().is_disk_stalled();
     update_liveness(local_);
-    schedule_tick();
+    if (!peers_.empty() || !local_.watches.empty()) schedule_tick();
+  }
+
+  // Of two servers that watch each other, the one that was called last waits a tick longer, and so keeps being called.
+  [[nodiscard]] bool is_heartbeat_due(const Peer& peer, uint64_t period) const {
+    if (peer.call_tick > peer.heartbeat_tick) return tick_count_ >= peer.call_tick + period;
+    return tick_count_ > peer.heartbeat_tick + period ||
+           tick_count_ >= peer.call_tick + kSlowHeartbeatTickCount * period;
+  }
+
+  void count_missed_tick(Peer& peer) {
+    // In an overload, false alarms add to the load, so the limit grows with the round trips.
+    const int64_t limit =
+        kMaxMissedTickCount + 2 * rpc::kTimeoutRoundTripCount * endpoint_.get_round_trip().get_median() / kTickInterval;
+    peer.is_silent |= ++peer.missed_tick_count >= limit;
+    if (peer.missed_tick_count == 1) notify_subscribers(peer);
+    peer.state.unobserved_time += runtime_.get_time() - tick_time_ +
+                                  from_seconds(to_seconds(kTickInterval) * endpoint_.get_round_trip().get_saturation());
+    const bool is_recent = peer.missed_tick_count <= kLongSilenceTickCount;
+    if (peer.is_silent && is_recent && recently_silent_ids_.size() < kMaxReportedSilenceCount) {
+      recently_silent_ids_.push_back(get_server_id(peer.state.server));
+    }
+    if (!peer.is_call_pending && (is_recent || tick_count_ % kSlowHeartbeatTickCount == 0)) {
+      start_heartbeat(peer, peer.state.server.address());
+    }
+    if (peer.is_silent && !peer.state.is_removed && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
   }
 
   void notify_subscribers(Peer& peer) {
-    // In an overload, heartbeats are late everywhere, and these calls need new connections.
-    if (get_missed_tick_limit() > 2 * kMaxMissedTickCount) return;
     proto::CheckPeerRequest request;
     request.set_server_id(peer.state.server.server_id());
     for (const Watch& watch : peer.watches) {
       for (const Address& address : watch.get_subscribers()) {
         peer.calls.spawn([this, address, request]() -> Task<> {
-          (co_await endpoint_.call(address, request, kHeartbeatTimeout)).IgnoreError();
+          (co_await endpoint_.call(address, request, rpc::Priority::kBackground)).IgnoreError();
         });
       }
     }
@@ -243,7 +209,7 @@ class HeartbeatMonitor final : public PeerMonitor {
       Peer& peer = entry->second;
       const Incarnation incarnation{request.sender().incarnation()};
       if (peer.is_reachable && !peer.is_call_pending && incarnation == peer.state.incarnation) {
-        peer.has_recent_request = true;
+        peer.heartbeat_tick = tick_count_;
         accept_heartbeat(peer, request.sender());
       } else {
         handle_contact(peer, request.sender_address(), incarnation);
@@ -265,7 +231,6 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   void start_heartbeat(Peer& peer, const Address& address) {
-    resume_ticks();
     if (!peer.state.is_removed) peer.calls.spawn(send_heartbeat(peer, address));
   }
 
@@ -274,10 +239,12 @@ class HeartbeatMonitor final : public PeerMonitor {
     request.set_recipient_id(peer.state.server.server_id());
     *request.mutable_sender() = get_local_heartbeat();
     request.set_sender_address(local_.state.server.address());
-    peer.is_call_pending |= address == peer.state.server.address();
+    if (address == peer.state.server.address()) {
+      peer.is_call_pending = peer.is_answer_due = true;
+      peer.call_tick = tick_count_;
+    }
     const TimePoint start_time = runtime_.get_time();
-    const Duration timeout = kHeartbeatTimeout + (membership_.is_large_fleet() ? 4 * estimate_round_trip() : 0s);
-    const auto response = co_await endpoint_.call(address, request, timeout);
+    const auto response = co_await endpoint_.call(address, request);
     const bool is_answered = response.ok() && response->state().server_id() == request.recipient_id();
     const bool is_successor = response.ok() && !is_answered && response->name() == peer.state.server.name();
     if (address != peer.state.server.address()) {
@@ -289,15 +256,15 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.is_call_pending = false;
     peer.is_reachable = is_answered;
     if (!response.ok()) co_return;
-    endpoint_.get_round_trip().add_sample(address, runtime_.get_time() - start_time, runtime_.get_time());
+    endpoint_.get_round_trip().add_sample(address, runtime_.get_time() - start_time);
     if (is_answered || is_successor) update_field(peer, peer.state.is_replaced, is_successor);
     if (is_answered) accept_heartbeat(peer, response->state());
   }
 
   void accept_heartbeat(Peer& peer, const proto::HeartbeatState& heartbeat) {
-    peer.has_recent_heartbeat = true;
     peer.missed_tick_count = 0;
-    peer.is_silent = peer.is_suspected_leader = false;
+    peer.state.unobserved_time = {};
+    peer.is_silent = peer.is_answer_due = false;
     peer.is_disk_stalled = heartbeat.is_disk_stalled();
     update_field(peer, peer.state.incarnation, Incarnation{heartbeat.incarnation()});
     update_field(peer, peer.state.is_draining, heartbeat.is_draining());
@@ -316,11 +283,12 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   Task<> locate_peer(Peer& peer) {
-    const membership::FleetPolicy& policy = membership_.get_policy();
-    if (policy.first_locate_delay > 0s)
-      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(policy.first_locate_delay));
-    for (Duration interval = policy.min_locate_interval; peer.is_silent && !peer.state.is_removed;
-         interval = std::min(2 * interval, policy.max_locate_interval)) {
+    for (uint32_t attempt_count = 0;; ++attempt_count) {
+      // Hundreds of servers may look for the same peer.
+      const Duration delay =
+          membership_.get_fleet_size().scale_period(compute_backoff(kTickInterval, 8s, attempt_count));
+      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(delay));
+      if (!peer.is_silent || peer.state.is_removed) co_return;
       const auto record = co_await membership_.locate_server(peer.state.server);
       if (record.ok() && record->server().address() != peer.state.server.address()) {
         start_heartbeat(peer, record->server().address());
@@ -330,14 +298,13 @@ class HeartbeatMonitor final : public PeerMonitor {
       if (successor && successor->server().server_id() != peer.state.server.server_id() && !peer.state.is_replaced) {
         start_heartbeat(peer, successor->server().address());
       }
-      co_await sleep_for(runtime_, runtime_.get_random().add_jitter(interval));
     }
   }
 
   void update_liveness(Peer& peer) {
     PeerState& state = peer.state;
     if (membership_.is_forgotten(get_server_id(state.server))) update_field(peer, state.is_removed, true);
-    if (state.is_responsive) state.silent_since = runtime_.get_time() - peer.missed_tick_count * kTickInterval;
+    if (state.is_responsive && peer.missed_tick_count == 0) state.silent_since = runtime_.get_time();
     update_field(peer, state.is_responsive, !state.is_removed && !peer.is_disk_stalled && !peer.is_silent);
   }
 
@@ -372,10 +339,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   std::map<ServerId, Peer> peers_;
   std::vector<ServerId> recently_silent_ids_;  // Keys of peers_, as of the last tick.
   uint64_t tick_count_ = 1;
-  uint64_t routine_group_count_ = 1;
-  uint64_t routine_group_index_ = 0;
-  TimePoint routine_time_;  // In a large fleet, of the next heartbeats to the peers that are not urgent.
-  bool are_ticks_skipped_ = true;
+  TimePoint tick_time_;
   Timer tick_timer_;
   rpc::Registration registration_;
   rpc::Registration check_registration_;
@@ -388,4 +352,4 @@ std::unique_ptr<PeerMonitor> start_peer_monitor(Runtime& runtime, rpc::Endpoint&
   return std::make_unique<HeartbeatMonitor>(runtime, endpoint, membership, std::move(options));
 }
 
-}  // namespace fedpool::consensus
+}  // namespace fedpool::health

@@ -15,7 +15,13 @@ constexpr Duration kRetryDelay = 2s;
 enum class BlockState {
   kIntact,
   kCorrupt,
-  kLost,  // Corrupt on every replica.
+  kLost,  // The members with an intact version of the block are no majority, so reads fail.
+};
+
+// The answers of the peers during one attempt to repair every suspect block.
+struct PeerAnswers {
+  std::map<GrantId, size_t> searched_counts;  // How many of the remaining blocks the peer cannot repair.
+  std::set<GrantId> unreachable_grant_ids;
 };
 
 // One attempt to repair one corrupt block of an active member.
@@ -24,34 +30,46 @@ class BlockRepair {
   BlockRepair(Member& member, VolumeId volume_id, uint64_t block, Version stored_version)
       : member_(member),
         quorum_(member.get_quorum()),
+        peers_(member.get_context().endpoint, quorum_),
         own_index_(member.get_index()),
         volume_id_(volume_id),
         blocks_{block, block + 1},
         stored_version_(stored_version),
-        copies_(quorum_->get_members().size()) {}
+        copies_(quorum_->get_members().size() + quorum_->get_config().salvage_sources_size()) {}
 
-  Task<BlockState> repair_block() {
-    PeerMembers peers(member_.get_context().endpoint, quorum_);
-    MemberSet corrupt_members;
+  Task<BlockState> repair_block(PeerAnswers& answers) {
+    std::vector<GrantId> searched_grant_ids;
     MemberSet intact_members;
-    for (const size_t index : MemberIndices(quorum_->get_all().reset(own_index_))) {
-      Result<store::BlockData> copy = co_await peers.fetch_blocks(index, volume_id_, blocks_);
-      corrupt_members[index] = absl::IsDataLoss(copy.status());
-      if (!copy.ok()) continue;
-      intact_members.set(index);
-      copies_[index] = *std::move(copy);
-      const Version version = get_copy_extent(index).version;
-      if (version == stored_version_ || (version > stored_version_ && !get_commit_state().is_void(version))) {
-        co_return co_await store_copy(index, version);
+    for (size_t index = 0; index < copies_.size(); ++index) {
+      const GrantId grant_id{peers_.get_peer(index).grant_id()};
+      if (index == own_index_ || answers.unreachable_grant_ids.contains(grant_id)) continue;
+      Result<store::BlockData> copy = co_await peers_.fetch_blocks(index, volume_id_, blocks_);
+      if (!copy.ok() && !absl::IsDataLoss(copy.status())) {
+        answers.unreachable_grant_ids.insert(grant_id);
+        continue;
       }
+      searched_grant_ids.push_back(grant_id);
+      if (!copy.ok()) continue;
+      copies_[index] = *std::move(copy);
+      if (is_replacement(index)) co_return co_await store_copy(index, get_copy_extent(index).version);
+      if (is_member(index)) intact_members.set(index);
     }
-    const MemberSet other_replicas = quorum_->get_replicas().reset(own_index_);
-    if ((other_replicas & ~corrupt_members).none()) co_return BlockState::kLost;
-    if ((other_replicas & ~intact_members).any()) co_return BlockState::kCorrupt;
-    co_return co_await undo_unacknowledged_write(other_replicas);
+    const BlockState state = co_await undo_unacknowledged_write(intact_members);
+    if (state == BlockState::kIntact) co_return state;
+    for (const GrantId grant_id : searched_grant_ids) ++answers.searched_counts[grant_id];
+    co_return quorum_->is_sync_quorum(intact_members) ? BlockState::kCorrupt : BlockState::kLost;
   }
 
  private:
+  [[nodiscard]] bool is_member(size_t index) const { return index < quorum_->get_members().size(); }
+
+  // A salvage source has missed the fences that decided the outcome of its higher versions.
+  [[nodiscard]] bool is_replacement(size_t index) const {
+    const Version version = get_copy_extent(index).version;
+    return version == stored_version_ ||
+           (version > stored_version_ && is_member(index) && !get_commit_state().is_void(version));
+  }
+
   [[nodiscard]] Extent get_copy_extent(size_t index) const {
     Extent extent = find_extent(copies_[index].extents, blocks_.begin);
     extent.blocks = blocks_;
@@ -64,7 +82,9 @@ class BlockRepair {
 
   // No other replica has the corrupt version. If one still has a lower version after a convergence, the write never
   // reached a majority and no longer can, so the version gets the contents that the write replaced.
-  Task<BlockState> undo_unacknowledged_write(MemberSet other_replicas) {
+  Task<BlockState> undo_unacknowledged_write(MemberSet intact_members) {
+    const MemberSet other_replicas = quorum_->get_replicas().reset(own_index_);
+    if ((other_replicas & ~intact_members).any()) co_return BlockState::kCorrupt;
     VersionReports reports;
     bool has_lower_version = false;
     for (const size_t index : MemberIndices(other_replicas)) {
@@ -93,7 +113,7 @@ class BlockRepair {
     FEDPOOL_COVER("replication.corrupt_block_repaired");
     log_warning("repaired corrupt block {} of volume_id={} shard_index={} from {}", blocks_.begin,
                 to_number(volume_id_), quorum_->get_config().shard_index(),
-                quorum_->get_members()[source_index]->server().name());
+                peers_.get_peer(source_index).server().name());
     co_return BlockState::kIntact;
   }
 
@@ -107,6 +127,7 @@ class BlockRepair {
 
   Member& member_;
   std::shared_ptr<const ShardQuorum> quorum_;
+  PeerMembers peers_;
   size_t own_index_;
   VolumeId volume_id_;
   BlockRange blocks_;
@@ -114,13 +135,13 @@ class BlockRepair {
   std::vector<store::BlockData> copies_;  // By member index.
 };
 
-Task<BlockState> verify_block(Member& member, VolumeId volume_id, uint64_t block) {
+Task<BlockState> verify_block(Member& member, VolumeId volume_id, uint64_t block, PeerAnswers& answers) {
   // Read first, so that a repair cannot replace a write that follows the failed read.
   const Result<ExtentList> extents = co_await member.read_extents(volume_id, {block, block + 1});
   const Status status = (co_await member.read_blocks(shaper::IoClass::kRepair, volume_id, {block, block + 1})).status();
   if (status.ok()) co_return BlockState::kIntact;
   if (!absl::IsDataLoss(status) || !extents.ok() || !member.is_active()) co_return BlockState::kCorrupt;
-  co_return co_await BlockRepair(member, volume_id, block, find_extent(*extents, block).version).repair_block();
+  co_return co_await BlockRepair(member, volume_id, block, find_extent(*extents, block).version).repair_block(answers);
 }
 
 // Requires calls in ascending order.
@@ -133,22 +154,37 @@ void add_corrupt_block(std::vector<CorruptRange>& ranges, VolumeId volume_id, ui
   }
 }
 
+Task<SuspectBlocks::RepairResult> repair_suspect_blocks(Member& member) {
+  const std::set<SuspectBlocks::BlockId>& suspects = member.get_suspect_blocks().get_blocks();
+  SuspectBlocks::RepairResult result;
+  PeerAnswers answers;
+  for (auto suspect = suspects.begin(); suspect != suspects.end();) {
+    const auto [volume_id, block] = *suspect;
+    const BlockState state = co_await verify_block(member, volume_id, block, answers);
+    ++suspect;
+    if (state == BlockState::kIntact) {
+      member.get_suspect_blocks().remove_block({volume_id, block});
+    } else {
+      ++result.block_count;
+      add_corrupt_block(result.ranges, volume_id, block, state == BlockState::kLost);
+    }
+  }
+  for (const auto& [grant_id, count] : answers.searched_counts) {
+    if (count == result.block_count) result.searched_grant_ids.push_back(grant_id);
+  }
+  co_return result;
+}
+
 }  // namespace
 
 Task<> run_corruption_repair(Member& member) {
-  auto& suspects = member.get_suspect_blocks();
+  SuspectBlocks& suspects = member.get_suspect_blocks();
   while (true) {
-    while (suspects.empty()) co_await member.get_change_condition().wait();
-    std::vector<CorruptRange> ranges;
-    for (auto suspect = suspects.begin(); suspect != suspects.end();) {
-      const auto [volume_id, block] = *suspect;
-      const BlockState state = co_await verify_block(member, volume_id, block);
-      if (state != BlockState::kIntact) add_corrupt_block(ranges, volume_id, block, state == BlockState::kLost);
-      suspect = state == BlockState::kIntact ? suspects.erase(suspect) : std::next(suspect);
-    }
-    member.set_corrupt_ranges(std::move(ranges));
+    while (suspects.get_blocks().empty()) co_await member.get_change_condition().wait();
+    suspects.set_repair_result(co_await repair_suspect_blocks(member));
     member.notify_change();
-    if (!suspects.empty()) co_await sleep_for(member.get_context().runtime, kRetryDelay);
+    (co_await suspects.persist_blocks()).IgnoreError();  // The next attempt persists them again.
+    if (!suspects.get_blocks().empty()) co_await sleep_for(member.get_context().runtime, kRetryDelay);
   }
 }
 

@@ -85,8 +85,8 @@ Task<Status> ExtentCopier::store_lost_block(MergedExtent extent) {
   FEDPOOL_COVER("replication.block_lost");
   const Buffer marker = make_lost_block_marker(object_id_, extent.blocks.begin, extent.version);
   FEDPOOL_CO_RETURN_IF_ERROR(co_await store_batch({extent}, {{extent}, marker, compute_block_checksums(marker)}));
-  member_.add_suspect_blocks(object_id_.volume_id, extent.blocks);
-  co_return absl::OkStatus();
+  if (member_.get_suspect_blocks().add_blocks(object_id_.volume_id, extent.blocks)) member_.notify_change();
+  co_return co_await member_.get_suspect_blocks().persist_blocks();
 }
 
 Task<Status> ExtentCopier::copy_batch(const MergedExtents& batch) {

@@ -15,9 +15,6 @@
 namespace fedpool::replication {
 namespace {
 
-// Further corrupt blocks are recorded when a later read or scrub finds them again.
-constexpr size_t kMaxSuspectBlocks = 65536;
-
 // Covers all that a synchronization would take from the member, except the watermarks, which may always lag.
 void compute_digests(Member& member, ReplicaStatus& status) {
   status.seal_digest = 1;
@@ -228,15 +225,8 @@ Task<Result<store::BlockData>> Member::read_blocks(shaper::IoClass io_class, Vol
     const auto is_handed_off = [&](const Extent& extent) { return extent.version <= get_handed_off_version(); };
     data->extents.erase(std::remove_if(data->extents.begin(), data->extents.end(), is_handed_off), data->extents.end());
   }
-  if (absl::IsDataLoss(data.status())) add_suspect_blocks(volume_id, blocks);
+  if (absl::IsDataLoss(data.status()) && suspect_blocks_.add_blocks(volume_id, blocks)) notify_change();
   co_return data;
-}
-
-void Member::add_suspect_blocks(VolumeId volume_id, BlockRange blocks) {
-  const size_t previous_count = suspect_blocks_.size();
-  if (previous_count >= kMaxSuspectBlocks) return;
-  for (uint64_t block = blocks.begin; block < blocks.end; ++block) suspect_blocks_.emplace(volume_id, block);
-  if (suspect_blocks_.size() != previous_count) notify_change();
 }
 
 ReplicaStatus Member::get_status() const {
@@ -244,7 +234,7 @@ ReplicaStatus Member::get_status() const {
   status.config_number = is_active() ? get_config().number() : 0;
   status.is_current = is_current();
   status.used_bytes = context_.store.get_used_bytes(grant_id_);
-  status.corrupt_block_count = suspect_blocks_.size();
+  suspect_blocks_.fill_status(status);
   return status;
 }
 

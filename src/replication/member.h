@@ -10,6 +10,7 @@
 #include "replication/replica_host.h"
 #include "replication/shaped_store.h"
 #include "replication/standby_space.h"
+#include "replication/suspect_blocks.h"
 #include "replication/turn_queue.h"
 #include "rpc/endpoint.h"
 #include "runtime/condition.h"
@@ -116,10 +117,7 @@ class Member {
 
   // Reads through the shaper, and records the range for repair if it is corrupt.
   Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeId volume_id, BlockRange blocks);
-  // The blocks of failed reads. The caller removes those that it has verified or repaired.
-  std::set<std::pair<VolumeId, uint64_t>>& get_suspect_blocks() { return suspect_blocks_; }
-  void add_suspect_blocks(VolumeId volume_id, BlockRange blocks);
-  void set_corrupt_ranges(std::vector<CorruptRange> ranges) { status_.corrupt_ranges = std::move(ranges); }
+  SuspectBlocks& get_suspect_blocks() { return suspect_blocks_; }
 
   // The latest config under which this standby stored a write that a replica did not receive.
   [[nodiscard]] uint64_t get_skipped_number() const { return skipped_number_; }
@@ -165,7 +163,7 @@ class Member {
   std::map<VolumeId, VolumeState> volumes_;
   std::vector<VolumeId> live_volume_ids_;
   VolumeId next_volume_id_{};
-  std::set<std::pair<VolumeId, uint64_t>> suspect_blocks_;
+  SuspectBlocks suspect_blocks_{context_.metadata, grant_id_};
   uint64_t write_count_ = 0;
   IntrusiveList<RunningWrite> running_writes_;
   Condition write_completed_;

@@ -70,6 +70,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     }
     co_await member->wait_for_writes();
     for (const VolumeId volume_id : member->list_stored_volumes()) co_await member->delete_volume(volume_id);
+    (co_await member->get_suspect_blocks().delete_blocks()).IgnoreError();
   }
 
   void apply_config(const proto::ShardConfig& config) override {

@@ -14,12 +14,13 @@ constexpr Duration kListTimeout = 2s;
 // Includes the wait in the source's repair queue.
 constexpr Duration kFetchTimeout = 5s;
 
-Status check_range(const Member& member, const proto::SyncRange& range, uint64_t max_block_count) {
+Status check_range(const Member& member, const proto::SyncRange& range, uint64_t max_block_count,
+                   bool needs_config = true) {
   const BlockRange blocks{range.begin_block(), range.end_block()};
   if (!is_valid_range(blocks) || blocks.size() > max_block_count) {
     return absl::InvalidArgumentError(fmt::format("invalid block range [{}, {})", blocks.begin, blocks.end));
   }
-  if (!member.has_config(range.config_number())) {
+  if (needs_config && !member.has_config(range.config_number())) {
     return absl::FailedPreconditionError(fmt::format("config_number={} is not the member's", range.config_number()));
   }
   if (member.is_deleted(VolumeId{range.volume_id()})) return absl::NotFoundError("the volume is deleted");
@@ -97,25 +98,30 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Membe
 Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_fetch_blocks(
     Member& member, proto::FetchBlocksRequest request) {
   const proto::SyncRange& range = request.range();
-  FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks));
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks, range.config_number() != 0));
   const Result<store::BlockData> data = co_await member.read_blocks(
       shaper::IoClass::kRepair, VolumeId{range.volume_id()}, {range.begin_block(), range.end_block()});
   if (!data.ok()) co_return data.status();
-  FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks));
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks, range.config_number() != 0));
   proto::FetchBlocksRequest::Response response;
   response.set_extents(encode_extents(data->extents));
   *response.mutable_checksums() = to_text(get_array_bytes(data->checksums));
   co_return rpc::WithAttachedData{std::move(response), data->data};
 }
 
-const Address& PeerMembers::get_address(size_t member_index) const {
-  return quorum_->get_members()[member_index]->server().address();
+const proto::ShardMember& PeerMembers::get_peer(size_t member_index) const {
+  const size_t member_count = quorum_->get_members().size();
+  return member_index < member_count
+             ? *quorum_->get_members()[member_index]
+             : quorum_->get_config().salvage_sources(static_cast<int>(member_index - member_count));
 }
+
+const Address& PeerMembers::get_address(size_t member_index) const { return get_peer(member_index).server().address(); }
 
 proto::SyncRange PeerMembers::make_range(size_t member_index, VolumeId volume_id, BlockRange blocks) const {
   proto::SyncRange range;
-  range.set_grant_id(quorum_->get_members()[member_index]->grant_id());
-  range.set_config_number(quorum_->get_config().number());
+  range.set_grant_id(get_peer(member_index).grant_id());
+  if (member_index < quorum_->get_members().size()) range.set_config_number(quorum_->get_config().number());
   range.set_volume_id(to_number(volume_id));
   range.set_begin_block(blocks.begin);
   range.set_end_block(blocks.end);

@@ -20,12 +20,13 @@ struct ExtentListing {
   ExtentList extents;  // Empty if either flag is set.
 };
 
-// The other members of a shard under one config.
+// The other members of a shard under one config. For fetch_blocks(), the salvage sources follow the members.
 class PeerMembers {
  public:
   PeerMembers(rpc::Endpoint& endpoint, std::shared_ptr<const ShardQuorum> quorum)
       : endpoint_(endpoint), quorum_(std::move(quorum)) {}
 
+  [[nodiscard]] const proto::ShardMember& get_peer(size_t member_index) const;
   Task<Result<proto::StartSyncRequest::Response>> start_sync(size_t member_index);
   Task<Result<ExtentListing>> list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks, uint64_t digest);
   Task<Result<proto::ConfirmExtentsRequest::Response>> confirm_extents(size_t member_index, VolumeId volume_id,

@@ -157,9 +157,19 @@ Task<Status> VolumeSync::copy_single_block(uint64_t block) {
   }
 }
 
+// An unreachable member may have the block. One that leaves with the convergence becomes a salvage source for as long
+// as the block is suspect. But a marker would make an unsettled version final, which that member may show to be void.
+bool VolumeSync::can_mark_lost(const Extent& extent) const {
+  const ShardQuorum& quorum = *sources_.quorum;
+  const MemberSet omitted = sources_.get_omitted_members();
+  const MemberSet leaving = (quorum.get_replicas() & ~quorum.get_next_replicas()) | quorum.get_former_members();
+  return omitted.none() || ((omitted & ~leaving).none() && commit_state_.is_settled(extent.version) &&
+                            member_.get_suspect_blocks().get_blocks().size() < SuspectBlocks::kMaxPersistedCount);
+}
+
 Task<Status> VolumeSync::handle_lost_block(MergedExtent extent) {
   if (FEDPOOL_PLANTED_BUG("skip_lost_block")) co_return absl::OkStatus();
-  if (sources_.get_omitted_members().none() || FEDPOOL_PLANTED_BUG("lose_block_of_silent_member")) {
+  if (can_mark_lost(extent) || FEDPOOL_PLANTED_BUG("lose_block_of_silent_member")) {
     co_return co_await copier_.store_lost_block(extent);
   }
   postponed_status_ = absl::DataLossError(

@@ -31,6 +31,7 @@ class VolumeSync {
   Task<Result<MergedExtents>> resolve_missing_extents(BlockRange blocks, MemberSet members);
   Task<Status> copy_extents(MergedExtents extents);
   Task<Status> copy_single_block(uint64_t block);
+  [[nodiscard]] bool can_mark_lost(const Extent& extent) const;
   Task<Status> handle_lost_block(MergedExtent extent);
 
   Member& member_;

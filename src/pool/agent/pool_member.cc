@@ -37,6 +37,7 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
   report.set_used_bytes(status.used_bytes);
   report.set_copied_bytes(status.copied_bytes);
   report.set_corrupt_block_count(status.corrupt_block_count);
+  for (const GrantId grant_id : status.searched_grant_ids) report.add_searched_grant_ids(to_number(grant_id));
   for (const replication::CorruptRange& range : status.corrupt_ranges) {
     proto::CorruptRange& message = *report.add_corrupt_ranges();
     message.set_volume_id(to_number(range.volume_id));

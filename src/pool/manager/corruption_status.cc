@@ -46,6 +46,19 @@ class VolumeBlocks {
   std::set<std::pair<std::string_view, uint64_t>> blocks_;
 };
 
+// Otherwise the member lacks the answer of a replica that may serve the blocks.
+bool has_searched_usable_replicas(const ReplicatedState& state, const Observations& observations,
+                                  const proto::GrantReport& report) {
+  const uint32_t shard_index = report.grant().shard_index();
+  if (std::cmp_greater_equal(shard_index, state.get_shards().size())) return false;
+  return std::ranges::all_of(list_replicas(state.get_shards()[static_cast<int>(shard_index)]),
+                             [&](const auto* replica) {
+                               const uint64_t grant_id = replica->grant().grant_id();
+                               return grant_id == report.grant().grant_id() || !observations.is_usable(*replica) ||
+                                      std::ranges::count(report.searched_grant_ids(), grant_id) > 0;
+                             });
+}
+
 }  // namespace
 
 std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& state, const Observations& observations) {
@@ -58,7 +71,8 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
     for (const auto& [grant_id, report] : member.grants) {
       corrupt_count += report.corrupt_block_count();
       for (const proto::CorruptRange& range : report.corrupt_ranges()) {
-        (range.is_lost() ? lost_blocks : repairable_blocks).add_range(state, report.grant().shard_index(), range);
+        const bool is_lost = range.is_lost() && has_searched_usable_replicas(state, observations, report);
+        (is_lost ? lost_blocks : repairable_blocks).add_range(state, report.grant().shard_index(), range);
       }
     }
     if (corrupt_count == 0) continue;

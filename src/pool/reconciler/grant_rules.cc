@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "pool/reconciler/salvage_rules.h"
 #include "pool/reconciler/shard_rules.h"
 
 namespace fedpool::pool {
@@ -111,6 +112,8 @@ void prune_grant_records(ShardEditor& editor) {
       counters.set_rejected_award_count(counters.rejected_award_count() + (record.grant().is_standby() ? 0 : 1));
     }
   }
+  if (has_salvage_source_moved(editor.get_shard(), observations))
+    editor.set_config(replication::renew_config(editor.get_config()));
 }
 
 void update_ledgers(ShardEditor& editor) {

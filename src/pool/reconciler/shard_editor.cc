@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "pool/reconciler/salvage_rules.h"
 #include "replication/config_invariants.h"
 
 namespace fedpool::pool {
@@ -72,6 +73,7 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
 }
 
 bool ShardEditor::is_retained(const proto::GrantRecord& record) const {
+  if (is_salvage_source(get_shard(), context_.observations, record)) return true;
   return get_config().converged_number() < record.required_converged_number() &&
          !context_.observations.get_member(record).is_gone();
 }
@@ -126,6 +128,7 @@ void ShardEditor::set_config(proto::ShardConfig config) {
   proto::ShardRecord& shard = edit_shard();
   *shard.mutable_config() = std::move(config);
   if (!is_moving(shard)) shard.clear_move_cause();
+  update_salvage_sources(shard, context_.observations, quorum);
   for (proto::GrantRecord& record : *shard.mutable_grants()) {
     if (const std::optional<size_t> index = quorum.find_member(get_grant_id(record))) {
       set_state(record, proto::GrantRecord::ACTIVE);

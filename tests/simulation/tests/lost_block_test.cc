@@ -57,5 +57,28 @@ TEST_F(LostBlock, DrainEndsAndTheStatusNamesTheVolumeAndTheOffset) {
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min));
 }
 
+TEST_F(LostBlock, RepairEndsWithoutASilentReplicaAndTakesItsCopyWhenItReturns) {
+  create_pool(2);
+  const auto copies = find_copies();
+  ASSERT_EQ(copies.size(), 2);
+  copies[0].first->get_device().corrupt_bytes(copies[0].second, 1);
+  SimulatedServer& silent_server = *copies[1].first;
+  silent_server.crash();
+  cluster.advance_time(20min);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).move_count(), 0);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).min_copy_count(), 2);
+  expect_lost_block();
+
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (&server != &silent_server) restart_server(server);
+  }
+  cluster.advance_time(1min);
+  silent_server.start();
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min));
+  EXPECT_EQ(cluster.read_block(pool_id, kBlockIndex).value_or(Block()), make_block(2));
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return silent_server.get_instance()->get_store().get_used_bytes() == 0; }, 1min));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

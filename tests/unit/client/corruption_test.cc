@@ -74,17 +74,19 @@ TEST_F(Corruption, MoveEndsAlthoughEveryCopyOfABlockIsCorrupt) {
   expect_one_lost_block(gateway);
 }
 
-TEST_F(Corruption, RepairCopiesTheOtherBlocksWhileTheOnlyIntactCopyIsUnreachable) {
+TEST_F(Corruption, RepairCopiesTheOtherBlocksWhileAnUnsettledBlockWaitsForAReplica) {
   Gateway& gateway = fill_shard(2);
+  ASSERT_OK(write_blocks(gateway, kCorruptBlock, 3));
+  simulation.advance_time(5s);
   servers[1].process.pause();
-  corrupt_blocks(0, 2);
+  corrupt_blocks(0, 3);
   commit_config(replication::begin_move(config, make_members({0, 3})));
   EXPECT_TRUE(
       simulation.wait_until([&] { return servers[3].get_status().used_bytes >= kVolumeBytes - kBlockBytes; }, 20s));
   servers[1].process.resume();
   converge_shard();
   stop_server(1);
-  EXPECT_EQ(read_block(gateway, kCorruptBlock), 2);
+  EXPECT_EQ(read_block(gateway, kCorruptBlock), 3);
 }
 
 TEST_F(Corruption, OnlyCopyOfAnUnacknowledgedWriteIsRepairedWithoutAGateway) {

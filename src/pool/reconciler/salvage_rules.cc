@@ -1,0 +1,59 @@
+#include "pool/reconciler/salvage_rules.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::pool {
+namespace {
+
+const proto::ShardMember* find_source(const proto::ShardRecord& shard, const proto::GrantRecord& record) {
+  for (const proto::ShardMember& source : shard.config().salvage_sources()) {
+    if (source.grant_id() == record.grant().grant_id()) return &source;
+  }
+  return nullptr;
+}
+
+bool may_have_needed_blocks(const proto::ShardRecord& shard, const Observations& observations,
+                            const proto::GrantRecord& record) {
+  const MemberView& member = observations.get_member(record);
+  if (member.is_gone() || (member.is_reachable() && !observations.is_usable(record))) return false;
+  return std::ranges::any_of(list_replicas(shard), [&](const proto::GrantRecord* replica) {
+    const proto::GrantReport* report = observations.find_report(*replica);
+    if (report == nullptr) return find_source(shard, record) != nullptr;
+    return report->corrupt_block_count() > 0 &&
+           std::ranges::count(report->searched_grant_ids(), record.grant().grant_id()) == 0;
+  });
+}
+
+}  // namespace
+
+bool is_salvage_source(const proto::ShardRecord& shard, const Observations& observations,
+                       const proto::GrantRecord& record) {
+  return find_source(shard, record) != nullptr && may_have_needed_blocks(shard, observations, record);
+}
+
+void update_salvage_sources(proto::ShardRecord& shard, const Observations& observations,
+                            const replication::ShardQuorum& quorum) {
+  if (FEDPOOL_PLANTED_BUG("pool.release_salvage_source")) return;
+  MemberField sources;
+  for (const proto::GrantRecord& record : shard.grants()) {
+    const bool is_leaving = record.state() == proto::GrantRecord::ACTIVE && !quorum.find_member(get_grant_id(record));
+    if (is_leaving ? !may_have_needed_blocks(shard, observations, record)
+                   : !is_salvage_source(shard, observations, record))
+      continue;
+    proto::ShardMember& source = *sources.Add();
+    source.set_grant_id(record.grant().grant_id());
+    *source.mutable_server() = observations.get_member(record).peer.server;
+  }
+  *shard.mutable_config()->mutable_salvage_sources() = std::move(sources);
+}
+
+bool has_salvage_source_moved(const proto::ShardRecord& shard, const Observations& observations) {
+  return std::ranges::any_of(shard.grants(), [&](const proto::GrantRecord& record) {
+    const proto::ShardMember* source = find_source(shard, record);
+    return source != nullptr && source->server().address() != observations.get_member(record).peer.server.address();
+  });
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,20 @@
+#pragma once
+
+// A member that leaves a config may have the only intact copy of a block that is corrupt on the replicas. It stays a
+// salvage source, and keeps its grant, until each replica has repaired its blocks or has found that it cannot help.
+
+#include "pool/reconciler/observations.h"
+
+namespace fedpool::pool {
+
+bool is_salvage_source(const proto::ShardRecord& shard, const Observations& observations,
+                       const proto::GrantRecord& record);
+
+// Call with a new config, while the records of the members that it omits are still ACTIVE.
+void update_salvage_sources(proto::ShardRecord& shard, const Observations& observations,
+                            const replication::ShardQuorum& quorum);
+
+// Whether a salvage source has another address than in the config.
+bool has_salvage_source_moved(const proto::ShardRecord& shard, const Observations& observations);
+
+}  // namespace fedpool::pool

@@ -10,6 +10,7 @@
 #include "market/bid_collector.h"
 #include "market/eviction_search.h"
 #include "market/planner.h"
+#include "market/repacking.h"
 #include "membership/rack_sampling.h"
 #include "runtime/parallel.h"
 
@@ -20,9 +21,11 @@ using membership::CandidateQuery;
 
 constexpr Duration kAwardTimeout = 3s;
 constexpr Duration kReleaseTimeout = 10s;
+constexpr Duration kMinRepackingDelay = 100ms;
 constexpr size_t kMaxConcurrentCalls = 256;
 
 constexpr size_t kCandidatesPerGrant = 8;
+constexpr size_t kEscalatedSampleFactor = 4;
 constexpr size_t kMaxFirstSampleSize = 128;
 constexpr size_t kMaxSampleSize = 4096;
 constexpr uint32_t kMaxRoundCount = 4;
@@ -35,8 +38,6 @@ constexpr double kMaxRackFraction = 0.05;
 constexpr double kRacksPerReplicaRoot = 0.4;
 constexpr double kCandidatesPerReplicaRoot = 12;
 constexpr size_t kMinLargeFleetRackLimit = 5;  // One per voter.
-// Beyond this, new pools are placed as in a small fleet, which packs tighter.
-constexpr double kMaxSpreadingSoldFraction = 0.82;
 
 // The fraction of a mean server, in either dimension, that one replica may take.
 constexpr double kReplicaFraction = 0.02;
@@ -54,21 +55,8 @@ double get_granted_fraction(const proto::RackSummary& rack) {
                       static_cast<double>(rack.granted_iops()));
 }
 
-bool is_nearly_sold_out(const std::vector<proto::RackSummary>& racks) {
-  const auto is_full = [](const proto::RackSummary& rack) {
-    return get_granted_fraction(rack) > kMaxSpreadingSoldFraction;
-  };
-  return 2 * std::ranges::count_if(racks, is_full) > std::ssize(racks);
-}
-
-size_t count_replicas(const PlacementRequest& request) {
-  size_t count = 0;
-  for (const ShardDemand& shard : request.shards) count += shard.replica_count;
-  return count;
-}
-
 size_t choose_rack_limit(const PlacementRequest& request) {
-  if (!request.is_large_fleet || request.shards.empty()) return kRacksPerPool;
+  if (!K("sqrtracks",1) || request.shards.empty()) return kRacksPerPool;
   // The replicas, the standby, and a replacement for either.
   const ShardDemand& shard = request.shards.front();
   const size_t shard_rack_count = shard.replicas.size() + shard.replica_count + 2;
@@ -77,7 +65,7 @@ size_t choose_rack_limit(const PlacementRequest& request) {
 }
 
 size_t get_max_first_sample_size(const PlacementRequest& request) {
-  const double size = request.is_large_fleet ? kCandidatesPerReplicaRoot * std::sqrt(count_replicas(request)) : 0;
+  const double size = kCandidatesPerReplicaRoot * std::sqrt(count_replicas(request));
   return std::max(kMaxFirstSampleSize, static_cast<size_t>(size));
 }
 
@@ -108,14 +96,14 @@ std::set<std::string> choose_preferred_racks(const PlacementRequest& request, st
 // Whether this is the first attempt to replace lost replicas. Hundreds of managers may be making theirs, so it asks few
 // servers.
 bool is_first_repair(const PlacementRequest& request) {
-  return request.purpose == Purpose::kRepair && request.miss_count == 0 && !request.shards.empty() &&
+  return request.purpose == Purpose::kRepair && request.escalation == Escalation::kNone && !request.shards.empty() &&
          request.shards.front().replica_count > 0;
 }
 
 bool may_improve_with_more_bids(const PlacementRequest& request, const Plan& plan) {
   const double acceptable_utilization = is_first_repair(request) ? 1 : kAcceptableUtilization;
   // In a large fleet the first sample is representative, and a second one would triple the new connections.
-  const bool fills_server = plan.max_utilization > acceptable_utilization && !request.is_large_fleet;
+  const bool fills_server = plan.max_utilization > acceptable_utilization && K("second",1);
   return fills_server || plan.is_standby_missing;
 }
 
@@ -151,17 +139,15 @@ Task<> add_first_candidates(Runtime& runtime, rpc::Endpoint& endpoint, membershi
   } else if (request.purpose == Purpose::kRebalance) {
     collector.add_sample(membership, {.count = sample_size, .weighting = CandidateQuery::Weighting::kSpareResources});
   } else {
-    if (request.is_large_fleet && request.purpose == Purpose::kGrowth) {
+    if (request.purpose == Purpose::kGrowth) {
       // The few servers that gossip knows of each rack would get many replicas each, and be slow sources of a repair.
       for (const auto& record :
            co_await membership::fetch_candidates(runtime, endpoint, membership, preferred_racks, sample_size))
         collector.add_candidate(record.server());
     } else {
-      // A standby reserves nothing, so the members, to which connections exist, can take it.
-      const bool asks_only_members = request.is_large_fleet && request.miss_count == 0 && count_replicas(request) == 0;
       collector.add_sample(
           membership,
-          {.count = asks_only_members ? 0 : sample_size,
+          {.count = sample_size,
            .is_rack_permitted = [&](const std::string& rack) { return preferred_racks.contains(rack); }},
           is_first_repair(request) ? &request.shards.front().grant : nullptr);
     }
@@ -180,8 +166,16 @@ Task<> request_evictions(Scheduler& scheduler, rpc::Endpoint& endpoint, std::vec
                             proto::EvictionRequest eviction;
                             eviction.set_priority(get_priority(request.purpose));
                             eviction.set_may_borrow_capacity(request.may_borrow_capacity);
-                            for (const size_t index : indices)
-                              eviction.add_grant_ids(to_number(evictions[index].grant_id));
+for (const size_t index : indices) {
+  const uint64_t grant_id = to_number(evictions[index].grant_id);
+  if (const auto& destination = evictions[index].destination) {
+    proto::EvictionRequest::Move& move = *eviction.add_moves();
+    move.set_grant_id(grant_id);
+    *move.mutable_destination() = *destination;
+  } else if (request.purpose != Purpose::kGrowth) {
+    eviction.add_grant_ids(grant_id);
+  }
+}
                             (co_await endpoint.call(server.address(), eviction, kBidTimeout)).IgnoreError();
                           });
 }
@@ -215,10 +209,10 @@ uint32_t Auction::choose_shard_count(const proto::PoolTarget& target) const {
 
 Task<Placement> Auction::plan_placement(PlacementRequest request) {
   Random& random = runtime_.get_random();
-  request.should_pack_tightly =
-      request.purpose == Purpose::kGrowth && is_nearly_sold_out(membership_.get_rack_summaries());
-  request.is_large_fleet = membership_.get_fleet_size().get_server_count() > 720 && !request.should_pack_tightly;
+  request.escalation = std::max(request.escalation, get_escalation(request.miss_count)); //TMP
   request.rack_limit = choose_rack_limit(request);
+  const size_t rack_count = std::max(request.rack_limit, membership_.get_rack_summaries().size());
+  request.avoided_rack_fraction = 1 - static_cast<double>(request.rack_limit) / static_cast<double>(rack_count);
   BidCollector collector(runtime_, endpoint_, request);
   size_t grant_count = 0;
   for (ShardDemand& shard : request.shards) {
@@ -227,8 +221,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     if (request.purpose == Purpose::kRebalance && shard.leaving_server) collector.add_candidate(*shard.leaving_server);
   }
 
-  size_t sample_size = std::min(get_max_first_sample_size(request), (kCandidatesPerGrant * grant_count)
-                                                                        << std::min(request.miss_count, 2U));
+  size_t sample_size = std::min(get_max_first_sample_size(request), kCandidatesPerGrant * grant_count * (request.escalation == Escalation::kNone ? 1 : kEscalatedSampleFactor));
   co_await add_first_candidates(runtime_, endpoint_, membership_, collector, request, sample_size);
 
   Plan plan;
@@ -238,7 +231,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     const bool may_improve = round == 0 && may_improve_with_more_bids(request, plan);
     const bool may_widen = round + 1 < kMaxRoundCount || sample_size < std::min(grant_count, kMaxSampleSize);
     if ((plan.placement.shortfall.empty() && !may_improve) || !may_widen || request.destination) break;
-    if (request.is_large_fleet && round > 0 && collector.are_most_bids_missing()) break;  // Probably an overload.
+    if (round > 0 && collector.are_most_bids_missing()) break;  // Probably an overload.
     sample_size *= 2;
     // Weighting finds the last free servers, but sends every manager to the same ones.
     const auto weighting =
@@ -252,15 +245,33 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     if (collector.get_bids().size() > bid_count) plan = make_plan(request, collector.get_bids(), random);
   }
 
+  if (plan.missing_count > 0 && request.purpose == Purpose::kGrowth && may_move_others(request)) {
+    plan.placement.evictions = co_await plan_repacking(runtime_, request, collector.get_bids(), plan.missing_count);
+  }
+  if (request.is_dry_run) co_return std::move(plan.placement);
   co_await request_reclaims(runtime_, endpoint_, plan.placement.reclaims);
   co_await request_evictions(runtime_, endpoint_, plan.placement.evictions, request);
   co_return std::move(plan.placement);
 }
 
+Task<Placement> Auction::plan_new_pool(PlacementRequest request, Duration timeout) {
+  Placement placement = co_await plan_placement(request);
+  request.escalation = Escalation::kReclaim;
+  const TimePoint start_time = runtime_.get_time();
+  while (!placement.shortfall.empty()) {
+    placement = co_await plan_placement(request);
+    if (placement.evictions.empty() || request.is_dry_run || runtime_.get_time() >= start_time + timeout) break;
+    request.evictions = placement.evictions;
+    // Empty replicas move within milliseconds, and full ones within minutes.
+    co_await sleep_for(runtime_, kMinRepackingDelay + (runtime_.get_time() - start_time) / 8);
+  }
+  co_return placement;
+}
+
 Task<std::vector<Eviction>> Auction::reclaim_capacity(proto::ServerRef server, std::vector<Eviction> evictions) {
   const PlacementRequest request{.purpose = Purpose::kDrain,
                                  .shards = {{}},
-                                 .miss_count = 1,
+                                 .escalation = Escalation::kReclaim,
                                  .destination = server,
                                  .evictions = std::move(evictions)};
   BidCollector collector(runtime_, endpoint_, request);

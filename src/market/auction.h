@@ -18,9 +18,12 @@ class Auction {
   // Returns into how many equal shards to cut `target`, so that the fleet packs well.
   [[nodiscard]] uint32_t choose_shard_count(const proto::PoolTarget& target) const;
 
-  // Collects bids and chooses servers. Reserves nothing, so with Purpose::kGrowth it is also the dry run. A shortfall
+  // Collects bids and chooses servers. Reserves nothing. A shortfall
   // is reported only after the sample was widened. Repeat a short kRepair or kDrain about once a second.
   Task<Placement> plan_placement(PlacementRequest request);
+
+  // Repeats plan_placement() for as long as moves of other replicas can end the shortfall. After `timeout`, and in a dry run, it returns that shortfall with the outstanding evictions.
+  Task<Placement> plan_new_pool(PlacementRequest request, Duration timeout);
 
   // Requests evictions that return the capacity that `server` has lent. Repeat it with the result until they have.
   Task<std::vector<Eviction>> reclaim_capacity(proto::ServerRef server, std::vector<Eviction> evictions);

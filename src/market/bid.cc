@@ -36,7 +36,7 @@ constexpr double kMaxStandbyFraction = 0.1;
 constexpr double kSlowStandbyFactor = 4;
 
 // Weights relative to the scarcity price, which is 1 on a full server.
-constexpr double kStrandingPrice = 1.5;
+constexpr double kStrandingPrice = 8;
 constexpr double kCongestionPrice = 3;
 constexpr double kUnusedSpeedPrice = 0.02;
 constexpr double kLatencyRiskPrice = 0.25;
@@ -90,15 +90,6 @@ double get_queued_iops(const Load& load) {
   return std::lerp(load.write_iops(), load.iops(), kUnsteeredReadFraction);
 }
 
-bool meets_latency_targets(const proto::Bid& bid, const proto::Grant& grant) {
-  const auto is_met = [&](uint64_t p99_us) {
-    return predict_p99(bid, grant, p99_us) <= std::chrono::microseconds(p99_us);
-  };
-  return is_met(grant.p99_us()) &&
-         std::all_of(bid.latency_classes().begin(), bid.latency_classes().end(),
-                     [&](const auto& other) { return other.p99_us() <= grant.p99_us() || is_met(other.p99_us()); });
-}
-
 double get_capacity_utilization(const proto::Bid& bid, const proto::Grant& replica) {
   return static_cast<double>(bid.granted_bytes() + replica.capacity_bytes()) /
          static_cast<double>(bid.sellable_bytes());
@@ -125,6 +116,13 @@ double compute_standby_price(const proto::Bid& bid, const proto::Grant& grant) {
   return has_little_slack(bid, grant) ? kSlowStandbyFactor * price : price;
 }
 
+double predict_large(const proto::Bid& bid, const proto::Grant& grant) {
+  const double service = 1 / bid.device_iops();
+  const double small = to_seconds(predict_p99(bid, grant, grant.p99_us()) - kPathLatency);
+  const double own = std::max(service, static_cast<double>(bid.device_latency_us()) / 1e6);
+  return (to_seconds(kPathLatency) + std::max(own, 4 * service) + 2 * (small - own)) * 1e6 / static_cast<double>(grant.p99_us());
+}
+
 double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
   const auto capacity_bytes = static_cast<double>(grant.capacity_bytes());
   const double capacity_step = capacity_bytes / static_cast<double>(bid.sellable_bytes());
@@ -135,12 +133,6 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
 
   const double iops_weight = grant.iops() / (grant.iops() + capacity_bytes * iops_per_byte);
   const double scarcity = std::lerp(capacity * capacity * capacity, iops * iops * iops, iops_weight);
-  // A server that runs out of one resource strands the rest of the other.
-  const auto get_imbalance = [](double left, double right) {
-    return (left - right) * (left - right) / std::max(1e-12, left + right);
-  };
-  const double stranding = (get_imbalance(capacity, iops) - get_imbalance(capacity - capacity_step, iops - iops_step)) /
-                           (capacity_step + iops_step);
   // A full disk is harmless, but a saturated one has no time for skew, failover and repair.
   double queued_iops = get_queued_iops(grant);
   for (const auto& load : bid.latency_classes()) queued_iops += get_queued_iops(load);
@@ -148,7 +140,9 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
   // Lax pools leave the fast disks to those that need them.
   const double unused_speed =
       std::log1p(static_cast<double>(grant.p99_us()) / static_cast<double>(bid.device_latency_us() + 1000) / 100);
-  return scarcity + kStrandingPrice * stranding + kCongestionPrice * congestion + kUnusedSpeedPrice * unused_speed +
+  const auto get_room = [](double a, double b) { return std::sqrt(std::max(0.0, 1.05 - a) * std::max(0.0, 1.05 - b)); };
+  const double mismatch = (get_room(capacity - capacity_step, iops - iops_step) - get_room(capacity, iops)) / std::max(1e-12, std::sqrt(capacity_step * iops_step)) - 1;
+  return K("cosh",0) * mismatch + K("logcosh",kStrandingPrice) * std::log1p(std::max(0.0,mismatch)) + K("scarcity",1) * scarcity + K("congestion",kCongestionPrice) * congestion + K("unused",kUnusedSpeedPrice) * unused_speed +
          (iops > 1 ? kReservePrice : 0) + (capacity > 1 ? kBorrowingPrice : 0);
 }
 
@@ -249,18 +243,30 @@ Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t 
   return kPathLatency + from_seconds(own_seconds + std::max(kMinWaitUnits, wait) * service_seconds);
 }
 
+bool meets_latency_targets(const proto::Bid& bid, const proto::Grant& grant) {
+  const auto is_met = [&](uint64_t p99_us) {
+    return predict_p99(bid, grant, p99_us) <= std::chrono::microseconds(p99_us);
+  };
+  return is_met(grant.p99_us()) &&
+         std::all_of(bid.latency_classes().begin(), bid.latency_classes().end(),
+                     [&](const auto& other) { return other.p99_us() <= grant.p99_us() || is_met(other.p99_us()); });
+}
+
+double get_latency_iops_limit(const proto::Bid& bid, proto::Grant grant) {
+  constexpr int kBisectionCount = 10;
+  const double write_fraction = grant.write_iops() / std::max(kIopsResolution, grant.iops());
+  double limit = 0;
+  for (int index = 1; index <= kBisectionCount; ++index) {
+    grant.set_iops(limit + std::ldexp(bid.device_iops(), -index));
+    grant.set_write_iops(write_fraction * grant.iops());
+    if (predict_p99(bid, grant, grant.p99_us()) <= grant.p99_us() * 1us) limit = grant.iops();
+  }
+  return limit;
+}
+
 bool has_little_slack(const proto::Bid& bid, const proto::Grant& grant) {
   return 3 * (static_cast<double>(bid.device_latency_us()) + 2e6 / bid.device_iops()) >
          static_cast<double>(grant.p99_us());
-}
-
-double get_imbalance_change(const proto::Bid& bid, const proto::Grant& replica) {
-  const double capacity_step =
-      static_cast<double>(replica.capacity_bytes()) / static_cast<double>(bid.sellable_bytes());
-  const double iops_step = replica.iops() / bid.sellable_iops();
-  const double difference = get_capacity_utilization(bid, replica) - get_iops_utilization(bid, replica);
-  return (std::abs(difference) - std::abs(difference - capacity_step + iops_step)) /
-         std::max(1e-12, capacity_step + iops_step);
 }
 
 double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
@@ -270,7 +276,7 @@ double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
 double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
   const double price =
       grant.is_standby() ? compute_standby_price(bid, grant) : compute_replica_price(bid, grant, iops_per_byte);
-  return price + (meets_latency_targets(bid, grant) ? 0 : kLatencyRiskPrice) + (bid.is_slow() ? kSlowDevicePrice : 0);
+  return price + (grant.is_standby() ? K("slarge",4) * std::pow(std::min(1.5, predict_large(bid, grant)), 4) : K("large",0) * std::pow(std::min(K("cap",1), predict_large(bid, grant)), K("largepow",4))) + (meets_latency_targets(bid, grant) ? 0 : K("risk",kLatencyRiskPrice)) + (bid.is_slow() ? kSlowDevicePrice : 0);
 }
 
 }  // namespace fedpool::market

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
+#include "market/knob.h"
 #include "market/market.pb.h"
 
 namespace fedpool::market {
@@ -40,14 +41,16 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
 // Duration::max() if the queue is unstable.
 Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t p99_us);
 
+// Whether the server would meet the p99 of `grant`, and of the grants that it delays.
+bool meets_latency_targets(const proto::Bid& bid, const proto::Grant& grant);
+// Returns how many more IOPS with the p99 and the write share of `grant` would meet that p99.
+double get_latency_iops_limit(const proto::Bid& bid, proto::Grant grant);
+
 // Whether a short queue on this server already takes much of the grant's p99.
 bool has_little_slack(const proto::Bid& bid, const proto::Grant& grant);
 
 // Returns the higher of the granted fractions of the sellable capacity and IOPS, including `replica`.
 double get_utilization(const proto::Bid& bid, const proto::Grant& replica = proto::Grant::default_instance());
-
-// Returns how `replica` changes the difference between the server's two utilizations, per unit of its size: -1 to 1.
-double get_imbalance_change(const proto::Bid& bid, const proto::Grant& replica);
 
 // Returns the marginal cost of admitting `grant`, per unit of its size; comparable among the bids for one grant.
 // `iops_per_byte` is the ratio in which the fleet has the two resources.

@@ -9,14 +9,10 @@ constexpr Duration kMinLateBidWait = 30ms;
 // Most bids need a new TLS connection. Hundreds of simultaneous handshakes would stall this server, and all time out.
 constexpr size_t kMaxPendingBidCount = 16;
 constexpr Duration kMaxBidSpacing = 5ms;
-// Multiplies the timeout and the spacing in a large fleet, where a bid that times out is replaced by new connections.
-constexpr int kLargeFleetTimeFactor = 3;
 
 proto::BidRequest make_bid_request(const PlacementRequest& request) {
   proto::BidRequest bid_request;
-  bid_request.set_should_list_grants(request.miss_count > 0 &&
-                                     (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain ||
-                                      request.purpose == Purpose::kResize));
+  bid_request.set_should_list_grants(may_move_others(request));
   for (const Eviction& eviction : request.evictions) bid_request.add_listed_grant_ids(to_number(eviction.grant_id));
   return bid_request;
 }
@@ -32,7 +28,6 @@ bool may_admit(const proto::ServerOffer& offer, const proto::Grant& grant) {
 BidCollector::BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, const PlacementRequest& request)
     : scheduler_(scheduler),
       endpoint_(endpoint),
-      time_factor_(request.is_large_fleet ? kLargeFleetTimeFactor : 1),
       request_(make_bid_request(request)),
       known_servers_(request.excluded_servers),
       suspected_racks_(request.suspected_racks) {
@@ -57,7 +52,7 @@ Task<> BidCollector::collect_bids() {
   size_t asked_count = 0;
   const size_t earlier_count = expected_count_;
   for (proto::ServerRef& server : std::exchange(candidates_, {})) {
-    if (expected_count_ >= kMaxPendingBidCount) co_await call_finished_.wait_for(time_factor_ * kMaxBidSpacing);
+    if (expected_count_ >= kMaxPendingBidCount) co_await call_finished_.wait_for(kMaxBidSpacing);
     const bool is_expected = !suspected_racks_.contains(server.rack());
     asked_count += is_expected ? 1 : 0;
     calls_.spawn(request_bid(std::move(server), is_expected));
@@ -80,7 +75,7 @@ Task<> BidCollector::request_bid(proto::ServerRef server, bool is_expected) {
   if (is_expected) ++expected_count_;
   auto response = co_await endpoint_.call(
       server.address(), request_,
-      endpoint_.get_round_trip().extend_delay(time_factor_ * kBidTimeout, rpc::kTimeoutRoundTripCount));
+      endpoint_.get_round_trip().extend_delay(kBidTimeout, rpc::kTimeoutRoundTripCount));
   if (response.ok() && response->bid().server().server_id() == server.server_id() && is_valid_bid(response->bid())) {
     bids_.push_back(*std::move(response));
   }

@@ -37,7 +37,6 @@ class BidCollector {
 
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;
-  int time_factor_;
   proto::BidRequest request_;
   std::set<ServerId> known_servers_;
   std::set<std::string> suspected_racks_;

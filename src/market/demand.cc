@@ -1,5 +1,7 @@
 #include "market/demand.h"
 
+#include <algorithm>
+
 #include "market/iops_rounding.h"
 
 namespace fedpool::market {
@@ -20,6 +22,21 @@ proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const prot
 
 uint64_t get_backfill_bytes(const proto::Grant& grant) {
   return std::min(grant.capacity_bytes(), grant.has_backfill_bytes() ? grant.backfill_bytes() : UINT64_MAX);
+}
+
+size_t count_replicas(const PlacementRequest& request) {
+  size_t count = 0;
+  for (const ShardDemand& shard : request.shards) count += shard.replica_count;
+  return count;
+}
+
+bool may_move_others(const PlacementRequest& request) {
+  if (request.escalation == Escalation::kNone) return false;
+  if (request.purpose != Purpose::kGrowth) {
+    return request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain || request.purpose == Purpose::kResize;
+  }
+  const auto is_replacement = [](const ShardDemand& shard) { return shard.leaving_server || shard.undersized_replica; };
+  return request.escalation < Escalation::kExhausted && std::ranges::none_of(request.shards, is_replacement);
 }
 
 proto::GrantPriority get_priority(Purpose purpose) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "market/escalation.h"
 #include "market/market.pb.h"
 
 namespace fedpool::market {
@@ -13,7 +14,7 @@ namespace fedpool::market {
 inline constexpr size_t kRacksPerPool = 7;
 
 enum class Purpose {
-  kGrowth,     // A new pool or a higher target.
+  kGrowth,     // A new pool or a higher target. New shards make room by repacking.
   kResize,     // Replaces a replica whose grant cannot grow where it is. Like kGrowth, but makes room.
   kRepair,     // Restores redundancy. If nothing fits, it risks latency, makes room, and at last accepts fewer IOPS.
   kDrain,      // Empties a draining or slow server. Like kRepair, but never accepts fewer IOPS.
@@ -41,6 +42,7 @@ struct Eviction {
   proto::ServerRef server;
   GrantId grant_id{};
   State state = State::kReady;
+  std::optional<proto::ServerRef> destination;  // Otherwise the grant's manager chooses one.
 };
 
 struct Reclaim {
@@ -66,9 +68,7 @@ struct ShardDemand {
   std::optional<Assignment> undersized_replica;
 };
 
-// Until then, a repair tries to make room without the capacity reserve.
-inline constexpr uint32_t kMissesUntilBorrowing = 5;
-
+inline constexpr uint32_t kMissesUntilBorrowing = 5; //TMP
 struct PlacementRequest {
   Purpose purpose = Purpose::kGrowth;
   std::vector<ShardDemand> shards;
@@ -78,8 +78,10 @@ struct PlacementRequest {
   std::set<ServerId> excluded_servers;
   // The racks of its silent servers. Gossip may still list a whole rack that is silent, so their bids are not awaited.
   std::set<std::string> suspected_racks;
-  // Consecutive earlier attempts that ended in a shortfall or a rejected award. Widens the sample, and escalates.
-  uint32_t miss_count = 0;
+  Escalation escalation = Escalation::kNone;
+  uint32_t miss_count = 0; //TMP
+  // Plans the evictions and reclaims, but does not request them.
+  bool is_dry_run = false;
   // If set, the only candidate.
   std::optional<proto::ServerRef> destination;
   // Sets Grant::may_borrow_capacity of the new replicas, and of the replacements of evicted grants.
@@ -89,10 +91,8 @@ struct PlacementRequest {
 
   // The auction sets the remaining fields. Racks beyond rack_limit cost extra, so a rack failure touches few pools.
   size_t rack_limit = kRacksPerPool;
-  // A small fleet spreads every pool over most servers anyway. In a large one, prices must do it.
-  bool is_large_fleet = false;
-  // For growth in a fleet that is nearly sold out: packing matters more than an even load.
-  bool should_pack_tightly = false;
+  // The fraction of the fleet's racks beyond rack_limit. The higher it is, the more a repair concentrates on few servers.
+  double avoided_rack_fraction = 0;
 };
 
 struct Placement {
@@ -115,6 +115,10 @@ proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const prot
 
 // Returns the size of the data that a new replica has to copy, or its capacity if the manager gave none.
 uint64_t get_backfill_bytes(const proto::Grant& grant);
+
+size_t count_replicas(const PlacementRequest& request);
+// Whether the request may move other replicas at its level of escalation.
+bool may_move_others(const PlacementRequest& request);
 
 proto::GrantPriority get_priority(Purpose purpose);
 

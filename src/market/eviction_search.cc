@@ -8,6 +8,7 @@
 
 #include "base/test_hooks.h"
 #include "market/bid.h"
+#include "market/resources.h"
 
 namespace fedpool::market {
 namespace {
@@ -23,20 +24,6 @@ constexpr double kLowDensityFraction = 0.5;
 constexpr double kMoveCost = 0.25;
 // Comparisons of two grants in one plan. They take a few milliseconds, during which the server does no I/O.
 constexpr size_t kMaxComparisonCount = 2'000'000;
-
-struct Resources {
-  double bytes = 0;
-  double iops = 0;
-
-  Resources operator+(const Resources& other) const { return {bytes + other.bytes, iops + other.iops}; }
-  Resources operator-(const Resources& other) const { return {bytes - other.bytes, iops - other.iops}; }
-  Resources operator*(double factor) const { return {bytes * factor, iops * factor}; }
-  [[nodiscard]] bool is_within(const Resources& limit) const { return bytes <= limit.bytes && iops <= limit.iops; }
-};
-
-Resources get_resources(const proto::Grant& grant) {
-  return {static_cast<double>(grant.capacity_bytes()), grant.iops()};
-}
 
 struct Server;
 

@@ -202,6 +202,11 @@ void Ledger::request_eviction(GrantId grant_id, proto::GrantPriority priority, b
   if (hooks_.on_eviction_request) hooks_.on_eviction_request(replacement);
 }
 
+void Ledger::request_repacking(const proto::EvictionRequest::Move& move) const {
+  const auto entry = grants_.find(GrantId{move.grant_id()});
+  if (entry != grants_.end() && hooks_.on_repacking_request) hooks_.on_repacking_request(entry->second, move.destination());
+}
+
 void Ledger::request_reclaim(const proto::ReclaimRequest& request) {
   FEDPOOL_COVER("market.reclaim_request");
   repair_pending_until_ = scheduler_.get_time() + kRepairPendingTime;

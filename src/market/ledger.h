@@ -33,6 +33,8 @@ struct LedgerHooks {
   std::function<void()> on_change;
   // A repair needs the resources of the grant: ask its manager for a move with Purpose::kEviction.
   std::function<void(const proto::Grant&)> on_eviction_request;
+  // A new pool needs them: ask for a move to the given server, with Purpose::kGrowth.
+  std::function<void(const proto::Grant&, const proto::ServerRef&)> on_repacking_request;
   std::function<void(const proto::ReclaimRequest&)> on_reclaim_request;
   // Sets backfill_bytes, provisional and shiftable_iops.
   std::function<void(proto::Bid&)> complete_bid;
@@ -67,6 +69,7 @@ class Ledger {
   Task<Status> set_draining(bool is_draining);
   void request_eviction(GrantId grant_id, proto::GrantPriority priority = proto::GRANT_PRIORITY_REPAIR,
                         bool may_borrow_capacity = false);
+  void request_repacking(const proto::EvictionRequest::Move& move) const;
   // Like an eviction for a repair, it closes the ledger to growth for a few seconds.
   void request_reclaim(const proto::ReclaimRequest& request);
 

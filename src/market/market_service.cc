@@ -42,6 +42,7 @@ std::vector<rpc::Registration> serve_market(rpc::Endpoint& endpoint, Random& ran
       [&](proto::EvictionRequest request) -> Task<Result<proto::EvictionRequest::Response>> {
         for (const uint64_t grant_id : request.grant_ids())
           ledger.request_eviction(GrantId{grant_id}, request.priority(), request.may_borrow_capacity());
+        for (const auto& move : request.moves()) ledger.request_repacking(move);
         co_return proto::EvictionRequest::Response();
       }));
   registrations.push_back(endpoint.serve<proto::ReclaimRequest>(

@@ -17,15 +17,9 @@ namespace {
 
 // Bounds the time of a plan with hundreds of bidders.
 constexpr size_t kMaxStandbyBidderCount = 128;
-// Gives evictions time to finish before a repair accepts fewer IOPS.
-constexpr uint32_t kMaxMissesWithEvictions = 20;
-constexpr uint32_t kMaxMissesWithoutEvictions = 7;
-// Reclaiming moves no data, so evictions wait for this many attempts.
-constexpr uint32_t kMaxMissesWithReclaims = 4;
 constexpr size_t kRankedBidCount = 3;
 // Pools that are created together see the same bids, and would all buy the same cheap resource of a small server.
 constexpr double kStaleBidTolerance = 0.03;
-constexpr uint32_t kMaxStaleBidCount = 3;
 
 bool has_equal_amounts(const proto::Grant& left, const proto::Grant& right) {
   return left.capacity_bytes() == right.capacity_bytes() && left.iops() == right.iops() &&
@@ -34,8 +28,8 @@ bool has_equal_amounts(const proto::Grant& left, const proto::Grant& right) {
 
 class Planner {
  public:
-  Planner(const PlacementRequest& request, const BidList& bids, Random& random, uint32_t max_miss_count)
-      : request_(request), random_(random), max_miss_count_(max_miss_count), pricing_(request, bids) {
+  Planner(const PlacementRequest& request, const BidList& bids, Random& random, bool waits_for_evictions)
+      : request_(request), random_(random), waits_for_evictions_(waits_for_evictions), pricing_(request, bids) {
     std::set<uint64_t> member_ids;
     for (const proto::ServerRef& member : request.members) {
       member_ids.insert(member.server_id());
@@ -68,9 +62,10 @@ class Planner {
       return std::pair(entry.grant.shard_index(), entry.grant.is_standby());
     });
     plan_.placement.shortfall = shortfall_.format_message();
+    plan_.missing_count = shortfall_.get_replica_count();
     plan_.placement.reclaims = reclaims_.list_reclaims();
     add_evictions();
-    if (request_.purpose == Purpose::kGrowth && request_.miss_count < kMaxStaleBidCount) limit_utilization();
+    if (request_.purpose == Purpose::kGrowth && request_.escalation < Escalation::kEvict) limit_utilization();
     return std::move(plan_);
   }
 
@@ -86,7 +81,7 @@ class Planner {
     for (Bidder* winner : shard.winners) add_winner(*winner);
     if (shard_->undersized_replica && resize_replica(*shard_->undersized_replica)) return true;
     while (winners_.size() < shard_->replica_count) {
-      if (winners_.size() > shard.winners.size() && !request_.is_large_fleet) {
+      if (winners_.size() > shard.winners.size() && K("pass",1)) {
         shard.winners = winners_;
         return false;
       }
@@ -223,7 +218,7 @@ class Planner {
     if (request_.purpose == Purpose::kRebalance) return false;
     if (!shortfall_.has_cause()) record_shortage_cause(missing_count);
     Bidder* reclaimer = plan_reclaim();
-    const bool expects_reclaim = reclaimer != nullptr && request_.miss_count < kMaxMissesWithReclaims;
+    const bool expects_reclaim = reclaimer != nullptr && request_.escalation < Escalation::kEvict;
     bool is_assigned = false;
     if (request_.purpose == Purpose::kRepair && reclaimer != nullptr && reclaimer->rejection == Rejection::kIops) {
       reclaims_.subtract_assigned(reclaimer->bid, assign_reduced_replica(*reclaimer));
@@ -265,8 +260,8 @@ class Planner {
     double spare_iops = 0;
     for (const Bidder& bidder : bidders_) spare_iops += bidder.bid.is_closed() ? 0 : get_repair_iops(bidder.bid);
     // A shard that is down to one copy does not wait for evictions.
-    if (spare_iops < shard_->grant.iops() || shard_->replicas.size() == 1) return request_.miss_count > 0;
-    return request_.miss_count >= max_miss_count_;
+    if (spare_iops < shard_->grant.iops() || shard_->replicas.size() == 1) return request_.escalation >= Escalation::kReclaim;
+    return !waits_for_evictions_;
   }
 
   bool place_reduced_replica() {
@@ -299,7 +294,7 @@ class Planner {
 
   void add_evictions() {
     const auto lists_grants = [](const Bidder& bidder) { return !bidder.response->movable_grants().empty(); };
-    if (short_shards_.empty() || std::ranges::none_of(bidders_, lists_grants)) return;
+    if (short_shards_.empty() || request_.purpose == Purpose::kGrowth || std::ranges::none_of(bidders_, lists_grants)) return;
     std::vector<ListedBid> bids;
     bids.reserve(bidders_.size());
     for (const Bidder& bidder : bidders_) bids.push_back({&bidder.bid, &bidder.response->movable_grants()});
@@ -336,7 +331,7 @@ class Planner {
               ? !bidder.rack->has_replica
               : server.rack() == covered_replica->rack() && server.server_id() != covered_replica->server_id();
       if (!is_rack_permitted || bidder.rack->has_standby || is_leaving(bidder)) return INFINITY;
-      if (request_.is_large_fleet && random_.draw_below(bidders_.size()) >= kMaxStandbyBidderCount) return INFINITY;
+      if (random_.draw_below(bidders_.size()) >= kMaxStandbyBidderCount) return INFINITY;
       if (check_admission(bidder.bid, grant, get_priority(request_.purpose)) != Rejection::kNone) return INFINITY;
       return pricing_.compute_server_price(bidder.bid, grant);
     });
@@ -355,7 +350,7 @@ class Planner {
 
   const PlacementRequest& request_;
   Random& random_;
-  uint32_t max_miss_count_;  // After which a repair accepts fewer IOPS.
+  bool waits_for_evictions_;  // Otherwise a repair accepts fewer IOPS.
   Pricing pricing_;
   std::map<std::string, Rack> racks_;
   std::vector<Bidder> bidders_;
@@ -368,16 +363,16 @@ class Planner {
 
   std::vector<const ShardDemand*> short_shards_;
   Shortfall shortfall_;
-  ReclaimPlan reclaims_{request_.miss_count > 0};
+  ReclaimPlan reclaims_{request_.escalation >= Escalation::kReclaim};
 };
 
 }  // namespace
 
 Plan make_plan(const PlacementRequest& request, const BidList& bids, Random& random) {
-  Plan plan = Planner(request, bids, random, kMaxMissesWithEvictions).plan_shards();
+  Plan plan = Planner(request, bids, random, request.escalation < Escalation::kReduce).plan_shards();
   const bool is_stuck = !plan.placement.shortfall.empty() && plan.placement.evictions.empty();
-  if (!is_stuck || request.purpose != Purpose::kRepair || request.miss_count < kMaxMissesWithoutEvictions) return plan;
-  return Planner(request, bids, random, kMaxMissesWithoutEvictions).plan_shards();
+  if (!is_stuck || request.purpose != Purpose::kRepair || request.escalation != Escalation::kEvict) return plan;
+  return Planner(request, bids, random, /*waits_for_evictions=*/false).plan_shards();
 }
 
 }  // namespace fedpool::market

@@ -11,6 +11,7 @@ struct Plan {
   Placement placement;
   // The highest utilization, with its new grants, of a server that gets a replica.
   double max_utilization = 0;
+  size_t missing_count = 0;  // The replicas of the shortfall.
   bool is_standby_missing = false;
 };
 

@@ -9,8 +9,6 @@ namespace {
 // Surcharges that bound a pool's copysets and the number of pools that a rack failure touches.
 constexpr double kNewServerPrice = 0.02;
 constexpr double kNewRackPrice = 0.1;
-// The smooth stranding price of a bid fades as a server nears balance, which strands the last few percent.
-constexpr double kImbalancePrice = 1.5;
 // Reads need one fast replica.
 constexpr double kAllReplicasSlowPrice = 50;
 // Repairs come in storms, in which many managers see the same bids. So claiming a large part of what a server has
@@ -44,7 +42,7 @@ Pricing::Pricing(const PlacementRequest& request, const BidList& bids)
   for (const auto& response : bids) {
     mean_iops_ += response.bid().sellable_iops() / bid_count;
     mean_bytes_ += static_cast<double>(response.bid().sellable_bytes()) / bid_count;
-    if (response.bid().shiftable_iops() > 0 || request.is_large_fleet) copy_time_price_ = kCopyTimePrice;
+    copy_time_price_ = K("copytime",kCopyTimePrice);
   }
 }
 
@@ -54,10 +52,9 @@ double Pricing::compute_server_price(const proto::Bid& bid, const proto::Grant& 
 
 double Pricing::compute_replica_price(const Bidder& bidder, const proto::Grant& grant) const {
   double price = compute_server_price(bidder.bid, grant);
-  if (request_.should_pack_tightly) price += kImbalancePrice * get_imbalance_change(bidder.bid, grant);
   if (get_priority(request_.purpose) == proto::GRANT_PRIORITY_GROWTH) return price;
   const double claimed = get_utilization(bidder.bid, grant) - bidder.offered_utilization;
-  price += kContentionPrice * claimed / std::max(claimed + 1e-9, 1 - bidder.offered_utilization);
+  price += K("contention",kContentionPrice) * claimed / std::max(claimed + 1e-9, 1 - bidder.offered_utilization);
   const double copied_bytes = static_cast<double>(bidder.bid.backfill_bytes()) +
                               static_cast<double>(bidder.planned_bytes + get_backfill_bytes(grant));
   price += copy_time_price_ * bidder.slowness * copied_bytes / mean_bytes_;
@@ -73,16 +70,16 @@ double Pricing::compute_peer_price(const Bidder& bidder, const ShardDemand& shar
       static_cast<double>(bidder.shared_peer_count) / static_cast<double>(bidder.peers.size() + 4);
   // A standby in the winner's rack would have to move to another.
   return compute_source_price(bidder, shard, winners) +
-         kSharedPeerPrice * shared_fraction / (source_count * source_count * source_count) +
+         K("shared",kSharedPeerPrice) * shared_fraction / (source_count * source_count * source_count) +
          (bidder.rack->has_standby ? 2 * kNewRackPrice : 0) +
-         (are_others_slow && has_little_slack(bidder.bid, shard.grant) ? kAllReplicasSlowPrice : 0);
+         (are_others_slow && has_little_slack(bidder.bid, shard.grant) ? K("allslow",kAllReplicasSlowPrice) : 0);
 }
 
 double Pricing::get_membership_price(const Bidder& bidder, size_t rack_count) const {
-  const double server_price = bidder.is_member ? 0 : kNewServerPrice;
+  const double server_price = bidder.is_member ? 0 : K("newserver",kNewServerPrice);
   if (bidder.rack->has_member || rack_count < request_.rack_limit) return server_price;
   return server_price +
-         (request_.is_large_fleet && request_.purpose == Purpose::kGrowth ? kLargeFleetNewRackPrice : kNewRackPrice);
+         (request_.purpose == Purpose::kGrowth ? kNewRackPrice + K("newrack",kLargeFleetNewRackPrice*0)*std::pow(request_.avoided_rack_fraction,2) : kNewRackPrice);
 }
 
 bool Pricing::is_clear_gain(const Bidder& source, const Bidder& destination, const proto::Grant& grant) const {
@@ -97,16 +94,15 @@ bool Pricing::is_clear_gain(const Bidder& source, const Bidder& destination, con
 // Returns the price of the time that the bidder and the shard's winners would need as sources of a later repair.
 double Pricing::compute_source_price(const Bidder& bidder, const ShardDemand& shard,
                                      const std::vector<Bidder*>& winners) const {
-  if (!request_.is_large_fleet) return 0;
   const auto open_count = static_cast<double>(shard.replica_count - winners.size() - 1);
   double shard_count =
       open_count * static_cast<double>(bidder.peers.size()) / static_cast<double>(request_.rack_limit - 1);
   for (const Bidder* peer : bidder.peers) shard_count += peer->rack->has_replica ? 1 : 0;
-  double price = kExposurePrice * (shard_count * bidder.slowness + bidder.rack->exposure);
+  double price = K("exposure",kExposurePrice) * (shard_count * bidder.slowness + bidder.rack->exposure);
   for (const Bidder* winner : winners) {
-    price += kSlowPairPrice * std::max(0.0, winner->slowness - 1) * std::max(0.0, bidder.slowness - 1);
+    price += K("slowpair",kSlowPairPrice) * std::max(0.0, winner->slowness - 1) * std::max(0.0, bidder.slowness - 1);
   }
-  return price;
+  return std::pow(request_.avoided_rack_fraction, K("pow",2)) * price;
 }
 
 }  // namespace fedpool::market

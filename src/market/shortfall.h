@@ -11,6 +11,7 @@ namespace fedpool::market {
 class Shortfall {
  public:
   void add_replicas(const proto::Grant& grant, size_t replica_count);
+  [[nodiscard]] size_t get_replica_count() const { return replica_count_; }
   [[nodiscard]] bool has_cause() const { return !cause_.empty(); }
   void set_rack_shortage(size_t copy_count, size_t rack_count);
   // `server_counts` has the servers in permitted racks, by the reason for which they cannot admit the replica.

@@ -46,6 +46,7 @@ struct Fleet::Server {
   DirectEndpoint endpoint;
   std::vector<rpc::Registration> registrations;
   bool is_failed = false;
+  uint64_t complete_bytes = UINT64_MAX;  // The granted capacity at the latest failure of a rack.
 };
 
 Task<Result<Buffer>> Fleet::DirectEndpoint::call_method(Address address, uint32_t method_id, std::string body,
@@ -171,7 +172,8 @@ proto::ServerRef Fleet::add_server(const Generation& generation, const std::stri
   options.server.set_name(fmt::format("server-{}", servers_.size()));
   options.server.set_address(options.server.name());
   options.server.set_rack(rack);
-  Ledger& ledger = (servers_[options.server.address()] = std::make_unique<Server>(*this, options))->ledger;
+  Server& server = *(servers_[options.server.address()] = std::make_unique<Server>(*this, options));
+  Ledger& ledger = server.ledger;
   ledger.set_hooks(
       {.on_change =
            [&ledger] {
@@ -182,14 +184,21 @@ proto::ServerRef Fleet::add_server(const Generation& generation, const std::stri
            },
        .on_eviction_request =
            [this](const proto::Grant& grant) {
-             if (on_eviction_request) on_eviction_request(grant);
+             if (on_eviction_request) on_eviction_request(grant, std::nullopt);
            },
+       .on_repacking_request = [this](const proto::Grant& grant, const proto::ServerRef& destination) {
+             if (on_eviction_request) on_eviction_request(grant, destination);
+           },
+       .complete_bid = [&server](proto::Bid& bid) { bid.set_backfill_bytes(bid.granted_bytes() - std::min(bid.granted_bytes(), server.complete_bytes)); },
        .describe_grant = [this](proto::MovableGrant& listing) { return !describe_grant || describe_grant(listing); }});
   return options.server;
 }
 
 void Fleet::fail_rack(const std::string& rack) {
-  for (auto& [address, server] : servers_) server->is_failed |= server->ledger.get_bid().server().rack() == rack;
+  for (auto& [address, server] : servers_) {
+ server->is_failed |= server->ledger.get_totals().server().rack() == rack;
+ server->complete_bytes = server->ledger.get_totals().granted_bytes();
+}
 }
 
 std::vector<proto::Bid> Fleet::list_live_bids() const {

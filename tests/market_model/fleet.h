@@ -41,7 +41,7 @@ class Fleet {
   [[nodiscard]] double get_max_iops_utilization() const;
   [[nodiscard]] uint64_t get_call_count() const { return call_count_; }
 
-  std::function<void(const proto::Grant&)> on_eviction_request;
+  std::function<void(const proto::Grant&, std::optional<proto::ServerRef> destination)> on_eviction_request;
   std::function<bool(proto::MovableGrant&)> describe_grant;
 
  private:

@@ -1,5 +1,7 @@
 #include "market_model/model_pools.h"
 
+#include <unordered_map>
+
 #include "runtime/parallel.h"
 
 namespace fedpool::market {
@@ -7,6 +9,8 @@ namespace {
 
 constexpr Duration kCommitTime = 10ms;
 constexpr Duration kMoveTime = 1s;
+constexpr Duration kRepackingMoveTime = 50ms;
+constexpr Duration kCreationTimeout = 30s;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kGossipInterval = 1s;
 constexpr uint32_t kMaxAttemptCount = 40;
@@ -14,7 +18,7 @@ constexpr uint32_t kMaxAttemptCount = 40;
 }  // namespace
 
 ModelPools::ModelPools(Fleet& fleet) : fleet_(fleet) {
-  fleet.on_eviction_request = [this](const proto::Grant& grant) { tasks_.spawn(evict_replica(grant)); };
+  fleet.on_eviction_request = [this](const proto::Grant& grant, std::optional<proto::ServerRef> destination) { tasks_.spawn(evict_replica(grant, std::move(destination))); };
   fleet.describe_grant = [this](proto::MovableGrant& listing) { return describe_grant(listing); };
   tasks_.spawn([this]() -> Task<> {
     while (true) {
@@ -36,7 +40,8 @@ std::vector<size_t> ModelPools::create_pools(const std::vector<proto::PoolTarget
                                     1.0 / shard_count);
     pool.copies = target.copies();
     pool.shards.resize(shard_count);
-    if (co_await fill_shards(pool, Purpose::kGrowth, false)) co_return;
+    pool.is_created = co_await fill_shards(pool, Purpose::kGrowth, false);
+    if (pool.is_created) co_return;
     refused_indices.push_back(index);
     std::vector<Assignment> held;
     for (const auto& replicas : pool.shards) held.insert(held.end(), replicas.begin(), replicas.end());
@@ -51,11 +56,13 @@ RepairReport ModelPools::repair_rack(const std::string& rack, bool are_bids_bind
   fleet_.publish_offers();
   report_ = {};
   std::vector<Pool*> affected_pools;
+  std::vector<std::pair<const std::vector<Assignment>*, size_t>> source_counts;
   for (auto& [pool_id, pool] : pools_) {
     const size_t earlier_count = report_.lost_count;
     for (auto& replicas : pool.shards) {
       report_.lost_count +=
           std::erase_if(replicas, [&](const Assignment& replica) { return replica.server.rack() == rack; });
+      if (replicas.size() < pool.copies) source_counts.emplace_back(&replicas, replicas.size());
     }
     if (report_.lost_count > earlier_count) affected_pools.push_back(&pool);
   }
@@ -71,7 +78,52 @@ RepairReport ModelPools::repair_rack(const std::string& rack, bool are_bids_bind
   report_.affected_pool_count = affected_pools.size();
   report_.duration = simulation.get_time() - start_time;
   report_.call_count = fleet_.get_call_count() - start_call_count;
+  std::vector<Copy> copies;
+  for (const auto& [replicas, source_count] : source_counts) {
+    Copy& copy = copies.emplace_back();
+    for (size_t index = 0; index < source_count; ++index) copy.sources.push_back(&(*replicas)[index]);
+    if (replicas->size() > source_count) copy.destination = &replicas->back();
+  }
+  report_.copy_time_over_bound = estimate_copy_time_over_bound(copies);
   return report_;
+}
+
+double ModelPools::estimate_source_time_over_bound() {
+  std::map<std::string, std::vector<Copy>> copies_by_rack;
+  for (const auto& [pool_id, pool] : pools_) {
+    for (const auto& replicas : pool.shards) {
+      for (const Assignment& lost : replicas) {
+        Copy& copy = copies_by_rack[lost.server.rack()].emplace_back();
+        for (const Assignment& replica : replicas) copy.sources.push_back(&replica);
+        std::erase(copy.sources, &lost);
+      }
+    }
+  }
+  double sum = 0;
+  for (const auto& [rack, copies] : copies_by_rack) sum += estimate_copy_time_over_bound(copies);
+  return sum / static_cast<double>(copies_by_rack.size());
+}
+
+// Each slice of a replica comes from the source that has had the least work so far.
+double ModelPools::estimate_copy_time_over_bound(const std::vector<Copy>& copies) {
+  constexpr int kSliceCount = 16;
+  std::unordered_map<uint64_t, double> busy_times;  // In bytes per IOPS.
+  const auto get_busy_time = [&](const Assignment* replica) -> double& { return busy_times[replica->server.server_id()]; };
+  double total_bytes = 0;
+  double max_time = 0;
+  for (int slice = 0; slice < kSliceCount; ++slice) {
+    for (const Copy& copy : copies) {
+      if (copy.sources.empty()) continue;
+      const double byte_count = static_cast<double>(copy.sources.front()->grant.capacity_bytes()) / kSliceCount;
+      total_bytes += 2 * byte_count;
+      for (const Assignment* replica : {std::ranges::min(copy.sources, {}, get_busy_time), copy.destination}) {
+        if (replica == nullptr) continue;
+        get_busy_time(replica) += byte_count / fleet_.get_ledger(replica->server).get_totals().sellable_iops();
+        max_time = std::max(max_time, get_busy_time(replica));
+      }
+    }
+  }
+  return max_time * fleet_.get_totals().sellable_iops() / total_bytes;
 }
 
 PlacementRequest ModelPools::make_request(const Pool& pool, Purpose purpose) {
@@ -138,9 +190,10 @@ Task<bool> ModelPools::fill_shards(Pool& pool, Purpose purpose, bool are_bids_bi
       });
       continue;
     }
-    request.miss_count = miss_count;
+    request.escalation = get_escalation(miss_count);
     request.evictions = evictions;
-    const Placement placement = co_await fleet_.get_auction().plan_placement(std::move(request));
+    Auction& auction = fleet_.get_auction();
+    const Placement placement = co_await (purpose == Purpose::kGrowth ? auction.plan_new_pool(std::move(request), kCreationTimeout) : auction.plan_placement(std::move(request)));
     evictions = placement.evictions;
     if (!placement.shortfall.empty() && purpose == Purpose::kGrowth) break;
     const size_t admitted_count = add_replicas(co_await award_grants(purpose, placement.assignments));
@@ -157,28 +210,31 @@ bool ModelPools::describe_grant(proto::MovableGrant& listing) const {
     if (replica.grant.grant_id() != listing.grant().grant_id()) listing.add_peer_racks(replica.server.rack());
   }
   listing.set_is_leaving(listing.peer_racks_size() == std::ssize(replicas));
-  return replicas.size() == pool.copies;
+  return pool.is_created && replicas.size() == pool.copies;
 }
 
-Task<> ModelPools::evict_replica(proto::Grant grant) {
+Task<> ModelPools::evict_replica(proto::Grant grant, std::optional<proto::ServerRef> destination) {
   Pool& pool = pools_.at(PoolId{grant.pool_id()});
   std::vector<Assignment>& replicas = pool.shards[grant.shard_index()];
   const auto victim =
       std::ranges::find(replicas, grant.grant_id(), [](const Assignment& replica) { return replica.grant.grant_id(); });
-  if (pool.is_evicting || replicas.size() < pool.copies || victim == replicas.end()) co_return;
-  PlacementRequest request = make_request(pool, Purpose::kEviction);
+  if (!pool.is_created || replicas.size() < pool.copies || victim == replicas.end() || !pool.moving_shard_indices.insert(grant.shard_index()).second) co_return;
+  const Purpose purpose = destination ? Purpose::kGrowth : Purpose::kEviction;
+  PlacementRequest request = make_request(pool, purpose);
+  request.destination = destination;
+  grant.clear_max_utilization();
   request.shards = {{.grant = grant, .replica_count = 1, .leaving_server = victim->server}};
   for (const Assignment& replica : replicas) {
     if (&replica != &*victim) request.shards[0].replicas.push_back(replica.server);
   }
-  pool.is_evicting = true;
   const Placement placement = co_await fleet_.get_auction().plan_placement(std::move(request));
-  std::vector<Assignment> moved = co_await award_grants(Purpose::kEviction, placement.assignments);
-  pool.is_evicting = false;
+  std::vector<Assignment> moved = co_await award_grants(purpose, placement.assignments);
+  pool.moving_shard_indices.erase(grant.shard_index());
   if (moved.empty()) co_return;
   ++report_.evicted_count;
+  evicted_bytes_ += grant.capacity_bytes();
   std::swap(*victim, moved[0]);
-  co_await sleep_for(fleet_.get_simulation(), kMoveTime);
+  co_await sleep_for(fleet_.get_simulation(), destination ? kRepackingMoveTime : kMoveTime);
   co_await fleet_.get_auction().release_grants({}, std::move(moved));
 }
 

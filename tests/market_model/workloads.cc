@@ -94,4 +94,30 @@ std::vector<proto::PoolTarget> build_large_fleet(Fleet& fleet, size_t server_cou
   return targets;
 }
 
+std::vector<proto::PoolTarget> build_mismatched_fleet(Fleet& fleet, size_t server_count, double sold_fraction) {
+  constexpr std::array<std::pair<Duration, Duration>, 5> kLatenciesAndTargets{
+      {{4ms, 200ms}, {1800us, 60ms}, {500us, 40ms}, {200us, 20ms}, {100us, 10ms}}};
+  const size_t generation_size = server_count / kLatenciesAndTargets.size();
+  const size_t class_size = std::clamp<size_t>(generation_size / 3, 10, 50);
+  Random& random = fleet.get_simulation().get_random();
+  std::vector<Generation> servers;
+  std::vector<proto::PoolTarget> classes;
+  double iops = 200;
+  for (const auto& [latency, p99] : kLatenciesAndTargets) {
+    iops = std::round(iops * (1.5 + 0.7 * random.draw_fraction()));
+    const Generation generation{(256 + random.draw_below(768)) * kMiB, iops, latency};
+    servers.insert(servers.end(), generation_size, generation);
+    const double servers_per_pool = sold_fraction * static_cast<double>(generation_size) / static_cast<double>(class_size);
+    const auto write_percent = static_cast<uint32_t>(20 + random.draw_below(70));
+    classes.push_back(make_target(std::llround(servers_per_pool * static_cast<double>(generation.capacity_bytes) / 3),
+                                  std::llround(servers_per_pool * iops / (1 + 0.02 * write_percent)), p99, 3,
+                                  write_percent));
+  }
+  add_servers(fleet, std::clamp<size_t>(server_count / 10, 6, 16), servers);
+  std::ranges::shuffle(classes, random);
+  std::vector<proto::PoolTarget> targets;
+  for (const proto::PoolTarget& target : classes) targets.insert(targets.end(), class_size, target);
+  return targets;
+}
+
 }  // namespace fedpool::market

@@ -18,4 +18,8 @@ inline constexpr Generation kRackFailureArrival{1152 * kMiB, 2200, 150us};
 std::vector<proto::PoolTarget> build_large_fleet(Fleet& fleet, size_t server_count, double sold_fraction);
 inline constexpr Generation kLargeFleetArrival{900 * kGiB, 15000, 80us};
 
+// Five generations of random shapes, and for each a class of pools that would fill it to `sold_fraction` in both
+// dimensions, so the targets are feasible. The classes arrive one after the other, in a random order.
+std::vector<proto::PoolTarget> build_mismatched_fleet(Fleet& fleet, size_t server_count, double sold_fraction);
+
 }  // namespace fedpool::market

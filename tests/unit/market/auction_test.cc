@@ -71,7 +71,7 @@ TEST_F(AuctionTest, NamesTheShortfall) {
 TEST_F(AuctionTest, RepairRestoresRedundancyBeforeIops) {
   add_racks(1, 1);
   const Placement placement =
-      plan_placement({.purpose = Purpose::kRepair, .shards = {make_demand(kMiB, 2000, 1)}, .miss_count = 1});
+      plan_placement({.purpose = Purpose::kRepair, .shards = {make_demand(kMiB, 2000, 1)}, .escalation = Escalation::kReclaim});
   ASSERT_THAT(placement.assignments, SizeIs(1));
   EXPECT_EQ(placement.assignments[0].grant.iops(), 980);
   EXPECT_THAT(placement.shortfall, HasSubstr("short of IOPS"));
@@ -149,7 +149,7 @@ class EvictionTest : public AuctionTest {
   }
 
   BidList bids;
-  PlacementRequest request{.purpose = Purpose::kRepair, .shards = {make_demand(100 * kMiB, 300, 1)}, .miss_count = 1};
+  PlacementRequest request{.purpose = Purpose::kRepair, .shards = {make_demand(100 * kMiB, 300, 1)}, .escalation = Escalation::kReclaim};
 };
 
 TEST_F(EvictionTest, ChainCollectsTheSpareIopsOfSeveralServers) {

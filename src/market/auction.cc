@@ -31,13 +31,12 @@ constexpr size_t kMaxSampleSize = 4096;
 constexpr uint32_t kMaxRoundCount = 4;
 // A first plan that fills a server beyond this is compared with bids from all racks.
 constexpr double kAcceptableUtilization = 0.95;
-// A pool gets more than kRacksPerPool racks if it would take more than this fraction of each.
+// A pool gets more racks than its limit if it would take more than this fraction of each.
 constexpr double kMaxRackFraction = 0.05;
 // When a rack fails, each server of a pool is a source for 2 x replicas / (servers x racks) of its shards. Heartbeats
 // follow the servers and touched pools follow the racks, so both grow with the square root of the replica count.
 constexpr double kRacksPerReplicaRoot = 0.4;
 constexpr double kCandidatesPerReplicaRoot = 12;
-constexpr size_t kMinLargeFleetRackLimit = 5;  // One per voter.
 
 // The fraction of a mean server, in either dimension, that one replica may take.
 constexpr double kReplicaFraction = 0.02;
@@ -56,11 +55,11 @@ double get_granted_fraction(const proto::RackSummary& rack) {
 }
 
 size_t choose_rack_limit(const PlacementRequest& request) {
-  if (!K("sqrtracks",1) || request.shards.empty()) return kRacksPerPool;
+  if (request.shards.empty()) return kMinRackLimit;
   // The replicas, the standby, and a replacement for either.
   const ShardDemand& shard = request.shards.front();
   const size_t shard_rack_count = shard.replicas.size() + shard.replica_count + 2;
-  return std::max({kMinLargeFleetRackLimit, shard_rack_count,
+  return std::max({kMinRackLimit, shard_rack_count,
                    static_cast<size_t>(1.5 + kRacksPerReplicaRoot * std::sqrt(count_replicas(request)))});
 }
 
@@ -100,11 +99,17 @@ bool is_first_repair(const PlacementRequest& request) {
          request.shards.front().replica_count > 0;
 }
 
+bool has_escalated_to_borrowing(const PlacementRequest& request) {
+  const auto has_one_copy = [](const ShardDemand& shard) { return shard.replicas.size() == 1; };
+  if (request.purpose == Purpose::kRepair && std::ranges::any_of(request.shards, has_one_copy))
+    return request.escalation >= Escalation::kReclaim;
+  return (request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain) &&
+         request.escalation >= Escalation::kEvict;
+}
+
 bool may_improve_with_more_bids(const PlacementRequest& request, const Plan& plan) {
   const double acceptable_utilization = is_first_repair(request) ? 1 : kAcceptableUtilization;
-  // In a large fleet the first sample is representative, and a second one would triple the new connections.
-  const bool fills_server = plan.max_utilization > acceptable_utilization && K("second",1);
-  return fills_server || plan.is_standby_missing;
+  return plan.max_utilization > acceptable_utilization || plan.is_standby_missing;
 }
 
 // Awaits `function(server, indices)` once per server, with the indices of its assignments.
@@ -166,16 +171,16 @@ Task<> request_evictions(Scheduler& scheduler, rpc::Endpoint& endpoint, std::vec
                             proto::EvictionRequest eviction;
                             eviction.set_priority(get_priority(request.purpose));
                             eviction.set_may_borrow_capacity(request.may_borrow_capacity);
-for (const size_t index : indices) {
-  const uint64_t grant_id = to_number(evictions[index].grant_id);
-  if (const auto& destination = evictions[index].destination) {
-    proto::EvictionRequest::Move& move = *eviction.add_moves();
-    move.set_grant_id(grant_id);
-    *move.mutable_destination() = *destination;
-  } else if (request.purpose != Purpose::kGrowth) {
-    eviction.add_grant_ids(grant_id);
-  }
-}
+                            for (const size_t index : indices) {
+                              const uint64_t grant_id = to_number(evictions[index].grant_id);
+                              if (const auto& destination = evictions[index].destination) {
+                                proto::EvictionRequest::Move& move = *eviction.add_moves();
+                                move.set_grant_id(grant_id);
+                                *move.mutable_destination() = *destination;
+                              } else if (request.purpose != Purpose::kGrowth) {
+                                eviction.add_grant_ids(grant_id);
+                              }
+                            }
                             (co_await endpoint.call(server.address(), eviction, kBidTimeout)).IgnoreError();
                           });
 }
@@ -209,7 +214,7 @@ uint32_t Auction::choose_shard_count(const proto::PoolTarget& target) const {
 
 Task<Placement> Auction::plan_placement(PlacementRequest request) {
   Random& random = runtime_.get_random();
-  request.escalation = std::max(request.escalation, get_escalation(request.miss_count)); //TMP
+  request.may_borrow_capacity |= has_escalated_to_borrowing(request);
   request.rack_limit = choose_rack_limit(request);
   const size_t rack_count = std::max(request.rack_limit, membership_.get_rack_summaries().size());
   request.avoided_rack_fraction = 1 - static_cast<double>(request.rack_limit) / static_cast<double>(rack_count);
@@ -221,7 +226,9 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     if (request.purpose == Purpose::kRebalance && shard.leaving_server) collector.add_candidate(*shard.leaving_server);
   }
 
-  size_t sample_size = std::min(get_max_first_sample_size(request), kCandidatesPerGrant * grant_count * (request.escalation == Escalation::kNone ? 1 : kEscalatedSampleFactor));
+  size_t sample_size = std::min(
+      get_max_first_sample_size(request),
+      kCandidatesPerGrant * grant_count * (request.escalation == Escalation::kNone ? 1 : kEscalatedSampleFactor));
   co_await add_first_candidates(runtime_, endpoint_, membership_, collector, request, sample_size);
 
   Plan plan;

@@ -22,7 +22,8 @@ class Auction {
   // is reported only after the sample was widened. Repeat a short kRepair or kDrain about once a second.
   Task<Placement> plan_placement(PlacementRequest request);
 
-  // Repeats plan_placement() for as long as moves of other replicas can end the shortfall. After `timeout`, and in a dry run, it returns that shortfall with the outstanding evictions.
+  // Repeats plan_placement() for as long as moves of other replicas can end the shortfall. After `timeout`, and in a
+  // dry run, it returns that shortfall with the outstanding evictions.
   Task<Placement> plan_new_pool(PlacementRequest request, Duration timeout);
 
   // Requests evictions that return the capacity that `server` has lent. Repeat it with the result until they have.

@@ -27,7 +27,10 @@ constexpr Duration kPathLatency = 500us;
 constexpr double kUnsteeredReadFraction = 0.25;
 constexpr double kTailProbability = 0.01;
 // Requests of any class that are already in the device: one in service and one behind it.
-constexpr double kMinWaitUnits = 2;
+constexpr double kMinWaitCount = 2;
+// Admission covers requests of one unit. Prices also cover a mix in which a twentieth of the requests have 64 KiB.
+constexpr double kLargeRequestUnits = 4;
+constexpr double kMixedRequestUnits = 2;  // The mean size, weighted by size.
 
 // A standby stores the writes of a grace period. Later grants may take all but a fraction of the capacity.
 constexpr double kStandbyBytesPerIops = 10 * kIoUnitBytes;
@@ -35,11 +38,14 @@ constexpr double kMinStandbyFraction = 0.02;
 constexpr double kMaxStandbyFraction = 0.1;
 constexpr double kSlowStandbyFactor = 4;
 
+// Of the sellable resources, with the reserves.
+constexpr double kMaxUtilization = 1.05;
+
 // Weights relative to the scarcity price, which is 1 on a full server.
 constexpr double kStrandingPrice = 8;
-constexpr double kCongestionPrice = 3;
-constexpr double kUnusedSpeedPrice = 0.02;
-constexpr double kLatencyRiskPrice = 0.25;
+constexpr double kCongestionPrice = 15;
+constexpr double kLargeRequestPrice = 1;
+constexpr double kLatencyRiskPrice = 2;
 constexpr double kSlowDevicePrice = 1000;
 
 // Rounds down to one significant digit, or two below 2, which bounds the number of classes.
@@ -116,11 +122,42 @@ double compute_standby_price(const proto::Bid& bid, const proto::Grant& grant) {
   return has_little_slack(bid, grant) ? kSlowStandbyFactor * price : price;
 }
 
-double predict_large(const proto::Bid& bid, const proto::Grant& grant) {
-  const double service = 1 / bid.device_iops();
-  const double small = to_seconds(predict_p99(bid, grant, grant.p99_us()) - kPathLatency);
-  const double own = std::max(service, static_cast<double>(bid.device_latency_us()) / 1e6);
-  return (to_seconds(kPathLatency) + std::max(own, 4 * service) + 2 * (small - own)) * 1e6 / static_cast<double>(grant.p99_us());
+// Returns the p99 of a request of `request_units` that waits behind requests of `queued_units`.
+//
+// Under deadline scheduling a request waits for the classes up to its own. They form an M/D/1 queue, for which
+// P(wait > t) is about utilization x exp(-decay x t / service_time), where utilization x (e^decay - 1) = decay.
+Duration predict_latency(const proto::Bid& bid, const proto::Grant& grant, uint64_t p99_us, double request_units,
+                         double queued_units) {
+  double queued_iops = get_latency_class(grant.p99_us()) <= p99_us ? get_queued_iops(grant) : 0;
+  for (const auto& load : bid.latency_classes()) {
+    if (load.p99_us() <= p99_us) queued_iops += get_queued_iops(load);
+  }
+  const double utilization = std::max(kTailProbability, queued_iops / bid.device_iops());
+  if (utilization >= 1 - kTailProbability) return Duration::max();
+  const double decay = 2 * (1 - utilization) / std::cbrt(utilization);  // Within 8% of the root above 0.1.
+  const double wait = std::log(utilization / kTailProbability) / decay;
+  const double service_seconds = 1 / bid.device_iops();
+  const double own_seconds =
+      std::max(request_units * service_seconds, static_cast<double>(bid.device_latency_us()) / 1e6);
+  return kPathLatency + from_seconds(own_seconds + std::max(kMinWaitCount, wait) * queued_units * service_seconds);
+}
+
+double compute_large_request_price(const proto::Bid& bid, const proto::Grant& grant) {
+  const Duration latency = predict_latency(bid, grant, grant.p99_us(), kLargeRequestUnits, kMixedRequestUnits);
+  const double fraction = std::min(1.0, to_seconds(latency) * 1e6 / static_cast<double>(grant.p99_us()));
+  return kLargeRequestPrice * fraction * fraction;
+}
+
+// A server that runs out of one resource strands the rest of the other. So a grant should take no more room, which is
+// the geometric mean of the two, than it has itself. That holds if it has the proportion of the spare resources.
+// All arguments are fractions of the server.
+double compute_stranding(double capacity, double iops, double capacity_step, double iops_step) {
+  const auto get_room = [](double capacity_utilization, double iops_utilization) {
+    return std::sqrt(std::max(0.0, kMaxUtilization - capacity_utilization) *
+                     std::max(0.0, kMaxUtilization - iops_utilization));
+  };
+  const double taken_room = get_room(capacity - capacity_step, iops - iops_step) - get_room(capacity, iops);
+  return std::log(std::max(1.0, taken_room / std::max(1e-12, std::sqrt(capacity_step * iops_step))));
 }
 
 double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
@@ -137,13 +174,8 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
   double queued_iops = get_queued_iops(grant);
   for (const auto& load : bid.latency_classes()) queued_iops += get_queued_iops(load);
   const double congestion = std::pow(queued_iops / bid.sellable_iops(), 6);
-  // Lax pools leave the fast disks to those that need them.
-  const double unused_speed =
-      std::log1p(static_cast<double>(grant.p99_us()) / static_cast<double>(bid.device_latency_us() + 1000) / 100);
-  const auto get_room = [](double a, double b) { return std::sqrt(std::max(0.0, 1.05 - a) * std::max(0.0, 1.05 - b)); };
-  const double mismatch = (get_room(capacity - capacity_step, iops - iops_step) - get_room(capacity, iops)) / std::max(1e-12, std::sqrt(capacity_step * iops_step)) - 1;
-  return K("cosh",0) * mismatch + K("logcosh",kStrandingPrice) * std::log1p(std::max(0.0,mismatch)) + K("scarcity",1) * scarcity + K("congestion",kCongestionPrice) * congestion + K("unused",kUnusedSpeedPrice) * unused_speed +
-         (iops > 1 ? kReservePrice : 0) + (capacity > 1 ? kBorrowingPrice : 0);
+  return scarcity + kStrandingPrice * compute_stranding(capacity, iops, capacity_step, iops_step) +
+         kCongestionPrice * congestion + (iops > 1 ? kReservePrice : 0) + (capacity > 1 ? kBorrowingPrice : 0);
 }
 
 }  // namespace
@@ -227,20 +259,8 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
   return meets_latency_targets(bid, grant) ? Rejection::kNone : Rejection::kLatency;
 }
 
-// Under deadline scheduling a request waits for the classes up to its own. They form an M/D/1 queue, for which
-// P(wait > t) is about utilization x exp(-decay x t / service_time), where utilization x (e^decay - 1) = decay.
 Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t p99_us) {
-  double queued_iops = get_latency_class(grant.p99_us()) <= p99_us ? get_queued_iops(grant) : 0;
-  for (const auto& load : bid.latency_classes()) {
-    if (load.p99_us() <= p99_us) queued_iops += get_queued_iops(load);
-  }
-  const double utilization = std::max(kTailProbability, queued_iops / bid.device_iops());
-  if (utilization >= 1 - kTailProbability) return Duration::max();
-  const double decay = 2 * (1 - utilization) / std::cbrt(utilization);  // Within 8% of the root above 0.1.
-  const double wait = std::log(utilization / kTailProbability) / decay;
-  const double service_seconds = 1 / bid.device_iops();
-  const double own_seconds = std::max(service_seconds, static_cast<double>(bid.device_latency_us()) / 1e6);
-  return kPathLatency + from_seconds(own_seconds + std::max(kMinWaitUnits, wait) * service_seconds);
+  return predict_latency(bid, grant, p99_us, 1, 1);
 }
 
 bool meets_latency_targets(const proto::Bid& bid, const proto::Grant& grant) {
@@ -276,7 +296,8 @@ double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
 double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
   const double price =
       grant.is_standby() ? compute_standby_price(bid, grant) : compute_replica_price(bid, grant, iops_per_byte);
-  return price + (grant.is_standby() ? K("slarge",4) * std::pow(std::min(1.5, predict_large(bid, grant)), 4) : K("large",0) * std::pow(std::min(K("cap",1), predict_large(bid, grant)), K("largepow",4))) + (meets_latency_targets(bid, grant) ? 0 : K("risk",kLatencyRiskPrice)) + (bid.is_slow() ? kSlowDevicePrice : 0);
+  return price + compute_large_request_price(bid, grant) + (meets_latency_targets(bid, grant) ? 0 : kLatencyRiskPrice) +
+         (bid.is_slow() ? kSlowDevicePrice : 0);
 }
 
 }  // namespace fedpool::market

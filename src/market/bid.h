@@ -6,7 +6,6 @@
 
 #include "base/status.h"
 #include "base/units.h"
-#include "market/knob.h"
 #include "market/market.pb.h"
 
 namespace fedpool::market {

@@ -74,8 +74,7 @@ Task<> BidCollector::request_bid(proto::ServerRef server, bool is_expected) {
   ++pending_count_;
   if (is_expected) ++expected_count_;
   auto response = co_await endpoint_.call(
-      server.address(), request_,
-      endpoint_.get_round_trip().extend_delay(kBidTimeout, rpc::kTimeoutRoundTripCount));
+      server.address(), request_, endpoint_.get_round_trip().extend_delay(kBidTimeout, rpc::kTimeoutRoundTripCount));
   if (response.ok() && response->bid().server().server_id() == server.server_id() && is_valid_bid(response->bid())) {
     bids_.push_back(*std::move(response));
   }

@@ -33,7 +33,8 @@ size_t count_replicas(const PlacementRequest& request) {
 bool may_move_others(const PlacementRequest& request) {
   if (request.escalation == Escalation::kNone) return false;
   if (request.purpose != Purpose::kGrowth) {
-    return request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain || request.purpose == Purpose::kResize;
+    return request.purpose == Purpose::kRepair || request.purpose == Purpose::kDrain ||
+           request.purpose == Purpose::kResize;
   }
   const auto is_replacement = [](const ShardDemand& shard) { return shard.leaving_server || shard.undersized_replica; };
   return request.escalation < Escalation::kExhausted && std::ranges::none_of(request.shards, is_replacement);

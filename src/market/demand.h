@@ -11,7 +11,7 @@
 
 namespace fedpool::market {
 
-inline constexpr size_t kRacksPerPool = 7;
+inline constexpr size_t kMinRackLimit = 6;  // One per voter.
 
 enum class Purpose {
   kGrowth,     // A new pool or a higher target. New shards make room by repacking.
@@ -68,7 +68,7 @@ struct ShardDemand {
   std::optional<Assignment> undersized_replica;
 };
 
-inline constexpr uint32_t kMissesUntilBorrowing = 5; //TMP
+inline constexpr uint32_t kMissesUntilBorrowing = 5;
 struct PlacementRequest {
   Purpose purpose = Purpose::kGrowth;
   std::vector<ShardDemand> shards;
@@ -79,19 +79,20 @@ struct PlacementRequest {
   // The racks of its silent servers. Gossip may still list a whole rack that is silent, so their bids are not awaited.
   std::set<std::string> suspected_racks;
   Escalation escalation = Escalation::kNone;
-  uint32_t miss_count = 0; //TMP
   // Plans the evictions and reclaims, but does not request them.
   bool is_dry_run = false;
   // If set, the only candidate.
   std::optional<proto::ServerRef> destination;
-  // Sets Grant::may_borrow_capacity of the new replicas, and of the replacements of evicted grants.
+  // Sets Grant::may_borrow_capacity of the new replicas, and of the replacements of evicted grants. The auction also
+  // sets it by `escalation`.
   bool may_borrow_capacity = false;
   // Placement::evictions of the previous attempt.
   std::vector<Eviction> evictions;
 
   // The auction sets the remaining fields. Racks beyond rack_limit cost extra, so a rack failure touches few pools.
-  size_t rack_limit = kRacksPerPool;
-  // The fraction of the fleet's racks beyond rack_limit. The higher it is, the more a repair concentrates on few servers.
+  size_t rack_limit = kMinRackLimit;
+  // The fraction of the fleet's racks beyond rack_limit. The higher it is, the more a repair concentrates on few
+  // servers.
   double avoided_rack_fraction = 0;
 };
 

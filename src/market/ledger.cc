@@ -204,7 +204,8 @@ void Ledger::request_eviction(GrantId grant_id, proto::GrantPriority priority, b
 
 void Ledger::request_repacking(const proto::EvictionRequest::Move& move) const {
   const auto entry = grants_.find(GrantId{move.grant_id()});
-  if (entry != grants_.end() && hooks_.on_repacking_request) hooks_.on_repacking_request(entry->second, move.destination());
+  if (entry != grants_.end() && hooks_.on_repacking_request)
+    hooks_.on_repacking_request(entry->second, move.destination());
 }
 
 void Ledger::request_reclaim(const proto::ReclaimRequest& request) {

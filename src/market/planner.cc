@@ -54,7 +54,7 @@ class Planner {
     std::deque<ShardPlan> shards;
     for (const ShardDemand& shard : request_.shards) shards.push_back({&shard});
     // The cheapest servers fill up first. With one replica per pass they serve all shards, and no shard has only the
-    // slow ones. A large fleet has prices for that.
+    // slow ones.
     for (; !shards.empty(); shards.pop_front()) {
       if (!continue_shard(shards.front())) shards.push_back(std::move(shards.front()));
     }
@@ -81,7 +81,7 @@ class Planner {
     for (Bidder* winner : shard.winners) add_winner(*winner);
     if (shard_->undersized_replica && resize_replica(*shard_->undersized_replica)) return true;
     while (winners_.size() < shard_->replica_count) {
-      if (winners_.size() > shard.winners.size() && K("pass",1)) {
+      if (winners_.size() > shard.winners.size()) {
         shard.winners = winners_;
         return false;
       }
@@ -260,7 +260,8 @@ class Planner {
     double spare_iops = 0;
     for (const Bidder& bidder : bidders_) spare_iops += bidder.bid.is_closed() ? 0 : get_repair_iops(bidder.bid);
     // A shard that is down to one copy does not wait for evictions.
-    if (spare_iops < shard_->grant.iops() || shard_->replicas.size() == 1) return request_.escalation >= Escalation::kReclaim;
+    if (spare_iops < shard_->grant.iops() || shard_->replicas.size() == 1)
+      return request_.escalation >= Escalation::kReclaim;
     return !waits_for_evictions_;
   }
 
@@ -294,21 +295,22 @@ class Planner {
 
   void add_evictions() {
     const auto lists_grants = [](const Bidder& bidder) { return !bidder.response->movable_grants().empty(); };
-    if (short_shards_.empty() || request_.purpose == Purpose::kGrowth || std::ranges::none_of(bidders_, lists_grants)) return;
+    if (short_shards_.empty() || request_.purpose == Purpose::kGrowth || std::ranges::none_of(bidders_, lists_grants))
+      return;
     std::vector<ListedBid> bids;
     bids.reserve(bidders_.size());
     for (const Bidder& bidder : bidders_) bids.push_back({&bidder.bid, &bidder.response->movable_grants()});
     plan_.placement.evictions = plan_evictions(request_, std::move(short_shards_), bids, random_);
   }
 
-  // Whether a new replica shares the rack of the standby on whose vote two replicas depend.
-  [[nodiscard]] bool is_voting_standby_displaced() const {
-    return replicas_.size() == 2 && shard_->replica_count > 0 && shard_->standbys.size() == 1 &&
+  // Whether a new replica shares the rack of the only standby, which then covers no other replica.
+  [[nodiscard]] bool is_standby_displaced() const {
+    return replicas_.size() >= 2 && shard_->replica_count > 0 && shard_->standbys.size() == 1 &&
            racks_.at(shard_->standbys.front().rack()).has_replica;
   }
 
   void place_standbys() {
-    if (is_voting_standby_displaced()) place_standby(nullptr);
+    if (is_standby_displaced()) place_standby(nullptr);
     size_t placed_count = 0;
     while (placed_count < shard_->standby_count && place_standby(nullptr)) ++placed_count;
     if (placed_count == shard_->standby_count) return;

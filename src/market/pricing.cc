@@ -15,9 +15,7 @@ constexpr double kAllReplicasSlowPrice = 50;
 // left costs extra.
 constexpr double kContentionPrice = 3;
 // A repair ends when the destination with the most data to copy has finished.
-constexpr double kCopyTimePrice = 300;
-// Choosing by time strands IOPS. That lasts if no reads can be shifted.
-constexpr double kUnshiftableCopyTimePrice = 30;
+constexpr double kCopyTimePrice = 1000;
 // An evicted grant must not take the room that another eviction has made.
 constexpr double kPendingRepairPrice = 50;
 // The rack of a failed server may be failing, and shards with a copy in every rack need what it has left.
@@ -25,24 +23,21 @@ constexpr double kSuspectedRackPrice = 1;
 // If two servers share most of their shards, one is the only repair source when the other fails. This is the
 // price with two copies; more copies have more sources.
 constexpr double kSharedPeerPrice = 0.6;
-// In a large fleet: per shard that a server of mean speed would have to supply after the failure of one rack.
+// Per shard that a server of mean speed would have to supply after the failure of one rack.
 constexpr double kExposurePrice = 0.05;
 // Two slow servers must not be the only sources of a shard.
-constexpr double kSlowPairPrice = 0.1;
-constexpr double kLargeFleetNewRackPrice = 1;
+constexpr double kSlowPairPrice = 0.4;
 // A voluntary move must leave the destination this much less utilized than the source, so no move is ever reversed.
 constexpr double kRebalanceMargin = 0.25;
 constexpr double kMinRebalanceUtilization = 0.6;
 
 }  // namespace
 
-Pricing::Pricing(const PlacementRequest& request, const BidList& bids)
-    : request_(request), copy_time_price_(kUnshiftableCopyTimePrice) {
+Pricing::Pricing(const PlacementRequest& request, const BidList& bids) : request_(request) {
   const auto bid_count = static_cast<double>(bids.size());
   for (const auto& response : bids) {
     mean_iops_ += response.bid().sellable_iops() / bid_count;
     mean_bytes_ += static_cast<double>(response.bid().sellable_bytes()) / bid_count;
-    copy_time_price_ = K("copytime",kCopyTimePrice);
   }
 }
 
@@ -54,10 +49,10 @@ double Pricing::compute_replica_price(const Bidder& bidder, const proto::Grant& 
   double price = compute_server_price(bidder.bid, grant);
   if (get_priority(request_.purpose) == proto::GRANT_PRIORITY_GROWTH) return price;
   const double claimed = get_utilization(bidder.bid, grant) - bidder.offered_utilization;
-  price += K("contention",kContentionPrice) * claimed / std::max(claimed + 1e-9, 1 - bidder.offered_utilization);
+  price += kContentionPrice * claimed / std::max(claimed + 1e-9, 1 - bidder.offered_utilization);
   const double copied_bytes = static_cast<double>(bidder.bid.backfill_bytes()) +
                               static_cast<double>(bidder.planned_bytes + get_backfill_bytes(grant));
-  price += copy_time_price_ * bidder.slowness * copied_bytes / mean_bytes_;
+  price += kCopyTimePrice * bidder.slowness * copied_bytes / mean_bytes_;
   if (request_.purpose == Purpose::kEviction && bidder.bid.is_repair_pending()) price += kPendingRepairPrice;
   if (request_.suspected_racks.contains(bidder.bid.server().rack())) price += kSuspectedRackPrice;
   return price;
@@ -70,16 +65,14 @@ double Pricing::compute_peer_price(const Bidder& bidder, const ShardDemand& shar
       static_cast<double>(bidder.shared_peer_count) / static_cast<double>(bidder.peers.size() + 4);
   // A standby in the winner's rack would have to move to another.
   return compute_source_price(bidder, shard, winners) +
-         K("shared",kSharedPeerPrice) * shared_fraction / (source_count * source_count * source_count) +
+         kSharedPeerPrice * shared_fraction / (source_count * source_count * source_count) +
          (bidder.rack->has_standby ? 2 * kNewRackPrice : 0) +
-         (are_others_slow && has_little_slack(bidder.bid, shard.grant) ? K("allslow",kAllReplicasSlowPrice) : 0);
+         (are_others_slow && has_little_slack(bidder.bid, shard.grant) ? kAllReplicasSlowPrice : 0);
 }
 
 double Pricing::get_membership_price(const Bidder& bidder, size_t rack_count) const {
-  const double server_price = bidder.is_member ? 0 : K("newserver",kNewServerPrice);
-  if (bidder.rack->has_member || rack_count < request_.rack_limit) return server_price;
-  return server_price +
-         (request_.purpose == Purpose::kGrowth ? kNewRackPrice + K("newrack",kLargeFleetNewRackPrice*0)*std::pow(request_.avoided_rack_fraction,2) : kNewRackPrice);
+  const bool exceeds_rack_limit = !bidder.rack->has_member && rack_count >= request_.rack_limit;
+  return (bidder.is_member ? 0 : kNewServerPrice) + (exceeds_rack_limit ? kNewRackPrice : 0);
 }
 
 bool Pricing::is_clear_gain(const Bidder& source, const Bidder& destination, const proto::Grant& grant) const {
@@ -98,11 +91,11 @@ double Pricing::compute_source_price(const Bidder& bidder, const ShardDemand& sh
   double shard_count =
       open_count * static_cast<double>(bidder.peers.size()) / static_cast<double>(request_.rack_limit - 1);
   for (const Bidder* peer : bidder.peers) shard_count += peer->rack->has_replica ? 1 : 0;
-  double price = K("exposure",kExposurePrice) * (shard_count * bidder.slowness + bidder.rack->exposure);
+  double price = kExposurePrice * (shard_count * bidder.slowness + bidder.rack->exposure);
   for (const Bidder* winner : winners) {
-    price += K("slowpair",kSlowPairPrice) * std::max(0.0, winner->slowness - 1) * std::max(0.0, bidder.slowness - 1);
+    price += kSlowPairPrice * std::max(0.0, winner->slowness - 1) * std::max(0.0, bidder.slowness - 1);
   }
-  return std::pow(request_.avoided_rack_fraction, K("pow",2)) * price;
+  return request_.avoided_rack_fraction * request_.avoided_rack_fraction * price;
 }
 
 }  // namespace fedpool::market

@@ -57,7 +57,6 @@ class Pricing {
   // Sellable, per bidder.
   double mean_iops_ = 0;
   double mean_bytes_ = 0;
-  double copy_time_price_;
 };
 
 }  // namespace fedpool::market

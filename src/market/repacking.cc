@@ -17,7 +17,7 @@ namespace {
 constexpr size_t kVictimsPerStep = 256;
 constexpr size_t kDestinationsPerVictim = 16;
 // The gain that a move must bring, in bytes of room per moved byte. It is halved after several steps without a move.
-constexpr double kFirstRequiredGain = 4;
+constexpr double kFirstRequiredGain = 8;
 constexpr double kLastRequiredGain = 1.0 / 32;
 constexpr size_t kMaxIdleStepCount = 4;
 // Concurrent creations take some of the room, and some moves fail.
@@ -41,7 +41,9 @@ struct Victim {
 class RepackingSearch {
  public:
   RepackingSearch(const PlacementRequest& request, const BidList& bids, Random& random)
-      : grant_(request.shards.front().grant), shard_count_(static_cast<double>(request.shards.size())), random_(random) {
+      : grant_(request.shards.front().grant),
+        shard_count_(static_cast<double>(request.shards.size())),
+        random_(random) {
     servers_.reserve(bids.size());
     for (const auto& response : bids) add_server(response);
     initial_fit_count_ = count_fitting_replicas();
@@ -86,11 +88,10 @@ class RepackingSearch {
             std::clamp(spare.iops, 0.0, server.max_iops) / std::max(kIopsResolution, grant_.iops())};
   }
 
-  // A smooth minimum of the two counts, so that a move also gains if it only prepares another.
+  // Unlike the minimum of the two counts, this also rises with a move that only prepares another.
   [[nodiscard]] double get_room(const Server& server, const Resources& spare) const {
     const auto [capacity_count, iops_count] = get_replica_counts(server, spare);
-    if (K("sqrt",1)) return std::sqrt(capacity_count * iops_count)/2;
-    return capacity_count * iops_count / std::max(1e-9, capacity_count + iops_count);
+    return std::sqrt(capacity_count * iops_count);
   }
 
   [[nodiscard]] double get_gain(const Server& server, const Resources& change) const {
@@ -120,7 +121,8 @@ class RepackingSearch {
     const Resources size = get_resources(moved);
     // A shard moves one replica at a time.
     if (moving_shards_.contains({moved.pool_id(), moved.shard_index()})) return false;
-    double best_gain = required_gain * size.bytes / static_cast<double>(grant_.capacity_bytes()) - get_gain(*victim.source, size);
+    double best_gain =
+        required_gain * size.bytes / static_cast<double>(grant_.capacity_bytes()) - get_gain(*victim.source, size);
     Server* destination = nullptr;
     for (size_t count = 0; count < kDestinationsPerVictim; ++count) {
       Server& server = servers_[random_.draw_below(servers_.size())];
@@ -170,13 +172,15 @@ class RepackingSearch {
 Task<std::vector<Eviction>> plan_repacking(Runtime& runtime, const PlacementRequest& request, BidList bids,
                                            size_t missing_count) {
   RepackingSearch search(request, bids, runtime.get_random());
-  const double goal_count = static_cast<double>(missing_count) + K("surplus",kSurplusFraction) * static_cast<double>(count_replicas(request));
+  const double goal_count =
+      static_cast<double>(missing_count) + kSurplusFraction * static_cast<double>(count_replicas(request));
   size_t idle_step_count = 0;
-  for (double required_gain = kFirstRequiredGain; required_gain >= K("last",kLastRequiredGain) && search.count_gained_replicas() < goal_count;) {
-    if (!search.run_step(required_gain, goal_count) && ++idle_step_count % size_t(K("idle",kMaxIdleStepCount)) == 0) required_gain /= 2;
+  for (double required_gain = kFirstRequiredGain;
+       required_gain >= kLastRequiredGain && search.count_gained_replicas() < goal_count;) {
+    if (!search.run_step(required_gain, goal_count) && ++idle_step_count % kMaxIdleStepCount == 0) required_gain /= 2;
     co_await sleep_for(runtime, 0s);
   }
-  if (search.count_gained_replicas() < K("need",1)*static_cast<double>(missing_count)) co_return std::vector<Eviction>();
+  if (search.count_gained_replicas() < static_cast<double>(missing_count)) co_return std::vector<Eviction>();
   FEDPOOL_COVER("market.repacking");
   co_return std::move(search).take_moves();
 }

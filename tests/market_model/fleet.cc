@@ -178,7 +178,8 @@ proto::ServerRef Fleet::add_server(const Generation& generation, const std::stri
       {.on_change =
            [&ledger] {
              const proto::Bid bid = ledger.get_bid();
-             FEDPOOL_CHECK(bid.granted_bytes() <= bid.sellable_bytes() && bid.granted_iops() < bid.device_iops(),
+             FEDPOOL_CHECK(bid.granted_bytes() <= bid.sellable_bytes() + bid.lendable_bytes() &&
+                               bid.granted_iops() < bid.device_iops(),
                            "overcommitted ledger: granted_bytes={} granted_iops={}", bid.granted_bytes(),
                            bid.granted_iops());
            },
@@ -186,19 +187,23 @@ proto::ServerRef Fleet::add_server(const Generation& generation, const std::stri
            [this](const proto::Grant& grant) {
              if (on_eviction_request) on_eviction_request(grant, std::nullopt);
            },
-       .on_repacking_request = [this](const proto::Grant& grant, const proto::ServerRef& destination) {
+       .on_repacking_request =
+           [this](const proto::Grant& grant, const proto::ServerRef& destination) {
              if (on_eviction_request) on_eviction_request(grant, destination);
            },
-       .complete_bid = [&server](proto::Bid& bid) { bid.set_backfill_bytes(bid.granted_bytes() - std::min(bid.granted_bytes(), server.complete_bytes)); },
+       .complete_bid =
+           [&server](proto::Bid& bid) {
+             bid.set_backfill_bytes(bid.granted_bytes() - std::min(bid.granted_bytes(), server.complete_bytes));
+           },
        .describe_grant = [this](proto::MovableGrant& listing) { return !describe_grant || describe_grant(listing); }});
   return options.server;
 }
 
 void Fleet::fail_rack(const std::string& rack) {
   for (auto& [address, server] : servers_) {
- server->is_failed |= server->ledger.get_totals().server().rack() == rack;
- server->complete_bytes = server->ledger.get_totals().granted_bytes();
-}
+    server->is_failed |= server->ledger.get_totals().server().rack() == rack;
+    server->complete_bytes = server->ledger.get_totals().granted_bytes();
+  }
 }
 
 std::vector<proto::Bid> Fleet::list_live_bids() const {

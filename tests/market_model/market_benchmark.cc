@@ -21,7 +21,8 @@ void print_report(size_t refused_pool_count, const RepairReport& report) {
     return static_cast<double>(count) / static_cast<double>(report.lost_count);
   };
   fmt::print(
-      "refused_pools={} affected_pools={} lost={} unplaced={} reduced={} evicted={} duration_s={:.2f} copy_time_over_bound={:.2f} per replica: "
+      "refused_pools={} affected_pools={} lost={} unplaced={} reduced={} evicted={} duration_s={:.2f} "
+      "copy_time_over_bound={:.2f} per replica: "
       "calls={:.1f} rejected={:.3f} released={:.2f}\n",
       refused_pool_count, report.affected_pool_count, report.lost_count, report.unplaced_count, report.reduced_count,
       report.evicted_count, to_seconds(report.duration), report.copy_time_over_bound, per_replica(report.call_count),
@@ -65,7 +66,9 @@ void run_shapes(const Options& options) {
   size_t refused_count = pools.create_pools({targets.begin(), middle}, 8).size();
   fmt::print("halfway: max_iops_utilization={:.3f} end: ", fleet.get_max_iops_utilization());
   refused_count += pools.create_pools({middle, targets.end()}, 8).size();
-  fmt::print("refused_pools={} of {} moved_fraction={:.3f} creation_s={:.1f}\n", refused_count, targets.size(), static_cast<double>(pools.get_evicted_bytes()) / static_cast<double>(fleet.get_totals().granted_bytes()), to_seconds(fleet.get_simulation().get_time() - start_time));
+  fmt::print("refused_pools={} of {} moved_fraction={:.3f} creation_s={:.1f}\n", refused_count, targets.size(),
+             static_cast<double>(pools.get_evicted_bytes()) / static_cast<double>(fleet.get_totals().granted_bytes()),
+             to_seconds(fleet.get_simulation().get_time() - start_time));
 }
 
 void run_scenario(const Options& options) {
@@ -87,10 +90,12 @@ int main(int argc, char** argv) {
   using namespace fedpool::market;
   Options options;
   CLI::App app("Measures placement and repair by the market in simulated time.");
-  const std::map<std::string, void (*)(const Options&)> experiments{{"storm", run_storm}, {"packing", run_packing}, {"shapes", run_shapes}, {"rack_failure", run_scenario}, {"busy_repair", run_scenario}};
-  app.add_option("experiment", options.experiment)
-      ->required()
-      ->check(CLI::IsMember(experiments));
+  const std::map<std::string, void (*)(const Options&)> experiments{{"storm", run_storm},
+                                                                    {"packing", run_packing},
+                                                                    {"shapes", run_shapes},
+                                                                    {"rack_failure", run_scenario},
+                                                                    {"busy_repair", run_scenario}};
+  app.add_option("experiment", options.experiment)->required()->check(CLI::IsMember(experiments));
   app.add_option("--policy", options.policy)
       ->check(CLI::IsMember({"default", "uniform", "weighted", "emptiest", "binding"}));
   app.add_option("--servers", options.server_count)->check(CLI::Range(30, 100000));

@@ -18,7 +18,9 @@ constexpr uint32_t kMaxAttemptCount = 40;
 }  // namespace
 
 ModelPools::ModelPools(Fleet& fleet) : fleet_(fleet) {
-  fleet.on_eviction_request = [this](const proto::Grant& grant, std::optional<proto::ServerRef> destination) { tasks_.spawn(evict_replica(grant, std::move(destination))); };
+  fleet.on_eviction_request = [this](const proto::Grant& grant, std::optional<proto::ServerRef> destination) {
+    tasks_.spawn(evict_replica(grant, std::move(destination)));
+  };
   fleet.describe_grant = [this](proto::MovableGrant& listing) { return describe_grant(listing); };
   tasks_.spawn([this]() -> Task<> {
     while (true) {
@@ -108,7 +110,9 @@ double ModelPools::estimate_source_time_over_bound() {
 double ModelPools::estimate_copy_time_over_bound(const std::vector<Copy>& copies) {
   constexpr int kSliceCount = 16;
   std::unordered_map<uint64_t, double> busy_times;  // In bytes per IOPS.
-  const auto get_busy_time = [&](const Assignment* replica) -> double& { return busy_times[replica->server.server_id()]; };
+  const auto get_busy_time = [&](const Assignment* replica) -> double& {
+    return busy_times[replica->server.server_id()];
+  };
   double total_bytes = 0;
   double max_time = 0;
   for (int slice = 0; slice < kSliceCount; ++slice) {
@@ -193,7 +197,9 @@ Task<bool> ModelPools::fill_shards(Pool& pool, Purpose purpose, bool are_bids_bi
     request.escalation = get_escalation(miss_count);
     request.evictions = evictions;
     Auction& auction = fleet_.get_auction();
-    const Placement placement = co_await (purpose == Purpose::kGrowth ? auction.plan_new_pool(std::move(request), kCreationTimeout) : auction.plan_placement(std::move(request)));
+    const Placement placement =
+        co_await (purpose == Purpose::kGrowth ? auction.plan_new_pool(std::move(request), kCreationTimeout)
+                                              : auction.plan_placement(std::move(request)));
     evictions = placement.evictions;
     if (!placement.shortfall.empty() && purpose == Purpose::kGrowth) break;
     const size_t admitted_count = add_replicas(co_await award_grants(purpose, placement.assignments));
@@ -218,7 +224,9 @@ Task<> ModelPools::evict_replica(proto::Grant grant, std::optional<proto::Server
   std::vector<Assignment>& replicas = pool.shards[grant.shard_index()];
   const auto victim =
       std::ranges::find(replicas, grant.grant_id(), [](const Assignment& replica) { return replica.grant.grant_id(); });
-  if (!pool.is_created || replicas.size() < pool.copies || victim == replicas.end() || !pool.moving_shard_indices.insert(grant.shard_index()).second) co_return;
+  if (!pool.is_created || replicas.size() < pool.copies || victim == replicas.end() ||
+      !pool.moving_shard_indices.insert(grant.shard_index()).second)
+    co_return;
   const Purpose purpose = destination ? Purpose::kGrowth : Purpose::kEviction;
   PlacementRequest request = make_request(pool, purpose);
   request.destination = destination;

@@ -107,7 +107,8 @@ std::vector<proto::PoolTarget> build_mismatched_fleet(Fleet& fleet, size_t serve
     iops = std::round(iops * (1.5 + 0.7 * random.draw_fraction()));
     const Generation generation{(256 + random.draw_below(768)) * kMiB, iops, latency};
     servers.insert(servers.end(), generation_size, generation);
-    const double servers_per_pool = sold_fraction * static_cast<double>(generation_size) / static_cast<double>(class_size);
+    const double servers_per_pool =
+        sold_fraction * static_cast<double>(generation_size) / static_cast<double>(class_size);
     const auto write_percent = static_cast<uint32_t>(20 + random.draw_below(70));
     classes.push_back(make_target(std::llround(servers_per_pool * static_cast<double>(generation.capacity_bytes) / 3),
                                   std::llround(servers_per_pool * iops / (1 + 0.02 * write_percent)), p99, 3,

@@ -8,9 +8,10 @@
 namespace fedpool::pool {
 namespace {
 
+using market::Escalation;
+
 constexpr Duration kFirstBackoff = 100ms;
-// While evictions may still make room, and afterwards.
-constexpr uint32_t kFrequentAttemptCount = 30;
+// Before Escalation::kReduce, and from then on.
 constexpr Duration kFrequentAttemptBackoff = 1s;
 constexpr Duration kMaxReplicaBackoff = 5s;
 constexpr Duration kMaxStandbyBackoff = 30s;
@@ -19,7 +20,7 @@ constexpr Duration kOutageExclusionTime = 5min;
 
 // A replica that is only too small stops making room at last, so that a lasting shortage does not keep moving data.
 market::Purpose choose_purpose(proto::MoveCause cause, const ShardProgress& progress) {
-  if (is_undersized(cause) && progress.replica_auctions.failure_count >= 2 * kFrequentAttemptCount)
+  if (is_undersized(cause) && market::get_escalation(progress.replica_auctions.failure_count) == Escalation::kExhausted)
     return market::Purpose::kGrowth;
   return get_purpose(cause);
 }
@@ -143,17 +144,18 @@ market::PlacementRequest AuctionRunner::make_request(Kind kind, const std::vecto
     const Backoff& backoff = kind.is_for_standbys ? progress.standby_auctions : progress.replica_auctions;
     // In a storm, a rejected award needs fresh bids quickly. A wider sample with lists of grants would be stale again.
     const bool is_only_rejected = kind == Kind{market::Purpose::kRepair} && backoff.reason.empty();
-    if (is_only_rejected && backoff.failure_count < market::kMissesUntilBorrowing) continue;
-    request.miss_count = std::max(request.miss_count, backoff.failure_count);
+    const Escalation escalation = market::get_escalation(backoff.failure_count);
+    if (is_only_rejected && escalation < Escalation::kEvict) continue;
+    request.escalation = std::max(request.escalation, escalation);
   }
   // Only a repair that has found nothing else accepts a late server.
-  if (kind.purpose != market::Purpose::kRepair || kind.is_for_standbys || request.miss_count == 0) {
+  if (kind.purpose != market::Purpose::kRepair || kind.is_for_standbys || request.escalation == Escalation::kNone) {
     request.excluded_servers = context_.observations.late_servers.list_excluded_servers(context_.get_time());
   }
   for (const auto& [server_id, member] : context_.observations.members) {
     const bool is_unstable = member.outage_count > 0 && context_.get_time() < member.return_time + kOutageExclusionTime;
     if (member.is_silent()) request.suspected_racks.insert(member.peer.server.rack());
-    if (member.is_silent() || (is_unstable && request.miss_count == 0)) {
+    if (member.is_silent() || (is_unstable && request.escalation == Escalation::kNone)) {
       request.excluded_servers.insert(server_id);
     } else if (!request.excluded_servers.contains(server_id)) {
       request.members.push_back(member.peer.server);
@@ -175,13 +177,13 @@ void AuctionRunner::record_outcome(const Demand& demand, const market::Placement
     return backoff.reason.clear();
   }
   backoff.reason = placement.shortfall;
+  const bool is_lasting = market::get_escalation(backoff.failure_count) >= Escalation::kReduce;
   // An eviction may copy data for minutes, and waiting for it uses up no attempts.
-  if (backoff.failure_count > kFrequentAttemptCount &&
+  if (is_lasting &&
       std::ranges::count(placement.evictions, market::Eviction::State::kMoving, &market::Eviction::state) > 0) {
     --backoff.failure_count;
   }
-  backoff.record_failure(context_.get_time(), first_delay,
-                         backoff.failure_count < kFrequentAttemptCount ? kFrequentAttemptBackoff : kMaxReplicaBackoff);
+  backoff.record_failure(context_.get_time(), first_delay, is_lasting ? kMaxReplicaBackoff : kFrequentAttemptBackoff);
 }
 
 ShardProgress& AuctionRunner::get_progress(const Demand& demand) const {

@@ -70,8 +70,8 @@ TEST_F(AuctionTest, NamesTheShortfall) {
 
 TEST_F(AuctionTest, RepairRestoresRedundancyBeforeIops) {
   add_racks(1, 1);
-  const Placement placement =
-      plan_placement({.purpose = Purpose::kRepair, .shards = {make_demand(kMiB, 2000, 1)}, .escalation = Escalation::kReclaim});
+  const Placement placement = plan_placement(
+      {.purpose = Purpose::kRepair, .shards = {make_demand(kMiB, 2000, 1)}, .escalation = Escalation::kReclaim});
   ASSERT_THAT(placement.assignments, SizeIs(1));
   EXPECT_EQ(placement.assignments[0].grant.iops(), 980);
   EXPECT_THAT(placement.shortfall, HasSubstr("short of IOPS"));
@@ -149,7 +149,8 @@ class EvictionTest : public AuctionTest {
   }
 
   BidList bids;
-  PlacementRequest request{.purpose = Purpose::kRepair, .shards = {make_demand(100 * kMiB, 300, 1)}, .escalation = Escalation::kReclaim};
+  PlacementRequest request{
+      .purpose = Purpose::kRepair, .shards = {make_demand(100 * kMiB, 300, 1)}, .escalation = Escalation::kReclaim};
 };
 
 TEST_F(EvictionTest, ChainCollectsTheSpareIopsOfSeveralServers) {

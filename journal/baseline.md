@@ -12,7 +12,7 @@ lost 42 s and 132 s of CPU time to the hypervisor, and had attainment 0.5 and 0.
 
 ## fio
 
-The method is that of `docs/benchmarks.md`: median (minimum-maximum) of three 3 s runs, interleaved with d49b316.
+The method is that of `journal/figures-0.3.0/benchmarks.md`: median (minimum-maximum) of three 3 s runs, interleaved with d49b316.
 
 | Job | Baseline, tmpfs | d49b316, tmpfs | Baseline, disk | d49b316, disk |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # Repair on a full and busy fleet
 
 `busy_repair` failed three times in three on real processes ([shaper.md](shaper.md)), with missed windows, a late
-repair, or failed reads of the noisy tenant. Current results are in [docs/slo.md](../docs/slo.md).
+repair, or failed reads of the noisy tenant. Current results are in [journal/figures-0.3.0/slo.md](figures-0.3.0/slo.md).
 
 One simulated run took four minutes, so most figures here come from a smaller and harder variant: 20 servers, half the
 capacities, 40 s, each process stalled for 2% of the time. Temporary counters split each late write into lock, epoch and

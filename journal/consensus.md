@@ -70,7 +70,7 @@ needs one waits for a search.
 | Delete a founder's first config on restart (0.1.0, for pools with several copies) | Destroys a cluster of one server, and misses the only survivor of a rebuild. Kept for those pools, because it needs no message. |
 | Register new voters in the directory before they vote | Not built. It is safe at any size, but no pool could replace a voter without the directory, and the directory has no such register. |
 | Tolerate one silent rack | Not built. A group can move into one rack during a partition. |
-| **Every known server answers or is removed** | No fork in the seeds of docs/testing.md. A rebuild now waits for unrelated silent servers, and a single server restarts 2 s later. |
+| **Every known server answers or is removed** | No fork in the seeds of docs/internals/testing.md. A rebuild now waits for unrelated silent servers, and a single server restarts 2 s later. |
 | The same above 720 servers | Rejected: some server is always down. The published voters and most of the sample must answer instead. |
 
 Mistakes on the way, all found by the randomized Raft test once it could roll a founder back:

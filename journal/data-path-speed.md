@@ -3,7 +3,7 @@
 ## Problem
 
 The goal was twice the efficiency of the fastest peer. In the first working version the gateway's one thread was saturated
-while each server used a quarter of a core. All figures here are measured, on tmpfs, with the jobs of `docs/benchmarks.md`.
+while each server used a quarter of a core. All figures here are measured, on tmpfs, with the jobs of `journal/figures-0.3.0/benchmarks.md`.
 
 ## Roofline
 

@@ -2,7 +2,7 @@
 
 All figures are **measured** on real processes: 6 servers on tmpfs, 3 copies, alternating runs of 1 or 2 s. Cells list
 every run. "Idle" is a virtual machine that ran nothing else, although its host did; one binary varies there by up to 50%.
-"Loaded" had a load average of 25 to 50. [workloads.md](../docs/workloads.md) has the current figures.
+"Loaded" had a load average of 25 to 50. [workloads.md](figures-0.3.0/workloads.md) has the current figures.
 
 ## Problem and roofline
 

@@ -2,7 +2,7 @@
 
 An idle server may send about 2 KB/s in a fleet of 18,000, while `server list` must be at most 2 s old. Figures are
 simulated with `fedpool_gossip_scale`, one seed each, unless they say otherwise. The current ones are in
-[docs/membership.md](../docs/membership.md).
+[docs/internals/membership.md](../docs/internals/membership.md).
 
 ## Freshness
 

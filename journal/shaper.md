@@ -1,7 +1,7 @@
 # Shaper, hedging and latency admission
 
 Unless marked as measured, figures are simulated: `slo_benchmark` (tests/slo_model) runs a scenario file on the production
-servers and gateways with emulated devices. Current results are in [docs/slo.md](../docs/slo.md).
+servers and gateways with emulated devices. Current results are in [journal/figures-0.3.0/slo.md](figures-0.3.0/slo.md).
 
 ## Alternatives, each by itself
 

@@ -71,7 +71,7 @@ The first fixes for 1, 14 and 17 were each incomplete; only the next, larger run
 | 1 | 180,000 | 4, of which 2 in the checker | 29 |
 | 2 | 987,000 | 2, of which 1 in the checker | 16 |
 | 3 | 1,008,000 | 3 | 6 |
-| 4 | 987,000 | 0 | 14, listed in [testing.md](../docs/testing.md) |
+| 4 | 987,000 | 0 | 14, listed in [testing.md](../docs/internals/testing.md) |
 
 Any change of the code gives every seed another schedule. Run 3 found a bug that run 2 had missed, so run 4 does not rule
 out one of similar rarity.
@@ -120,7 +120,7 @@ other trusted a new leader's commit index. Run 7 showed both.
 | 5 | 133,200 | 1 | 300,630 | 63, of which 56 had the symptom of a mistake in the simulator |
 | 6 | 322,000 | 1 | 181,950 | 0 |
 | 7 | 331,500 | 2 | 62,000 | 2 |
-| 8 | 1,000,000 | 3, listed in [testing.md](../docs/testing.md#results) | | |
+| 8 | 1,000,000 | 3, listed in [testing.md](../docs/internals/testing.md#results) | | |
 
 All were reported by liveness checks. Bugs 24 and 37 break Raft's safety, but no check compares the logs of the directory
 or of short-lived pools.

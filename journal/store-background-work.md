@@ -2,7 +2,7 @@
 
 Figures are **simulated** with `store_benchmark units`, as units per write / per read, one run each. The default is 512 MiB,
 900 IOPS, 70% writes, mixed 4/8/16 KiB, Zipf 0.9, through the shaper with a 10 ms target. *Scan* is the cost of reading
-everything in order, relative to contiguous data. [store-layout](store-layout.md) has the layouts; docs/formats.md has
+everything in order, relative to contiguous data. [store-layout](store-layout.md) has the layouts; docs/internals/formats.md has
 the current figures.
 
 ## Problem

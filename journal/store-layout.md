@@ -8,7 +8,7 @@ latency, and may not overwrite the only durable copy. Each write carries about 4
 
 Unless marked as an estimate, figures are **simulated** with the production store (`store_benchmark units`, 512 MiB,
 70% writes, last sixth of 0.4 to 2.4 million requests), as units per write / per read. *Mixed* is 70% 4 KiB, 15% 8 KiB
-and 15% 16 KiB at any offset. docs/formats.md has the current figures.
+and 15% 16 KiB at any offset. docs/internals/formats.md has the current figures.
 
 ## Layouts built
 

@@ -1,7 +1,7 @@
 # Write cost on a nearly full disk
 
 Continues [store-layout](store-layout.md). Figures are **simulated** with `store_benchmark units` at 85% full, one run
-each, unless marked. docs/formats.md defines *single*, *loaded* and *mixed*.
+each, unless marked. docs/internals/formats.md defines *single*, *loaded* and *mixed*.
 
 ## Problem
 

@@ -1,7 +1,7 @@
 # Workloads that nobody had tuned for
 
 All figures are measured on real processes and tmpfs. Those with a range are three alternating runs on an idle machine;
-the others are single runs on a host with a load average above 100. [workloads.md](../docs/workloads.md)
+the others are single runs on a host with a load average above 100. [workloads.md](figures-0.3.0/workloads.md)
 has the current figures.
 
 A survey ran about 40 combinations of fio, `qemu-img` and `nbdcopy`, on uncapped and on emulated devices. Request size,

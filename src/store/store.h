@@ -34,7 +34,7 @@ struct StoreOptions {
   bool defragments = true;
 };
 
-// The blocks and the metadata map of one device; docs/formats.md describes the format.
+// The blocks and the metadata map of one device; docs/internals/formats.md describes the format.
 // Destroying a store is equivalent to a crash, and needs no preparation. Destroy the tasks that await it first.
 class Store : public BlockStore, public MetadataStore {
  public:

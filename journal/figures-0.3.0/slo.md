@@ -22,7 +22,7 @@ The test hosts are shared virtual machines, and a 10 ms target fails from 3% to 
 ## Measured on real processes
 
 All runs use emulated devices of five generations, with files on tmpfs unless stated, and verify every block. None returned
-wrong data or overcommitted a server. [scenarios.md](scenarios.md) describes the runner:
+wrong data or overcommitted a server. [scenarios.md](../../docs/internals/scenarios.md) describes the runner:
 
 ```
 TMPDIR=/dev/shm tools/run_scenario.py build/release/fedpool tests/scenarios/rack_failure.json
@@ -88,7 +88,7 @@ at 70% of the promise, 30 server events and one silent rack. It had 10 vCPUs of 
 | I/O errors; longest request | 0; 90 ms |
 | Bytes moved per byte lost | 1.47, in 1,316 moves, which include those back to returned servers |
 
-![Late requests and the host's CPU steal](images/slo-hour.png)
+![Late requests and the host's CPU steal](slo-hour.png)
 
 ## Repair time
 
@@ -108,7 +108,7 @@ would need. The goal is 1.5. Simulated with `slo_benchmark --repair-only`, seeds
 | `busy_repair`, one seed | **3.2** | |
 
 With three racks only one can take the data, and the best possible choice of servers gives 7.4. In the other rack failures, the last
-pools to bid find capacity only on slow disks ([journal/repair-time.md](../journal/repair-time.md)).
+pools to bid find capacity only on slow disks ([journal/repair-time.md](../repair-time.md)).
 
 ## Admission
 
@@ -125,9 +125,9 @@ The prediction for a pool's slowest server is 1.6 to 3.0 times the simulated p99
 quiet fleet would keep. It allows only 0.5 ms for processors and the network, and on those hosts it was 0.1 to 1.3 times the
 measured p99. The plot takes all predictions from the simulated placement.
 
-![Predicted against resulting p99, and attainment against the sold fraction](images/slo-admission.png)
+![Predicted against resulting p99, and attainment against the sold fraction](slo-admission.png)
 
-[journal/shaper.md](../journal/shaper.md) and [journal/busy-repair.md](../journal/busy-repair.md) compare the alternatives.
+[journal/shaper.md](../shaper.md) and [journal/busy-repair.md](../busy-repair.md) compare the alternatives.
 
 ## Limits
 
@@ -138,5 +138,5 @@ measured p99. The plot takes all predictions from the simulated placement.
 - A server learns its write overhead only from the writes. In `write_cost.json` the first 10 s miss the target, until replicas
   have moved. If no other server has unsold IOPS, the target stays missed.
 - Extreme skew can miss a target that is only a few service times of a slow disk
-  ([generated scenarios](../journal/random-scenarios.md)).
+  ([generated scenarios](../random-scenarios.md)).
 - Writes to one block run one at a time. A waiting write whose bytes a later one replaces completes with that one.

@@ -24,14 +24,14 @@ later, so that an overload does not feed itself. Reads and writes do not wait fo
 
 ## Real hosts
 
-`bench/scale/full_fleet.json`, run as in [scenarios](scenarios.md#several-hosts): 18,000 server processes and 4,000 pools,
+`bench/scale/full_fleet.json`, run as in [scenarios](../../docs/internals/scenarios.md#several-hosts): 18,000 server processes and 4,000 pools,
 80% sold, on 180 virtual machines of 4 vCPUs, with emulated disks of 6 to 11 GiB on tmpfs and TLS between hosts. Every
 pool has a verified load of 2 to 6 requests a second on 1 to 16 MiB of data. Single servers restart, die,
 pause and drain. Then the network cuts off the four hosts of a 400-server rack for 55 s. Last, every process is killed and
 restarted.
 
 **The load is light:** 8,600 requests a second, or 0.07% of the sold IOPS, on 6 GiB of data. It was
-[lowered from 16 times as much](../journal/overload.md#the-load-of-the-full-run) after runs that saturated their hosts. So the run
+[lowered from 16 times as much](../overload.md#the-load-of-the-full-run) after runs that saturated their hosts. So the run
 tests the control plane, not the data path or the speed of repair. Its runner repeated a failed administrative command for up to
 120 s; the present one does not. The run has not been repeated with version 0.3.0.
 
@@ -122,7 +122,7 @@ year. Correlated failures are not included.
 
 ### Cost per server
 
-![Messages, bytes and peers of an idle server against the fleet size](images/scale-costs.png)
+![Messages, bytes and peers of an idle server against the fleet size](scale-costs.png)
 
 | Simulated, mean (busiest server) | 1,000 servers | 3,000 | 6,000 | 18,000 | 50,000 in 125 racks |
 |---|---|---|---|---|---|
@@ -136,7 +136,7 @@ year. Correlated failures are not included.
 Messages and bytes count both directions, without transport headers. The mean is flat. A manager exchanges a third of a message a
 second per server of its pool, so the busiest server follows the widest pool, and how many wide pools share a manager by chance.
 **The 50,000 column is from an older build that placed all managers on about 1,000 servers**, which inflates its busiest
-server; a [calculation](../journal/scale.md#the-busiest-server) gives 350 to 500 for the present placement. That run took 551 s and
+server; a [calculation](../scale.md#the-busiest-server) gives 350 to 500 for the present placement. That run took 551 s and
 63 GiB without a rack failure. `bench/scale/plot_costs.sh` draws the plot from the later interval.
 
 `cluster status` takes 0.18 s at each size up to 18,000, and 0.64 s with a rack silent. That counts round trips of 20 ms and

@@ -10,7 +10,7 @@ PYTHONPATH=tools /usr/bin/python3 bench/wide_workloads.py build/release/fedpool
 ## Large requests on one volume
 
 One gateway thread orders a volume's I/O, however many connections it has. While large requests saturate that thread,
-[I/O threads](cli.md) send, receive and encrypt for it. They take 60 to 80% more gateway CPU time per byte, and other volumes
+[I/O threads](../../docs/cli.md) send, receive and encrypt for it. They take 60 to 80% more gateway CPU time per byte, and other volumes
 of that thread wait behind the longer queues. They do not start while three or more threads are equally busy.
 
 | Workload | Default | `--io-threads 0` |

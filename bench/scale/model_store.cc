@@ -86,8 +86,6 @@ class ModelStore final : public Store {
   [[nodiscard]] uint64_t get_used_bytes(GrantId) const override { std::abort(); }
   Task<Status> write_blocks(BlockWrite) override { std::abort(); }
   Task<Result<BlockData>> read_blocks(ObjectId, BlockRange) override { std::abort(); }
-  [[nodiscard]] ExtentList list_extents(ObjectId, BlockRange, VersionRange, size_t) const override { std::abort(); }
-  [[nodiscard]] uint64_t get_digest(ObjectId, BlockRange) const override { std::abort(); }
   Task<Result<ExtentList>> read_extents(ObjectId, BlockRange, VersionRange, size_t) override { std::abort(); }
   Task<Result<uint64_t>> read_digest(ObjectId, BlockRange) override { std::abort(); }
   [[nodiscard]] store::ObjectSummary get_summary(ObjectId) const override { std::abort(); }

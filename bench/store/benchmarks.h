@@ -27,6 +27,17 @@ struct IoUnitsOptions {
   StoreOptions store;
 };
 
+struct LargeStoreOptions {
+  std::string path;
+  uint64_t data_gb = 1500;
+  uint64_t memory_mib = 0;
+  uint64_t write_count = 20'000'000;
+  uint64_t idle_seconds = 0;
+  double request_rate = 20'000;
+};
+
+// Prints the restart time, memory, latency and event loop steps of a fully fragmented synthetic store, in real time.
+void measure_large_store(const LargeStoreOptions& options);
 // Prints the device cost and the latency of open-loop requests, and the time of a restart, in simulated time.
 void measure_io_units(const IoUnitsOptions& options);
 // Prints CPU times, index memory and restart time for `data_gib` of single-block extents, on a device in memory.

@@ -44,5 +44,15 @@ int main(int argc, char** argv) {
   throughput->add_option("path", path)->required()->check(CLI::NonexistentPath);
   throughput->callback([&] { store::measure_throughput(path); });
 
+  store::LargeStoreOptions large_options;
+  CLI::App* large = app.add_subcommand("large", "A fully fragmented synthetic store in a temporary sparse file");
+  large->add_option("path", large_options.path)->required()->check(CLI::NonexistentPath);
+  large->add_option("--data-gb", large_options.data_gb)->check(CLI::Range(1, 13000));
+  large->add_option("--memory-mib", large_options.memory_mib, "0 selects the default of the store");
+  large->add_option("--write-count", large_options.write_count)->check(CLI::PositiveNumber);
+  large->add_option("--idle-s", large_options.idle_seconds, "Time for loading pages after the restart");
+  large->add_option("--rate", large_options.request_rate, "Requests per second")->check(CLI::Range(1e3, 1e6));
+  large->callback([&] { store::measure_large_store(large_options); });
+
   CLI11_PARSE(app, argc, argv);
 }

@@ -7,7 +7,6 @@ namespace fedpool::store {
 // Upper bounds of what records add to a StoreState.
 struct Growth {
   uint64_t data_blocks = 0;
-  uint64_t extents = 0;
   uint64_t index_bytes = 0;
   uint64_t metadata_bytes = 0;
 
@@ -15,7 +14,8 @@ struct Growth {
 };
 
 // Returns the growth from `record` if the state stays within the capacities of `geometry`, whatever the effect of the
-// `pending` records that precede it. Otherwise fails with kResourceExhausted, which is final only if none is pending.
+// `pending` records that precede it. Otherwise fails with kResourceExhausted, which is final only if none is pending,
+// or with kOutOfRange if the resident index is full. `record` must be resolved, and no flush or reclamation.
 Result<Growth> admit_record(const JournalRecord& record, const StoreState& state, const Growth& pending,
                             const Geometry& geometry);
 

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "store/format/packed_block.h"
+#include "store/index/index_reader.h"
 #include "store/recovery_device.h"
 
 namespace fedpool::store {
@@ -13,21 +14,6 @@ namespace {
 
 // A device that fails as a whole may recover within this time.
 constexpr Duration kDeviceFailureTimeout = 60s;
-
-// Returns false, and changes nothing, if `extents` would exceed `max_count`.
-bool append_extent(const StoredExtent& stored, size_t max_count, ExtentList& extents) {
-  const Extent extent{stored.blocks, stored.version, !stored.has_data()};
-  if (!extents.empty()) {
-    Extent& last = extents.back();
-    if (last.blocks.end == extent.blocks.begin && last.version == extent.version && last.is_zero == extent.is_zero) {
-      last.blocks.end = extent.blocks.end;
-      return true;
-    }
-  }
-  if (extents.size() >= max_count) return false;
-  extents.push_back(extent);
-  return true;
-}
 
 uint32_t get_zero_block_checksum() {
   static const uint32_t checksum = compute_crc32c(std::array<uint8_t, kBlockBytes>{});
@@ -51,7 +37,7 @@ struct ReadPlan {
   }
 };
 
-// Fills in the extents of `result`, and the data and the checksums of the blocks that need no device read.
+// Fills in the extents of `result`, its checksums, and the data of the blocks that need no device read.
 ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectId object_id, BlockRange blocks,
                    BlockData& result) {
   std::bitset<kMaxTransferBlocks> is_cached;
@@ -61,29 +47,24 @@ ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectI
     is_cached.set(block_index - blocks.begin);
   });
   ReadPlan plan;
-  index.get_object(object_id).extents.visit_extents(blocks, Version{}, [&](const StoredExtent& extent) {
+  index.visit_extents({object_id, blocks}, [&](const StoredExtent& extent) {
     if (extent.has_data()) result.checksums.resize(blocks.size(), get_zero_block_checksum());
     uint32_t block = extent.blocks.begin - blocks.begin;
     for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address, ++block) {
-      if (is_cached[block]) {
-        result.checksums[block] = index.get_checksum(address);
-      } else {
-        index.prefetch_checksum(address);
-        plan.add_block(block, address);
-      }
+      result.checksums[block] = extent.get_checksum(blocks.begin + block);
+      if (!is_cached[block]) plan.add_block(block, address);
     }
     return append_extent(extent, SIZE_MAX, result.extents);
   });
   return plan;
 }
 
-// Sets the checksums of the planned blocks in `result`, unpacks them, and returns the index of the first corrupt one.
-std::optional<uint32_t> verify_blocks(const BlockIndex& index, const ReadPlan& plan, BlockData& result) {
+// Unpacks the planned blocks in `result`, and returns the index of the first corrupt one.
+std::optional<uint32_t> verify_blocks(const ReadPlan& plan, BlockData& result) {
   for (size_t run_index = 0; run_index < plan.runs.size(); ++run_index) {
     const BlockRun run = plan.runs[run_index];
     uint32_t block = plan.first_blocks[run_index];
     for (uint64_t address = run.address; address < run.get_end(); ++address, ++block) {
-      result.checksums[block] = index.get_checksum(address);
       const std::span bytes(result.data.data() + to_byte_count(block), kBlockBytes);
       if (!verify_and_unpack_block(bytes, result.checksums[block])) return block;
     }
@@ -102,6 +83,7 @@ Status validate_range(BlockRange blocks, uint64_t max_blocks) {
 
 Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange blocks) {
   FEDPOOL_CO_RETURN_IF_ERROR(validate_range(blocks, kMaxTransferBlocks));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_range({object_id, blocks}));
   BlockData result;
   const ReadPlan plan = plan_read(index_, cache_, object_id, blocks, result);
   if (plan.runs.empty()) co_return result;
@@ -126,7 +108,7 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
       std::copy(run_data.begin(), run_data.end(), result.data.data() + to_byte_count(plan.first_blocks[index]));
     }
   }
-  if (const std::optional<uint32_t> index = verify_blocks(index_, plan, result)) {
+  if (const std::optional<uint32_t> index = verify_blocks(plan, result)) {
     FEDPOOL_COVER("store.corrupt_block_read");
     co_return absl::DataLossError(fmt::format("checksum mismatch in grant_id={:016x} volume_id={} block_index={}",
                                               to_number(object_id.grant_id), to_number(object_id.volume_id),
@@ -152,15 +134,6 @@ Task<Result<std::vector<Buffer>>> BlockReader::retry_read(RunList runs, Status e
   }
   FEDPOOL_COVER("store.unreadable_data_block");
   co_return absl::DataLossError(error.message());
-}
-
-ExtentList BlockReader::list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
-                                     size_t max_count) const {
-  ExtentList extents;
-  index_.get_object(object_id).extents.visit_extents(blocks, versions.after, [&](const StoredExtent& extent) {
-    return extent.version > versions.through || append_extent(extent, max_count, extents);
-  });
-  return extents;
 }
 
 }  // namespace fedpool::store

@@ -1,20 +1,18 @@
 #pragma once
 
-#include "store/allocator/block_reclaimer.h"
+#include "store/index/page_loader.h"
 #include "store/write_back_cache.h"
 
 namespace fedpool::store {
 
-// Answers the queries of BlockStore that return extents.
+// Reads and verifies the data of blocks.
 class BlockReader {
  public:
   BlockReader(Scheduler& scheduler, Device& device, const BlockIndex& index, const WriteBackCache& cache,
-              BlockReclaimer& reclaimer)
-      : scheduler_(scheduler), device_(device), index_(index), cache_(cache), reclaimer_(reclaimer) {}
+              BlockReclaimer& reclaimer, PageLoader& loader)
+      : scheduler_(scheduler), device_(device), index_(index), cache_(cache), reclaimer_(reclaimer), loader_(loader) {}
 
   Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks);
-  [[nodiscard]] ExtentList list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
-                                        size_t max_count) const;
 
  private:
   // Repeats a read that has failed with `error`. Fails with kDataLoss if the failure is permanent, so that the caller
@@ -26,6 +24,7 @@ class BlockReader {
   const BlockIndex& index_;
   const WriteBackCache& cache_;
   BlockReclaimer& reclaimer_;
+  PageLoader& loader_;
   // Of the latest series of failed reads of the superblocks.
   TimePoint first_failure_time_;
   TimePoint last_failure_time_ = TimePoint::min();

@@ -26,7 +26,7 @@ struct ObjectId {
 
 // Limit for a read and for a write with data. A write of zeros may have any length.
 inline constexpr uint64_t kMaxTransferBlocks = 256;
-// get_digest() is fastest for ranges that are aligned to this.
+// Replicas compare the digests of ranges that are aligned to this.
 inline constexpr uint64_t kDigestRegionBlocks = 1024;
 
 struct BlockWrite {
@@ -66,18 +66,15 @@ class BlockStore {
   // Returns versions and the matching data, as of one instant during the call. Fails with kDataLoss on a bad checksum.
   virtual Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) = 0;
 
-  // Returns the first `max_count` extents with a version in `versions`, clipped to `blocks`. Does no I/O, and skips
-  // regions that have no version above versions.after without visiting their extents.
-  [[nodiscard]] virtual ExtentList list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
-                                                size_t max_count) const = 0;
-  // Returns a hash of the (block index, version) pairs in `blocks`; 0 if there are none. It is equal on all servers for
-  // equal pairs, however they are split into extents. Does no I/O.
-  [[nodiscard]] virtual uint64_t get_digest(ObjectId object_id, BlockRange blocks) const = 0;
-  // As list_extents(), but reads the index pages that are not in memory, and fails if the device does. Each block has
-  // its version of some instant during the call. Suspends only for such reads and during a long scan.
+  // Returns the first `max_count` extents with a version in `versions`, clipped to `blocks`. Its cost follows the
+  // number of extents above versions.after. Suspends only to read an index page, which may fail, and during a long
+  // scan. Each block has its version of some instant during the call; up to kMaxTransferBlocks, of the instant at which
+  // it returns.
   virtual Task<Result<ExtentList>> read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
                                                 size_t max_count) = 0;
-  // As get_digest(), as of the instant at which it returns. Reads at most the index pages at the two ends of `blocks`.
+  // Returns a hash of the (block index, version) pairs in `blocks` at the instant at which it returns; 0 if there are
+  // none. It is equal on all servers for equal pairs, however they are split into extents. Reads at most the index
+  // pages at the two ends of `blocks`.
   virtual Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) = 0;
   [[nodiscard]] virtual ObjectSummary get_summary(ObjectId object_id) const = 0;
   // Returns the highest BlockWrite::watermark among the writes that changed the object, also after a restart.
@@ -85,7 +82,8 @@ class BlockStore {
 
   // Returns the blocks with a version of at most `through` to the never-written state; kMaxVersion deletes the object.
   // Is ordered after the writes that started earlier. Durable on return; succeeds on a full device.
-  // A large object is processed in ascending parts, of which a crash may keep only the first.
+  // Deletion is atomic and takes constant time. Otherwise, as for a long write of zeros, the blocks are processed in
+  // ascending parts; a crash may keep only the first, and later changes may pass the others.
   virtual Task<Status> discard_blocks(ObjectId object_id, Version through) = 0;
 
   // Both are sorted.

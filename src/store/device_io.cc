@@ -67,6 +67,17 @@ Task<Result<std::vector<Buffer>>> read_runs(Scheduler& scheduler, Device& device
   co_return contents;
 }
 
+Task<Result<Buffer>> read_joined_runs(Scheduler& scheduler, Device& device, std::span<const BlockRun> runs) {
+  if (runs.size() == 1) co_return co_await read_run(device, runs[0]);
+  const Result<std::vector<Buffer>> contents = co_await read_runs(scheduler, device, runs);
+  FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
+  size_t byte_count = 0;
+  for (const Buffer& part : *contents) byte_count += part.size();
+  Buffer joined = Buffer::allocate(byte_count);
+  for (uint8_t* output = joined.data(); const Buffer& part : *contents) output = std::ranges::copy(part, output).out;
+  co_return joined;
+}
+
 Buffer repeat_block(const Buffer& block, uint32_t copy_count) {
   if (copy_count == 1) return block;
   Buffer copies = Buffer::allocate(to_byte_count(copy_count));

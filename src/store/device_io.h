@@ -35,6 +35,8 @@ inline bool is_all_zeros(ByteSpan bytes) {
 
 // Returns the contents of each run. Runs may overlap; nearby ones share a request if that costs no more I/O units.
 Task<Result<std::vector<Buffer>>> read_runs(Scheduler& scheduler, Device& device, std::span<const BlockRun> runs);
+// As read_runs(), in one buffer.
+Task<Result<Buffer>> read_joined_runs(Scheduler& scheduler, Device& device, std::span<const BlockRun> runs);
 
 // Returns `copy_count` copies of `block`.
 Buffer repeat_block(const Buffer& block, uint32_t copy_count);

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "runtime/scheduler.h"
-#include "store/allocator/free_space_map.h"
 #include "store/format/superblock.h"
 #include "store/store_state.h"
 
 namespace fedpool::store {
 
-// Loads the state, and closes the journal of the previous run. The caller must then write `superblock`.
-Task<Status> recover_state(Scheduler& scheduler, Device& device, Superblock& superblock, StoreState& state,
-                           FreeSpaceMap& free_space);
+// Loads the state, closes the journal of the previous run, and converts an older format. The caller must then write
+// `superblock`. See StoreOptions for `memory_limit_bytes`.
+Task<Result<std::unique_ptr<StoreState>>> recover_state(Scheduler& scheduler, Device& device, Superblock& superblock,
+                                                        uint64_t memory_limit_bytes);
 
 }  // namespace fedpool::store

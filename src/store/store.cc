@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/quantity.h"
 #include "store/block_reader.h"
+#include "store/index/index_reader.h"
 #include "store/journal/commit_pipeline.h"
 #include "store/state_recovery.h"
 
@@ -32,17 +33,19 @@ Task<Status> return_status(Status status) { co_return status; }
 class DeviceStore final : public Store {
  public:
   DeviceStore(Scheduler& scheduler, Device& device, const Superblock& superblock, bool is_newly_formatted,
-              StoreState state, FreeSpaceMap free_space, StoreOptions options)
+              std::unique_ptr<StoreState> state, StoreOptions options)
       : geometry_(compute_geometry(superblock.device_bytes, superblock.format_version)),
         server_id_(superblock.server_id),
         is_newly_formatted_(is_newly_formatted),
         state_(std::move(state)),
-        pipeline_(scheduler, device, geometry_, superblock, state_, std::move(free_space), std::move(options)),
-        reader_(scheduler, device, state_.index, pipeline_.get_cache(), pipeline_.get_reclaimer()) {}
+        pipeline_(scheduler, device, geometry_, superblock, *state_, std::move(options)),
+        reader_(scheduler, device, state_->index, pipeline_.get_cache(), pipeline_.get_reclaimer(),
+                pipeline_.get_page_loader()),
+        index_reader_(scheduler, state_->index, pipeline_.get_page_loader()) {}
 
   [[nodiscard]] ServerId get_server_id() const override { return server_id_; }
   [[nodiscard]] bool is_newly_formatted() const override { return is_newly_formatted_; }
-  [[nodiscard]] uint64_t get_recovered_position() const override { return state_.recovered_position; }
+  [[nodiscard]] uint64_t get_recovered_position() const override { return state_->recovered_position; }
   void mirror_position(uint64_t* mirror) override { pipeline_.mirror_position(mirror); }
 
   Task<Status> write_blocks(BlockWrite write) override {
@@ -60,43 +63,29 @@ class DeviceStore final : public Store {
     return reader_.read_blocks(object_id, blocks);
   }
 
-  [[nodiscard]] ExtentList list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
-                                        size_t max_count) const override {
-    return reader_.list_extents(object_id, blocks, versions, max_count);
-  }
-
-  [[nodiscard]] uint64_t get_digest(ObjectId object_id, BlockRange blocks) const override {
-    return state_.index.get_object(object_id).extents.get_digest(blocks);
-  }
-
   Task<Result<ExtentList>> read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
                                         size_t max_count) override {
-    co_return list_extents(object_id, blocks, versions, max_count);
+    return index_reader_.read_extents(object_id, blocks, versions, max_count);
   }
 
   Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
-    co_return get_digest(object_id, blocks);
+    return index_reader_.read_digest(object_id, blocks);
   }
 
   [[nodiscard]] ObjectSummary get_summary(ObjectId object_id) const override {
-    const BlockIndex::Object& object = state_.index.get_object(object_id);
-    ObjectSummary summary{.digest = get_digest(object_id, kAllBlocks),
-                          .data_bytes = to_byte_count(object.data_block_count)};
-    object.extents.visit_extents(kAllBlocks, Version{}, [&](const StoredExtent& extent) {
-      summary.version_bound = std::max(summary.version_bound, extent.version);
-      summary.end_block = extent.blocks.end;
-      return true;
-    });
-    return summary;
+    const BlockIndex::Object& object = state_->index.get_object(object_id);
+    const ExtentSummary& summary = object.leaves.get_summary();
+    if (summary.empty()) return {};
+    return {summary.digest, summary.version_bound, object.end_block, to_byte_count(summary.data_block_count)};
   }
 
   [[nodiscard]] Version get_watermark(ObjectId object_id) const override {
-    return state_.index.get_object(object_id).watermark;
+    return state_->index.get_object(object_id).watermark;
   }
 
   [[nodiscard]] std::vector<GrantId> list_grants() const override {
     std::vector<GrantId> grant_ids;
-    for (const auto& [object_id, object] : state_.index.get_objects()) {
+    for (const auto& [object_id, object] : state_->index.get_objects()) {
       if (grant_ids.empty() || grant_ids.back() != object_id.grant_id) grant_ids.push_back(object_id.grant_id);
     }
     return grant_ids;
@@ -109,12 +98,13 @@ class DeviceStore final : public Store {
   }
 
   [[nodiscard]] uint64_t get_capacity_bytes() const override { return to_byte_count(geometry_.capacity_blocks); }
-  [[nodiscard]] uint64_t get_used_bytes() const override { return to_byte_count(state_.index.get_data_block_count()); }
+  [[nodiscard]] uint64_t get_used_bytes() const override { return to_byte_count(state_->index.get_data_block_count()); }
 
   [[nodiscard]] uint64_t get_used_bytes(GrantId grant_id) const override {
     uint64_t block_count = 0;
-    visit_objects(grant_id,
-                  [&](VolumeId /*volume_id*/, const auto& object) { block_count += object.data_block_count; });
+    visit_objects(grant_id, [&](VolumeId /*volume_id*/, const auto& object) {
+      block_count += object.leaves.get_summary().data_block_count;
+    });
     return to_byte_count(block_count);
   }
 
@@ -123,13 +113,13 @@ class DeviceStore final : public Store {
   }
 
   [[nodiscard]] std::optional<std::string> get_metadata(std::string_view key) const override {
-    const MetadataMap::EntryMap& entries = state_.metadata.get_entries();
+    const MetadataMap::EntryMap& entries = state_->metadata.get_entries();
     const auto entry = entries.find(key);
     return entry == entries.end() ? std::nullopt : std::optional(entry->second);
   }
 
   [[nodiscard]] std::vector<std::pair<std::string, std::string>> list_metadata(std::string_view prefix) const override {
-    const MetadataMap::EntryMap& entries = state_.metadata.get_entries();
+    const MetadataMap::EntryMap& entries = state_->metadata.get_entries();
     const auto first = entries.lower_bound(prefix);
     return {first,
             std::find_if(first, entries.end(), [&](const auto& entry) { return !entry.first.starts_with(prefix); })};
@@ -137,11 +127,11 @@ class DeviceStore final : public Store {
 
   [[nodiscard]] uint64_t get_metadata_capacity_bytes() const override { return geometry_.metadata_capacity_bytes; }
   [[nodiscard]] uint64_t get_max_commit_bytes() const override { return pipeline_.get_max_record_bytes(); }
-  [[nodiscard]] uint64_t get_metadata_used_bytes() const override { return state_.metadata.get_encoded_bytes(); }
+  [[nodiscard]] uint64_t get_metadata_used_bytes() const override { return state_->metadata.get_encoded_bytes(); }
 
  private:
   void visit_objects(GrantId grant_id, absl::FunctionRef<void(VolumeId, const BlockIndex::Object&)> visitor) const {
-    const BlockIndex::ObjectMap& objects = state_.index.get_objects();
+    const BlockIndex::ObjectMap& objects = state_->index.get_objects();
     for (auto object = objects.lower_bound(ObjectId{grant_id});
          object != objects.end() && object->first.grant_id == grant_id; ++object) {
       visitor(object->first.volume_id, *object->second);
@@ -151,9 +141,10 @@ class DeviceStore final : public Store {
   const Geometry geometry_;
   const ServerId server_id_;
   const bool is_newly_formatted_;
-  StoreState state_;
+  const std::unique_ptr<StoreState> state_;
   CommitPipeline pipeline_;
   BlockReader reader_;
+  IndexReader index_reader_;
 };
 
 }  // namespace
@@ -175,20 +166,20 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
         format_size(device.get_size_bytes()), format_size(device_bytes));
   }
 
-  StoreState state;
-  FreeSpaceMap free_space(compute_geometry(device_bytes).data);
-  Superblock superblock{.device_bytes = device_bytes};
+  Superblock superblock = existing->value_or(Superblock{.device_bytes = device_bytes});
+  Result<std::unique_ptr<StoreState>> state;
   if (existing->has_value()) {
-    superblock = **existing;
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await recover_state(runtime, device, superblock, state, free_space));
+    state = co_await recover_state(runtime, device, superblock, options.memory_limit_bytes);
+    FEDPOOL_CO_RETURN_IF_ERROR(state.status());
   } else {
+    state = std::make_unique<StoreState>(compute_geometry(device_bytes), options.memory_limit_bytes);
     superblock.server_id = runtime.get_random().draw_id<ServerId>();
   }
   // The new key invalidates whatever the previous run wrote past the end of its journal.
   runtime.fill_secure_random(superblock.journal_key);
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(device, superblock));
-  co_return std::make_unique<DeviceStore>(runtime, device, superblock, !existing->has_value(), std::move(state),
-                                          std::move(free_space), std::move(options));
+  co_return std::make_unique<DeviceStore>(runtime, device, superblock, !existing->has_value(), *std::move(state),
+                                          std::move(options));
 }
 
 }  // namespace fedpool::store

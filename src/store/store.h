@@ -14,13 +14,19 @@ namespace fedpool::store {
 inline constexpr uint64_t kMinDeviceBytes = 4 * kMiB;
 inline constexpr uint64_t kMaxDeviceBytes = 16 * kTiB - kMiB;
 
+uint64_t get_min_memory_bytes(uint64_t device_bytes);
+
 struct StoreOptions {
-  // Called at most once, from the event loop, when a device write or sync fails after open_store() has returned. The
+  // Called at most once, from the event loop, when a device write or sync fails or an index page is lost. The
   // server must stop: every pending and later change fails with kUnavailable. The callback may destroy the store.
   std::function<void(const Status&)> handle_fatal_error;
   BackgroundPacing pacing;
   // The declared performance of the device. The default is that of an NVMe drive.
   DeviceProfile profile{.iops = 100'000, .bandwidth_bytes_per_second = 2e9, .latency = 100us};
+  // Limits the memory for the index, the free space and the caches. 0 means 1/256 of the device and at least 1 GiB,
+  // which holds the whole index. With less, a request may first have to read an index page. A store exceeds a limit
+  // below get_min_memory_bytes() as far as it must.
+  uint64_t memory_limit_bytes = 0;
   // If false, the journal tail is always a request of its own, which doubles the I/O units of a single small write but
   // leaves recovery no areas to scan. For comparisons only; see journal/store-layout.md.
   bool uses_inline_tails = true;
@@ -57,7 +63,8 @@ struct StoreLabel {
 // Returns nullopt if open_store() would format `device`. Reads only the start of it, and fails as open_store() does.
 Task<Result<std::optional<StoreLabel>>> read_label(Device& device);
 
-// Recovers the store on `device`, or formats the device if it is empty. `runtime` and `device` must outlive the store.
+// Recovers the store on `device`, or formats the device if it is empty. Converts an older format.
+// `runtime` and `device` must outlive the store.
 // Writes nothing if it fails with one of these codes:
 //   kInvalidArgument     the device size is outside [kMinDeviceBytes, kMaxDeviceBytes];
 //   kFailedPrecondition  foreign data, an unknown format version, or a size below the formatted one;

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include "store/memory_budget.h"
+
 namespace fedpool::store {
 
 int64_t MetadataMap::compute_growth(const MetadataChange& change) const {
@@ -31,14 +33,19 @@ void MetadataMap::apply_changes(MetadataRecord record) {
   }
 }
 
-void StoreState::apply_record(JournalRecord& record, std::vector<BlockRun>& freed_runs) {
-  if (const auto* write = std::get_if<WriteRecord>(&record)) {
-    index.apply_write(*write, freed_runs);
-  } else if (const auto* discard = std::get_if<DiscardRecord>(&record)) {
-    index.apply_discard(*discard, freed_runs);
-  } else {
-    metadata.apply_changes(std::get<MetadataRecord>(std::move(record)));
-  }
+StoreState::StoreState(const Geometry& geometry, uint64_t memory_limit_bytes)
+    : index(geometry.data.get_end(), compute_memory_budget(geometry, memory_limit_bytes).index_bytes) {}
+
+bool StoreState::apply_record(JournalRecord& record, std::vector<BlockRun>& freed_runs) {
+  const auto apply_alternative = [&]<typename Record>(Record& alternative) {
+    if constexpr (std::is_same_v<Record, MetadataRecord>) {
+      metadata.apply_changes(std::move(alternative));
+      return true;
+    } else {
+      return index.apply_record(alternative, freed_runs);
+    }
+  };
+  return std::visit(apply_alternative, record);
 }
 
 }  // namespace fedpool::store

@@ -30,12 +30,16 @@ class MetadataMap {
 
 // The result of applying the durable journal records in order.
 struct StoreState {
+  // See StoreOptions for `memory_limit_bytes`.
+  StoreState(const Geometry& geometry, uint64_t memory_limit_bytes);
+
   BlockIndex index;
   MetadataMap metadata;
   uint64_t recovered_position = 0;  // See Store::get_recovered_position.
 
   // Appends the blocks that become unused to `freed_runs`. Moves the changes out of a MetadataRecord.
-  void apply_record(JournalRecord& record, std::vector<BlockRun>& freed_runs);
+  // Returns false if the record does not fit the state.
+  [[nodiscard]] bool apply_record(JournalRecord& record, std::vector<BlockRun>& freed_runs);
 };
 
 }  // namespace fedpool::store

@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kWrittenOnceDivisor = 8;
 // Five adjacent blocks cost 1.25 I/O units in one request, and 2 in two.
 constexpr size_t kMaxWriteBackBlocks = 7;
+// Bounds the time of one call. It frees enough blocks for the largest commit.
+constexpr size_t kMaxDroppedEntries = 4 * kMaxTransferBlocks;
 
 using AddressList = absl::InlinedVector<BlockAddress, WriteBackCache::kMaxWriteBlocks>;
 
@@ -40,12 +42,13 @@ void WriteBackCache::drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs)
 
 bool WriteBackCache::is_current(Key key, Version version, uint32_t checksum) const {
   const auto [object_id, block_index] = key;
+  const ObjectRange range{object_id, {block_index, block_index + 1}};
+  if (!index_.is_loaded(range)) return false;
   bool is_equal = false;
-  index_.get_object(object_id).extents.visit_extents(
-      {block_index, block_index + 1}, Version{}, [&](const StoredExtent& extent) {
-        is_equal = extent.version == version && extent.has_data() && index_.get_checksum(extent.address) == checksum;
-        return false;
-      });
+  index_.visit_extents(range, [&](const StoredExtent& extent) {
+    is_equal = extent.version == version && extent.has_data() && extent.get_checksum(block_index) == checksum;
+    return false;
+  });
   return is_equal;
 }
 
@@ -113,8 +116,12 @@ std::optional<BlockAddress> WriteBackCache::find_home(ObjectId object_id, uint64
   return position->second.home;
 }
 
-void WriteBackCache::drop_clean_entries(size_t max_blocks) {
-  while (counts_[kClean] > 0 && entries_.size() > max_blocks) erase_entry(queues_[kClean].front());
+bool WriteBackCache::drop_clean_entries(size_t max_blocks) {
+  for (size_t entry_count = 0; counts_[kClean] > 0 && entries_.size() > max_blocks; ++entry_count) {
+    if (entry_count == kMaxDroppedEntries) return false;
+    erase_entry(queues_[kClean].front());
+  }
+  return true;
 }
 
 WriteBackCache::Entry* WriteBackCache::find_victim(Eviction eviction) {
@@ -162,7 +169,7 @@ void WriteBackCache::finish_write_back(const WriteBack& write_back) {
   }
 }
 
-void WriteBackCache::take_relocations(absl::FunctionRef<bool(const WriteRecord&)> commit_record) {
+void WriteBackCache::take_relocations(absl::FunctionRef<bool(WriteRecord&)> commit_record) {
   while (get_relocation_count() > 0) {
     Entry& first = queues_[kAtHome].front();
     const auto [object_id, begin] = first.key;
@@ -184,8 +191,8 @@ void WriteBackCache::take_relocations(absl::FunctionRef<bool(const WriteRecord&)
 }
 
 void WriteBackCache::drop_entries(std::vector<BlockRun>& freed_runs) {
-  for (const State state : {kWrittenOnce, kRewritten, kMoving, kAtHome}) {
-    while (counts_[state] > 0) drop_entry(queues_[state].front(), freed_runs);
+  for (size_t entry_count = 0; const State state : {kWrittenOnce, kRewritten, kMoving, kAtHome}) {
+    while (counts_[state] > 0 && entry_count++ < kMaxDroppedEntries) drop_entry(queues_[state].front(), freed_runs);
   }
 }
 

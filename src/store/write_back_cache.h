@@ -58,9 +58,10 @@ class WriteBackCache {
   void finish_write_back(const WriteBack& write_back);
   // Offers a relocation record for the finished write-backs. If `commit_record` returns true, the record owns the home,
   // and must be applied before any other change of its blocks. Otherwise the blocks stay cached.
-  void take_relocations(absl::FunctionRef<bool(const WriteRecord&)> commit_record);
-  void drop_clean_entries(size_t max_blocks);
-  // Drops every entry with a home that has no write in flight.
+  void take_relocations(absl::FunctionRef<bool(WriteRecord&)> commit_record);
+  // Returns false if it has dropped many and must be called again.
+  bool drop_clean_entries(size_t max_blocks);
+  // Drops a bounded number of the entries with a home that have no write in flight.
   void drop_entries(std::vector<BlockRun>& freed_runs);
 
   // Calls `visitor` in order with the block index and the current data of each cached block in `blocks`.
@@ -106,7 +107,8 @@ class WriteBackCache {
   Entry* find_victim(Eviction eviction);
   void erase_entry(Entry& entry);
   void drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs);
-  // Other changes than cached writes do not update the cache, so each use of an entry checks this.
+  // Other changes than cached writes do not update the cache, so each use of an entry checks this. It is also false if
+  // the index page of the block is not in memory.
   [[nodiscard]] bool is_current(const Entry& entry) const {
     return is_current(entry.key, entry.version, entry.checksum);
   }

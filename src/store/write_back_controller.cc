@@ -1,6 +1,7 @@
 #include "store/write_back_controller.h"
 
 #include "base/test_hooks.h"
+#include "store/memory_budget.h"
 
 namespace fedpool::store {
 namespace {
@@ -14,7 +15,6 @@ constexpr double kShareSmoothing = 1.0 / 256;
 // Each cached block occupies two device blocks, and the remaining free ones must form runs.
 constexpr double kLogBlocksPerCachedBlock = 2;
 constexpr uint64_t kDeviceBlocksPerCachedBlock = 16;
-constexpr uint64_t kMaxCachedBlocks = 64 * kMiB / kBlockBytes;
 // One more write-back runs concurrently for this many blocks above the target.
 constexpr size_t kExcessBlocksPerWriteBack = 16;
 constexpr size_t kMaxExcessBlocks = 1024;
@@ -29,14 +29,17 @@ constexpr Duration kIdlePeriod = 1s;
 
 WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, const Geometry& geometry,
                                          const BlockIndex& index, const BlockAllocator& allocator,
-                                         BlockReclaimer& reclaimer, const BackgroundPacing& pacing,
+                                         BlockReclaimer& reclaimer, const StoreOptions& options,
                                          std::function<void(const Status&)> handle_result)
     : device_(device),
       geometry_(geometry),
       index_(index),
       allocator_(allocator),
       reclaimer_(reclaimer),
-      pacing_(pacing),
+      pacing_(options.pacing),
+      memory_blocks_(
+          std::min(geometry.data.block_count / kDeviceBlocksPerCachedBlock,
+                   compute_memory_budget(geometry, options.memory_limit_bytes).write_back_bytes / kBlockBytes)),
       handle_result_(std::move(handle_result)),
       cache_(index),
       idle_timer_(scheduler, [this] { check_idleness(); }) {}
@@ -64,12 +67,8 @@ bool WriteBackController::is_write_back_useful() const {
   return is_workload_suitable() && count_log_blocks() >= kMinLogShare * count_free_blocks();
 }
 
-size_t WriteBackController::get_memory_blocks() const {
-  return std::min(geometry_.data.block_count / kDeviceBlocksPerCachedBlock, kMaxCachedBlocks);
-}
-
 size_t WriteBackController::get_limit_blocks() const {
-  return std::min(get_memory_blocks(), static_cast<size_t>(count_log_blocks() / kLogBlocksPerCachedBlock));
+  return std::min(memory_blocks_, static_cast<size_t>(count_log_blocks() / kLogBlocksPerCachedBlock));
 }
 
 bool WriteBackController::can_move_blocks() const { return cache_.get_waiting_move_count() < kMaxWaitingMoves; }
@@ -124,7 +123,7 @@ bool WriteBackController::prepare_write_back(WriteBackCache::Eviction eviction) 
 }
 
 void WriteBackController::start_write_backs() {
-  cache_.drop_clean_entries(is_draining_ ? 0 : get_memory_blocks());
+  if (!cache_.drop_clean_entries(is_draining_ ? 0 : memory_blocks_)) idle_timer_.start_after(kIdlePeriod);
   if (cache_.get_home_count() == 0) return;
   for (auto eviction = get_urgent_eviction(); prepare_write_back(eviction); eviction = get_urgent_eviction()) {
     tasks_.spawn(run_write_back(eviction, urgent_count_, nullptr));

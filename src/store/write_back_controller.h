@@ -19,7 +19,7 @@ class WriteBackController {
  public:
   // `handle_result` runs after each write-back, with the status of its device write, and when a move is ready.
   WriteBackController(Scheduler& scheduler, Device& device, const Geometry& geometry, const BlockIndex& index,
-                      const BlockAllocator& allocator, BlockReclaimer& reclaimer, const BackgroundPacing& pacing,
+                      const BlockAllocator& allocator, BlockReclaimer& reclaimer, const StoreOptions& options,
                       std::function<void(const Status&)> handle_result);
 
   // Call after applying a write with data; see WriteBackCache::add_write.
@@ -47,7 +47,6 @@ class WriteBackController {
   [[nodiscard]] uint64_t count_free_blocks() const;
   // Returns the size of the free runs in which overwrites stay until their write-back, used parts included.
   [[nodiscard]] uint64_t count_log_blocks() const;
-  [[nodiscard]] size_t get_memory_blocks() const;
   // Returns the number of homes above which write-backs start without a permit.
   [[nodiscard]] size_t get_limit_blocks() const;
   // Both select the entries for one more write-back.
@@ -66,6 +65,7 @@ class WriteBackController {
   const BlockAllocator& allocator_;
   BlockReclaimer& reclaimer_;
   const BackgroundPacing& pacing_;
+  const size_t memory_blocks_;
   std::function<void(const Status&)> handle_result_;
   WriteBackCache cache_;
   // Among the recent small writes.

@@ -17,11 +17,16 @@ constexpr ObjectId kObject{GrantId{1}, VolumeId{1}};
 constexpr uint64_t kBlockCount = 12;
 
 struct Server {
-  Result<std::unique_ptr<Store>> open() { return simulation.run_task(open_store(process, device, {})); }
+  Result<std::unique_ptr<Store>> open() {
+    const auto handle_fatal_error = [this](const Status& /*status*/) { has_stopped = true; };
+    return simulation.run_task(
+        open_store(process, device, {.handle_fatal_error = handle_fatal_error, .memory_limit_bytes = 1}));
+  }
 
   void run_change(Task<Status> change) {
     const Status status = simulation.run_task(std::move(change));
-    FEDPOOL_CHECK(status.ok() || absl::IsResourceExhausted(status), "{}", status.ToString());
+    simulation.advance_time(1us);
+    FEDPOOL_CHECK(status.ok() || absl::IsResourceExhausted(status) || has_stopped, "{}", status.ToString());
   }
 
   void run_changes(Store& store, uint64_t sequence, size_t value_bytes) {
@@ -36,6 +41,7 @@ struct Server {
   simulation::Simulation simulation;
   simulation::SimulatedProcess& process = simulation.add_process("server");
   simulation::SimulatedDevice device{process, {.size_bytes = kMinDeviceBytes}};
+  bool has_stopped = false;  // A running store has found its index pages corrupt.
 };
 
 template <typename Value>
@@ -45,13 +51,13 @@ Value read_object(const DiskImage& image, uint64_t address) {
   return value;
 }
 
-// Has a checkpoint, journal pages of two runs, tail slots and inline tails.
+// Has a checkpoint, an index page, journal pages of two runs, tail slots and inline tails.
 DiskImage make_valid_image() {
   Server server;
   for (uint64_t run = 0; run < 2; ++run) {
     const std::unique_ptr<Store> store = server.open().value();
-    if (run == 0) server.run_changes(*store, 1, 200 * kKiB);
-    for (uint64_t step = 1; step <= 40; ++step) server.run_changes(*store, run * 40 + step, 10);
+    for (uint64_t step = 1; step <= 40; ++step)
+      server.run_changes(*store, run * 40 + step, run == 0 && step == 20 ? 200 * kKiB : 10);
     server.simulation.advance_time(100ms);
   }
   DiskImage image = server.device.get_image();
@@ -91,7 +97,31 @@ void write_packed_block(FuzzedDataProvider& input, BlockAddress address, const P
   image.write_bytes(to_byte_count(address), block);
 }
 
+// The checksum of an index page is in another record, so this patches a page without a disk.
+void decode_patched_page(FuzzedDataProvider& input) {
+  constexpr BlockRun kDataRegion{100, 100000};
+  const std::array<uint8_t, 16> checksums{};
+  const std::array<StoredExtent, 3> extents{{{{5, 6}, {1, 7}, 100, checksums.data()},
+                                             {{6, 900}, {2, 70000}},
+                                             {{1000, 1004}, {1, 9}, 90000, checksums.data()}}};
+  Buffer bytes = Buffer::copy_from(ExtentPage::encode(extents).get_bytes());
+  for (int count = input.ConsumeIntegralInRange(1, 4); count > 0; --count) {
+    bytes.data()[input.ConsumeIntegralInRange<size_t>(0, bytes.size() - 1)] = input.ConsumeIntegral<uint8_t>();
+  }
+  const std::optional<ExtentPage> page = ExtentPage::decode(bytes, kDataRegion);
+  if (!page) return;
+  uint64_t end = input.ConsumeIntegralInRange(0, 1100);
+  page->visit_extents({end, kAllBlocks.end}, Version{}, [&](const StoredExtent& extent) {
+    FEDPOOL_CHECK(std::exchange(end, extent.blocks.end) <= extent.blocks.begin, "the extents overlap");
+    FEDPOOL_CHECK(!extent.has_data() || (kDataRegion.contains(extent.get_run()) &&
+                                         &extent.get_checksum_bytes().back() <= &page->get_bytes().back()),
+                  "the extent with address={} is out of bounds", extent.address);
+    return true;
+  });
+}
+
 void run_input(FuzzedDataProvider input) {
+  decode_patched_page(input);
   static const DiskImage valid_image = make_valid_image();
   static const std::vector<uint64_t> addresses = valid_image.list_nonzero_blocks();
   DiskImage image = valid_image;
@@ -115,6 +145,7 @@ void run_input(FuzzedDataProvider input) {
   server.simulation.run_task((*store)->read_blocks(kObject, {0, kBlockCount})).IgnoreError();
   server.run_changes(**store, 100, 10);
   const uint64_t digest = (*store)->get_summary(kObject).digest;
+  if (server.has_stopped) return;
   store->reset();
   store = server.open();
   FEDPOOL_CHECK(store.ok(), "a store that opened once must open again: {}", store.status().ToString());

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/test_hooks.h"
+#include "store/memory_budget.h"
 
 namespace fedpool::store {
 namespace {
@@ -35,12 +36,11 @@ void distribute_runs(RunList runs, std::span<WriteRecord* const> writes) {
 
 }  // namespace
 
-BlockAllocator::BlockAllocator(const Geometry& geometry, const BlockIndex& index, FreeSpaceMap free_space,
-                               const StoreOptions& options)
+BlockAllocator::BlockAllocator(const Geometry& geometry, const BlockBitmap& used_blocks, const StoreOptions& options)
     : geometry_(geometry),
-      index_(index),
       options_(options),
-      free_space_(std::move(free_space)),
+      free_space_(geometry.data, used_blocks),
+      page_space_(geometry.index_pages, used_blocks),
       tail_areas_(geometry, free_space_) {}
 
 bool BlockAllocator::prepare_blocks(uint64_t block_count) {
@@ -53,16 +53,15 @@ BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> write
   const uint64_t cold_age = WriteAges::kMaxAge * kAdjacencyDivisor * compute_adjacent_share();
   // Ages are tracked from well before they are needed.
   if (!ages_ && options_.separates_cold_data && cold_age < 4 * WriteAges::kMaxAge) {
-    ages_.emplace(geometry_.data.get_end());
+    ages_.emplace(compute_memory_budget(geometry_, options_.memory_limit_bytes).write_age_bytes);
   }
 
-  index_.prefetch_extents(writes);
   AgeList previous_ages;
   uint32_t hot_block_count = 0;
   for (WriteRecord* write : writes) {
     if (ages_ && is_cold(write->blocks.size(), append_previous_ages(*write, previous_ages), cold_age)) {
       write->runs = allocate_cold_runs(write->blocks.size());
-    } else if (are_overwrites_temporary && index_.count_new_blocks(*write) > 0) {
+    } else if (are_overwrites_temporary && count_new_blocks(*write) > 0) {
       write->runs = allocate_new_data_runs(write->blocks.size());
     } else {
       hot_block_count += write->blocks.size();
@@ -110,12 +109,11 @@ std::optional<BlockRun> BlockAllocator::allocate_shortest_run(uint32_t min_block
 
 uint64_t BlockAllocator::append_previous_ages(const WriteRecord& write, AgeList& ages) const {
   auto* const first = ages.insert(ages.end(), write.blocks.size(), WriteAges::kMaxAge);
-  index_.get_object(write.object_id).extents.visit_extents(write.blocks, Version{}, [&](const StoredExtent& extent) {
+  for (const StoredExtent& extent : write.previous) {
     for (uint32_t index = 0; index < extent.get_run().block_count; ++index) {
       first[extent.blocks.begin - write.blocks.begin + index] = ages_->get_age(extent.address + index);
     }
-    return true;
-  });
+  }
   return std::accumulate(first, ages.end(), uint64_t{0}) / write.blocks.size();
 }
 
@@ -158,11 +156,7 @@ std::optional<BlockRun> BlockAllocator::allocate_inline_run(uint32_t block_count
 BlockAddress BlockAllocator::allocate_hot_runs(uint32_t block_count, RunList& runs) {
   if (block_count == 0) return kNoAddress;
   const std::optional<BlockRun> inline_run = allocate_inline_run(block_count);
-  for (block_count -= inline_run ? inline_run->block_count : 0; block_count > 0;
-       block_count -= runs.back().block_count) {
-    const std::optional<BlockRun> whole = free_space_.find_shortest_run(block_count);
-    runs.push_back(free_space_.take_prefix(whole ? *whole : free_space_.find_longest_run(), block_count));
-  }
+  free_space_.take_fewest_runs(block_count - (inline_run ? inline_run->block_count : 0), runs);
   if (!inline_run) return kNoAddress;
   runs.push_back(*inline_run);
   return inline_run->get_end();

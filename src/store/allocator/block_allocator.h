@@ -16,8 +16,7 @@ namespace fedpool::store {
 // however scattered. That concentrates the free space among the frequently overwritten (hot) data.
 class BlockAllocator {
  public:
-  BlockAllocator(const Geometry& geometry, const BlockIndex& index, FreeSpaceMap free_space,
-                 const StoreOptions& options);
+  BlockAllocator(const Geometry& geometry, const BlockBitmap& used_blocks, const StoreOptions& options);
 
   // Returns whether a commit can have `block_count` blocks.
   bool prepare_blocks(uint64_t block_count);
@@ -33,7 +32,8 @@ class BlockAllocator {
   // See TailAreas::renew_areas. The current commit must then write a tail slot with list_tail_areas().
   void renew_tail_areas(bool uses_longest_runs);
 
-  void free_run(BlockRun run) { free_space_.mark_free(run); }
+  void free_run(BlockRun run) { (geometry_.data.contains(run) ? free_space_ : page_space_).mark_free(run); }
+  FreeSpaceMap& get_page_space() { return page_space_; }
   void free_tail(BlockAddress tail_address) { tail_areas_.unpin_tail(tail_address); }
   [[nodiscard]] std::vector<BlockRun> list_tail_areas() const { return tail_areas_.list_areas(); }
   // Returns the share of the free blocks that follow another free block.
@@ -42,9 +42,9 @@ class BlockAllocator {
   [[nodiscard]] uint64_t get_free_run_count() const { return free_space_.get_run_count(); }
 
   // For defragmentation; see FreeSpaceMap. A zone is no longer withheld once a commit needs its blocks.
-  std::optional<BlockRun> find_fragmented_zone(uint64_t& searched_blocks) {
-    return free_space_.find_fragmented_zone(searched_blocks);
-  }
+  BlockRun take_next_zone() { return free_space_.take_next_zone(); }
+  [[nodiscard]] bool is_fragmented(BlockRun zone) const { return free_space_.is_fragmented(zone); }
+  [[nodiscard]] uint64_t get_block_count() const { return geometry_.data.block_count; }
   void withhold_zone(BlockRun zone) { free_space_.withhold_zone(zone); }
   bool has_free_run(uint32_t min_blocks) { return free_space_.find_shortest_run(min_blocks).has_value(); }
   std::optional<BlockRun> allocate_shortest_run(uint32_t min_blocks, uint32_t max_blocks);
@@ -63,9 +63,9 @@ class BlockAllocator {
   std::optional<BlockRun> allocate_inline_run(uint32_t block_count);
 
   const Geometry& geometry_;
-  const BlockIndex& index_;
   const StoreOptions& options_;
   FreeSpaceMap free_space_;
+  FreeSpaceMap page_space_;
   TailAreas tail_areas_;
   // The hot data of the latest commit found no area. Packing it would mix it with the cold data.
   bool needs_new_areas_ = false;

@@ -15,8 +15,10 @@ namespace fedpool::store {
 class BlockReclaimer {
  public:
   // Posts `progress_timer` when a read ends that may have delayed the reuse of blocks.
-  BlockReclaimer(BlockAllocator& allocator, Timer& progress_timer)
-      : allocator_(allocator), progress_timer_(progress_timer) {}
+  BlockReclaimer(Scheduler& scheduler, BlockAllocator& allocator, Timer& progress_timer)
+      : allocator_(allocator),
+        progress_timer_(progress_timer),
+        step_timer_(scheduler, [this] { progress_timer_.post(); }) {}
 
   // While it exists, no block that the index refers to at its creation is overwritten.
   class ReadGuard : public ListHook {
@@ -54,11 +56,13 @@ class BlockReclaimer {
 
   void free_reusable_blocks() {
     const uint64_t reusable_number = get_reusable_number();
-    for (; !deferred_frees_.empty() && deferred_frees_.front().commit_number <= reusable_number;
+    for (size_t run_count = 0; !deferred_frees_.empty() && deferred_frees_.front().commit_number <= reusable_number;
          deferred_frees_.pop_front()) {
+      if (++run_count > kMaxRunsPerStep) return step_timer_.start_after(kStepPause);
       allocator_.free_run(deferred_frees_.front().run);
     }
   }
+  [[nodiscard]] bool has_deferred_frees() const { return !deferred_frees_.empty(); }
 
   // Returns the latest commit whose freed blocks may be overwritten.
   [[nodiscard]] uint64_t get_reusable_number() const {
@@ -68,6 +72,10 @@ class BlockReclaimer {
   [[nodiscard]] bool needs_confirmation() const { return confirmed_number_ < requested_number_; }
 
  private:
+  // A slow read can delay any number of runs.
+  static constexpr size_t kMaxRunsPerStep = 1024;
+  static constexpr Duration kStepPause = 20us;
+
   struct DeferredFree {
     uint64_t commit_number;
     BlockRun run;
@@ -75,6 +83,7 @@ class BlockReclaimer {
 
   BlockAllocator& allocator_;
   Timer& progress_timer_;
+  Timer step_timer_;
   std::deque<DeferredFree> deferred_frees_;
   IntrusiveList<ReadGuard> read_guards_;
   uint64_t completed_number_ = 0;

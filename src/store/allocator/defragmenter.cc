@@ -21,16 +21,23 @@ constexpr double kMaxBlocksPerIo = 0.5;
 constexpr uint64_t kExtentsPerPause = 4096;
 constexpr Duration kScanPause = 2ms;
 
+ObjectRange extend_to_window_end(ObjectRange range) {
+  range.blocks.end = round_up(range.blocks.end, kWindowBlocks);
+  return range;
+}
+
 }  // namespace
 
 Defragmenter::Defragmenter(Scheduler& scheduler, Device& device, const BlockIndex& index, BlockAllocator& allocator,
-                           BlockReclaimer& reclaimer, WriteBackController& write_back, const StoreOptions& options)
+                           BlockReclaimer& reclaimer, PageLoader& loader, WriteBackController& write_back,
+                           const StoreOptions& options)
     : scheduler_(scheduler),
       index_(index),
       allocator_(allocator),
+      loader_(loader),
       write_back_(write_back),
       pacing_(options.pacing),
-      reader_(scheduler, device, index, write_back.get_cache(), reclaimer),
+      reader_(scheduler, device, index, write_back.get_cache(), reclaimer, loader),
       last_write_time_(scheduler.get_time()),
       write_budget_(kMaxBlocksPerIo * options.profile.iops, kMaxBlocksPerIo * options.profile.iops),
       written_block_count_(index.get_data_block_count()),
@@ -67,7 +74,7 @@ Task<> Defragmenter::run_passes() {
 Task<bool> Defragmenter::is_pass_needed() {
   if (write_back_.is_workload_suitable() && write_back_.compute_contiguous_share() < kWorkingShare) co_return true;
   uint64_t window_count = 0;
-  Cursor cursor;
+  IndexCursor cursor;
   const std::optional<Window> last_window = co_await find_window(cursor, [&](const Window& window) {
     return is_fragmented(window) && ++window_count * kWindowBlocks > index_.get_data_block_count() / kPassDivisor;
   });
@@ -78,7 +85,7 @@ Task<> Defragmenter::run_pass() {
   const auto has_space = [&] {
     return write_back_.compute_contiguous_share() >= kWorkingShare && allocator_.has_free_run(kWindowBlocks);
   };
-  Cursor cursor;
+  IndexCursor cursor;
   while (const auto window = co_await find_window(cursor, std::bind_front(&Defragmenter::is_fragmented, this))) {
     if (!co_await compact_free_space(has_space)) co_return;
     FEDPOOL_COVER("store.window_defragmented");
@@ -87,15 +94,12 @@ Task<> Defragmenter::run_pass() {
   co_await compact_free_space([&] { return write_back_.compute_contiguous_share() >= kFinalShare; });
 }
 
-std::optional<Defragmenter::Window> Defragmenter::take_window(Cursor& cursor) {
-  const BlockIndex::ObjectMap& objects = index_.get_objects();
-  const auto position = cursor.block_index == kAllBlocks.end ? objects.upper_bound(cursor.object_id)
-                                                             : objects.lower_bound(cursor.object_id);
-  if (position == objects.end()) return std::nullopt;
-  Window window{position->first};
-  const BlockRange remainder{window.object_id == cursor.object_id ? cursor.block_index : 0, kAllBlocks.end};
-  uint64_t end = kAllBlocks.end;
-  position->second->extents.visit_extents(remainder, Version{}, [&](const StoredExtent& extent) {
+Defragmenter::Window Defragmenter::take_window(ObjectRange leaf, IndexCursor& cursor) {
+  Window window{leaf.object_id};
+  const ObjectRange range = extend_to_window_end(leaf);
+  uint64_t end = range.blocks.end;
+  ++scanned_extent_count_;
+  index_.visit_extents(range, [&](const StoredExtent& extent) {
     ++scanned_extent_count_;
     end = std::min(end, round_up(extent.blocks.begin + 1, kWindowBlocks));
     if (extent.blocks.begin >= end) return false;
@@ -111,7 +115,7 @@ std::optional<Defragmenter::Window> Defragmenter::take_window(Cursor& cursor) {
   return window;
 }
 
-Task<std::optional<Defragmenter::Window>> Defragmenter::find_window(Cursor& cursor,
+Task<std::optional<Defragmenter::Window>> Defragmenter::find_window(IndexCursor& cursor,
                                                                     std::function<bool(Window&)> is_selected) {
   while (true) {
     while (!may_run()) {
@@ -121,8 +125,14 @@ Task<std::optional<Defragmenter::Window>> Defragmenter::find_window(Cursor& curs
     }
     write_back_.set_defragmenting(is_pass_running_);
     while (scanned_extent_count_ < kExtentsPerPause) {
-      std::optional<Window> window = take_window(cursor);
-      if (!window || is_selected(*window)) co_return window;
+      const std::optional<ObjectRange> leaf = index_.find_next_leaf(cursor);
+      if (!leaf) co_return std::nullopt;
+      if (index_.is_loaded(extend_to_window_end(*leaf))) {
+        if (Window window = take_window(*leaf, cursor); is_selected(window)) co_return window;
+        continue;
+      }
+      const BackgroundPermit permit = co_await pacing_.acquire_permit(kIoUnitBytes, BackgroundPriority::kOptional);
+      if (!(co_await loader_.load_range(extend_to_window_end(*leaf))).ok()) break;
     }
     scanned_extent_count_ = 0;
     co_await sleep_for(scheduler_, kScanPause);
@@ -147,9 +157,11 @@ bool Defragmenter::is_fragmented(const Window& window) const {
 
 Task<bool> Defragmenter::compact_free_space(std::function<bool()> is_sufficient) {
   for (uint64_t searched_blocks = 0; !is_sufficient();) {
-    const std::optional<BlockRun> zone = allocator_.find_fragmented_zone(searched_blocks);
-    if (!zone) co_return false;
-    co_await evacuate_zone(*zone);
+    if (searched_blocks >= allocator_.get_block_count()) co_return false;
+    const BlockRun zone = allocator_.take_next_zone();
+    searched_blocks += zone.block_count;
+    if (allocator_.is_fragmented(zone)) co_await evacuate_zone(zone);
+    co_await sleep_for(scheduler_, kScanPause);
   }
   co_return true;
 }
@@ -167,7 +179,7 @@ Task<> Defragmenter::evacuate_zone(BlockRun zone) {
     window.extents.erase(std::ranges::remove_if(window.extents, is_skipped).begin(), window.extents.end());
     return !window.extents.empty();
   };
-  Cursor cursor;
+  IndexCursor cursor;
   while (const std::optional<Window> window = co_await find_window(cursor, select_extents)) {
     co_await move_window(*window, /*is_contiguous=*/false);
   }

@@ -17,17 +17,13 @@ namespace fedpool::store {
 class Defragmenter {
  public:
   Defragmenter(Scheduler& scheduler, Device& device, const BlockIndex& index, BlockAllocator& allocator,
-               BlockReclaimer& reclaimer, WriteBackController& write_back, const StoreOptions& options);
+               BlockReclaimer& reclaimer, PageLoader& loader, WriteBackController& write_back,
+               const StoreOptions& options);
 
   // Call after applying a write with data.
   void handle_write(uint64_t block_count);
 
  private:
-  struct Cursor {
-    ObjectId object_id;
-    uint64_t block_index = 0;
-  };
-
   struct Window {
     ObjectId object_id;
     absl::InlinedVector<StoredExtent, 16> extents;  // Those with data.
@@ -37,10 +33,10 @@ class Defragmenter {
   Task<bool> is_pass_needed();
   Task<> run_pass();
   [[nodiscard]] bool may_run() const;
-  // Returns the window at or after `cursor` and advances it, or returns nullopt at the end of the index.
-  std::optional<Window> take_window(Cursor& cursor);
+  // Returns the first window that begins in `leaf`, and moves `cursor` past it. The window must be loaded.
+  Window take_window(ObjectRange leaf, IndexCursor& cursor);
   // Returns the next window for which `is_selected` is true. Pauses to limit its CPU time.
-  Task<std::optional<Window>> find_window(Cursor& cursor, std::function<bool(Window&)> is_selected);
+  Task<std::optional<Window>> find_window(IndexCursor& cursor, std::function<bool(Window&)> is_selected);
   [[nodiscard]] bool is_fragmented(const Window& window) const;
 
   // Evacuates zones until `is_sufficient`. Returns false if one round over the device does not achieve that.
@@ -53,6 +49,7 @@ class Defragmenter {
   Scheduler& scheduler_;
   const BlockIndex& index_;
   BlockAllocator& allocator_;
+  PageLoader& loader_;
   WriteBackController& write_back_;
   const BackgroundPacing& pacing_;
   BlockReader reader_;

@@ -70,36 +70,55 @@ size_t FreeSpaceMap::get_class(uint32_t block_count) {
   return kClassByLength[block_count];
 }
 
+FreeSpaceMap::FreeSpaceMap(BlockRun region, const BlockBitmap& used_blocks) : FreeSpaceMap(region) {
+  const uint64_t end = std::min(region.get_end(), used_blocks.get_end_address());
+  for (uint64_t address = region.address; address < end; address += 64) {
+    const uint64_t mask = used_blocks.get_word(address) & (UINT64_MAX >> (64 - std::min<uint64_t>(64, end - address)));
+    if (mask == 0) continue;
+    add_groups(address + 1);
+    flip_bits(address - region.address, mask);
+    free_block_count_ -= std::popcount(mask);
+  }
+}
+
+// `mask` applies to the word that holds `offset`.
+void FreeSpaceMap::flip_bits(uint64_t offset, uint64_t mask) {
+  const uint32_t group_index = offset / kGroupBlocks;
+  uint64_t& word = groups_[group_index].free_bits[offset % kGroupBlocks / 64];
+  const Counts change{static_cast<uint64_t>(std::popcount(word ^ mask) - std::popcount(word)),
+                      static_cast<uint64_t>(count_runs(word ^ mask) - count_runs(word))};
+  run_count_ += change.run_count;
+  section_counts_[group_index / kSectionGroups] += change;
+  if (is_withheld(group_index)) withheld_ += change;
+  word ^= mask;
+  mark_dirty(group_index);
+}
+
 bool FreeSpaceMap::set_blocks(BlockRun run, bool is_free) {
   const uint64_t end = run.get_end() - region_.address;
   for (uint64_t offset = run.address - region_.address; offset < end;) {
     const uint64_t bit_count = std::min(end - offset, 64 - offset % 64);
     const uint64_t mask = UINT64_MAX >> (64 - bit_count) << (offset % 64);
-    Group& group = groups_[offset / kGroupBlocks];
-    uint64_t& word = group.free_bits[offset % kGroupBlocks / 64];
+    const uint64_t word = groups_[offset / kGroupBlocks].free_bits[offset % kGroupBlocks / 64];
     if ((word & mask) != (is_free ? 0 : mask)) return false;
-    const int run_change = count_runs(word ^ mask) - count_runs(word);
-    run_count_ += run_change;
-    if (is_withheld(offset / kGroupBlocks)) {
-      withheld_.run_count += run_change;
-      withheld_.block_count += is_free ? bit_count : -bit_count;
-    }
-    word ^= mask;
-    mark_dirty(offset / kGroupBlocks);
+    flip_bits(offset, mask);
     offset += bit_count;
   }
   return true;
 }
 
 void FreeSpaceMap::mark_dirty(uint32_t group_index) {
-  if (!std::exchange(groups_[group_index].is_dirty, true)) dirty_groups_.push_back(group_index);
+  if (groups_[group_index].is_dirty) return;
+  if (dirty_groups_.size() == kMaxDirtyGroups) classify_dirty_groups();
+  groups_[group_index].is_dirty = true;
+  dirty_groups_.push_back(group_index);
 }
 
 bool FreeSpaceMap::is_withheld(uint32_t group_index) const {
   return withheld_zone_.contains({region_.address + group_index * kGroupBlocks, 1});
 }
 
-std::ranges::iota_view<uint32_t, uint32_t> FreeSpaceMap::list_groups(BlockRun zone) const {
+std::pair<uint32_t, uint32_t> FreeSpaceMap::find_groups(BlockRun zone) const {
   if (zone.block_count == 0) return {};
   const auto to_index = [&](uint64_t address) -> uint32_t {
     return std::min<uint64_t>(groups_.size(), divide_rounding_up(address - region_.address, kGroupBlocks));
@@ -109,8 +128,13 @@ std::ranges::iota_view<uint32_t, uint32_t> FreeSpaceMap::list_groups(BlockRun zo
 
 FreeSpaceMap::Counts FreeSpaceMap::count_free_space(BlockRun zone) const {
   Counts counts;
-  for (const uint32_t group_index : list_groups(zone)) {
-    for (const uint64_t word : groups_[group_index].free_bits) {
+  for (auto [group_index, end] = find_groups(zone); group_index < end;) {
+    if (group_index % kSectionGroups == 0 && group_index + kSectionGroups <= end) {
+      counts += section_counts_[group_index / kSectionGroups];
+      group_index += kSectionGroups;
+      continue;
+    }
+    for (const uint64_t word : groups_[group_index++].free_bits) {
       counts.block_count += std::popcount(word);
       counts.run_count += count_runs(word);
     }
@@ -119,28 +143,28 @@ FreeSpaceMap::Counts FreeSpaceMap::count_free_space(BlockRun zone) const {
 }
 
 void FreeSpaceMap::withhold_zone(BlockRun zone) {
-  FEDPOOL_CHECK(add_groups(zone.get_end()), "zone_end={} is outside the region", zone.get_end());
-  for (const BlockRun changed : {std::exchange(withheld_zone_, zone), zone}) {
-    for (const uint32_t group_index : list_groups(changed)) mark_dirty(group_index);
-  }
+  // Groups that do not exist yet are wholly free, so they need no evacuation.
+  const auto [first_index, end_index] = find_groups(zone);
+  withheld_zone_ = {zone.address, std::min(zone.block_count, (end_index - first_index) * kGroupBlocks)};
   withheld_ = count_free_space(zone);
 }
 
-std::optional<BlockRun> FreeSpaceMap::find_fragmented_zone(uint64_t& searched_blocks) {
+BlockRun FreeSpaceMap::take_next_zone() {
   const uint32_t max_blocks = round_up(std::max(run_count_ / 2, free_block_count_ / 4) + 1, kGroupBlocks);
-  while (searched_blocks < region_.block_count) {
-    const BlockRun zone{region_.address + next_zone_offset_,
-                        std::min(max_blocks, region_.block_count - next_zone_offset_)};
-    next_zone_offset_ = (next_zone_offset_ + zone.block_count) % region_.block_count;
-    searched_blocks += zone.block_count;
-    if (count_free_space(zone).run_count * region_.block_count >= run_count_ * zone.block_count) return zone;
-  }
-  return std::nullopt;
+  const BlockRun zone{region_.address + next_zone_offset_,
+                      std::min(max_blocks, region_.block_count - next_zone_offset_)};
+  next_zone_offset_ = (next_zone_offset_ + zone.block_count) % region_.block_count;
+  return zone;
+}
+
+bool FreeSpaceMap::is_fragmented(BlockRun zone) const {
+  return count_free_space(zone).run_count * region_.block_count >= run_count_ * zone.block_count;
 }
 
 bool FreeSpaceMap::add_group() {
   const uint64_t offset = groups_.size() * kGroupBlocks;
   if (offset >= region_.block_count) return false;
+  if (groups_.size() % kSectionGroups == 0) section_counts_.emplace_back();
   groups_.emplace_back();
   const uint32_t block_count = std::min<uint64_t>(kGroupBlocks, region_.block_count - offset);
   return set_blocks({static_cast<BlockAddress>(region_.address + offset), block_count}, true);
@@ -167,7 +191,7 @@ void FreeSpaceMap::mark_free(BlockRun run) {
 void FreeSpaceMap::classify_dirty_groups() {
   for (const uint32_t group_index : dirty_groups_) {
     Group& group = groups_[group_index];
-    const uint32_t class_mask = is_withheld(group_index) ? 0 : group.compute_class_mask();
+    const uint32_t class_mask = group.compute_class_mask();
     for (uint32_t changes = class_mask ^ group.class_mask; changes != 0; changes &= changes - 1) {
       const int class_index = std::countr_zero(changes);
       if ((class_mask >> class_index & 1) != 0) {
@@ -182,10 +206,15 @@ void FreeSpaceMap::classify_dirty_groups() {
   dirty_groups_.clear();
 }
 
-// Searches only the first group of the class.
+// Searches only the first group of the class that is not withheld.
 std::optional<BlockRun> FreeSpaceMap::find_run_in_class(size_t class_index, uint32_t min_blocks) const {
-  if (groups_by_class_[class_index].empty()) return std::nullopt;
-  const uint32_t group_index = *groups_by_class_[class_index].begin();
+  const absl::btree_set<uint32_t>& group_indices = groups_by_class_[class_index];
+  auto position = group_indices.begin();
+  if (position != group_indices.end() && is_withheld(*position)) {
+    position = group_indices.lower_bound(find_groups(withheld_zone_).second);
+  }
+  if (position == group_indices.end()) return std::nullopt;
+  const uint32_t group_index = *position;
   const Group& group = groups_[group_index];
   for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
     if (run.block_count >= min_blocks && (class_index == kDenseClass || get_class(run.block_count) == class_index)) {
@@ -210,6 +239,13 @@ BlockRun FreeSpaceMap::take_prefix(BlockRun run, uint32_t max_blocks) {
   run.block_count = std::min(run.block_count, max_blocks);
   FEDPOOL_CHECK(mark_used(run), "address={} block_count={} is in use", run.address, run.block_count);
   return run;
+}
+
+void FreeSpaceMap::take_fewest_runs(uint32_t block_count, RunList& runs) {
+  for (; block_count > 0; block_count -= runs.back().block_count) {
+    const std::optional<BlockRun> whole = find_shortest_run(block_count);
+    runs.push_back(take_prefix(whole ? *whole : find_longest_run(), block_count));
+  }
 }
 
 std::optional<BlockRun> FreeSpaceMap::find_first_run(uint32_t min_blocks) {

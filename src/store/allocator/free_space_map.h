@@ -5,10 +5,9 @@
 #include <array>
 #include <deque>
 #include <optional>
-#include <ranges>
 #include <vector>
 
-#include "store/format/geometry.h"
+#include "store/index/block_bitmap.h"
 
 namespace fedpool::store {
 
@@ -20,6 +19,7 @@ class FreeSpaceMap {
 
   // Initially all of `region` is free.
   explicit FreeSpaceMap(BlockRun region) : region_(region), free_block_count_(region.block_count) {}
+  FreeSpaceMap(BlockRun region, const BlockBitmap& used_blocks);
 
   // Returns false if a block of `run` is already used; the map is then invalid.
   [[nodiscard]] bool mark_used(BlockRun run);
@@ -35,13 +35,16 @@ class FreeSpaceMap {
   std::optional<BlockRun> find_run_in_dense_group();
   // Marks the first `max_blocks` at most of the free `run` as used, and returns them.
   BlockRun take_prefix(BlockRun run, uint32_t max_blocks);
+  // Marks `block_count` free blocks as used, and appends them to `runs`.
+  void take_fewest_runs(uint32_t block_count, RunList& runs);
 
   // Excludes the free blocks of `zone`, which consists of whole groups, from searches and counts. Replaces the last
   // zone.
   void withhold_zone(BlockRun zone);
-  // Returns the next zone in cyclic order that has at least the average density of free runs, and about half as many
-  // blocks as there are free runs. Adds the blocks that it passes to `searched_blocks`, up to the size of the region.
-  std::optional<BlockRun> find_fragmented_zone(uint64_t& searched_blocks);
+  // Returns the next zone in cyclic order. It has about half as many blocks as there are free runs.
+  BlockRun take_next_zone();
+  // Whether `zone` has at least the average density of free runs.
+  [[nodiscard]] bool is_fragmented(BlockRun zone) const;
 
   [[nodiscard]] uint64_t get_free_block_count() const { return free_block_count_ - withheld_.block_count; }
   // Returns about how many maximal free runs there are, the withheld ones included.
@@ -57,6 +60,9 @@ class FreeSpaceMap {
   // Lists the groups with 1 to kMaxDenseFreeBlocks free blocks.
   static constexpr size_t kDenseClass = kClassLengths.size();
   static constexpr uint32_t kMaxDenseFreeBlocks = 48;
+  static constexpr uint32_t kSectionGroups = 256;
+  // Bounds the work that a search finds undone.
+  static constexpr size_t kMaxDirtyGroups = 256;
 
   struct Group {
     std::array<uint64_t, kGroupBlocks / 64> free_bits{};
@@ -72,14 +78,20 @@ class FreeSpaceMap {
   struct Counts {
     uint64_t block_count = 0;
     uint64_t run_count = 0;
+
+    void operator+=(const Counts& other) {
+      block_count += other.block_count;
+      run_count += other.run_count;
+    }
   };
 
   [[nodiscard]] bool is_withheld(uint32_t group_index) const;
-  // Returns the indices of the groups in `zone` that exist so far.
-  [[nodiscard]] std::ranges::iota_view<uint32_t, uint32_t> list_groups(BlockRun zone) const;
+  // Returns the first and the end index of the groups in `zone` that exist so far.
+  [[nodiscard]] std::pair<uint32_t, uint32_t> find_groups(BlockRun zone) const;
   [[nodiscard]] Counts count_free_space(BlockRun zone) const;
   void mark_dirty(uint32_t group_index);
   static size_t get_class(uint32_t block_count);
+  void flip_bits(uint64_t offset, uint64_t mask);
   // Returns false if a block was already in that state.
   bool set_blocks(BlockRun run, bool is_free);
   // Returns false if the groups already cover the region.
@@ -96,6 +108,7 @@ class FreeSpaceMap {
   Counts withheld_;
   uint32_t next_zone_offset_ = 0;
   std::deque<Group> groups_;
+  std::vector<Counts> section_counts_;  // For each kSectionGroups groups.
   std::vector<uint32_t> dirty_groups_;
   std::array<absl::btree_set<uint32_t>, kDenseClass + 1> groups_by_class_;
 };

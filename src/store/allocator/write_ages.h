@@ -1,9 +1,6 @@
 #pragma once
 
-#include <cstdlib>
-#include <memory>
-
-#include "base/check.h"
+#include "store/allocator/zeroed_array.h"
 #include "store/format/geometry.h"
 
 namespace fedpool::store {
@@ -14,18 +11,18 @@ class WriteAges {
  public:
   static constexpr uint8_t kMaxAge = UINT8_MAX;
 
-  // Every age starts at kMaxAge, and that of kNoAddress stays there.
-  explicit WriteAges(uint64_t address_count)
-      : address_count_(address_count), complements_(static_cast<uint8_t*>(std::calloc(address_count, 1)), std::free) {
-    FEDPOOL_CHECK(complements_, "out of memory for address_count={}", address_count);
-  }
+  // Every age starts at kMaxAge. Addresses that are equal modulo `address_count` share an age.
+  explicit WriteAges(uint32_t address_count)
+      : address_count_(address_count), complements_(make_zeroed_array<uint8_t>(address_count)) {}
 
-  [[nodiscard]] uint8_t get_age(BlockAddress address) const { return kMaxAge - complements_[address]; }
-  void copy_age(BlockAddress source, BlockAddress destination) { complements_[destination] = complements_[source]; }
+  [[nodiscard]] uint8_t get_age(BlockAddress address) const { return kMaxAge - complements_[address % address_count_]; }
+  void copy_age(BlockAddress source, BlockAddress destination) {
+    complements_[destination % address_count_] = complements_[source % address_count_];
+  }
 
   // Records that `address` receives the successor of a block with `previous_age`.
   void record_write(BlockAddress address, uint8_t previous_age) {
-    complements_[address] = kMaxAge - previous_age * 3 / 4;
+    complements_[address % address_count_] = kMaxAge - previous_age * 3 / 4;
     for (int count = 0; count < kIncrementsPerWrite; ++count) {
       if (++sweep_address_ == address_count_) sweep_address_ = 0;
       complements_[sweep_address_] = std::max(complements_[sweep_address_] - 1, 0);
@@ -36,9 +33,9 @@ class WriteAges {
   // Writing the whole device once adds this to every age.
   static constexpr int kIncrementsPerWrite = 8;
 
-  uint64_t address_count_;
+  uint32_t address_count_;
   // kMaxAge minus the age, so that the kernel initializes the pages of a large table on demand.
-  std::unique_ptr<uint8_t[], void (*)(void*)> complements_;
+  ZeroedArray<uint8_t> complements_;
   uint64_t sweep_address_ = 0;
 };
 

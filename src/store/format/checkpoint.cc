@@ -5,12 +5,11 @@
 #include "store/format/parity_group.h"
 
 namespace fedpool::store {
-namespace {
 
-// By the upper bounds in geometry.h. Large enough that the record headers fit in their share of the region.
-constexpr uint64_t kExtentsRecordBytes = 8 * kKiB;
-
-}  // namespace
+uint64_t bound_checkpoint_bytes(const StoreState& state) {
+  return state.index.get_encoded_bytes() + state.metadata.get_encoded_bytes() +
+         state.index.get_used_blocks().get_chunk_count() * BitmapRecord::kMaxEncodedBytes;
+}
 
 uint64_t extend_checkpoint_checksum(uint64_t checksum, ByteSpan blocks) {
   for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
@@ -19,9 +18,16 @@ uint64_t extend_checkpoint_checksum(uint64_t checksum, ByteSpan blocks) {
   return checksum;
 }
 
+CheckpointEncoder::CheckpointEncoder(const StoreState& state)
+    : state_(state), chunk_count_(state.index.get_used_blocks().get_chunk_count()) {
+  for (const auto& [object_id, object] : state.index.get_objects()) objects_.push_back({object_id, object});
+  for (const auto& garbage : state.index.get_garbage()) objects_.push_back({std::nullopt, garbage});
+}
+
 Buffer CheckpointEncoder::encode_piece(size_t max_bytes) {
-  while (pending_.size() < max_bytes && phase_ == Phase::kExtents) encode_next_extents();
-  while (pending_.size() < max_bytes && phase_ == Phase::kMetadata) encode_next_metadata();
+  while (pending_.size() < max_bytes && !is_finished_) {
+    is_finished_ = !encode_next_leaves() && !encode_next_bitmap_chunk() && !encode_next_metadata();
+  }
   const size_t byte_count = std::min(max_bytes, pending_.size());
   if (byte_count == 0) return {};
   Buffer piece = Buffer::allocate_zeroed(round_up(byte_count, kBlockBytes));
@@ -32,51 +38,40 @@ Buffer CheckpointEncoder::encode_piece(size_t max_bytes) {
   return piece;
 }
 
-void CheckpointEncoder::encode_next_extents() {
-  const BlockIndex::ObjectMap& objects = state_.index.get_objects();
-  const auto position =
-      next_block_index_ == kAllBlocks.end ? objects.upper_bound(object_id_) : objects.lower_bound(object_id_);
-  if (position == objects.end()) {
-    phase_ = Phase::kMetadata;
-    return;
+bool CheckpointEncoder::encode_next_leaves() {
+  if (branches_.empty()) {
+    if (objects_.empty()) return false;
+    const auto& [object_id, object] = objects_.front();
+    encode_record(ObjectRecord{object_id.value_or(ObjectId{}), object->watermark, object->end_block, !object_id},
+                  pending_);
+    branches_ = object->leaves.list_branches();
+    std::ranges::reverse(branches_);
+    objects_.pop_front();
   }
-  const auto& [object_id, object] = *position;
-  const BlockRange remainder{object_id == object_id_ ? next_block_index_ : 0, kAllBlocks.end};
-
-  ExtentsRecord record{.object_id = object_id, .watermark = object->watermark};
-  record.extents.reserve(kExtentsRecordBytes / kEncodedExtentBytes + 1);
-  std::vector<BlockAddress> addresses;
-  const auto has_capacity = [&] {
-    return record.extents.size() * kEncodedExtentBytes + addresses.size() * kEncodedChecksumBytes < kExtentsRecordBytes;
-  };
-  object->extents.visit_extents(remainder, Version{}, [&](const StoredExtent& extent) {
-    record.extents.push_back(extent);
-    state_.index.prefetch_checksum(extent.address);
-    for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address) {
-      addresses.push_back(address);
-    }
-    return has_capacity();
-  });
-  // In a loop of its own, so that the prefetches have finished.
-  record.checksums.resize(addresses.size());
-  std::ranges::transform(addresses, record.checksums.begin(),
-                         [&](BlockAddress address) { return state_.index.get_checksum(address); });
-  encode_record(record, pending_);
-  object_id_ = object_id;
-  next_block_index_ = has_capacity() ? kAllBlocks.end : record.extents.back().blocks.end;
+  for (const auto& [begin, leaf] : *branches_.back()) {
+    LeafRecord record{.begin = begin, .summary = leaf->summary, .recent = leaf->recent};
+    if (leaf->page) record.page = {leaf->page->get_location(), leaf->page->get_version_bound()};
+    encode_record(record, pending_);
+  }
+  branches_.pop_back();
+  return true;
 }
 
-void CheckpointEncoder::encode_next_metadata() {
+bool CheckpointEncoder::encode_next_bitmap_chunk() {
+  if (next_chunk_index_ == chunk_count_) return false;
+  encode_record(state_.index.get_used_blocks().get_chunk(next_chunk_index_++), pending_);
+  return true;
+}
+
+bool CheckpointEncoder::encode_next_metadata() {
   const MetadataMap::EntryMap& entries = state_.metadata.get_entries();
   const auto entry = last_key_ ? entries.upper_bound(*last_key_) : entries.begin();
-  if (entry == entries.end()) {
-    phase_ = Phase::kFinished;
-    return;
-  }
+  if (entry == entries.end()) return false;
   MetadataRecord record;
   record.changes.emplace_back(entry->first, entry->second);
   encode_record(record, pending_);
   last_key_ = entry->first;
+  return true;
 }
 
 BlockRun get_parity_run(BlockRun region, uint32_t group_index) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 
@@ -7,10 +8,13 @@
 
 namespace fedpool::store {
 
-// Encodes a StoreState in pieces. The state may change between calls; see BlockIndex. Performs no I/O.
+// Encodes the resident part of a StoreState in pieces, while the state changes. Performs no I/O.
+//
+// The objects and leaves are those at the construction of the encoder. The bitmap and the metadata may be later, which
+// is harmless, because replaying a record overwrites the bits and keys that it changed.
 class CheckpointEncoder {
  public:
-  explicit CheckpointEncoder(const StoreState& state) : state_(state) {}
+  explicit CheckpointEncoder(const StoreState& state);
 
   // Returns the next `max_bytes` at most, padded to whole blocks; empty at the end. `max_bytes` is a multiple of
   // kBlockBytes.
@@ -21,20 +25,31 @@ class CheckpointEncoder {
   [[nodiscard]] uint64_t get_checksum() const { return checksum_; }
 
  private:
-  void encode_next_extents();
-  void encode_next_metadata();
+  struct SavedObject {
+    std::optional<ObjectId> object_id;  // nullopt for garbage.
+    std::shared_ptr<const BlockIndex::Object> object;
+  };
 
-  enum class Phase { kExtents, kMetadata, kFinished };
+  // Each returns false if its part is complete.
+  bool encode_next_leaves();
+  bool encode_next_bitmap_chunk();
+  bool encode_next_metadata();
 
   const StoreState& state_;
-  Phase phase_ = Phase::kExtents;
-  ObjectId object_id_;
-  uint64_t next_block_index_ = 0;  // In object_id_.
+  // What is encoded is released at once, so that freeing replaced leaves takes many short steps.
+  std::deque<SavedObject> objects_;
+  std::vector<std::shared_ptr<const LeafDirectory::SlotList>> branches_;  // Of the current object, in reverse order.
+  uint64_t next_chunk_index_ = 0;
+  const uint64_t chunk_count_;
   std::optional<std::string> last_key_;
+  bool is_finished_ = false;
   Encoder pending_;
   uint64_t byte_count_ = 0;
   uint64_t checksum_ = 0;
 };
+
+// Returns an upper bound of the size of a checkpoint of `state`.
+uint64_t bound_checkpoint_bytes(const StoreState& state);
 
 // Returns the checksum of a checkpoint after `blocks`, given the checksum before them, which is initially 0.
 uint64_t extend_checkpoint_checksum(uint64_t checksum, ByteSpan blocks);

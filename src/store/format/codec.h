@@ -61,7 +61,7 @@ class Encoder {
 // Reads what Encoder wrote. After malformed input, has_failed() is true and the values are arbitrary.
 class Decoder {
  public:
-  explicit Decoder(ByteSpan bytes) : stream_(bytes.data(), static_cast<int>(bytes.size())), size_(bytes.size()) {}
+  explicit Decoder(ByteSpan bytes) : stream_(bytes.data(), static_cast<int>(bytes.size())), bytes_(bytes) {}
 
   template <typename Value>
   Value read_fixed() {
@@ -80,8 +80,14 @@ class Decoder {
   }
   std::string read_string() {
     std::string text;
-    require(stream_.ReadString(&text, static_cast<int>(read_varint(size_))));
+    require(stream_.ReadString(&text, static_cast<int>(read_varint(bytes_.size()))));
     return text;
+  }
+  // Returns the start of the skipped bytes.
+  const uint8_t* skip_bytes(size_t byte_count) {
+    const uint8_t* const start = bytes_.data() + stream_.CurrentPosition();
+    require(stream_.Skip(static_cast<int>(byte_count)));
+    return start;
   }
 
   // Fails the decoder unless `condition` holds, and returns `condition`.
@@ -91,12 +97,12 @@ class Decoder {
   }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] bool has_input() const {
-    return !has_failed_ && static_cast<size_t>(stream_.CurrentPosition()) < size_;
+    return !has_failed_ && static_cast<size_t>(stream_.CurrentPosition()) < bytes_.size();
   }
 
  private:
   google::protobuf::io::CodedInputStream stream_;
-  size_t size_;
+  ByteSpan bytes_;
   bool has_failed_ = false;
 };
 

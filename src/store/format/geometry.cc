@@ -1,11 +1,31 @@
 #include "store/format/geometry.h"
 
+#include "store/format/checkpoint_records.h"
+
 namespace fedpool::store {
+namespace {
+
+// Three times the size of the extent of a single block, which allows for parity and for pages that are half empty.
+constexpr uint64_t kPageBytesPerBlock = 40;
+
+// Takes the pages from the inner ends of both checkpoint regions, so that the data region is the same in every version.
+void add_index_pages(uint64_t device_blocks, Geometry& geometry) {
+  const uint32_t half_blocks = divide_rounding_up(device_blocks * kPageBytesPerBlock / 2, kBlockBytes);
+  auto& [first, second] = geometry.checkpoints;
+  first.block_count -= half_blocks;
+  second.remove_prefix(half_blocks);
+  geometry.index_pages = {static_cast<BlockAddress>(first.get_end()), 2 * half_blocks};
+  const uint64_t bitmap_bytes =
+      divide_rounding_up(device_blocks, BitmapRecord::kBlockCount) * BitmapRecord::kMaxEncodedBytes;
+  geometry.index_capacity_bytes =
+      to_byte_count(first.block_count) - geometry.metadata_capacity_bytes - bitmap_bytes - kIndexReserveBytes;
+}
+
+}  // namespace
 
 Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version) {
   const uint64_t device_blocks = device_bytes / kBlockBytes;
-  Geometry geometry{.has_packed_blocks = format_version >= 3};
-  geometry.index_capacity_bytes = device_blocks * (kEncodedExtentBytes + kEncodedChecksumBytes) + 32 * kKiB;
+  Geometry geometry;
   geometry.metadata_capacity_bytes =
       std::clamp(std::min(device_bytes / 64, std::max(2 * kMiB, device_bytes / 2048)), 256 * kKiB, 256 * kMiB);
 
@@ -13,7 +33,8 @@ Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version) {
   const uint64_t min_journal_bytes = largest_commit_bytes * 9 / 8 + 32 * kKiB;
   const uint64_t journal_bytes = std::max(device_bytes / 400, min_journal_bytes);
   if (format_version >= 2 && journal_bytes >= 2 * min_journal_bytes) geometry.page_copy_count = 2;
-  const uint64_t state_bytes = geometry.index_capacity_bytes + geometry.metadata_capacity_bytes;
+  const uint64_t state_bytes =
+      device_blocks * (kEncodedExtentBytes + kEncodedChecksumBytes) + 32 * kKiB + geometry.metadata_capacity_bytes;
   const uint64_t record_header_bytes = state_bytes / 128;
 
   BlockAddress next_address = kTailSlots.get_end();
@@ -26,6 +47,7 @@ Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version) {
   for (BlockRun& region : geometry.checkpoints) region = add_region(state_bytes + record_header_bytes);
   geometry.data = add_region(to_byte_count(device_blocks - next_address));
   geometry.capacity_blocks = geometry.data.block_count - std::clamp<uint64_t>(device_blocks / 1024, 64, 16384);
+  if (format_version >= 4) add_index_pages(device_blocks, geometry);
   return geometry;
 }
 

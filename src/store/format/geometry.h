@@ -8,10 +8,10 @@
 
 namespace fedpool::store {
 
-// Version 2 keeps two copies of each journal page on all but small devices, and version 3 adds packed blocks. A device
-// keeps its version.
+// Version 2 keeps two copies of each journal page on all but small devices, version 3 adds packed blocks, and version 4
+// index pages. Opening a device converts it to the latest version.
 inline constexpr uint32_t kMinFormatVersion = 1;
-inline constexpr uint32_t kFormatVersion = 3;
+inline constexpr uint32_t kFormatVersion = 4;
 
 // The index of a block on the device. Address 0 holds a superblock, so it also stands for "no data".
 using BlockAddress = uint32_t;
@@ -48,19 +48,25 @@ inline constexpr BlockRun kTailSlots{kSuperblockCount, kTailSlotCount* kTailSlot
 inline constexpr uint64_t kEncodedExtentBytes = 24;
 inline constexpr uint64_t kEncodedChecksumBytes = 4;
 inline constexpr uint64_t kEncodedObjectBytes = 64;
+inline constexpr uint64_t kEncodedLeafBytes = 96;
+// A leaf without a page splits into parts of at least this size.
+inline constexpr uint64_t kMinSplitLeafBytes = 2 * kKiB;
+// A checkpoint has this much room above Geometry::index_capacity_bytes.
+inline constexpr uint64_t kIndexReserveBytes = 7 * kKiB;
 
 // The regions and limits of a store. They are a function of the device size and the format version.
 struct Geometry {
   BlockRun journal;
   uint32_t page_copy_count = 1;  // The copies of a journal page are adjacent.
   BlockRun checkpoints[2];
+  BlockRun index_pages;  // Between the checkpoints.
   BlockRun data;
-  bool has_packed_blocks = false;
   // Less than data.block_count: the remainder lets overwrites proceed on a full device.
   uint32_t capacity_blocks = 0;
-  uint64_t index_capacity_bytes = 0;
+  uint64_t index_capacity_bytes = 0;  // For BlockIndex::get_encoded_bytes.
   uint64_t metadata_capacity_bytes = 0;
 
+  [[nodiscard]] bool is_legacy() const { return index_pages.block_count == 0; }
   [[nodiscard]] uint32_t get_spare_blocks() const { return data.block_count - capacity_blocks; }
   [[nodiscard]] uint32_t get_page_count() const { return journal.block_count / page_copy_count; }
   [[nodiscard]] BlockAddress get_page_address(uint64_t page_number) const {

@@ -9,13 +9,13 @@
 namespace fedpool::store {
 namespace {
 
-void apply_xor(ByteSpan input, uint8_t* output) {
-  std::transform(input.begin(), input.end(), output, output, std::bit_xor<uint8_t>());
-}
-
 size_t get_checksum_offset(uint32_t block_index) { return kBlockBytes + block_index * sizeof(uint32_t); }
 
 }  // namespace
+
+void apply_xor(ByteSpan input, uint8_t* output) {
+  std::transform(input.begin(), input.end(), output, output, std::bit_xor<uint8_t>());
+}
 
 void ParityGroup::add_blocks(ByteSpan blocks) {
   for (; !blocks.empty(); blocks = blocks.subspan(kBlockBytes)) {

@@ -7,6 +7,8 @@
 
 namespace fedpool::store {
 
+void apply_xor(ByteSpan input, uint8_t* output);
+
 // The redundancy that restores any one corrupt block of a group: a block with their XOR, and one with their checksums.
 class ParityGroup {
  public:

@@ -6,10 +6,11 @@
 
 #include "store/block_store.h"
 #include "store/format/codec.h"
-#include "store/index/extent_leaf.h"
+#include "store/format/page_blocks.h"
 #include "store/metadata_store.h"
 
-// The journal and the checkpoints are sequences of these records.
+// The journal is a sequence of these records. Each names all that it takes out of the index, so that replaying it needs
+// no index page.
 
 namespace fedpool::store {
 
@@ -20,53 +21,72 @@ struct WriteRecord {
   Version version;
   Version watermark;
   bool is_repair = false;
-  RunList runs;              // The location of the data, in block order. Empty for zeros.
-  BlockChecksums checksums;  // Empty for zeros.
+  RunList runs;               // The location of the data, in block order. Empty for zeros.
+  BlockChecksums checksums;   // Empty for zeros.
+  StoredExtentList previous;  // What `blocks` held before, without checksums.
 
   [[nodiscard]] bool has_data() const { return !checksums.empty(); }
   [[nodiscard]] bool replaces(Version other) const { return is_repair ? other <= version : other < version; }
 };
 
-// See BlockStore::discard_blocks. Deletes the object if `through` is kMaxVersion and no extent remains.
+// See BlockStore::discard_blocks.
 struct DiscardRecord {
   ObjectId object_id;
   BlockRange blocks;
   Version through;
+  StoredExtentList previous;  // As in a WriteRecord.
+
+  [[nodiscard]] bool replaces(Version other) const { return other <= through; }
+};
+
+// A write of zeros, or a discard if `version` is zero, that replaces whole leaves of the index. They become garbage.
+struct ClearRecord {
+  ObjectId object_id;
+  BlockRange blocks;
+  Version version;
+  Version watermark;
+  bool deletes_object = false;
+};
+
+// Frees the next leaf of the garbage.
+struct ReclaimRecord {
+  std::vector<BlockRun> data_runs;  // Sorted.
+};
+
+// Replaces whole leaves with new ones that have the same extents, all in pages.
+struct FlushRecord {
+  struct Page {
+    uint64_t begin = 0;  // Of its leaf.
+    ExtentSummary summary;
+    PageLocation location;
+    std::optional<ExtentPage> contents;  // Not part of the encoding.
+  };
+
+  ObjectId object_id;
+  BlockRange blocks;
+  std::vector<Page> pages;  // Empty if there is no extent.
 };
 
 struct MetadataRecord {
   std::vector<MetadataChange> changes;
 };
 
-// In checkpoints only: the next extents of an object.
-struct ExtentsRecord {
-  ObjectId object_id;
-  Version watermark;
-  std::vector<StoredExtent> extents;
-  std::vector<uint32_t> checksums;  // Of the data blocks of `extents`, in order.
-};
+using JournalRecord = std::variant<WriteRecord, DiscardRecord, ClearRecord, ReclaimRecord, FlushRecord, MetadataRecord>;
 
-using JournalRecord = std::variant<WriteRecord, DiscardRecord, MetadataRecord>;
-using CheckpointRecord = std::variant<ExtentsRecord, MetadataRecord>;
-
-// Each appends the record with its length prefix.
-void encode_record(const WriteRecord& record, Encoder& encoder);
-void encode_record(const DiscardRecord& record, Encoder& encoder);
-void encode_record(const MetadataRecord& record, Encoder& encoder);
-void encode_record(const ExtentsRecord& record, Encoder& encoder);
+// Both append the record with its length prefix.
 void encode_journal_record(const JournalRecord& record, Encoder& encoder);
+void encode_record(const MetadataRecord& record, Encoder& encoder);
 
-// Returns an upper bound of the encoded size, whatever the runs of a write will be.
+// Returns an upper bound of the encoded size, whatever the runs of a write or of a page will be.
 uint64_t get_max_encoded_bytes(const JournalRecord& record);
 // Returns an upper bound of the encoded size of a MetadataRecord with only this pair.
 constexpr uint64_t get_metadata_entry_bytes(std::string_view key, std::string_view value) {
   return key.size() + value.size() + 16;
 }
 
-// Both take a record without its length prefix, and return nullopt if it is malformed or refers to blocks outside
-// `data_region`.
-std::optional<JournalRecord> decode_journal_record(ByteSpan bytes, BlockRun data_region);
-std::optional<CheckpointRecord> decode_checkpoint_record(ByteSpan bytes, BlockRun data_region);
+// Takes a record without its length prefix. Returns nullopt if it is malformed or refers to blocks outside their
+// region.
+std::optional<JournalRecord> decode_journal_record(ByteSpan bytes, const Geometry& geometry);
 
 // Splits a byte stream into records.
 class RecordSplitter {

@@ -35,6 +35,10 @@ Status check_compatibility(const Superblock& superblock, uint64_t device_bytes) 
         fmt::format("the store has format_version={}, but this program supports only versions {} to {}",
                     superblock.format_version, kMinFormatVersion, kFormatVersion));
   }
+  if (superblock.required_features != 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the store has required_features={:#x}, which need a later version of fedpool", superblock.required_features));
+  }
   if (superblock.device_bytes > device_bytes) {
     return absl::FailedPreconditionError(
         fmt::format("the store was formatted with size_bytes={}, but the device has size_bytes={}",

@@ -17,7 +17,8 @@ struct CheckpointLocation {
   uint64_t region_index = 0;
   uint64_t byte_count = 0;
   uint64_t checksum = 0;
-  // Replay starts at the first of these journal positions, and must reach the second.
+  // Replay starts at the first of these journal positions, and must reach the second. After a conversion from an
+  // older format, the second is lower: it is the end of the last record in that format.
   uint64_t start_position = 0;
   uint64_t end_position = 0;
 };
@@ -34,6 +35,8 @@ struct Superblock {
   JournalKey journal_key{};
   // The first journal page with journal_key. All earlier pages are complete and in the journal region.
   uint64_t first_page_number = 0;
+  // One bit for each extension of the format that the device uses, such as shared blocks. None is defined yet.
+  uint64_t required_features = 0;
 };
 
 // Returns the latest intact copy, or nullopt if the device is empty. Fails as open_store() does.

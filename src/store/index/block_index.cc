@@ -1,138 +1,348 @@
 #include "store/index/block_index.h"
 
+#include "base/test_hooks.h"
+
 namespace fedpool::store {
 namespace {
 
-void add_freed_run(const StoredExtent& extent, std::vector<BlockRun>& freed_runs) {
-  if (extent.has_data()) freed_runs.push_back(extent.get_run());
+// Bounds the cost of a change in a leaf without a page.
+constexpr uint64_t kMaxPagelessLeafBytes = 2 * kMinSplitLeafBytes;
+// A leaf, its slot and its IndexPage, with the overhead of their allocations.
+constexpr uint64_t kLeafMemoryBytes = 400;
+// Bounds the time of one search for a flush candidate.
+constexpr int kMaxExaminedCandidates = 256;
+
+bool should_split(const Leaf& leaf) { return !leaf.page && leaf.recent.get_size_bytes() > kMaxPagelessLeafBytes; }
+
+// Returns a leaf without a page.
+Leaf make_leaf(std::span<const StoredExtent> extents) {
+  Leaf leaf;
+  for (const StoredExtent& extent : extents) {
+    leaf.summary += ExtentSummary::from_extent(extent);
+    if (!extent.is_erasure()) leaf.recent.append_extent(extent);
+  }
+  leaf.recent.shrink_to_fit();
+  return leaf;
+}
+
+void append_leaf(LeafDirectory& leaves, LeafDirectory::Slot slot) {
+  const uint32_t begin = slot.begin;
+  FEDPOOL_CHECK(leaves.append_leaf(std::move(slot)), "the leaf with begin={} is out of order", begin);
 }
 
 }  // namespace
+
+BlockIndex::BlockIndex(uint64_t address_count, uint64_t memory_limit_bytes)
+    : address_count_(address_count), memory_limit_bytes_(memory_limit_bytes), used_blocks_(address_count) {
+  append_leaf(empty_object_.leaves, {0, std::make_shared<Leaf>()});
+}
 
 const BlockIndex::Object& BlockIndex::get_object(ObjectId object_id) const {
   const auto position = objects_.find(object_id);
   return position == objects_.end() ? empty_object_ : *position->second;
 }
 
-BlockIndex::Object& BlockIndex::get_or_create_object(ObjectId object_id) {
-  std::unique_ptr<Object>& object = objects_[object_id];
-  if (!object) object = std::make_unique<Object>();
-  return *object;
-}
-
-void BlockIndex::add_data_blocks(Object& object, int64_t block_count) {
-  object.data_block_count += block_count;
-  data_block_count_ += block_count;
-}
-
-void BlockIndex::set_checksums(BlockRun run, const uint32_t* checksums) {
-  for (uint64_t address = run.address; address < run.get_end(); ++address) {
-    const size_t page_index = address / kChecksumsPerPage;
-    if (page_index >= checksum_pages_.size()) checksum_pages_.resize(page_index + 1);
-    auto& page = checksum_pages_[page_index];
-    if (!page) page = std::make_unique_for_overwrite<std::array<uint32_t, kChecksumsPerPage>>();
-    (*page)[address % kChecksumsPerPage] = *checksums++;
+BlockIndex::Object& BlockIndex::edit_object(ObjectId object_id) {
+  std::shared_ptr<Object>& object = objects_[object_id];
+  if (!object) {
+    object = std::make_shared<Object>();
+    append_leaf(object->leaves, add_leaf(object_id, 0, {}));
   }
+  return copy_if_shared(object);
 }
 
-void BlockIndex::apply_write(const WriteRecord& record, std::vector<BlockRun>& freed_runs) {
-  Object& object = get_or_create_object(record.object_id);
-  extent_count_ -= object.extents.get_extent_count();
-  bool has_changed = !record.has_data() && merge_extent(object, record, {record.blocks, record.version}, freed_runs);
-  uint64_t begin = record.blocks.begin;
-  for (const BlockRun run : record.runs) {
-    set_checksums(run, &record.checksums[begin - record.blocks.begin]);
-    has_changed |=
-        merge_extent(object, record, {{begin, begin + run.block_count}, record.version, run.address}, freed_runs);
-    begin += run.block_count;
-  }
-  extent_count_ += object.extents.get_extent_count();
-  if (has_changed) object.watermark = std::max(object.watermark, record.watermark);
+size_t BlockIndex::get_rank(const Leaf& leaf) {
+  return std::min(leaf.recent.get_size_bytes() / kRecentBytesPerRank, kRankCount - 1);
 }
 
-bool BlockIndex::merge_extent(Object& object, const WriteRecord& record, const StoredExtent& extent,
+void BlockIndex::list_candidate(const Leaf& leaf) {
+  leaf.candidate.unlink();
+  if (const size_t rank = get_rank(leaf); rank > 0) candidates_by_rank_[rank].push_front(leaf.candidate);
+}
+
+LeafDirectory::Slot BlockIndex::add_leaf(ObjectId object_id, uint64_t begin, Leaf leaf) {
+  ++leaf_count_;
+  recent_bytes_ += leaf.recent.get_size_bytes();
+  update_cache_capacity();
+  leaf.candidate.object_id = object_id;
+  leaf.candidate.begin = begin;
+  LeafDirectory::Slot slot{static_cast<uint32_t>(begin), std::make_shared<Leaf>(std::move(leaf))};
+  list_candidate(*slot.leaf);
+  return slot;
+}
+
+void BlockIndex::release_leaf(const Leaf& leaf, std::vector<BlockRun>& freed_runs) {
+  --leaf_count_;
+  recent_bytes_ -= leaf.recent.get_size_bytes();
+  leaf.candidate.unlink();
+  if (!leaf.page) return;
+  for (const BlockRun run : leaf.page->get_location().runs) free_run(run, freed_runs);
+}
+
+void BlockIndex::update_cache_capacity() {
+  // Buffers have spare capacity, and a checkpoint in progress holds the former state of the leaves that change.
+  const uint64_t resident_bytes = (leaf_count_ + objects_.size()) * kLeafMemoryBytes + 2 * recent_bytes_;
+  page_cache_.set_capacity_bytes(memory_limit_bytes_ - std::min(memory_limit_bytes_, resident_bytes));
+}
+
+void BlockIndex::use_run(BlockRun run) { has_block_conflict_ |= !used_blocks_.set_blocks(run, /*is_used=*/true); }
+
+void BlockIndex::free_run(BlockRun run, std::vector<BlockRun>& freed_runs) {
+  has_block_conflict_ |= !used_blocks_.set_blocks(run, /*is_used=*/false);
+  if (run.block_count > 0) freed_runs.push_back(run);
+}
+
+void BlockIndex::assign_extent(Leaf& leaf, const StoredExtent& extent) {
+  const size_t old_rank = get_rank(leaf);
+  recent_bytes_ -= leaf.recent.get_size_bytes();
+  const bool hides_page = leaf.page && !FEDPOOL_PLANTED_BUG("store.paged_discard_keeps_page");
+  extent.is_erasure() && !hides_page ? leaf.recent.remove_range(extent.blocks) : leaf.recent.assign_extent(extent);
+  recent_bytes_ += leaf.recent.get_size_bytes();
+  leaf.summary += ExtentSummary::from_extent(extent);
+  if (get_rank(leaf) != old_rank || !leaf.candidate.is_linked()) list_candidate(leaf);
+}
+
+void BlockIndex::apply_effect(ObjectId object_id, const RecordEffect& effect, Version watermark,
                               std::vector<BlockRun>& freed_runs) {
-  absl::InlinedVector<BlockRange, 2> changed_ranges;
-  BlockRange remainder = extent.blocks;
-  object.extents.visit_extents(extent.blocks, Version{}, [&](const StoredExtent& present) {
-    if (record.replaces(present.version)) {
-      add_freed_run(present, freed_runs);
-      add_data_blocks(object, -int64_t{present.get_run().block_count});
-    } else {
-      add_freed_run(extent.clip_to(present.blocks), freed_runs);
-      if (remainder.begin < present.blocks.begin) changed_ranges.push_back({remainder.begin, present.blocks.begin});
-      remainder.begin = present.blocks.end;
-    }
-    return true;
-  });
-  if (!remainder.empty()) changed_ranges.push_back(remainder);
-  for (const BlockRange range : changed_ranges) {
-    const StoredExtent part = extent.clip_to(range);
-    object.extents.assign_extent(part);
-    add_data_blocks(object, part.get_run().block_count);
+  Object& object = edit_object(object_id);
+  data_block_count_ -= object.leaves.get_summary().data_block_count;
+  for (const StoredExtent& extent : effect.removed) {
+    free_run(extent.get_run(), freed_runs);
+    object.leaves.update_leaves(extent.blocks, [&](Leaf& leaf, BlockRange leaf_blocks) {
+      leaf.summary -= ExtentSummary::from_extent(extent.clip_to(leaf_blocks));
+    });
   }
-  return !changed_ranges.empty();
+  // A split recomputes the summaries, so it must wait until they match the extents again.
+  std::vector<uint64_t> large_leaf_begins;
+  for (const StoredExtent& extent : effect.added) {
+    use_run(extent.get_run());
+    object.end_block = std::max(object.end_block, extent.blocks.end);
+    object.leaves.update_leaves(extent.blocks, [&](Leaf& leaf, BlockRange leaf_blocks) {
+      const bool was_large = should_split(leaf);
+      assign_extent(leaf, extent.clip_to(leaf_blocks));
+      if (!was_large && should_split(leaf)) large_leaf_begins.push_back(leaf_blocks.begin);
+    });
+  }
+  for (const uint64_t begin : large_leaf_begins) maybe_split_leaf(object_id, object, begin);
+  data_block_count_ += object.leaves.get_summary().data_block_count;
+  object.watermark = std::max(object.watermark, watermark);
+  update_cache_capacity();
 }
 
-void BlockIndex::apply_discard(const DiscardRecord& record, std::vector<BlockRun>& freed_runs) {
-  const auto position = objects_.find(record.object_id);
-  if (position == objects_.end()) return;
-  Object& object = *position->second;
-
-  std::vector<BlockRange> erased_ranges;
-  bool is_previous_erased = false;
-  object.extents.visit_extents(record.blocks, Version{}, [&](const StoredExtent& extent) {
-    const bool is_erased = extent.version <= record.through;
-    if (is_erased) {
-      add_freed_run(extent, freed_runs);
-      add_data_blocks(object, -int64_t{extent.get_run().block_count});
-      if (!is_previous_erased) erased_ranges.push_back(extent.blocks);
-      erased_ranges.back().end = extent.blocks.end;
-    }
-    is_previous_erased = is_erased;
+void BlockIndex::maybe_split_leaf(ObjectId object_id, Object& object, uint64_t block_index) {
+  const auto [blocks, leaf] = object.leaves.find_leaf(block_index);
+  if (!should_split(*leaf)) return;
+  LeafDirectory::SlotList slots;
+  std::vector<StoredExtent> extents;
+  uint64_t byte_count = 0;
+  const auto finish_leaf = [&] {
+    const uint64_t begin = slots.empty() ? blocks.begin : extents.front().blocks.begin;
+    slots.push_back(add_leaf(object_id, begin, make_leaf(extents)));
+    extents.clear();
+    byte_count = 0;
+  };
+  leaf->recent.visit_extents(blocks, [&](const StoredExtent& extent) {
+    if (byte_count >= kMinSplitLeafBytes + kEncodedLeafBytes) finish_leaf();
+    extents.push_back(extent);
+    byte_count += kEncodedExtentBytes + extent.get_checksum_bytes().size();
     return true;
   });
-  extent_count_ -= object.extents.get_extent_count();
-  for (const BlockRange range : erased_ranges) object.extents.erase_range(range);
-  extent_count_ += object.extents.get_extent_count();
-  if (record.through == kMaxVersion && object.extents.get_extent_count() == 0) objects_.erase(position);
+  finish_leaf();
+  std::vector<BlockRun> no_runs;
+  release_leaf(*leaf, no_runs);
+  object.leaves.replace_leaves(blocks, slots);
 }
 
-bool BlockIndex::load_extents(const ExtentsRecord& record) {
-  Object& object = get_or_create_object(record.object_id);
-  object.watermark = std::max(object.watermark, record.watermark);
-  for (const StoredExtent& extent : record.extents) {
-    if (!object.extents.append_extent(extent)) return false;
-    prefetch_checksum(extent.address);
-  }
-  const uint32_t* checksums = record.checksums.data();
-  for (const StoredExtent& extent : record.extents) {
-    const BlockRun run = extent.get_run();
-    set_checksums(run, checksums);
-    checksums += run.block_count;
-    add_data_blocks(object, run.block_count);
-    ++extent_count_;
-  }
+bool BlockIndex::apply_record(const WriteRecord& record, std::vector<BlockRun>& freed_runs) {
+  const RecordEffect effect = compute_effect(record);
+  if (!effect.added.empty()) apply_effect(record.object_id, effect, record.watermark, freed_runs);
+  freed_runs.insert(freed_runs.end(), effect.unused_runs.begin(), effect.unused_runs.end());
   return true;
 }
 
-void BlockIndex::prefetch_extents(std::span<const WriteRecord* const> records) const {
-  if (records.size() < 2) return;
-  absl::InlinedVector<const ExtentLeaf*, kMaxTransferBlocks> leaves;
-  for (const WriteRecord* record : records) {
-    leaves.push_back(&get_object(record->object_id).extents.get_leaf(record->blocks.begin));
-    leaves.back()->prefetch_header();
-  }
-  for (size_t index = 0; index < records.size(); ++index) leaves[index]->prefetch_entry(records[index]->blocks.begin);
+bool BlockIndex::apply_record(const DiscardRecord& record, std::vector<BlockRun>& freed_runs) {
+  const RecordEffect effect = compute_effect(record);
+  if (!effect.added.empty()) apply_effect(record.object_id, effect, Version{}, freed_runs);
+  return true;
 }
 
-uint64_t BlockIndex::count_new_blocks(const WriteRecord& record) const {
-  uint64_t block_count = record.blocks.size();
-  get_object(record.object_id).extents.visit_extents(record.blocks, Version{}, [&](const StoredExtent& present) {
-    if (present.has_data() || !record.replaces(present.version)) block_count -= present.blocks.size();
+void BlockIndex::add_garbage(std::shared_ptr<Object> garbage) {
+  const uint64_t block_count = garbage->leaves.get_summary().data_block_count;
+  data_block_count_ -= block_count;
+  garbage_block_count_ += block_count;
+  if (!garbage->leaves.empty()) garbage_.push_back(std::move(garbage));
+}
+
+bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& freed_runs) {
+  const StoredExtent extent{record.blocks, record.version};
+  if (!objects_.contains(record.object_id) && (extent.is_erasure() || record.deletes_object)) return true;
+  if (record.deletes_object) {
+    add_garbage(std::move(objects_.extract(record.object_id).mapped()));
+    return true;
+  }
+  Object& object = edit_object(record.object_id);
+  if (!object.leaves.is_aligned(record.blocks)) return false;
+  auto garbage = std::make_shared<Object>();
+  const LeafDirectory::SlotList slots{add_leaf(record.object_id, record.blocks.begin, make_leaf({&extent, 1}))};
+  for (LeafDirectory::Slot& slot : object.leaves.replace_leaves(record.blocks, slots)) {
+    const bool uses_blocks = slot.leaf->page || slot.leaf->summary.data_block_count > 0;
+    uses_blocks ? append_leaf(garbage->leaves, std::move(slot)) : release_leaf(*slot.leaf, freed_runs);
+  }
+  add_garbage(std::move(garbage));
+  if (!extent.is_erasure()) object.end_block = std::max(object.end_block, record.blocks.end);
+  object.watermark = std::max(object.watermark, record.watermark);
+  return true;
+}
+
+bool BlockIndex::apply_record(const ReclaimRecord& record, std::vector<BlockRun>& freed_runs) {
+  if (garbage_.empty()) return false;
+  LeafDirectory& leaves = copy_if_shared(garbage_.front()).leaves;
+  const Leaf& leaf = *leaves.get_last_leaf().leaf;
+  garbage_block_count_ -= leaf.summary.data_block_count;
+  for (const BlockRun run : record.data_runs) free_run(run, freed_runs);
+  release_leaf(leaf, freed_runs);
+  leaves.remove_last_leaf();
+  if (leaves.empty()) garbage_.pop_front();
+  return true;
+}
+
+bool BlockIndex::apply_record(FlushRecord& record, std::vector<BlockRun>& freed_runs) {
+  if (!objects_.contains(record.object_id)) return false;
+  LeafDirectory& leaves = edit_object(record.object_id).leaves;
+  if (!leaves.is_aligned(record.blocks)) return false;
+  LeafDirectory::SlotList slots;
+  for (const FlushRecord::Page& page : record.pages) {
+    for (const BlockRun run : page.location.runs) use_run(run);
+    auto index_page = std::make_shared<IndexPage>(page_cache_, page.location, page.summary.version_bound);
+    slots.push_back(add_leaf(record.object_id, page.begin, {page.summary, std::move(index_page)}));
+  }
+  if (slots.empty()) slots.push_back(add_leaf(record.object_id, record.blocks.begin, {}));
+
+  const ExtentSummary old_summary = leaves.get_summary();
+  for (const LeafDirectory::Slot& slot : leaves.replace_leaves(record.blocks, slots)) {
+    release_leaf(*slot.leaf, freed_runs);
+  }
+  for (size_t index = 0; index < record.pages.size(); ++index) {
+    if (auto& contents = record.pages[index].contents) slots[index].leaf->page->set_contents(*std::move(contents));
+  }
+  return leaves.get_summary().digest == old_summary.digest &&
+         leaves.get_summary().data_block_count == old_summary.data_block_count;
+}
+
+void BlockIndex::prefetch_leaf(const WriteRecord& record) const {
+  for (const BlockRun run : record.runs) used_blocks_.prefetch_word(run.address);
+  for (const StoredExtent& extent : record.previous) used_blocks_.prefetch_word(extent.address);
+  get_object(record.object_id).leaves.find_leaf(record.blocks.begin).leaf->recent.prefetch_entries();
+}
+
+bool BlockIndex::load_record(const ObjectRecord& record) {
+  loading_record_ = record;
+  loading_object_ = nullptr;
+  return true;
+}
+
+bool BlockIndex::load_record(LeafRecord& record) {
+  if (!loading_record_) return false;
+  const auto [object_id, watermark, end_block, is_garbage] = *loading_record_;
+  if (loading_object_ == nullptr) {
+    if (!is_garbage && (record.begin != 0 || objects_.contains(object_id))) return false;
+    std::shared_ptr<Object>& object = is_garbage ? garbage_.emplace_back() : objects_[object_id];
+    object = std::make_shared<Object>(Object{.watermark = watermark, .end_block = end_block});
+    loading_object_ = object.get();
+  }
+  Leaf leaf{.summary = record.summary, .recent = std::move(record.recent)};
+  if (record.page) {
+    leaf.page = std::make_shared<IndexPage>(page_cache_, record.page->location, record.page->version_bound);
+  }
+  (is_garbage ? garbage_block_count_ : data_block_count_) += record.summary.data_block_count;
+  return loading_object_->leaves.append_leaf(add_leaf(object_id, record.begin, std::move(leaf)));
+}
+
+bool BlockIndex::load_record(const BitmapRecord& record) {
+  used_blocks_.set_chunk(record);
+  return true;
+}
+
+bool BlockIndex::load_record(const LegacyExtentsRecord& record) {
+  RecordEffect effect;
+  record.extents.visit_extents(kAllBlocks, [&](const StoredExtent& extent) {
+    effect.added.push_back(extent);
     return true;
   });
-  return block_count;
+  if (!effect.added.empty() && effect.added.front().blocks.begin < get_object(record.object_id).end_block) return false;
+  std::vector<BlockRun> no_runs;
+  apply_effect(record.object_id, effect, record.watermark, no_runs);
+  return true;
+}
+
+bool BlockIndex::rebuild_used_blocks() {
+  used_blocks_ = BlockBitmap(address_count_);
+  has_block_conflict_ = false;
+  for (const auto& [object_id, object] : objects_) {
+    visit_extents({object_id, kAllBlocks}, [&](const StoredExtent& extent) {
+      use_run(extent.get_run());
+      return true;
+    });
+  }
+  return !take_block_conflict();
+}
+
+bool BlockIndex::is_loaded(ObjectRange range) const {
+  return get_object(range.object_id).leaves.visit_leaves(range.blocks, [](LeafView view) {
+    return !view.leaf->lacks_page();
+  });
+}
+
+PinnedPages BlockIndex::pin_pages(ObjectRange range) const {
+  PinnedPages pages;
+  get_object(range.object_id).leaves.visit_leaves(range.blocks, [&](LeafView view) {
+    pages.add_page(view.leaf->page);
+    return true;
+  });
+  return pages;
+}
+
+void BlockIndex::visit_extents(ObjectRange range, ExtentVisitor visitor) const {
+  get_object(range.object_id).leaves.visit_leaves(range.blocks, [&](LeafView view) {
+    return view.leaf->visit_extents(view.blocks.intersect(range.blocks), Version{}, visitor);
+  });
+}
+
+StoredExtentList BlockIndex::list_extents(ObjectRange range) const {
+  StoredExtentList extents;
+  visit_extents(range, [&](const StoredExtent& extent) {
+    extents.push_back(extent);
+    return true;
+  });
+  return extents;
+}
+
+std::optional<ObjectRange> BlockIndex::find_next_leaf(IndexCursor cursor) const {
+  const auto position = cursor.block_index == kAllBlocks.end ? objects_.upper_bound(cursor.object_id)
+                                                             : objects_.lower_bound(cursor.object_id);
+  if (position == objects_.end()) return std::nullopt;
+  const uint64_t begin = position->first == cursor.object_id ? cursor.block_index : 0;
+  return ObjectRange{position->first, {begin, position->second->leaves.find_leaf(begin).blocks.end}};
+}
+
+std::optional<ObjectRange> BlockIndex::find_flush_candidate(uint64_t min_recent_bytes,
+                                                            absl::FunctionRef<bool(ObjectRange)> is_eligible) const {
+  int examined_count = 0;
+  for (size_t rank = kRankCount - 1; rank > 0 && rank >= min_recent_bytes / kRecentBytesPerRank; --rank) {
+    IntrusiveList<FlushCandidate>& candidates = candidates_by_rank_[rank];
+    for (auto position = candidates.begin(); position != candidates.end();) {
+      if (++examined_count > kMaxExaminedCandidates) return std::nullopt;
+      FlushCandidate& candidate = *position++;
+      const LeafView view = get_object(candidate.object_id).leaves.find_leaf(candidate.begin);
+      const ObjectRange range{candidate.object_id, view.blocks};
+      if (&view.leaf->candidate != &candidate) {
+        candidate.unlink();
+      } else if (is_eligible(range)) {
+        return range;
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace fedpool::store

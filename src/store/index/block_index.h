@@ -2,74 +2,143 @@
 
 #include <absl/container/btree_map.h>
 
-#include <array>
-#include <memory>
-#include <vector>
+#include <deque>
 
-#include "store/format/records.h"
-#include "store/index/extent_map.h"
+#include "store/index/block_bitmap.h"
+#include "store/index/leaf_directory.h"
+#include "store/index/record_effect.h"
 
 namespace fedpool::store {
 
+// Consecutive blocks of one object.
+struct ObjectRange {
+  ObjectId object_id;
+  BlockRange blocks;
+
+  [[nodiscard]] bool overlaps(const ObjectRange& other) const {
+    return blocks.overlaps(other.blocks) && object_id == other.object_id;
+  }
+  bool operator==(const ObjectRange&) const = default;
+};
+
+// A position in a scan of all objects.
+struct IndexCursor {
+  ObjectId object_id;
+  uint64_t block_index = 0;
+};
+
 // The version, address and checksum of every stored block. Performs no I/O.
 //
-// Applying a sequence of journal records twice gives the same blocks as applying it once. A checkpoint may therefore
-// capture each part of the index at a different time, provided that the journal is replayed from the earliest.
+// Most extents are in pages, which are read on demand. All else is resident: it is always in memory, and a checkpoint
+// stores it. The resident part, leaf boundaries included, is a function of the applied records, and applying a record
+// needs no page.
 class BlockIndex {
  public:
   struct Object {
-    ExtentMap extents;
+    LeafDirectory leaves;
     Version watermark;
-    uint64_t data_block_count = 0;
+    uint64_t end_block = 0;  // No extent has ever reached beyond this.
   };
-  using ObjectMap = absl::btree_map<ObjectId, std::unique_ptr<Object>>;
+  using ObjectMap = absl::btree_map<ObjectId, std::shared_ptr<Object>>;
 
-  // Both append to `freed_runs` the blocks that the index no longer refers to, unused blocks of the record included.
-  void apply_write(const WriteRecord& record, std::vector<BlockRun>& freed_runs);
-  void apply_discard(const DiscardRecord& record, std::vector<BlockRun>& freed_runs);
-  // Returns false if the extents do not follow those that the object has.
-  [[nodiscard]] bool load_extents(const ExtentsRecord& record);
+  // Pages use the part of `memory_limit_bytes` that the resident part leaves.
+  BlockIndex(uint64_t address_count, uint64_t memory_limit_bytes);
+  BlockIndex(const BlockIndex&) = delete;
+
+  // Each appends to `freed_runs` the blocks that the index no longer refers to, unused blocks of the record included.
+  // Returns false if the record does not fit the leaves.
+  [[nodiscard]] bool apply_record(const WriteRecord& record, std::vector<BlockRun>& freed_runs);
+  [[nodiscard]] bool apply_record(const DiscardRecord& record, std::vector<BlockRun>& freed_runs);
+  [[nodiscard]] bool apply_record(const ClearRecord& record, std::vector<BlockRun>& freed_runs);
+  [[nodiscard]] bool apply_record(const ReclaimRecord& record, std::vector<BlockRun>& freed_runs);
+  // Moves the contents out of the pages.
+  [[nodiscard]] bool apply_record(FlushRecord& record, std::vector<BlockRun>& freed_runs);
+
+  // Starts loading what applying `record` needs into the CPU cache.
+  void prefetch_leaf(const WriteRecord& record) const;
+
+  // Each adds the next record of a checkpoint, and returns false if it is out of order.
+  [[nodiscard]] bool load_record(const ObjectRecord& record);
+  [[nodiscard]] bool load_record(LeafRecord& record);
+  [[nodiscard]] bool load_record(const BitmapRecord& record);
+  [[nodiscard]] bool load_record(const LegacyExtentsRecord& record);
+  // Derives the used blocks from the extents. Returns false if two overlap. There must be no page and no garbage.
+  [[nodiscard]] bool rebuild_used_blocks();
 
   // Returns an empty object if there is none.
   [[nodiscard]] const Object& get_object(ObjectId object_id) const;
+  // Holding a pointer from either of these preserves the present state of that object.
   [[nodiscard]] const ObjectMap& get_objects() const { return objects_; }
-  // An extent must refer to `address`.
-  [[nodiscard]] uint32_t get_checksum(BlockAddress address) const {
-    return (*checksum_pages_[address / kChecksumsPerPage])[address % kChecksumsPerPage];
-  }
-  void prefetch_checksum(BlockAddress address) const {
-    const size_t page_index = address / kChecksumsPerPage;
-    if (page_index >= checksum_pages_.size() || !checksum_pages_[page_index]) return;
-    __builtin_prefetch(&(*checksum_pages_[page_index])[address % kChecksumsPerPage]);
-  }
+  // Removed leaves whose blocks are not yet free. A ReclaimRecord frees the last leaf of the first element.
+  [[nodiscard]] const std::deque<std::shared_ptr<Object>>& get_garbage() const { return garbage_; }
 
-  // Loads the extents that `records` replace into the CPU cache, with overlapping cache misses.
-  void prefetch_extents(std::span<const WriteRecord* const> records) const;
-  // Returns by how much a write with data would increase get_data_block_count().
-  [[nodiscard]] uint64_t count_new_blocks(const WriteRecord& record) const;
+  [[nodiscard]] bool is_loaded(ObjectRange range) const;
+  // Returns all pages of `range`.
+  [[nodiscard]] PinnedPages pin_pages(ObjectRange range) const;
+  // Visits the extents in order, clipped to `range`, which must be loaded.
+  void visit_extents(ObjectRange range, ExtentVisitor visitor) const;
+  // The same as a list. Its checksums are valid until the index changes.
+  [[nodiscard]] StoredExtentList list_extents(ObjectRange range) const;
+  // Returns the remainder of the leaf at or after `cursor`, or nullopt at the end of the index.
+  [[nodiscard]] std::optional<ObjectRange> find_next_leaf(IndexCursor cursor) const;
+  // Returns a leaf with about the most recent bytes, and at least `min_recent_bytes`, for which `is_eligible` is true.
+  [[nodiscard]] std::optional<ObjectRange> find_flush_candidate(uint64_t min_recent_bytes,
+                                                                absl::FunctionRef<bool(ObjectRange)> is_eligible) const;
+
+  [[nodiscard]] const BlockBitmap& get_used_blocks() const { return used_blocks_; }
+  // Returns whether a record has freed a free block or taken a used one since the last call. That is normal during
+  // replay, because a checkpoint has a later state of the bitmap than of the leaves.
+  bool take_block_conflict() { return std::exchange(has_block_conflict_, false); }
   [[nodiscard]] uint64_t get_data_block_count() const { return data_block_count_; }
-  // Returns an upper bound of the size of the index in a checkpoint.
+  // These are not part of get_data_block_count().
+  [[nodiscard]] uint64_t get_garbage_block_count() const { return garbage_block_count_; }
+  // Returns the total size of Leaf::recent.
+  [[nodiscard]] uint64_t get_recent_bytes() const { return recent_bytes_; }
+  // Returns an upper bound of the size of the objects and leaves in a checkpoint.
   [[nodiscard]] uint64_t get_encoded_bytes() const {
-    return objects_.size() * kEncodedObjectBytes + extent_count_ * kEncodedExtentBytes +
-           data_block_count_ * kEncodedChecksumBytes;
+    return (objects_.size() + garbage_.size()) * kEncodedObjectBytes + leaf_count_ * kEncodedLeafBytes + recent_bytes_;
   }
+  [[nodiscard]] const PageCache& get_page_cache() const { return page_cache_; }
 
  private:
-  static constexpr size_t kChecksumsPerPage = 4096;
+  // Leaves are ranked for a flush in steps of this size. One with fewer recent bytes is never worth a flush.
+  static constexpr uint64_t kRecentBytesPerRank = 256;
+  static constexpr size_t kRankCount = 65;
 
-  Object& get_or_create_object(ObjectId object_id);
-  // Returns whether a block changed.
-  bool merge_extent(Object& object, const WriteRecord& record, const StoredExtent& extent,
+  static size_t get_rank(const Leaf& leaf);
+  Object& edit_object(ObjectId object_id);
+  // Both update the totals. The first also lists the leaf as a flush candidate.
+  LeafDirectory::Slot add_leaf(ObjectId object_id, uint64_t begin, Leaf leaf);
+  void release_leaf(const Leaf& leaf, std::vector<BlockRun>& freed_runs);
+  void list_candidate(const Leaf& leaf);
+  void update_cache_capacity();
+  void use_run(BlockRun run);
+  void free_run(BlockRun run, std::vector<BlockRun>& freed_runs);
+
+  void apply_effect(ObjectId object_id, const RecordEffect& effect, Version watermark,
                     std::vector<BlockRun>& freed_runs);
-  void add_data_blocks(Object& object, int64_t block_count);
-  void set_checksums(BlockRun run, const uint32_t* checksums);
+  void assign_extent(Leaf& leaf, const StoredExtent& extent);
+  // Divides the leaf at `block_index` if it has no page and many extents.
+  void maybe_split_leaf(ObjectId object_id, Object& object, uint64_t block_index);
+  void add_garbage(std::shared_ptr<Object> garbage);
 
+  const uint64_t address_count_;
+  const uint64_t memory_limit_bytes_;
+  PageCache page_cache_;
+  // Entries of removed leaves stay until a search meets them.
+  mutable std::array<IntrusiveList<FlushCandidate>, kRankCount> candidates_by_rank_;
   ObjectMap objects_;
+  std::deque<std::shared_ptr<Object>> garbage_;
   Object empty_object_;
-  // Indexed by address; a page is allocated on first use.
-  std::vector<std::unique_ptr<std::array<uint32_t, kChecksumsPerPage>>> checksum_pages_;
-  uint64_t extent_count_ = 0;
+  // The latest ObjectRecord of the checkpoint, and its object once it has a leaf.
+  std::optional<ObjectRecord> loading_record_;
+  Object* loading_object_ = nullptr;
+  BlockBitmap used_blocks_;
+  bool has_block_conflict_ = false;
+  uint64_t leaf_count_ = 0;
+  uint64_t recent_bytes_ = 0;
   uint64_t data_block_count_ = 0;
+  uint64_t garbage_block_count_ = 0;
 };
 
 }  // namespace fedpool::store

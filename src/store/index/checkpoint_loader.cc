@@ -11,12 +11,17 @@ namespace {
 
 constexpr uint64_t kGroupBytes = to_byte_count(ParityGroup::kMaxDataBlocks);
 
-bool load_record(ByteSpan bytes, BlockRun data_region, StoreState& state) {
-  std::optional<CheckpointRecord> record = decode_checkpoint_record(bytes, data_region);
-  if (!record) return false;
-  if (const auto* extents = std::get_if<ExtentsRecord>(&*record)) return state.index.load_extents(*extents);
-  state.metadata.apply_changes(std::get<MetadataRecord>(*std::move(record)));
-  return true;
+bool load_record(ByteSpan bytes, const Geometry& geometry, StoreState& state) {
+  const auto load_alternative = [&]<typename Record>(Record& record) {
+    if constexpr (std::is_same_v<Record, MetadataRecord>) {
+      state.metadata.apply_changes(std::move(record));
+      return true;
+    } else {
+      return std::is_same_v<Record, LegacyExtentsRecord> == geometry.is_legacy() && state.index.load_record(record);
+    }
+  };
+  std::optional<CheckpointRecord> record = decode_checkpoint_record(bytes, geometry);
+  return record && std::visit(load_alternative, *record);
 }
 
 // Returns whether the checkpoint is intact. Uses the parity only if `repairs` is not null.
@@ -44,7 +49,7 @@ Task<Result<bool>> load_groups(Device& device, const Geometry& geometry, Checkpo
     checksum = extend_checkpoint_checksum(checksum, *blocks);
     splitter.append_bytes(ByteSpan(*blocks).first(byte_count));
     while (const std::optional<ByteSpan> record = splitter.take_record()) {
-      if (!load_record(*record, geometry.data, state)) co_return false;
+      if (!load_record(*record, geometry, state)) co_return false;
     }
   }
   const bool is_intact = checksum == location.checksum && splitter.get_buffered_bytes() == 0;
@@ -53,18 +58,16 @@ Task<Result<bool>> load_groups(Device& device, const Geometry& geometry, Checkpo
 
 }  // namespace
 
-Task<Result<std::vector<DeviceWrite>>> load_checkpoint(Device& device, const Geometry& geometry,
-                                                       CheckpointLocation location, StoreState& state) {
-  std::vector<DeviceWrite> repairs;
+Task<Result<LoadedCheckpoint>> load_checkpoint(Device& device, const Geometry& geometry, CheckpointLocation location,
+                                               uint64_t memory_limit_bytes) {
   for (const bool uses_parity : {false, true}) {
-    const Result<bool> is_intact =
-        co_await load_groups(device, geometry, location, state, uses_parity ? &repairs : nullptr);
+    LoadedCheckpoint checkpoint{std::make_unique<StoreState>(geometry, memory_limit_bytes)};
+    const Result<bool> is_intact = co_await load_groups(device, geometry, location, *checkpoint.state,
+                                                        uses_parity ? &checkpoint.repairs : nullptr);
     FEDPOOL_CO_RETURN_IF_ERROR(is_intact.status());
-    if (*is_intact) {
-      if (uses_parity) log_warning("restored block_count={} of the checkpoint from parity", repairs.size());
-      co_return repairs;
-    }
-    state = {};
+    if (!*is_intact) continue;
+    if (uses_parity) log_warning("restored block_count={} of the checkpoint from parity", checkpoint.repairs.size());
+    co_return checkpoint;
   }
   co_return absl::DataLossError(fmt::format("the checkpoint with region_index={} byte_count={} is corrupt",
                                             location.region_index, location.byte_count));

@@ -6,9 +6,14 @@
 
 namespace fedpool::store {
 
-// Loads a checkpoint into the empty `state`, and returns the writes that repair its corrupt blocks. Only reads the
-// device. Fails with kDataLoss if the parity does not suffice.
-Task<Result<std::vector<DeviceWrite>>> load_checkpoint(Device& device, const Geometry& geometry,
-                                                       CheckpointLocation location, StoreState& state);
+struct LoadedCheckpoint {
+  std::unique_ptr<StoreState> state;
+  std::vector<DeviceWrite> repairs;  // For the corrupt blocks of the checkpoint.
+};
+
+// Only reads the device. Fails with kDataLoss if the parity does not suffice. See StoreOptions for
+// `memory_limit_bytes`.
+Task<Result<LoadedCheckpoint>> load_checkpoint(Device& device, const Geometry& geometry, CheckpointLocation location,
+                                               uint64_t memory_limit_bytes);
 
 }  // namespace fedpool::store

@@ -3,7 +3,7 @@
 #include "base/test_hooks.h"
 #include "runtime/timeout.h"
 #include "store/format/checkpoint.h"
-#include "store/format/parity_group.h"
+#include "store/index/checkpoint_writer.h"
 
 namespace fedpool::store {
 namespace {
@@ -35,7 +35,7 @@ Checkpointer::Checkpointer(Scheduler& scheduler, Device& device, const Geometry&
       forced_(scheduler) {}
 
 uint64_t Checkpointer::get_threshold_bytes() const {
-  const uint64_t state_bytes = state_.index.get_encoded_bytes() + state_.metadata.get_encoded_bytes();
+  const uint64_t state_bytes = bound_checkpoint_bytes(state_);
   return std::min(std::max(kMinThresholdBytes, state_bytes / kStateBytesPerJournalByte),
                   journal_.get_capacity_bytes() / 2);
 }
@@ -62,14 +62,14 @@ void Checkpointer::force_checkpoint() {
 void Checkpointer::start_checkpoint() {
   if (std::exchange(is_running_, true)) return;
   tasks_.spawn([this]() -> Task<> {
-    const Status status = co_await write_checkpoint();
+    const Status status = co_await run_checkpoint();
     is_running_ = !status.ok();
     is_forced_ = false;
     handle_result_(status);
   });
 }
 
-Task<Status> Checkpointer::write_checkpoint() {
+Task<Status> Checkpointer::run_checkpoint() {
   CheckpointLocation location{.region_index = 1 - superblock_.checkpoint.region_index};
   // The state fits in a region at every instant, but pieces from different instants may not. The retries end at the
   // latest when the journal is full, because the state then stops changing.
@@ -102,30 +102,12 @@ Task<Status> Checkpointer::write_piece(BlockAddress address, Buffer piece) {
 }
 
 Task<Result<bool>> Checkpointer::write_pieces(CheckpointLocation& location) {
-  const BlockRun region = geometry_.checkpoints[location.region_index];
   const uint64_t piece_bytes =
-      std::min(round_up(state_.index.get_encoded_bytes() / kTargetPieceCount + 1, kIoUnitBytes), kMaxPieceBytes);
-  CheckpointEncoder encoder(state_);
-  uint64_t address = region.address;
-  for (uint32_t group_index = 0;; ++group_index) {
-    ParityGroup group;
-    while (const uint64_t free_bytes = to_byte_count(ParityGroup::kMaxDataBlocks - group.get_block_count())) {
-      Buffer piece = encoder.encode_piece(std::min({piece_bytes, free_bytes, pacing_.get_max_request_bytes()}));
-      if (piece.empty()) break;
-      const uint64_t end_address = address + piece.size() / kBlockBytes;
-      if (end_address > region.get_end()) co_return false;
-      group.add_blocks(piece);
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await write_piece(std::exchange(address, end_address), std::move(piece)));
-    }
-    if (group.get_block_count() == 0) break;
-    // The region is sized for the longest encodings, which leaves room for the parity in all but contrived cases.
-    if (const BlockAddress parity_address = get_parity_run(region, group_index).address; parity_address >= address) {
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await write_piece(parity_address, group.get_parity()));
-    }
-  }
-  location.byte_count = encoder.get_byte_count();
-  location.checksum = encoder.get_checksum();
-  co_return true;
+      std::min(round_up(bound_checkpoint_bytes(state_) / kTargetPieceCount + 1, kIoUnitBytes), kMaxPieceBytes);
+  return write_checkpoint(state_, geometry_,
+                          {[this, piece_bytes] { return std::min(piece_bytes, pacing_.get_max_request_bytes()); },
+                           std::bind_front(&Checkpointer::write_piece, this)},
+                          location);
 }
 
 }  // namespace fedpool::store

@@ -26,7 +26,7 @@ class Checkpointer {
 
  private:
   void start_checkpoint();
-  Task<Status> write_checkpoint();
+  Task<Status> run_checkpoint();
   // Fills in the size and the checksum. Returns false if the checkpoint does not fit in its region.
   Task<Result<bool>> write_pieces(CheckpointLocation& location);
   // Returns the journal size at which a checkpoint starts.

@@ -4,13 +4,6 @@
 
 namespace fedpool::store {
 
-bool Change::overlaps(const WriteRecord& write) const {
-  const auto overlaps_write = [&](const auto* other) {
-    return other != nullptr && other->object_id == write.object_id && other->blocks.overlaps(write.blocks);
-  };
-  return overlaps_write(std::get_if<WriteRecord>(&record)) || overlaps_write(std::get_if<DiscardRecord>(&record));
-}
-
 void Change::finish(const Status& status) const {
   if (!completion) return;
   completion->status = status;

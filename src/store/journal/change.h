@@ -4,6 +4,7 @@
 
 #include "runtime/condition.h"
 #include "store/format/records.h"
+#include "store/index/page_cache.h"
 
 namespace fedpool::store {
 
@@ -17,9 +18,10 @@ struct Change {
   JournalRecord record;
   Buffer data;
   std::shared_ptr<Completion> completion;  // Null in all parts of a split change but the last.
+  PinnedPages pages;                       // Those for which the change waits.
+  uint64_t replaced_extent_count = 0;      // By the earlier parts, at least one for each.
 
   void finish(const Status& status) const;
-  [[nodiscard]] bool overlaps(const WriteRecord& write) const;
   // Removes the blocks before `end` from a write or discard, and returns them as a change of their own.
   Change split_prefix(uint64_t end);
 };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/test_hooks.h"
+#include "store/index/flush_builder.h"
 
 namespace fedpool::store {
 namespace {
@@ -14,16 +15,17 @@ constexpr uint64_t kMaxBulkCommitBlocks = 4 * kMaxTransferBlocks;
 constexpr size_t kMaxCommitChanges = 256;
 // Further small changes gain more from sharing a commit than from starting at once.
 constexpr size_t kMaxSmallCommitsInFlight = 4;
-// Bounds the time for which applying one commit occupies the event loop.
-constexpr size_t kMaxCommitExtents = 4096;
+// Bounds the time for which the commits in flight occupy the event loop when they start, and when they complete.
+constexpr size_t kMaxExtentsInFlight = 1536;
+// Flushing or reclaiming this many extents takes as long as replacing one.
+constexpr size_t kBulkExtentDivisor = 4;
 // This long after the last tail, another one confirms the commits, so that later damage is not taken for a torn write.
 constexpr Duration kConfirmationDelay = 250ms;
 
 }  // namespace
 
 CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geometry& geometry,
-                               const Superblock& superblock, StoreState& state, FreeSpaceMap free_space,
-                               StoreOptions options)
+                               const Superblock& superblock, StoreState& state, StoreOptions options)
     : scheduler_(scheduler),
       device_(device),
       geometry_(geometry),
@@ -31,8 +33,10 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
       options_(std::move(options)),
       commit_timer_(scheduler, [this] { advance_commits(); }),
       journal_(geometry, superblock),
-      allocator_(geometry, state.index, std::move(free_space), options_),
-      reclaimer_(allocator_, commit_timer_),
+      allocator_(geometry, state.index.get_used_blocks(), options_),
+      reclaimer_(scheduler, allocator_, commit_timer_),
+      loader_(scheduler, device, geometry, state.index, reclaimer_,
+              std::bind_front(&CommitPipeline::handle_background_result, this)),
       confirmation_timer_(scheduler,
                           [this] {
                             if (scheduler_.get_time() < confirmation_deadline_) {
@@ -47,15 +51,23 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
                      }),
       checkpointer_(scheduler, device, geometry, superblock, state, journal_, options_.pacing,
                     std::bind_front(&CommitPipeline::handle_background_result, this)),
-      write_back_(scheduler, device, geometry, state.index, allocator_, reclaimer_, options_.pacing,
-                  std::bind_front(&CommitPipeline::handle_background_result, this)) {
-  if (options_.defragments)
-    defragmenter_.emplace(scheduler, device, state.index, allocator_, reclaimer_, write_back_, options_);
+      write_back_(scheduler, device, geometry, state.index, allocator_, reclaimer_, options_,
+                  std::bind_front(&CommitPipeline::handle_background_result, this)),
+      maintenance_(
+          scheduler, geometry, state.index, allocator_.get_page_space(), loader_, options_,
+          [this](JournalRecord record) { return submit_change(std::move(record)); }, commit_timer_) {
+  if (options_.defragments) {
+    defragmenter_.emplace(scheduler, device, state.index, allocator_, reclaimer_, loader_, write_back_, options_);
+  }
+  if (!state.index.get_garbage().empty()) commit_timer_.post();
 }
 
 Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
   const auto completion = std::make_shared<Change::Completion>(Condition(scheduler_));
-  waiting_changes_.emplace_back(std::move(record), std::move(data), completion);
+  const bool is_maintenance =
+      std::holds_alternative<FlushRecord>(record) || std::holds_alternative<ReclaimRecord>(record);
+  Change change{std::move(record), std::move(data), completion};
+  is_maintenance ? maintenance_changes_.push_back(std::move(change)) : waiting_changes_.push_change(std::move(change));
   commit_timer_.post();
   co_await completion->finished.wait();
   co_return std::move(completion->status);
@@ -63,21 +75,17 @@ Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
 
 // All changes of the queues happen here, so a device may complete a write before it first suspends.
 void CommitPipeline::advance_commits() {
-  for (; !commits_.empty() && commits_.front().pending_write_count == 0; commits_.pop_front()) {
+  for (; failure_.ok() && !commits_.empty() && commits_.front().pending_write_count == 0; commits_.pop_front()) {
     complete_commit(commits_.front());
   }
-  if (!failure_.ok()) {
-    for (Commit& commit : commits_) {
-      for (const Change& change : std::exchange(commit.changes, {})) change.finish(failure_);
-    }
-    while (!waiting_changes_.empty()) reject_change(failure_);
-    return;
-  }
+  if (!failure_.ok()) return fail_changes();
   reclaimer_.free_reusable_blocks();
   while (can_start_commit()) {
     Commit& commit = commits_.emplace_back();
     commit.changes.reserve(std::min(waiting_changes_.size(), kMaxCommitBlocks));
-    while (!waiting_changes_.empty() && admit_change(commit)) {
+    while (!maintenance_changes_.empty() && admit_maintenance(commit)) {
+    }
+    while (admit_change(commit)) {
     }
     if (commit.changes.empty()) {
       commits_.pop_back();
@@ -88,14 +96,27 @@ void CommitPipeline::advance_commits() {
   }
   if (get_cache().get_relocation_count() >= kMaxCommitChanges) maybe_write_confirmation();
   write_back_.start_write_backs();
+  maintenance_.start_steps();
   checkpointer_.maybe_start_checkpoint();
   if (needs_confirmation() && !confirmation_timer_.is_pending()) confirmation_timer_.start_at(confirmation_deadline_);
 }
 
+void CommitPipeline::fail_changes() {
+  for (Commit& commit : commits_) {
+    for (const Change& change : std::exchange(commit.changes, {})) change.finish(failure_);
+  }
+  for (const Change& change : std::exchange(maintenance_changes_, {})) change.finish(failure_);
+  while (!waiting_changes_.empty()) waiting_changes_.reject_first(failure_);
+}
+
 bool CommitPipeline::can_start_commit() const {
-  if (waiting_changes_.empty() || write_back_.is_backlogged()) return false;
+  if ((waiting_changes_.empty() && maintenance_changes_.empty()) || write_back_.is_backlogged() ||
+      count_extents_in_flight() >= kMaxExtentsInFlight) {
+    return false;
+  }
   // Commits beyond the parallelism of the device would queue there, whereas changes that wait here share a request.
-  const bool is_large = waiting_changes_.front().data.size() >= to_byte_count(kMaxCommitBlocks);
+  const bool is_large =
+      !waiting_changes_.empty() && waiting_changes_.get_first().data.size() >= to_byte_count(kMaxCommitBlocks);
   return commits_.size() < (is_large
                                 ? kMaxCommitsInFlight
                                 : std::clamp<size_t>(options_.profile.get_parallelism(), 1, kMaxSmallCommitsInFlight));
@@ -107,6 +128,12 @@ Growth CommitPipeline::sum_pending_growth() const {
   return growth;
 }
 
+uint64_t CommitPipeline::count_extents_in_flight() const {
+  uint64_t extent_count = 0;
+  for (const Commit& commit : commits_) extent_count += commit.extent_count;
+  return extent_count;
+}
+
 void CommitPipeline::drop_cached_blocks() {
   write_back_.get_cache().drop_entries(freed_runs_);
   reclaimer_.defer_frees(freed_runs_);
@@ -116,36 +143,28 @@ void CommitPipeline::drop_cached_blocks() {
 bool CommitPipeline::prepare_blocks(uint64_t block_count) {
   if (allocator_.prepare_blocks(block_count)) return true;
   FEDPOOL_COVER("store.out_of_free_blocks");
+  maintenance_.start_urgent_reclaim();
   drop_cached_blocks();
   return allocator_.prepare_blocks(block_count);
 }
 
 bool CommitPipeline::admit_change(Commit& commit) {
-  Change& change = waiting_changes_.front();
-  const uint64_t record_bytes = get_max_encoded_bytes(change.record);
+  const JournalRecord* record = waiting_changes_.resolve_first();
+  if (record == nullptr) return false;
+  const uint64_t record_bytes = get_max_encoded_bytes(*record);
   if (record_bytes > journal_.get_capacity_bytes()) {
-    reject_change(absl::ResourceExhaustedError(fmt::format("commit_bytes={} exceeds the journal's capacity_bytes={}",
-                                                           record_bytes, journal_.get_capacity_bytes())));
+    waiting_changes_.reject_first(absl::ResourceExhaustedError(fmt::format(
+        "commit_bytes={} exceeds the journal's capacity_bytes={}", record_bytes, journal_.get_capacity_bytes())));
     return true;
   }
-  const auto admit = [&] { return admit_record(change.record, state_, sum_pending_growth(), geometry_); };
-  // Data that does not fit is refused as a whole.
-  if (const std::optional<uint64_t> end = find_split_point(change.record);
-      end && (change.data.empty() || admit().ok())) {
-    FEDPOOL_COVER("store.change_split");
-    waiting_changes_.push_front(change.split_prefix(*end));
+  const Result<Growth> growth = admit_record(*record, state_, sum_pending_growth(), geometry_);
+  if (!growth.ok()) return handle_refusal(commit, growth.status());
+  // An overwrite of a full device has only the spare blocks.
+  if (growth->data_blocks > geometry_.get_spare_blocks() && !allocator_.prepare_blocks(growth->data_blocks)) {
+    waiting_changes_.split_first(get_record_range(*record).blocks.begin + geometry_.get_spare_blocks());
     return commit.changes.empty();
   }
-  const Result<Growth> growth = admit();
-  if (!growth.ok()) {
-    const bool is_final = commits_.size() == 1 && commit.changes.empty();
-    if (is_final) reject_change(growth.status());
-    return is_final;
-  }
-  if (record_bytes > journal_.get_free_bytes()) {
-    checkpointer_.force_checkpoint();
-    return false;
-  }
+  if (!has_journal_space(record_bytes)) return false;
   const uint64_t block_count = commit.growth.data_blocks + growth->data_blocks;
   // See BlockAllocator::allocate_commit.
   const uint64_t max_bulk_blocks = get_cache().get_home_count() > 0 ? kMaxTransferBlocks : kMaxBulkCommitBlocks;
@@ -153,53 +172,81 @@ bool CommitPipeline::admit_change(Commit& commit) {
   if (commit.growth.data_blocks > 0 && block_count > max_block_count) return false;
   if (!prepare_blocks(block_count)) return false;
 
-  commit.growth += *growth;
-  journal_.reserve_bytes(record_bytes);
+  add_change(commit, waiting_changes_.take_first(), *growth);
+  return commit.changes.size() < kMaxCommitChanges && count_extents_in_flight() < kMaxExtentsInFlight;
+}
+
+bool CommitPipeline::has_journal_space(uint64_t record_bytes) {
+  if (record_bytes <= journal_.get_free_bytes()) return true;
+  checkpointer_.force_checkpoint();
+  return false;
+}
+
+bool CommitPipeline::handle_refusal(const Commit& commit, const Status& status) {
+  if (absl::IsOutOfRange(status) && (maintenance_.shrink_index() || reclaimer_.has_deferred_frees())) return false;
+  if (commits_.size() > 1 || !commit.changes.empty()) return false;
+  waiting_changes_.reject_first(absl::ResourceExhaustedError(status.message()));
+  return true;
+}
+
+bool CommitPipeline::admit_maintenance(Commit& commit) {
+  Change& change = maintenance_changes_.front();
+  auto* flush = std::get_if<FlushRecord>(&change.record);
+  if (count_extents_in_flight() >= kMaxExtentsInFlight / 2 ||
+      resolver_.has_pending_leaf_change(get_record_range(change.record))) {
+    return false;
+  }
+  Result<StoredExtentList> extents = flush != nullptr ? list_flushed_extents(*flush) : StoredExtentList();
+  if (extents.ok()) {
+    if (!has_journal_space(get_max_encoded_bytes(change.record) + bound_page_count(*extents) * kEncodedLeafBytes)) {
+      return false;
+    }
+    commit.extent_count += extents->size() / kBulkExtentDivisor;
+    if (flush != nullptr && !build_pages(*extents, allocator_.get_page_space(), *flush, commit.page_writes)) {
+      extents = absl::ResourceExhaustedError("the region of the index pages is full");
+    }
+  }
+  extents.ok() ? add_change(commit, std::move(change), {}) : change.finish(extents.status());
+  maintenance_changes_.pop_front();
+  return true;
+}
+
+Result<StoredExtentList> CommitPipeline::list_flushed_extents(const FlushRecord& flush) const {
+  const BlockIndex& index = state_.index;
+  const ObjectRange range{flush.object_id, flush.blocks};
+  if (!index.get_objects().contains(flush.object_id) ||
+      !index.get_object(flush.object_id).leaves.is_aligned(flush.blocks) || !index.is_loaded(range)) {
+    return absl::AbortedError("the leaves have changed since the flush was planned");
+  }
+  return resolver_.list_extents(range).value();
+}
+
+void CommitPipeline::add_change(Commit& commit, Change change, const Growth& growth) {
+  if (const StoredExtentList* previous = find_previous_extents(change.record)) commit.extent_count += previous->size();
+  if (const auto* reclaim = std::get_if<ReclaimRecord>(&change.record)) {
+    commit.extent_count += reclaim->data_runs.size() / kBulkExtentDivisor;
+  }
+  commit.growth += growth;
+  journal_.reserve_bytes(get_max_encoded_bytes(change.record));
+  resolver_.add_pending(change.record);
   commit.changes.push_back(std::move(change));
-  waiting_changes_.pop_front();
-  return commit.changes.size() < kMaxCommitChanges;
-}
-
-std::optional<uint64_t> CommitPipeline::find_split_point(const JournalRecord& record) {
-  const auto limit_extents = [&](const auto& change) -> std::optional<uint64_t> {
-    if (change.blocks.size() <= kMaxCommitExtents) return std::nullopt;
-    const ExtentMap& extents = state_.index.get_object(change.object_id).extents;
-    const uint64_t end = extents.find_prefix(change.blocks, kMaxCommitExtents).end;
-    return end < change.blocks.end ? std::optional(end) : std::nullopt;
-  };
-  if (const auto* discard = std::get_if<DiscardRecord>(&record)) return limit_extents(*discard);
-  const auto* write = std::get_if<WriteRecord>(&record);
-  if (write == nullptr) return std::nullopt;
-  if (!write->has_data()) return limit_extents(*write);
-  const uint64_t spare_blocks = geometry_.get_spare_blocks();
-  if (write->blocks.size() <= spare_blocks || allocator_.prepare_blocks(write->blocks.size())) return std::nullopt;
-  return write->blocks.begin + spare_blocks;
-}
-
-void CommitPipeline::reject_change(const Status& status) {
-  while (!waiting_changes_.front().completion) waiting_changes_.pop_front();
-  waiting_changes_.front().finish(status);
-  waiting_changes_.pop_front();
 }
 
 void CommitPipeline::add_relocations(Commit& commit) {
   bool is_index_full = false;
-  write_back_.get_cache().take_relocations([&](const WriteRecord& relocation) {
-    for (const Commit& pending : commits_) {
-      const auto overlaps = [&](const Change& change) { return change.overlaps(relocation); };
-      if (std::ranges::any_of(pending.changes, overlaps) && !FEDPOOL_PLANTED_BUG("store.relocate_changed_blocks"))
-        return false;
-    }
-    const uint64_t record_bytes = get_max_encoded_bytes(relocation);
-    if (record_bytes > journal_.get_free_bytes() && !FEDPOOL_PLANTED_BUG("journal.relocate_without_space"))
+  write_back_.get_cache().take_relocations([&](WriteRecord& relocation) {
+    const ObjectRange range{relocation.object_id, relocation.blocks};
+    if (resolver_.has_pending_extent_change(range) && !FEDPOOL_PLANTED_BUG("store.relocate_changed_blocks"))
+      return false;
+    relocation.previous = remove_checksums(state_.index.list_extents(range));
+    if (get_max_encoded_bytes(relocation) > journal_.get_free_bytes() &&
+        !FEDPOOL_PLANTED_BUG("journal.relocate_without_space"))
       return false;
     const Result<Growth> growth = admit_record(relocation, state_, sum_pending_growth(), geometry_);
     is_index_full = !growth.ok();
     if (is_index_full) return false;
-    commit.growth += *growth;
     commit.relocated_block_count += relocation.blocks.size();
-    journal_.reserve_bytes(record_bytes);
-    commit.changes.push_back({relocation});
+    add_change(commit, {relocation}, *growth);
     return true;
   });
   // Otherwise their write-back would repeat without end.
@@ -207,12 +254,14 @@ void CommitPipeline::add_relocations(Commit& commit) {
 }
 
 void CommitPipeline::write_commit(Commit& commit) {
-  const CommitEncoder::Options options{
-      .are_overwrites_temporary = get_cache().get_home_count() > 0,
-      .is_defragmenting = write_back_.is_defragmenting(),
-      .may_pack = geometry_.has_packed_blocks && scheduler_.get_time() < confirmation_deadline_};
+  const CommitEncoder::Options options{.are_overwrites_temporary = get_cache().get_home_count() > 0,
+                                       .is_defragmenting = write_back_.is_defragmenting(),
+                                       .may_pack = scheduler_.get_time() < confirmation_deadline_};
   add_relocations(commit);
   commit.layout = encoder_.encode_commit(commit.changes, options, writes_);
+  resolver_.attach_changes(commit.changes);
+  commit.layout.needs_confirmation |= !commit.page_writes.empty();
+  std::ranges::move(commit.page_writes, std::back_inserter(writes_));
   commit.pending_write_count = writes_.size();
   for (DeviceWrite& write : writes_) tasks_.spawn(run_write(commit, std::move(write)));
   writes_.clear();
@@ -244,13 +293,10 @@ void CommitPipeline::complete_commit(Commit& commit) {
                              FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : layout.confirmed_number);
   if (layout.needs_confirmation) reclaimer_.request_confirmation();
   for (Change& change : commit.changes) {
-    change.finish(absl::OkStatus());
-    state_.apply_record(change.record, freed_runs_);
-    if (!change.data.empty() && options_.uses_write_back) {
-      write_back_.handle_write(std::get<WriteRecord>(change.record), change.data, number, freed_runs_);
-    }
-    reclaimer_.defer_frees(freed_runs_);
+    if (failure_.ok()) apply_change(change, number);
+    change.finish(failure_);
   }
+  resolver_.remove_pending(commit.changes.size());
   if (defragmenter_ && commit.growth.data_blocks > commit.relocated_block_count) {
     defragmenter_->handle_write(commit.growth.data_blocks - commit.relocated_block_count);
   }
@@ -261,6 +307,16 @@ void CommitPipeline::complete_commit(Commit& commit) {
   confirmation_deadline_ = scheduler_.get_time() + kConfirmationDelay;
 }
 
+void CommitPipeline::apply_change(Change& change, uint64_t commit_number) {
+  if (!state_.apply_record(change.record, freed_runs_) || state_.index.take_block_conflict()) {
+    return fail_permanently(absl::DataLossError("the block index is corrupt: a page disagrees with the checkpoint"));
+  }
+  if (!change.data.empty() && options_.uses_write_back) {
+    write_back_.handle_write(std::get<WriteRecord>(change.record), change.data, commit_number, freed_runs_);
+  }
+  reclaimer_.defer_frees(freed_runs_);
+}
+
 void CommitPipeline::handle_background_result(const Status& status) {
   status.ok() ? commit_timer_.post() : fail_permanently(status);
 }
@@ -268,7 +324,7 @@ void CommitPipeline::handle_background_result(const Status& status) {
 void CommitPipeline::fail_permanently(const Status& cause) {
   if (!failure_.ok()) return;
   FEDPOOL_COVER("store.device_failed");
-  failure_ = absl::UnavailableError("the store has stopped after a failed write: " + get_message(cause));
+  failure_ = absl::UnavailableError("the store has stopped: " + get_message(cause));
   commit_timer_.post();
   failure_timer_.post();
 }

@@ -7,20 +7,22 @@
 #include "store/admission.h"
 #include "store/allocator/defragmenter.h"
 #include "store/index/checkpointer.h"
+#include "store/index/index_maintenance.h"
+#include "store/journal/change_queue.h"
 #include "store/journal/commit_encoder.h"
 #include "store/store.h"
 #include "store/write_back_controller.h"
 
 namespace fedpool::store {
 
-// Makes changes durable in the order of submission, and then applies them to the StoreState.
+// Makes changes durable in the order of a ChangeQueue, and then applies them to the StoreState.
 //
 // The changes that are waiting at the end of an event-loop iteration form one commit. Its data and journal pages are
 // written concurrently; it completes once they are durable and all earlier commits have completed.
 class CommitPipeline {
  public:
   CommitPipeline(Scheduler& scheduler, Device& device, const Geometry& geometry, const Superblock& superblock,
-                 StoreState& state, FreeSpaceMap free_space, StoreOptions options);
+                 StoreState& state, StoreOptions options);
 
   // `data` belongs to a WriteRecord, whose runs are still empty. Cancellation does not withdraw the change.
   Task<Status> submit_change(JournalRecord record, Buffer data = {});
@@ -28,6 +30,7 @@ class CommitPipeline {
   void mirror_position(uint64_t* mirror) { position_mirror_ = mirror; }
 
   BlockReclaimer& get_reclaimer() { return reclaimer_; }
+  PageLoader& get_page_loader() { return loader_; }
   const WriteBackCache& get_cache() { return write_back_.get_cache(); }
 
  private:
@@ -35,28 +38,37 @@ class CommitPipeline {
     std::vector<Change> changes;
     Growth growth;
     uint64_t relocated_block_count = 0;  // Part of growth.data_blocks.
+    uint64_t extent_count = 0;           // Of the extents that the records replace, flush or reclaim.
+    std::vector<DeviceWrite> page_writes;
     CommitLayout layout;
     size_t pending_write_count = 0;
   };
 
   void advance_commits();
+  void fail_changes();
   [[nodiscard]] bool can_start_commit() const;
   [[nodiscard]] Growth sum_pending_growth() const;
+  [[nodiscard]] uint64_t count_extents_in_flight() const;
   void drop_cached_blocks();
   // Returns whether `block_count` blocks are available now.
   bool prepare_blocks(uint64_t block_count);
   // Moves the first waiting change, or a prefix of it, to `commit`. Returns whether another may follow.
   bool admit_change(Commit& commit);
-  // Returns where to split `record` to bound the work or the free space that one commit needs.
-  std::optional<uint64_t> find_split_point(const JournalRecord& record);
-  // Fails the first waiting change, with all its remaining parts.
-  void reject_change(const Status& status);
+  // Handles the failure of admit_record() for the first waiting change. Returns whether it has rejected the change.
+  bool handle_refusal(const Commit& commit, const Status& status);
+  // As admit_change(), for a record of the IndexMaintenance.
+  bool admit_maintenance(Commit& commit);
+  [[nodiscard]] Result<StoredExtentList> list_flushed_extents(const FlushRecord& flush) const;
+  // Starts a checkpoint if it returns false.
+  bool has_journal_space(uint64_t record_bytes);
+  void add_change(Commit& commit, Change change, const Growth& growth);
   void add_relocations(Commit& commit);
   void write_commit(Commit& commit);
   bool needs_confirmation();
   void maybe_write_confirmation();
   Task<> run_write(Commit& commit, DeviceWrite write);
   void complete_commit(Commit& commit);
+  void apply_change(Change& change, uint64_t commit_number);
   void handle_background_result(const Status& status);
   void fail_permanently(const Status& cause);
 
@@ -70,8 +82,12 @@ class CommitPipeline {
   BlockAllocator allocator_;
   BlockReclaimer reclaimer_;
   CommitEncoder encoder_{journal_, allocator_};
+  PageLoader loader_;
+  RecordResolver resolver_{state_.index};
 
-  std::deque<Change> waiting_changes_;
+  ChangeQueue waiting_changes_{state_.index, resolver_, loader_};
+  // These never wait for the other changes, which may wait for them.
+  std::deque<Change> maintenance_changes_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;
   BlockAddress durable_inline_tail_ = kNoAddress;
@@ -86,6 +102,7 @@ class CommitPipeline {
   Timer failure_timer_;
   Checkpointer checkpointer_;
   WriteBackController write_back_;
+  IndexMaintenance maintenance_;
   std::optional<Defragmenter> defragmenter_;
   TaskScope tasks_;
 };

@@ -8,6 +8,7 @@
 #include "store/format/journal_page.h"
 #include "store/format/packed_block.h"
 #include "store/journal/tail_scan.h"
+#include "store/migration.h"
 
 namespace fedpool::store {
 namespace {
@@ -55,7 +56,7 @@ class JournalReplay {
 
  private:
   Task<Status> apply_pages() {
-    state_.recovered_position = applied_position_;
+    state_.recovered_position = std::min(applied_position_, superblock_.checkpoint.end_position);
     end_page_number_ = superblock_.first_page_number;
     if (!tail_by_page_number_.empty()) end_page_number_ = tail_by_page_number_.rbegin()->first;
     size_t skipped_bytes = applied_position_ % kPagePayloadBytes;
@@ -118,34 +119,45 @@ class JournalReplay {
     std::vector<PositionedRecord> records;
     records.reserve(kTypicalPageRecords);
     while (const std::optional<ByteSpan> bytes = splitter_.take_record()) {
-      records.emplace_back(decode_journal_record(*bytes, geometry_.data),
+      records.emplace_back(decode_journal_record(*bytes, geometry_),
                            stream_end_position - splitter_.get_buffered_bytes());
       if (!records.back().record) break;
     }
-    absl::InlinedVector<const WriteRecord*, kTypicalPageRecords> writes;
     for (const auto& [record, end_position] : records) {
-      if (const auto* write = record ? std::get_if<WriteRecord>(&*record) : nullptr) writes.push_back(write);
+      if (const auto* write = record ? std::get_if<WriteRecord>(&*record) : nullptr) state_.index.prefetch_leaf(*write);
     }
-    state_.index.prefetch_extents(writes);
     return records;
   }
 
   // Applies the records that end in this page.
   Task<Status> apply_records(uint64_t page_number, const Buffer& payload) {
     for (auto& [record, end_position] : take_records(page_number * kPagePayloadBytes + payload.size())) {
-      if (!record) {
-        co_return absl::DataLossError(fmt::format("the journal record at position={} is corrupt", applied_position_));
-      }
-      const auto* write = std::get_if<WriteRecord>(&*record);
-      if (write != nullptr && end_position > durable_position_ && !FEDPOOL_PLANTED_BUG("store.accept_torn_data")) {
-        FEDPOOL_CO_RETURN_IF_ERROR(co_await detect_torn_data(*write));
+      if (record && end_position > durable_position_) {
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await detect_torn_blocks(*record));
         if (has_torn_data_) break;
       }
-      state_.apply_record(*record, freed_runs_);
+      if (!record ||
+          !(geometry_.is_legacy() ? apply_legacy_record(*record, state_) : state_.apply_record(*record, freed_runs_))) {
+        co_return absl::DataLossError(fmt::format("the journal record at position={} is corrupt", applied_position_));
+      }
       freed_runs_.clear();
       state_.recovered_position = applied_position_ = end_position;
       last_payload_ = payload;
     }
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> detect_torn_blocks(const JournalRecord& record) {
+    const auto* write = std::get_if<WriteRecord>(&record);
+    if (write != nullptr && !FEDPOOL_PLANTED_BUG("store.accept_torn_data")) co_return co_await detect_torn_data(*write);
+    const auto* flush = std::get_if<FlushRecord>(&record);
+    if (flush == nullptr || FEDPOOL_PLANTED_BUG("store.paged_accept_torn_page")) co_return absl::OkStatus();
+    for (const FlushRecord::Page& page : flush->pages) {
+      const Result<Buffer> blocks = co_await read_joined_runs(scheduler_, device_, page.location.runs);
+      FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
+      has_torn_data_ |= !are_page_blocks_intact(*blocks, page.location);
+    }
+    if (has_torn_data_) FEDPOOL_COVER("store.torn_page_dropped");
     co_return absl::OkStatus();
   }
 

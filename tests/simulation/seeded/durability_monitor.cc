@@ -83,13 +83,6 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
     co_return absl::OkStatus();
   }
 
-  ExtentList list_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
-                          size_t max_count) const override {
-    return store_.list_extents(object_id, blocks, versions, max_count);
-  }
-  uint64_t get_digest(ObjectId object_id, BlockRange blocks) const override {
-    return store_.get_digest(object_id, blocks);
-  }
   Task<Result<ExtentList>> read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
                                         size_t max_count) override {
     return store_.read_extents(object_id, blocks, versions, max_count);
@@ -148,6 +141,8 @@ void DurabilityMonitor::record_rack_change(const std::string& server_name, const
 
 Task<Result<std::unique_ptr<store::Store>>> DurabilityMonitor::open_store(Disk& disk, Runtime& runtime, Device& device,
                                                                           store::StoreOptions options) {
+  // Half of the servers flush their small indexes to pages, and keep no page in memory.
+  if (disk.server_name.back() % 2 == 0) options.memory_limit_bytes = 1;
   Result<std::unique_ptr<store::Store>> store = co_await store::open_store(runtime, device, std::move(options));
   FEDPOOL_CO_RETURN_IF_ERROR(store.status());
   Result<StoredCopies> recovered = co_await read_copies(**store);

@@ -163,20 +163,6 @@ TEST_F(StoreCorruptionTest, RepairsAnyOneJournalOrCheckpointBlock) {
   }
 }
 
-TEST_F(StoreCorruptionTest, DeviceOfFormatVersion1KeepsOneCopyOfEachPage) {
-  device.get_options().size_bytes = kMirroredDeviceBytes;
-  Superblock superblock{.format_version = 1, .device_bytes = kMirroredDeviceBytes};
-  ASSERT_OK(simulation.run_task(write_superblock(device, superblock)));
-  ASSERT_OK(open());
-  const std::string value(5 * kPagePayloadBytes, 'v');
-  ASSERT_OK(commit({{"key", value}}));
-  ASSERT_OK(restart());
-  EXPECT_TRUE(store->get_metadata("key") == value);
-  EXPECT_EQ(get_superblock().format_version, 1);
-  const BlockAddress address = compute_geometry(kMirroredDeviceBytes).journal.address + 3;
-  EXPECT_EQ(decode_page(simulation.run_task(read_run(device, {address, 1})).value())->header.page_number, 3);
-}
-
 TEST_F(StoreCorruptionTest, IgnoresDataThatLooksLikeAJournalTail) {
   ASSERT_OK(open());
   ASSERT_OK(write(make_write({0, 1}, {1, 1})));

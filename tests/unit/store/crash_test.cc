@@ -73,7 +73,9 @@ struct Model {
 class CrashTester : StoreHarness {
  public:
   explicit CrashTester(uint64_t seed)
-      : StoreHarness(seed % 5 == 0 ? kMirroredDeviceBytes : kMinDeviceBytes * (1 + seed % 3), seed), random_(seed) {}
+      : StoreHarness(seed % 5 == 0 ? kMirroredDeviceBytes : kMinDeviceBytes * (1 + seed % 3), seed),
+        seed_(seed),
+        random_(seed) {}
   ~CrashTester() { tasks.cancel_all(); }
 
   // Single-block writes to a nearly full device exhaust the adjacent free blocks, so that the store packs blocks.
@@ -83,12 +85,21 @@ class CrashTester : StoreHarness {
     run();
   }
 
+  // Fragmented objects and little memory make the store flush, evict, read, split and reclaim index pages.
+  void run_paged() {
+    is_paged_ = true;
+    device.get_options().size_bytes = draw_bool(0.3) ? 12 * kMiB : 64 * kMiB;
+    run();
+  }
+
   void run() {
     ASSERT_OK(open(draw_options()));
     // In some runs the objects together exceed the capacity.
     const uint64_t max_object_bytes = std::min(store->get_capacity_bytes(), 3 * kMinDeviceBytes);
     object_blocks_ = 4 + random_.draw_below(max_object_bytes / kBlockBytes / (draw_bool(0.3) ? 100 : 1));
-    is_nearly_full_ = is_fragmented_ || (draw_bool(0.6) && device.get_size_bytes() < kMirroredDeviceBytes);
+    if (is_paged_) object_blocks_ = 300 + random_.draw_below(3000);
+    is_nearly_full_ =
+        is_fragmented_ || (!is_paged_ && draw_bool(0.6) && device.get_size_bytes() < kMirroredDeviceBytes);
     if (is_nearly_full_) {
       object_blocks_ =
           store->get_capacity_bytes() / kBlockBytes / kObjects.size() * (85 + random_.draw_below(16)) / 100;
@@ -115,6 +126,7 @@ class CrashTester : StoreHarness {
     if (draw_bool(0.5)) {
       options.pacing.acquire_permit = std::bind_front(&CrashTester::delay_permit, this, draw_bool(0.8) ? 2ms : 1h);
     }
+    if (is_paged_ || seed_ % 4 == 0) options.memory_limit_bytes = 1 + random_.draw_below(64 * kKiB) * (seed_ % 3);
     return options;
   }
 
@@ -157,8 +169,8 @@ class CrashTester : StoreHarness {
     return store->commit_metadata(std::get<std::vector<MetadataChange>>(change));
   }
 
-  Task<> run_change() {
-    const Change& change = pending_changes_.emplace_back(draw_change());
+  Task<> run_change(Change new_change) {
+    const Change& change = pending_changes_.emplace_back(std::move(new_change));
     const Status status = co_await submit_change(change);
     EXPECT_EQ(&change, &pending_changes_.front()) << "changes must complete in order";
     EXPECT_TRUE(status.ok() || absl::IsResourceExhausted(status)) << status;
@@ -200,14 +212,25 @@ class CrashTester : StoreHarness {
     }
   }
 
+  void fragment_object() {
+    const ObjectId object_id = draw_object();
+    for (uint64_t index = 0; index < object_blocks_; ++index) {
+      const auto make_change = index % 4 == 0 ? make_write : make_zero_write;
+      tasks.spawn(run_change(make_change({index, index + 1}, draw_version(), object_id)));
+      if (index % 50 == 0) ASSERT_TRUE(simulation.wait_until([&] { return tasks.is_empty(); }, 10s));
+    }
+  }
+
   void run_workload() {
+    if (is_paged_ && draw_bool(0.6)) fragment_object();
     if (is_nearly_full_ && store->get_used_bytes() < store->get_capacity_bytes() * 3 / 4) refill_objects();
     metadata_share_ = draw_bool(0.5) ? 0.01 : 0.3;
     large_share_ = draw_bool(0.7) ? 0.01 : 0.2;
     device.get_options().max_latency = draw_bool(0.5) ? 200us : 2ms;
     const Duration max_interval = draw_bool(0.5) ? 300us : 3ms;
     for (uint64_t count = random_.draw_below(draw_bool(0.3) ? 10 : 400); count > 0; --count) {
-      tasks.spawn(draw_bool(0.8) ? run_change() : check_read(draw_object(), draw_range(kMaxTransferBlocks)));
+      tasks.spawn(draw_bool(0.8) ? run_change(draw_change())
+                                 : check_read(draw_object(), draw_range(kMaxTransferBlocks)));
       if (draw_bool(0.8)) simulation.advance_time(simulation.draw_duration(0s, max_interval));
     }
     if (draw_bool(0.2)) {
@@ -308,10 +331,12 @@ class CrashTester : StoreHarness {
     return actual.metadata == after.metadata;
   }
 
+  const uint64_t seed_;
   Random random_;
   uint64_t object_blocks_ = 0;
   bool is_nearly_full_ = false;
   bool is_fragmented_ = false;
+  bool is_paged_ = false;
   uint64_t clock_ = 0;
   double metadata_share_ = 0;
   double large_share_ = 0;
@@ -344,6 +369,18 @@ TEST(StoreCrashTest, MatchesModelWithPackedBlocks) {
   EXPECT_GT(recovered_count, 0);
 }
 
+TEST(StoreCrashTest, MatchesModelWithIndexPages) {
+  static uint64_t next_seed = GTEST_FLAG_GET(random_seed) * uint64_t{1000000};
+  for (int count = 0; count < 40 && !HasFailure(); ++count) {
+    const uint64_t seed = ++next_seed;
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    CrashTester(seed).run_paged();
+  }
+  for (const std::string path : {"leaf_flushed", "leaf_reclaimed", "page_loaded", "torn_page_dropped"}) {
+    EXPECT_GT(test_hooks::get_coverage_counts().at("store." + path), 0) << path;
+  }
+}
+
 TEST(StoreCrashTest, DetectsPlantedBugs) {
   for (auto& [name, is_enabled] : test_hooks::get_planted_bugs()) {
     if (!name.starts_with("store.")) continue;
@@ -351,7 +388,12 @@ TEST(StoreCrashTest, DetectsPlantedBugs) {
     is_enabled = true;
     for (uint64_t seed = 1; seed <= 500 && failures.size() == 0; ++seed) {
       const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-      name.starts_with("store.packed") ? CrashTester(seed).run_fragmented() : CrashTester(seed).run();
+      CrashTester tester(seed);
+      if (name.starts_with("store.paged")) {
+        tester.run_paged();
+      } else {
+        name.starts_with("store.packed") ? tester.run_fragmented() : tester.run();
+      }
     }
     is_enabled = false;
     EXPECT_GT(failures.size(), 0) << name;

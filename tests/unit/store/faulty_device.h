@@ -17,6 +17,7 @@ class FaultyDevice final : public Device {
   Task<Status> sync() override { return device_.sync(); }
 
   Task<Result<Buffer>> read(uint64_t offset, size_t length) override {
+    last_read_address = offset / kBlockBytes;
     const bool is_in_outage = failing_read_indices.contains(read_count++);
     if (is_in_outage || find_unreadable(offset) != find_unreadable(offset + length)) {
       co_return absl::DataLossError("input/output error");
@@ -35,6 +36,7 @@ class FaultyDevice final : public Device {
   // The values of read_count at which a read of any address fails.
   std::set<uint64_t> failing_read_indices;
   uint64_t read_count = 0;
+  uint64_t last_read_address = 0;
   // A write that starts here never reaches the device.
   BlockRun stalled_writes;
 

@@ -131,14 +131,6 @@ TEST_F(PackedStoreTest, ReturnsTenantDataThatLooksLikeAPackedBlockUnchanged) {
   EXPECT_TRUE(to_text(read({0, 1}).value().data) == to_text(data));
 }
 
-TEST_F(PackedStoreTest, DeviceOfFormatVersion2GetsNoPackedBlock) {
-  Superblock superblock{.format_version = 2, .device_bytes = kMinDeviceBytes};
-  ASSERT_OK(simulation.run_task(write_superblock(device, superblock)));
-  const uint64_t packed_count = get_coverage_count("store.block_packed");
-  open_fragmented_store();
-  EXPECT_EQ(get_coverage_count("store.block_packed"), packed_count);
-}
-
 TEST_F(PackedStoreTest, OpensTheStoredDiskOfFormatVersion3) {
   std::ifstream file(kFixturePath, std::ios::binary);
   const std::string compressed(std::istreambuf_iterator<char>(file), {});

@@ -149,10 +149,19 @@ class StoredDiskTest : public testing::TestWithParam<uint32_t>, public StoreHarn
 
 TEST_P(StoredDiskTest, OpensWhole) {
   ASSERT_NO_FATAL_FAILURE(load_fixture());
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    ASSERT_OK(restart());
-    expect_contents();
+  ASSERT_OK(open());
+  const uint64_t position = store->get_recovered_position();
+  ASSERT_OK(restart());
+  EXPECT_EQ(store->get_recovered_position(), position);
+  EXPECT_EQ(get_superblock().format_version, kFormatVersion);
+  expect_contents();
+  // New data must take only free blocks.
+  for (uint64_t index = 0; index < kObjectBlocks; ++index) {
+    ASSERT_OK(write(make_write({index, index + 1}, {1, 1}, get_object_id(kVolumeCount))));
   }
+  ASSERT_OK(simulation.run_task(store->discard_blocks(get_object_id(kVolumeCount), kMaxVersion)));
+  ASSERT_OK(restart());
+  expect_contents();
 }
 
 // Run with --gtest_also_run_disabled_tests for a new format version.
@@ -160,7 +169,7 @@ TEST_P(StoredDiskTest, DISABLED_CreatesTheFixture) {
   if (std::filesystem::exists(get_fixture_path())) GTEST_SKIP() << "the fixture of a format version never changes";
   Superblock superblock{.format_version = GetParam(), .device_bytes = device.get_size_bytes()};
   ASSERT_OK(simulation.run_task(write_superblock(device, superblock)));
-  ASSERT_OK(open());
+  ASSERT_OK(open({.memory_limit_bytes = 16 * kKiB}));
   run_workload();
   crash();
   const CheckpointLocation checkpoint = get_superblock().checkpoint;

@@ -1,0 +1,96 @@
+#include "store/format/checkpoint_records.h"
+
+#include "store/format/record_fields.h"
+
+namespace fedpool::store {
+namespace {
+
+ExtentBuffer read_extents(uint64_t origin, BlockRun data_region, Decoder& decoder) {
+  ExtentBuffer extents;
+  for (ExtentCodec codec(origin); decoder.has_input();) {
+    StoredExtent extent = codec.read_extent(data_region, decoder);
+    if (extent.has_data()) extent.checksum_bytes = decoder.skip_bytes(extent.blocks.size() * kEncodedChecksumBytes);
+    if (!decoder.has_failed()) extents.append_extent(extent);
+  }
+  extents.shrink_to_fit();
+  return extents;
+}
+
+ObjectRecord read_object_record(Decoder& decoder) {
+  return {read_object_id(decoder), read_version(decoder), decoder.read_varint(kAllBlocks.end),
+          decoder.read_varint(1) == 1};
+}
+
+LeafRecord read_leaf_record(const Geometry& geometry, Decoder& decoder) {
+  LeafRecord record{decoder.read_varint(kAllBlocks.end - 1), read_summary(decoder)};
+  if (decoder.read_varint(1) == 1) {
+    record.page = {read_page_location(geometry.index_pages, decoder), read_version(decoder)};
+  }
+  record.recent = read_extents(record.begin, geometry.data, decoder);
+  return record;
+}
+
+BitmapRecord read_bitmap_record(const Geometry& geometry, Decoder& decoder) {
+  decoder.read_varint(0);
+  BitmapRecord record{decoder.read_varint((geometry.data.get_end() - 1) / BitmapRecord::kBlockCount)};
+  for (uint64_t& word : record.words) word = decoder.read_fixed<uint64_t>();
+  return record;
+}
+
+LegacyExtentsRecord read_legacy_extents_record(BlockRun data_region, Decoder& decoder) {
+  return {read_object_id(decoder), read_version(decoder), read_extents(0, data_region, decoder)};
+}
+
+}  // namespace
+
+void encode_record(const ObjectRecord& record, Encoder& encoder) {
+  const RecordFrame frame(encoder, RecordType::kObject);
+  put_object_id(record.object_id, encoder);
+  put_version(record.watermark, encoder);
+  encoder.put_varint(record.end_block);
+  encoder.put_varint(record.is_garbage ? 1 : 0);
+}
+
+void encode_record(const LeafRecord& record, Encoder& encoder) {
+  const RecordFrame frame(encoder, RecordType::kLeaf);
+  encoder.put_varint(record.begin);
+  put_summary(record.summary, encoder);
+  encoder.put_varint(record.page ? 1 : 0);
+  if (record.page) {
+    put_page_location(record.page->location, encoder);
+    put_version(record.page->version_bound, encoder);
+  }
+  ExtentCodec codec(record.begin);
+  record.recent.visit_extents(kAllBlocks, [&](const StoredExtent& extent) {
+    codec.put_extent(extent, encoder);
+    encoder.put_bytes(extent.get_checksum_bytes());
+    return true;
+  });
+}
+
+void encode_record(const BitmapRecord& record, Encoder& encoder) {
+  const RecordFrame frame(encoder, RecordType::kBitmap);
+  encoder.put_varint(0);  // Which bit of the blocks' reference counts this is. Shared blocks will need higher ones.
+  encoder.put_varint(record.chunk_index);
+  encoder.put_fixed(record.words);
+}
+
+std::optional<CheckpointRecord> decode_checkpoint_record(ByteSpan bytes, const Geometry& geometry) {
+  Decoder decoder(bytes);
+  switch (read_record_type(decoder)) {
+    case RecordType::kObject:
+      return finish_record<CheckpointRecord>(read_object_record(decoder), decoder);
+    case RecordType::kLeaf:
+      return finish_record<CheckpointRecord>(read_leaf_record(geometry, decoder), decoder);
+    case RecordType::kBitmap:
+      return finish_record<CheckpointRecord>(read_bitmap_record(geometry, decoder), decoder);
+    case RecordType::kLegacyExtents:
+      return finish_record<CheckpointRecord>(read_legacy_extents_record(geometry.data, decoder), decoder);
+    case RecordType::kMetadata:
+      return finish_record<CheckpointRecord>(read_metadata_record(decoder), decoder);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace fedpool::store

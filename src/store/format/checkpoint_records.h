@@ -1,0 +1,57 @@
+#pragma once
+
+#include "store/format/extent_buffer.h"
+#include "store/format/records.h"
+
+// A checkpoint is a sequence of these records and of MetadataRecords.
+
+namespace fedpool::store {
+
+// Its leaves follow.
+struct ObjectRecord {
+  ObjectId object_id;
+  Version watermark;
+  uint64_t end_block = 0;
+  bool is_garbage = false;  // The leaves only wait to be freed.
+};
+
+struct LeafRecord {
+  struct Page {
+    PageLocation location;
+    Version version_bound;
+  };
+
+  uint64_t begin = 0;
+  ExtentSummary summary;
+  std::optional<Page> page;
+  ExtentBuffer recent;
+};
+
+// Which blocks are in use, from address chunk_index x kBlockCount on.
+struct BitmapRecord {
+  static constexpr size_t kWordCount = 64;
+  static constexpr uint64_t kBlockCount = 64 * kWordCount;
+  static constexpr uint64_t kMaxEncodedBytes = kWordCount * sizeof(uint64_t) + 16;
+
+  uint64_t chunk_index = 0;
+  std::array<uint64_t, kWordCount> words;
+};
+
+// In format versions 1 to 3: the next extents of an object.
+struct LegacyExtentsRecord {
+  ObjectId object_id;
+  Version watermark;
+  ExtentBuffer extents;
+};
+
+using CheckpointRecord = std::variant<ObjectRecord, LeafRecord, BitmapRecord, LegacyExtentsRecord, MetadataRecord>;
+
+// Each appends the record with its length prefix.
+void encode_record(const ObjectRecord& record, Encoder& encoder);
+void encode_record(const LeafRecord& record, Encoder& encoder);
+void encode_record(const BitmapRecord& record, Encoder& encoder);
+
+// As decode_journal_record().
+std::optional<CheckpointRecord> decode_checkpoint_record(ByteSpan bytes, const Geometry& geometry);
+
+}  // namespace fedpool::store

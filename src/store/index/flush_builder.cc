@@ -1,0 +1,83 @@
+#include "store/index/flush_builder.h"
+
+namespace fedpool::store {
+namespace {
+
+// Leaves room for growth, so that merged leaves do not soon split again.
+constexpr uint64_t kMaxMergedBytes = ExtentPage::kMaxBytes * 7 / 8;
+// Bounds the reads for one flush.
+constexpr int kMaxMergedLeaves = 16;
+
+// An extent in a page takes about half of its size in a buffer; its checksums take the same.
+uint64_t estimate_page_bytes(const Leaf& leaf) {
+  return (leaf.page ? leaf.page->get_location().byte_count : 0) + leaf.recent.get_size_bytes() -
+         leaf.recent.get_extent_count() * kEncodedExtentBytes / 2;
+}
+
+// Returns how many of `extents` the next page gets. It is full, unless that would leave less than a block for the last.
+size_t count_page_extents(std::span<const StoredExtent> extents) {
+  const size_t extent_count = ExtentPage::count_fitting_extents(extents, ExtentPage::kMaxBytes);
+  const std::span remainder = extents.subspan(extent_count);
+  if (remainder.empty() || ExtentPage::count_fitting_extents(remainder, kBlockBytes) < remainder.size()) {
+    return extent_count;
+  }
+  return ExtentPage::count_fitting_extents(extents, ExtentPage::kMaxBytes - kBlockBytes);
+}
+
+}  // namespace
+
+BlockRange plan_flush(const LeafDirectory& leaves, BlockRange leaf_blocks,
+                      absl::FunctionRef<bool(BlockRange)> is_eligible) {
+  BlockRange blocks = leaf_blocks;
+  uint64_t byte_count = estimate_page_bytes(*leaves.find_leaf(blocks.begin).leaf);
+  int leaf_count = 1;
+  const auto try_add_leaf = [&](uint64_t block_index) {
+    const LeafView view = leaves.find_leaf(block_index);
+    const uint64_t merged_bytes = byte_count + estimate_page_bytes(*view.leaf);
+    if (leaf_count == kMaxMergedLeaves || merged_bytes > kMaxMergedBytes || !is_eligible(view.blocks)) return false;
+    ++leaf_count;
+    byte_count = merged_bytes;
+    blocks = {std::min(blocks.begin, view.blocks.begin), std::max(blocks.end, view.blocks.end)};
+    return true;
+  };
+  while (blocks.begin > 0 && try_add_leaf(blocks.begin - 1)) {
+  }
+  while (blocks.end < kAllBlocks.end && try_add_leaf(blocks.end)) {
+  }
+  return blocks;
+}
+
+size_t bound_page_count(std::span<const StoredExtent> extents) {
+  uint64_t byte_count = 0;
+  for (const StoredExtent& extent : extents) byte_count += kEncodedExtentBytes + extent.get_checksum_bytes().size();
+  return divide_rounding_up(byte_count, kBlockBytes);
+}
+
+bool build_pages(std::span<const StoredExtent> extents, FreeSpaceMap& free_space, FlushRecord& record,
+                 std::vector<DeviceWrite>& writes) {
+  record.pages.clear();
+  std::vector<Buffer> contents;
+  uint64_t block_count = 0;
+  while (!extents.empty()) {
+    const std::span part = extents.first(count_page_extents(extents));
+    extents = extents.subspan(part.size());
+    const uint64_t begin = record.pages.empty() ? record.blocks.begin : part.front().blocks.begin;
+    FlushRecord::Page& page = record.pages.emplace_back(begin);
+    for (const StoredExtent& extent : part) page.summary += ExtentSummary::from_extent(extent);
+    contents.push_back(encode_page_blocks(page.contents.emplace(ExtentPage::encode(part)), page.location));
+    block_count += page.location.get_block_count();
+  }
+  if (block_count > free_space.get_free_block_count()) return false;
+
+  for (size_t index = 0; index < contents.size(); ++index) {
+    PageLocation& location = record.pages[index].location;
+    free_space.take_fewest_runs(location.get_block_count(), location.runs);
+    for (const BlockRun run : location.runs) {
+      writes.push_back({run.address, slice_blocks(contents[index], 0, run.block_count)});
+      contents[index].remove_prefix(to_byte_count(run.block_count));
+    }
+  }
+  return true;
+}
+
+}  // namespace fedpool::store

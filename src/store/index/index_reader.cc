@@ -1,0 +1,75 @@
+#include "store/index/index_reader.h"
+
+namespace fedpool::store {
+namespace {
+
+// A scan lets other work run after it has examined this much of the index, which takes about 100 us.
+constexpr uint64_t kMaxStepBytes = 128 * kKiB;
+// Finding a leaf costs about as much as examining this many bytes.
+constexpr uint64_t kLeafSearchBytes = kKiB;
+constexpr Duration kStepPause = 20us;
+
+uint64_t count_examined_bytes(const Leaf& leaf, Version after) {
+  return kLeafSearchBytes + leaf.recent.get_size_bytes() +
+         (leaf.needs_page(after) ? leaf.page->get_location().byte_count : 0);
+}
+
+}  // namespace
+
+Task<Result<ExtentList>> IndexReader::read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
+                                                   size_t max_count) {
+  const bool is_atomic = blocks.size() <= kMaxTransferBlocks;
+  if (is_atomic) FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_range({object_id, blocks}));
+  ExtentList extents;
+  const auto add_extent = [&](const StoredExtent& extent) {
+    return extent.version > versions.through || append_extent(extent, max_count, extents);
+  };
+  for (uint64_t step_bytes = 0;;) {
+    PinnedPages missing_pages;
+    bool is_finished = true;
+    index_.get_object(object_id).leaves.visit_leaves_above(blocks, versions.after, [&](LeafView view) {
+      if (view.leaf->lacks_page(versions.after)) missing_pages.add_page(view.leaf->page);
+      is_finished = missing_pages.empty() && (is_atomic || step_bytes < kMaxStepBytes);
+      if (!is_finished) return false;
+      step_bytes += count_examined_bytes(*view.leaf, versions.after);
+      const BlockRange part = view.blocks.intersect(blocks);
+      blocks.begin = part.end;
+      return view.leaf->visit_extents(part, versions.after, add_extent);
+    });
+    if (is_finished) co_return extents;
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_pages(missing_pages));
+    if (step_bytes < kMaxStepBytes) continue;
+    step_bytes = 0;
+    co_await sleep_for(scheduler_, kStepPause);
+  }
+}
+
+Task<Result<uint64_t>> IndexReader::read_digest(ObjectId object_id, BlockRange blocks) {
+  blocks = blocks.intersect(kAllBlocks);
+  if (blocks.empty()) co_return 0;
+  while (true) {
+    const LeafDirectory& leaves = index_.get_object(object_id).leaves;
+    PinnedPages pages;
+    for (const LeafView view : {leaves.find_leaf(blocks.begin), leaves.find_leaf(blocks.end - 1)}) {
+      if (view.blocks.intersect(blocks) != view.blocks) pages.add_page(view.leaf->page);
+    }
+    if (std::ranges::all_of(pages, &IndexPage::is_loaded)) co_return leaves.get_digest(blocks);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_pages(pages));
+  }
+}
+
+bool append_extent(const StoredExtent& stored, size_t max_count, ExtentList& extents) {
+  const Extent extent{stored.blocks, stored.version, !stored.has_data()};
+  if (!extents.empty()) {
+    Extent& last = extents.back();
+    if (last.blocks.end == extent.blocks.begin && last.version == extent.version && last.is_zero == extent.is_zero) {
+      last.blocks.end = extent.blocks.end;
+      return true;
+    }
+  }
+  if (extents.size() >= max_count) return false;
+  extents.push_back(extent);
+  return true;
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,27 @@
+#include "store/index/leaf.h"
+
+#include "base/check.h"
+
+namespace fedpool::store {
+
+void Leaf::prefetch_extent(uint64_t block_index) const {
+  recent.prefetch_entries();
+  if (const ExtentPage* contents = page ? page->find_contents() : nullptr) contents->prefetch_row(block_index);
+}
+
+bool Leaf::visit_extents(BlockRange blocks, Version after, ExtentVisitor visitor) const {
+  FEDPOOL_CHECK(!lacks_page(after), "the index page of block_index={} is not loaded", blocks.begin);
+  const ExtentPage* contents = needs_page(after) ? page->find_contents() : nullptr;
+  uint64_t next_block = blocks.begin;
+  const auto visit_page = [&](uint64_t end) {
+    return contents == nullptr || next_block == end || contents->visit_extents({next_block, end}, after, visitor);
+  };
+  const auto visit_recent = [&](const StoredExtent& extent) {
+    if (!visit_page(extent.blocks.begin)) return false;
+    next_block = extent.blocks.end;
+    return extent.version <= after || visitor(extent);
+  };
+  return recent.visit_extents(blocks, visit_recent) && visit_page(blocks.end);
+}
+
+}  // namespace fedpool::store

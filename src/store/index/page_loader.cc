@@ -1,0 +1,91 @@
+#include "store/index/page_loader.h"
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "store/device_io.h"
+#include "store/recovery_device.h"
+
+namespace fedpool::store {
+
+PageLoader::PageLoader(Scheduler& scheduler, Device& device, const Geometry& geometry, const BlockIndex& index,
+                       BlockReclaimer& reclaimer, std::function<void(const Status&)> handle_result)
+    : scheduler_(scheduler),
+      device_(device),
+      geometry_(geometry),
+      index_(index),
+      reclaimer_(reclaimer),
+      handle_result_(std::move(handle_result)),
+      load_finished_(scheduler) {}
+
+void PageLoader::start_loads(const PinnedPages& pages) {
+  for (const std::shared_ptr<IndexPage>& page : pages) {
+    if (!page->is_loaded() && !std::exchange(page->is_loading_, true)) tasks_.spawn(run_load(page));
+  }
+}
+
+std::optional<Status> PageLoader::get_load_status(const PinnedPages& pages) {
+  Status status;
+  for (const std::shared_ptr<IndexPage>& page : pages) {
+    if (page->is_loading_) return std::nullopt;
+    status.Update(page->load_status_);
+  }
+  return status;
+}
+
+Task<Status> PageLoader::load_pages(const PinnedPages& pages) {
+  start_loads(pages);
+  while (true) {
+    if (std::optional<Status> status = get_load_status(pages)) co_return *std::move(status);
+    co_await load_finished_.wait();
+  }
+}
+
+Task<Status> PageLoader::load_range(ObjectRange range) {
+  // A flush may replace a page during its read.
+  while (!index_.is_loaded(range)) {
+    const PinnedPages pages = index_.pin_pages(range);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await load_pages(pages));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<> PageLoader::run_load(std::shared_ptr<IndexPage> page) {
+  FEDPOOL_COVER("store.page_loaded");
+  Result<ExtentPage> contents = co_await read_page(page->get_location());
+  page->is_loading_ = false;
+  page->load_status_ = contents.status();
+  if (contents.ok()) page->set_contents(*std::move(contents));
+  load_finished_.notify_all();
+  handle_result_(absl::OkStatus());
+}
+
+Task<Result<ExtentPage>> PageLoader::read_page(const PageLocation& location) {
+  const BlockReclaimer::ReadGuard guard(reclaimer_);
+  RecoveryDevice device(device_);
+  Result<Buffer> blocks = co_await read_joined_runs(scheduler_, device, location.runs);
+  FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
+  if (!are_page_blocks_intact(*blocks, location)) FEDPOOL_CO_RETURN_IF_ERROR(co_await repair_page(location, *blocks));
+  std::optional<ExtentPage> page = ExtentPage::decode(ByteSpan(*blocks).first(location.byte_count), geometry_.data);
+  if (!page) co_return report_lost_page(location);
+  co_return *std::move(page);
+}
+
+Task<Status> PageLoader::repair_page(const PageLocation& location, Buffer& blocks) {
+  const std::optional<uint32_t> index = repair_page_blocks(blocks, location);
+  if (!index) co_return report_lost_page(location);
+  FEDPOOL_COVER("store.page_repaired");
+  log_warning("restored block_address={} of the block index from parity", location.get_address(*index));
+  const Status status = co_await write_durably(device_, location.get_address(*index), slice_blocks(blocks, *index, 1));
+  handle_result_(status);
+  co_return status;
+}
+
+Status PageLoader::report_lost_page(const PageLocation& location) {
+  Status status = absl::DataLossError(
+      fmt::format("the index page at block_address={} is corrupt; erase the device, and its pools restore the data",
+                  location.get_address(0)));
+  handle_result_(status);
+  return status;
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,107 @@
+#include "store/journal/change_queue.h"
+
+#include "base/test_hooks.h"
+
+namespace fedpool::store {
+namespace {
+
+// A change that has replaced this many extents moves to the end of the queue after each further part.
+constexpr uint64_t kMaxUninterruptedExtents = 4096;
+
+}  // namespace
+
+void ChangeQueue::push_change(Change change) {
+  const auto [object_id, blocks] = get_record_range(change.record);
+  if (std::holds_alternative<WriteRecord>(change.record)) {
+    // Only a long write of zeros has leaves between these two, and it rarely needs their pages.
+    const LeafDirectory& leaves = index_.get_object(object_id).leaves;
+    for (const uint64_t block_index : {blocks.begin, blocks.end - 1}) {
+      const Leaf& leaf = *leaves.find_leaf(block_index).leaf;
+      leaf.lacks_page() ? change.pages.add_page(leaf.page) : leaf.prefetch_extent(block_index);
+    }
+    loader_.start_loads(change.pages);
+  }
+  changes_.push_back(std::move(change));
+}
+
+const JournalRecord* ChangeQueue::resolve_first() {
+  while (!changes_.empty()) {
+    const Resolution resolution = try_resolve_first();
+    if (resolution == Resolution::kMustWait) break;
+    if (resolution == Resolution::kResolved) return clear_record_ ? &*clear_record_ : &changes_.front().record;
+  }
+  return nullptr;
+}
+
+ChangeQueue::Resolution ChangeQueue::try_resolve_first() {
+  Change& change = changes_.front();
+  const ObjectRange range = get_record_range(change.record);
+  const auto split_at = [&](uint64_t end) {
+    split_first(end);
+    return Resolution::kQueueChanged;
+  };
+  clear_record_ = resolver_.find_clear_prefix(change.record);
+  if (clear_record_) {
+    const uint64_t end = get_record_range(*clear_record_).blocks.end;
+    return end < range.blocks.end ? split_at(end) : Resolution::kResolved;
+  }
+  StoredExtentList* previous = find_previous_extents(change.record);
+  if (previous == nullptr) return Resolution::kResolved;
+
+  if (range.blocks.size() > kMaxTransferBlocks) {
+    const uint64_t leaf_end = index_.get_object(range.object_id).leaves.find_leaf(range.blocks.begin).blocks.end;
+    if (leaf_end < range.blocks.end) return split_at(leaf_end);
+  }
+  if (!index_.is_loaded(range)) return load_pages(change, range);
+  std::optional<StoredExtentList> extents = resolver_.list_extents(range);
+  if (!extents) return Resolution::kMustWait;
+  if (extents->size() > kMaxTransferBlocks) return split_at((*extents)[kMaxTransferBlocks].blocks.begin);
+  *previous = remove_checksums(*std::move(extents));
+  return Resolution::kResolved;
+}
+
+ChangeQueue::Resolution ChangeQueue::load_pages(Change& change, ObjectRange range) {
+  const std::optional<Status> status = PageLoader::get_load_status(change.pages);
+  if (!status) return Resolution::kMustWait;
+  if (status->ok()) {
+    change.pages = index_.pin_pages(range);
+    loader_.start_loads(change.pages);
+  } else {
+    reject_first(*status);
+  }
+  return Resolution::kQueueChanged;
+}
+
+Change ChangeQueue::take_first() {
+  Change change = std::move(changes_.front());
+  changes_.pop_front();
+  change.pages = {};
+  if (clear_record_) change.record = *std::exchange(clear_record_, std::nullopt);
+  if (change.completion) return change;
+
+  const StoredExtentList* previous = find_previous_extents(change.record);
+  Change& last_part = *std::ranges::find_if(changes_, [](const Change& part) { return part.completion != nullptr; });
+  last_part.replaced_extent_count += 1 + (previous != nullptr ? previous->size() : 0);
+  if (last_part.replaced_extent_count > kMaxUninterruptedExtents && &last_part == &changes_.front()) {
+    FEDPOOL_COVER("store.long_change_interrupted");
+    changes_.push_back(std::move(last_part));
+    changes_.pop_front();
+  }
+  return change;
+}
+
+void ChangeQueue::split_first(uint64_t end) {
+  FEDPOOL_COVER("store.change_split");
+  changes_.push_front(changes_.front().split_prefix(end));
+}
+
+void ChangeQueue::reject_first(const Status& status) {
+  while (!changes_.front().completion) changes_.pop_front();
+  const Change& change = changes_.front();
+  // kResourceExhausted promises that nothing has changed.
+  const bool is_misleading = absl::IsResourceExhausted(status) && change.replaced_extent_count > 0;
+  change.finish(is_misleading ? absl::AbortedError(status.message()) : status);
+  changes_.pop_front();
+}
+
+}  // namespace fedpool::store

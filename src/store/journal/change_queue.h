@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+
+#include "store/index/page_loader.h"
+#include "store/journal/record_resolver.h"
+
+namespace fedpool::store {
+
+// The changes that wait for a commit, in order. It loads the index pages that they need, and divides a long write of
+// zeros or discard into parts that each take little time. One that has many parts lets later changes pass.
+class ChangeQueue {
+ public:
+  ChangeQueue(const BlockIndex& index, const RecordResolver& resolver, PageLoader& loader)
+      : index_(index), resolver_(resolver), loader_(loader) {}
+
+  void push_change(Change change);
+  // Returns the record for the first change, or for a prefix that it splits off, given the present pending records.
+  // Returns null if there is none yet. Fails the changes whose pages cannot be read.
+  const JournalRecord* resolve_first();
+  // Removes the first change, with the record of the preceding resolve_first().
+  Change take_first();
+  // Makes the blocks of the first change before `end` a change of their own.
+  void split_first(uint64_t end);
+  // Fails the first change, with all its remaining parts.
+  void reject_first(const Status& status);
+
+  [[nodiscard]] const Change& get_first() const { return changes_.front(); }
+  [[nodiscard]] bool empty() const { return changes_.empty(); }
+  [[nodiscard]] size_t size() const { return changes_.size(); }
+
+ private:
+  enum class Resolution : uint8_t { kResolved, kMustWait, kQueueChanged };
+
+  Resolution try_resolve_first();
+  Resolution load_pages(Change& change, ObjectRange range);
+
+  const BlockIndex& index_;
+  const RecordResolver& resolver_;
+  PageLoader& loader_;
+  std::deque<Change> changes_;
+  std::optional<JournalRecord> clear_record_;  // Replaces the record of the first change.
+};
+
+}  // namespace fedpool::store

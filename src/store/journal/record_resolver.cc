@@ -1,0 +1,109 @@
+#include "store/journal/record_resolver.h"
+
+#include "base/test_hooks.h"
+
+namespace fedpool::store {
+namespace {
+
+// Bounds the time for which applying a ClearRecord occupies the event loop.
+constexpr size_t kMaxClearedLeaves = 1024;
+
+StoredExtentList list_added_extents(const JournalRecord& record) {
+  if (const auto* write = std::get_if<WriteRecord>(&record)) return compute_effect(*write).added;
+  if (const auto* discard = std::get_if<DiscardRecord>(&record)) return compute_effect(*discard).added;
+  if (const auto* clear = std::get_if<ClearRecord>(&record)) return {{clear->blocks, clear->version}};
+  return {};
+}
+
+// Replaces whatever `extents` has in added.blocks.
+void assign_extent(const StoredExtent& added, StoredExtentList& extents) {
+  const auto [begin, end] = added.blocks;
+  auto* const first =
+      std::ranges::upper_bound(extents, begin, {}, [](const StoredExtent& extent) { return extent.blocks.end; });
+  auto* const last =
+      std::ranges::lower_bound(extents, end, {}, [](const StoredExtent& extent) { return extent.blocks.begin; });
+  absl::InlinedVector<StoredExtent, 3> parts;
+  if (first != last && first->blocks.begin < begin) parts.push_back(first->clip_to({0, begin}));
+  if (!added.is_erasure()) parts.push_back(added);
+  if (first != last && last[-1].blocks.end > end) parts.push_back(last[-1].clip_to({end, kAllBlocks.end}));
+  extents.insert(extents.erase(first, last), parts.begin(), parts.end());
+}
+
+}  // namespace
+
+ObjectRange get_record_range(const JournalRecord& record) {
+  const auto get_range = [](const auto& alternative) -> ObjectRange {
+    if constexpr (requires { alternative.blocks; }) return {alternative.object_id, alternative.blocks};
+    return {};
+  };
+  return std::visit(get_range, record);
+}
+
+StoredExtentList* find_previous_extents(JournalRecord& record) {
+  if (auto* write = std::get_if<WriteRecord>(&record)) return &write->previous;
+  auto* discard = std::get_if<DiscardRecord>(&record);
+  return discard != nullptr ? &discard->previous : nullptr;
+}
+
+void RecordResolver::attach_changes(std::span<const Change> changes) {
+  for (auto pending = pending_.end() - changes.size(); const Change& change : changes) {
+    pending++->record = &change.record;
+  }
+}
+
+bool RecordResolver::has_pending_extent_change(ObjectRange range) const {
+  return std::ranges::any_of(
+      pending_, [&](const PendingRecord& pending) { return pending.range.overlaps(range) && !pending.is_flush; });
+}
+
+bool RecordResolver::has_pending_leaf_change(ObjectRange range) const {
+  return std::ranges::any_of(pending_, [&](const PendingRecord& pending) {
+    return pending.range.overlaps(range) &&
+           (pending.record == nullptr || std::holds_alternative<ClearRecord>(*pending.record) || pending.is_flush);
+  });
+}
+
+std::optional<StoredExtentList> RecordResolver::list_extents(ObjectRange range) const {
+  StoredExtentList extents = index_.list_extents(range);
+  for (const PendingRecord& pending : pending_) {
+    if (!pending.range.overlaps(range) || pending.is_flush) continue;
+    if (pending.record == nullptr) return std::nullopt;
+    for (const StoredExtent& added : list_added_extents(*pending.record)) {
+      if (added.blocks.overlaps(range.blocks)) assign_extent(added.clip_to(range.blocks), extents);
+    }
+  }
+  return extents;
+}
+
+template <typename Record>
+std::optional<ClearRecord> RecordResolver::clear_leading_leaves(const Record& record, ClearRecord clear) const {
+  // A pending record may raise a version in its leaves, or move their boundaries.
+  BlockRange allowed = record.blocks;
+  for (const PendingRecord& pending : pending_) {
+    if (pending.range.overlaps({record.object_id, allowed}) &&
+        !FEDPOOL_PLANTED_BUG("store.paged_clear_ignores_pending"))
+      allowed.end = pending.range.blocks.begin;
+  }
+  clear.blocks = {allowed.begin, allowed.begin};
+  size_t leaf_count = 0;
+  index_.get_object(record.object_id).leaves.visit_leaves(allowed, [&](LeafView view) {
+    if (view.blocks.intersect(allowed) != view.blocks || !record.replaces(view.leaf->summary.version_bound)) {
+      return false;
+    }
+    clear.blocks.end = view.blocks.end;
+    return ++leaf_count < kMaxClearedLeaves;
+  });
+  return leaf_count > 0 ? std::optional(clear) : std::nullopt;
+}
+
+std::optional<ClearRecord> RecordResolver::find_clear_prefix(const JournalRecord& record) const {
+  if (const auto* discard = std::get_if<DiscardRecord>(&record)) {
+    const ClearRecord clear{discard->object_id, kAllBlocks, {}, {}, discard->through == kMaxVersion};
+    return clear.deletes_object ? clear : clear_leading_leaves(*discard, clear);
+  }
+  const auto* write = std::get_if<WriteRecord>(&record);
+  if (write == nullptr || write->has_data()) return std::nullopt;
+  return clear_leading_leaves(*write, {write->object_id, {}, write->version, write->watermark});
+}
+
+}  // namespace fedpool::store

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "store/index/block_index.h"
+#include "store/journal/change.h"
+
+namespace fedpool::store {
+
+// Returns the blocks that `record` concerns; none for a ReclaimRecord or a MetadataRecord.
+ObjectRange get_record_range(const JournalRecord& record);
+// Returns null unless `record` is a write or a discard.
+StoredExtentList* find_previous_extents(JournalRecord& record);
+
+// Tells what the index will hold once the pending records, those of the commits in flight, are applied. A new record
+// needs this, because it names what it replaces. Performs no I/O.
+class RecordResolver {
+ public:
+  explicit RecordResolver(const BlockIndex& index) : index_(index) {}
+
+  // Adds a record of the commit that is being assembled. Its addresses are not yet known.
+  void add_pending(const JournalRecord& record) {
+    pending_.push_back({get_record_range(record), std::holds_alternative<FlushRecord>(record)});
+  }
+  // Completes the latest pending records, which are those of `changes`. They must stay until remove_pending().
+  void attach_changes(std::span<const Change> changes);
+  // Removes the oldest records.
+  void remove_pending(size_t record_count) { pending_.erase(pending_.begin(), pending_.begin() + record_count); }
+
+  [[nodiscard]] bool has_pending_extent_change(ObjectRange range) const;
+  // Whether a pending record moves the leaf boundaries in `range`, other than by adding some.
+  [[nodiscard]] bool has_pending_leaf_change(ObjectRange range) const;
+  // Returns the extents of `range`, which must be loaded. Their checksums are valid until the index
+  // changes. Returns nullopt if they depend on the commit that is being assembled.
+  [[nodiscard]] std::optional<StoredExtentList> list_extents(ObjectRange range) const;
+  // Returns the longest equivalent of a prefix of `record` that needs no page, if `record` has no data.
+  [[nodiscard]] std::optional<ClearRecord> find_clear_prefix(const JournalRecord& record) const;
+
+ private:
+  struct PendingRecord {
+    ObjectRange range;
+    bool is_flush;  // It changes no extent.
+    const JournalRecord* record = nullptr;
+  };
+
+  template <typename Record>
+  std::optional<ClearRecord> clear_leading_leaves(const Record& record, ClearRecord clear) const;
+
+  const BlockIndex& index_;
+  std::vector<PendingRecord> pending_;
+};
+
+}  // namespace fedpool::store

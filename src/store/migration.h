@@ -1,0 +1,23 @@
+#pragma once
+
+#include "store/allocator/free_space_map.h"
+#include "store/format/superblock.h"
+#include "store/store_state.h"
+
+// Format versions 1 to 3 have the whole index in the checkpoint, and their records do not name what they replace.
+
+namespace fedpool::store {
+
+// Applies a record of such a journal to `state`, which has no pages. Returns false if the record is of a later version.
+[[nodiscard]] bool apply_legacy_record(JournalRecord& record, StoreState& state);
+
+// Writes the recovered `state` in the present format, and updates `superblock` to refer to it. Uses only blocks that
+// are unused in the old format, so the device keeps that format, intact, until the caller writes `superblock`.
+Task<Status> migrate_state(Device& device, Superblock& superblock, StoreState& state, uint64_t next_page_number);
+
+// Writes the loaded leaves of `range` to new pages, without a journal record.
+Task<Status> flush_leaves(Device& device, ObjectRange range, FreeSpaceMap& page_space, BlockIndex& index);
+// Writes a checkpoint of `state` whose journal is empty, and updates `superblock` to refer to it.
+Task<Status> write_initial_checkpoint(Device& device, const StoreState& state, Superblock& superblock);
+
+}  // namespace fedpool::store

@@ -1,0 +1,2 @@
+add_executable(fedpool_wide_pool main.cc)
+target_link_libraries(fedpool_wide_pool PRIVATE fedpool_simulated_cluster)

@@ -1,5 +1,5 @@
-// Measures the processor time of the manager of one pool with thousands of shards. Time, network and disks are simulated;
-// the processor time is real.
+// Measures the processor time of the manager of one pool with thousands of shards. Time, network and disks are
+// simulated; the processor time is real.
 
 #include <fmt/core.h>
 
@@ -26,7 +26,9 @@ Duration get_thread_time() {
 class WidePool {
  public:
   explicit WidePool(size_t server_count)
-      : cluster_({.rack_count = kRackCount, .servers_per_rack = server_count / kRackCount, .hardware = {.device_bytes = kDeviceBytes}}),
+      : cluster_({.rack_count = kRackCount,
+                  .servers_per_rack = server_count / kRackCount,
+                  .hardware = {.device_bytes = kDeviceBytes}}),
         pool_id_(cluster_.create_pool({.capacity_bytes = server_count * kPoolBytesPerServer, .volume_bytes = 0})),
         manager_(*cluster_.find_manager(pool_id_)) {
     fmt::print("server_count={} shard_count={}\n", server_count, cluster_.get_pool_status(pool_id_).shard_count());
@@ -41,7 +43,8 @@ class WidePool {
     measure_phase("idle", 30s, [] {});
     measure_phase("10 volumes", 5s, [&] {
       for (int index = 0; index < 10; ++index) {
-        check_status(cluster_.run_task(cluster_.get_admin().create_volume("db", fmt::format("disk-{}", index), kMiB)).status());
+        check_status(
+            cluster_.run_task(cluster_.get_admin().create_volume("db", fmt::format("disk-{}", index), kMiB)).status());
       }
     });
     measure_phase("restart", 5s, [&] {

@@ -166,11 +166,9 @@ bool should_start_with_learners(const ShardEditor& editor) {
 }
 
 void start_move(ShardEditor& editor) {
-  // A standby that takes over the vote must join in the same config as the replica that displaces its predecessor.
-  if (editor.get_config().replicas_size() == 2 &&
-      !editor.get_observations().are_usable(list_standby_intents(editor.get_shard()))) {
-    return;
-  }
+  // A standby must join in the same config as the replica that displaces its predecessor. Otherwise one silent replica
+  // would block writes until the next config, and for a whole election if it is the manager.
+  if (!editor.get_observations().are_usable(list_standby_intents(editor.get_shard()))) return;
   const MovePlan plan = plan_move(editor);
   const proto::ShardRecord& shard = editor.get_shard();
   // After the removal of a majority, a shard can have fewer replicas than copies. Only the target lowers the copies.

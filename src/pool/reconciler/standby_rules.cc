@@ -40,9 +40,7 @@ bool awaits_hand_over(const proto::ShardConfig& config, const proto::GrantRecord
 
 bool needs_standby(const ShardEditor& editor, const RecordList& selected, const RecordList& replicas) {
   if (replicas.size() < 2) return false;
-  // A new config restarts the synchronization, so a move continues with any standby, unless reads depend on its vote.
-  const bool accepts_any_rack = is_moving(editor.get_shard()) && replicas.size() > 2;
-  if (!selected.empty() && (accepts_any_rack || !has_rack(replicas, selected.front()->server()))) return false;
+  if (!selected.empty() && !has_rack(replicas, selected.front()->server())) return false;
   const Observations& observations = editor.get_observations();
   const RecordList one_per_rack =
       filter_records(replicas, [&](const auto& replica) { return !is_rack_duplicate(editor.get_shard(), replica); });
@@ -81,8 +79,8 @@ void update_standbys(ShardEditor& editor) {
   const RecordList present = list_standbys(editor.get_shard());
   const RecordList intents = list_standby_intents(editor.get_shard());
   if (!observations.are_usable(intents)) return;
-  if (!intents.empty() && replicas.size() == 2 && !observations.are_usable(list_replica_intents(editor.get_shard())))
-    return;
+  // An intent may replace the standby in the rack of a replica that has not joined yet.
+  if (!intents.empty() && !observations.are_usable(list_replica_intents(editor.get_shard()))) return;
 
   RecordList candidates = filter_records(present, [&](const proto::GrantRecord& standby) {
     return standby.grant().is_standby() && !editor.has_failed(standby) && !editor.is_evacuating(standby);

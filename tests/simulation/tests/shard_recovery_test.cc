@@ -174,7 +174,10 @@ TEST_F(ShardRecovery, RepairResumesOnTheDestinationOfItsCancelledMove) {
   for (SimulatedServer* server : cluster_->list_rack_servers(replicas_[0]->get_rack())) server->crash();
   SimulatedServer* destination = wait_for_destination();
   const uint64_t grant_id = get_config().next_replicas().rbegin()->grant_id();
-  for (SimulatedServer* server : cluster_->list_rack_servers(destination->get_rack())) server->crash();
+  destination->crash();
+  for (const SimulatedServer* server : cluster_->list_rack_servers(destination->get_rack())) {
+    if (server != destination) ASSERT_OK(set_drain(*cluster_, *server));
+  }
   ASSERT_TRUE(cluster_->wait_until([&] { return get_config().next_replicas().empty(); }, 60s));
   destination->start();
   ASSERT_OK(cluster_->wait_until_settled());

@@ -12,6 +12,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Pool {{ $labels.pool }} is unavailable."}
+      - alert: FedpoolPoolRefusesWrites
+        expr: max by (pool) (fedpool_pool_unwritable_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Shards of pool {{ $labels.pool }} that accept no writes: {{ $value }}."}
       - alert: FedpoolPoolOnLastCopy
         expr: max by (pool) (fedpool_pool_min_copies == 1 and fedpool_pool_target_copies > 1)
         for: 1m
@@ -34,6 +39,16 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Servers down in rack {{ $labels.rack }}: {{ $value }}."}
+      - alert: FedpoolDiskFaulty
+        expr: max by (rack, state) (fedpool_rack_servers{state=~"slow|stalled|cloned"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Disks in rack {{ $labels.rack }} that are {{ $labels.state }}: {{ $value }}."}
+      - alert: FedpoolDuplicateServerName
+        expr: max(fedpool_duplicate_server_names) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Several running servers have the same name."}
       - alert: FedpoolNoRackHeadroom
         expr: max(fedpool_largest_rack_loss_absorbable) == 0
         for: 15m

@@ -22,7 +22,6 @@ constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kLayoutWindowSize = 32;
-constexpr size_t kRemovalWindowSize = 8;
 
 std::vector<VolumeInfo> make_volume_infos(const auto& pool) {
   std::vector<VolumeInfo> infos;
@@ -80,13 +79,6 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
                   get_message(response.status())));
 }
 
-template <typename Request>
-Task<Result<typename Request::Response>> AdminClient::call_server(std::string server_name, Request request) {
-  const Result<proto::ServerRef> server = co_await resolver_.find_running_server(server_name);
-  if (!server.ok()) co_return server.status();
-  co_return co_await endpoint_.call(server->address(), request, kServerTimeout);
-}
-
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
   const Result<proto::PoolRef> registered = co_await directory_.find_pool(pool_name);
   if (!absl::IsUnavailable(registered.status())) co_return registered;
@@ -115,32 +107,6 @@ Task<Result<ClusterStatus>> AdminClient::get_cluster_status(PoolDetail detail) {
   co_return ClusterStatus{*std::move(racks), *std::move(pools)};
 }
 
-Task<Result<std::vector<proto::ServerRecord>>> AdminClient::list_servers() { return fleet_.list_servers(); }
-
-Task<Status> AdminClient::set_drain(std::string server_name, bool is_draining) {
-  proto::SetDrainRequest request;
-  request.set_is_draining(is_draining);
-  co_return (co_await call_server(server_name, request)).status();
-}
-
-Task<Result<DrainStatus>> AdminClient::get_drain_status(std::string server_name) {
-  return call_server(std::move(server_name), proto::GetDrainStatusRequest());
-}
-
-Task<Status> AdminClient::remove_server(std::string server_name) { return remove_servers({std::move(server_name)}); }
-
-Task<Status> AdminClient::remove_servers(std::vector<std::string> server_names) {
-  std::vector<ServerId> server_ids;
-  Status status;
-  co_await run_in_parallel(runtime_, server_names.size(), kRemovalWindowSize, [&](size_t index) -> Task<> {
-    const Result<std::set<ServerId>> identities = co_await resolver_.find_removable_identities(server_names[index]);
-    status.Update(identities.status());
-    if (identities.ok()) server_ids.insert(server_ids.end(), identities->begin(), identities->end());
-  });
-  FEDPOOL_CO_RETURN_IF_ERROR(status);
-  co_return co_await fleet_.forget_servers(server_ids);
-}
-
 Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run) {
   proto::CreatePoolRequest request;
   request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
@@ -159,7 +125,7 @@ Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, prot
   if (!existing.ok()) co_return existing.status();
   if (existing->target().SerializeAsString() == target.SerializeAsString()) co_return CreateOutcome::kAlreadyExists;
   co_return absl::AlreadyExistsError(
-      fmt::format("pool '{}' already exists with another target: change it with 'fedpool pool set'", pool_name));
+      fmt::format("pool '{}' already exists with another target: change its target instead", pool_name));
 }
 
 Task<Status> AdminClient::send_pool_creation(proto::CreatePoolRequest request) {
@@ -203,9 +169,10 @@ Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   co_return (co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool})).front();
 }
 
-Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail detail) {
-  const Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
+Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail detail, Page* page) {
+  Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
   if (!pools.ok()) co_return pools.status();
+  if (page != nullptr) page->select_elements(*pools, &proto::PoolRef::name);
   co_return co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools,
                                                {.omits_lists = detail == PoolDetail::kSummary});
 }

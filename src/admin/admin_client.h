@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/page.h"
 #include "admin/server_resolver.h"
 #include "base/export_name.h"
 #include "directory/cluster_init.h"
@@ -71,6 +72,9 @@ inline constexpr uint32_t kDefaultWritePercent = 50;
 // Returns the target with these fields, and with the defaults for absent copies and write_percent.
 proto::PoolTarget make_target(const TargetChange& fields);
 
+// Fails with kFailedPrecondition unless `effects`, a result of AdminClient::check_maintenance(), is empty.
+Status refuse_harmful_maintenance(const std::vector<std::string>& effects);
+
 // Every administrative operation, for the command line, the HTTP API and the simulator. Calls may run concurrently;
 // the client must outlive them. Each may be repeated after kUnavailable or kDeadlineExceeded. Lists are sorted by name.
 // A `server_name` may also be a server's ID.
@@ -83,9 +87,17 @@ class AdminClient {
   Task<Result<ClusterStatus>> get_cluster_status(PoolDetail detail = PoolDetail::kFull);
 
   Task<Result<std::vector<proto::ServerRecord>>> list_servers();
+  Task<Result<std::vector<proto::ServerRecord>>> select_servers(ServerSelection selection);
   // Returns once the server has recorded the change.
   Task<Status> set_drain(std::string server_name, bool is_draining);
   Task<Result<DrainStatus>> get_drain_status(std::string server_name);
+  // Skips the silent servers of a rack, and changes nothing if a name is not found. Returns the changed servers.
+  Task<Result<std::vector<proto::ServerRef>>> set_drains(ServerSelection selection, bool is_draining);
+  Task<Result<DrainStatus>> get_drain_status(proto::ServerRef server);
+  // Returns a line "POOL: EFFECT" for each pool that would lose reads or writes without these servers, or cannot tell.
+  Task<Result<std::vector<std::string>>> check_maintenance(ServerSelection selection);
+  // For `duration`, pools do not replace the replicas of these servers unless writes need that. 0 cancels it.
+  Task<Status> set_maintenance(ServerSelection selection, Duration duration);
   // Declares that the server and its disk are permanently gone. Refuses a server that is running and not drained.
   Task<Status> remove_server(std::string server_name);
   // Removes no server if one of them is refused.
@@ -107,7 +119,7 @@ class AdminClient {
   Task<Status> delete_pool(std::string pool_name);
   // These two report the last known values of a pool whose manager is silent.
   Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
-  Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull);
+  Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull, Page* page = nullptr);
   // Oldest first.
   Task<Result<std::vector<proto::PoolEvent>>> list_pool_events(std::string pool_name);
 
@@ -137,8 +149,7 @@ class AdminClient {
 
   template <typename Request>
   Task<Result<typename Request::Response>> call_manager(std::string pool_name, Request request);
-  template <typename Request>
-  Task<Result<typename Request::Response>> call_server(std::string server_name, Request request);
+  Task<Status> set_drain(proto::ServerRef server, bool is_draining);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   Task<Result<uint32_t>> get_gateway_generation(std::string gateway_name);

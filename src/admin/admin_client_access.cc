@@ -79,12 +79,14 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
 Task<Status> AdminClient::check_secret_rollout(rpc::ClusterSecret secret) {
   const Result<std::vector<proto::ServerRecord>> servers = co_await fleet_.list_servers();
   if (!servers.ok()) co_return servers.status();
+  std::vector<uint32_t> expected_fingerprints;
+  if (secret.get_keys().size() > 1) std::ranges::transform(secret.get_keys(), std::back_inserter(expected_fingerprints), &rpc::SecretKey::get_fingerprint);
   std::set<std::string> outdated_servers;
   std::set<std::string> outdated_peers;
   for (const proto::ServerRecord& record : *servers) {
     const proto::ServerOffer& offer = record.offer();
     if (!membership::is_alive(record)) continue;
-    if (!std::ranges::equal(offer.secret_fingerprints(), secret.get_keys(), {}, {}, &rpc::SecretKey::get_fingerprint)) {
+    if (!std::ranges::equal(offer.secret_fingerprints(), expected_fingerprints)) {
       outdated_servers.insert(record.server().name());
     }
     if (!offer.secondary_secret_peer().empty()) outdated_peers.insert(offer.secondary_secret_peer());

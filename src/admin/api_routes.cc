@@ -25,6 +25,21 @@ Result<HttpResponse> make_response(const Status& status) {
   return HttpResponse{.status_code = 204};
 }
 
+template <typename Element>
+Result<HttpResponse> make_page_response(const Result<std::vector<Element>>& elements, const Page& page) {
+  Result<HttpResponse> response = make_response(elements);
+  if (response.ok() && !page.next_after_name.empty()) {
+    response->headers["Link"] = fmt::format("<?limit={}&after={}>; rel=\"next\"", page.limit, page.next_after_name);
+  }
+  return response;
+}
+
+template <typename Element, typename NameFunction>
+Result<HttpResponse> make_page_response(Result<std::vector<Element>> elements, Page page, NameFunction get_name) {
+  if (elements.ok()) page.select_elements(*elements, get_name);
+  return make_page_response(elements, page);
+}
+
 template <typename Document>
 Result<HttpResponse> make_metrics_response(const Result<Document>& result) {
   if (!result.ok()) return result.status();
@@ -60,7 +75,42 @@ Reply initialize_cluster(const ApiCall& call) {
   co_return make_creation_response(result->is_new ? CreateOutcome::kCreated : CreateOutcome::kAlreadyExists);
 }
 
-Reply list_servers(const ApiCall& call) { co_return make_response(co_await call.admin.list_servers()); }
+ServerSelection select_server(const ApiCall& call) { return {.names = call.names}; }
+ServerSelection select_rack(const ApiCall& call) { return {.rack = call.names[0]}; }
+
+Reply list_servers(const ApiCall& call) {
+  co_return make_page_response(co_await call.admin.list_servers(), call.page,
+                               [](const proto::ServerRecord& record) { return record.server().name(); });
+}
+
+Reply get_server(const ApiCall& call) {
+  const Result<std::vector<proto::ServerRecord>> servers = co_await call.admin.select_servers(select_server(call));
+  if (!servers.ok()) co_return servers.status();
+  co_return make_json_response(make_json(servers->front()));
+}
+
+template <auto kSelect>
+Reply start_maintenance(const ApiCall& call) {
+  const Result<std::vector<std::string>> effects = co_await call.admin.check_maintenance(kSelect(call));
+  if (!effects.ok()) co_return effects.status();
+  if (!call.is_dry_run) {
+    if (!call.is_forced) FEDPOOL_CO_RETURN_IF_ERROR(refuse_harmful_maintenance(*effects));
+    const Duration duration =
+        std::chrono::microseconds(std::min<uint64_t>(call.fields.at("duration_ms"), Duration::max() / 1us));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await call.admin.set_maintenance(kSelect(call), duration));
+  }
+  co_return make_json_response({{"effects", *effects}});
+}
+
+template <auto kSelect>
+Reply cancel_maintenance(const ApiCall& call) {
+  co_return make_response(co_await call.admin.set_maintenance(kSelect(call), {}));
+}
+
+template <bool kIsDraining>
+Reply set_rack_drain(const ApiCall& call) {
+  co_return make_response((co_await call.admin.set_drains(select_rack(call), kIsDraining)).status());
+}
 
 Reply remove_server(const ApiCall& call) { co_return make_response(co_await call.admin.remove_server(call.names[0])); }
 
@@ -81,7 +131,11 @@ Reply cancel_drain(const ApiCall& call) {
   co_return make_response(co_await call.admin.set_drain(call.names[0], false));
 }
 
-Reply list_pools(const ApiCall& call) { co_return make_response(co_await call.admin.list_pools()); }
+Reply list_pools(const ApiCall& call) {
+  Page page = call.page;
+  const Result<std::vector<proto::PoolStatus>> pools = co_await call.admin.list_pools(PoolDetail::kFull, &page);
+  co_return make_page_response(pools, page);
+}
 
 Reply get_pool(const ApiCall& call) { co_return make_response(co_await call.admin.get_pool(call.names[0])); }
 
@@ -102,7 +156,9 @@ Reply list_pool_events(const ApiCall& call) {
   co_return make_response(co_await call.admin.list_pool_events(call.names[0]));
 }
 
-Reply list_volumes(const ApiCall& call) { co_return make_response(co_await call.admin.list_volumes(call.names[0])); }
+Reply list_volumes(const ApiCall& call) {
+  co_return make_page_response(co_await call.admin.list_volumes(call.names[0]), call.page, &VolumeInfo::volume_name);
+}
 
 Reply create_volume(const ApiCall& call) {
   co_return make_creation_response(
@@ -147,24 +203,42 @@ Reply get_server_metrics(const ApiCall& call) { co_return make_metrics_response(
 }  // namespace
 
 std::span<const ApiRoute> get_api_routes() {
+  static const std::vector<std::string> kPageParameters{"limit", "after"};
   static const std::vector<ApiRoute> kRoutes{
       {"GET", "/api/v1/cluster", get_cluster},
       {"PUT", "/api/v1/cluster", initialize_cluster},
       {"PUT", "/api/v1/cluster/confirmation", confirm_running_servers},
-      {"GET", "/api/v1/servers", list_servers},
+      {"GET", "/api/v1/servers", list_servers, {}, {}, kPageParameters},
+      {"GET", "/api/v1/servers/{server}", get_server},
       {"DELETE", "/api/v1/servers/{server}", remove_server},
       {"PUT", "/api/v1/servers/{server}/confirmation", confirm_server},
       {"GET", "/api/v1/servers/{server}/drain", get_drain},
       {"PUT", "/api/v1/servers/{server}/drain", start_drain},
       {"DELETE", "/api/v1/servers/{server}/drain", cancel_drain},
-      {"GET", "/api/v1/pools", list_pools},
+      {"PUT",
+       "/api/v1/servers/{server}/maintenance",
+       start_maintenance<select_server>,
+       {"duration_ms"},
+       {},
+       {"dry_run", "force"}},
+      {"DELETE", "/api/v1/servers/{server}/maintenance", cancel_maintenance<select_server>},
+      {"PUT",
+       "/api/v1/racks/{rack}/maintenance",
+       start_maintenance<select_rack>,
+       {"duration_ms"},
+       {},
+       {"dry_run", "force"}},
+      {"DELETE", "/api/v1/racks/{rack}/maintenance", cancel_maintenance<select_rack>},
+      {"PUT", "/api/v1/racks/{rack}/drain", set_rack_drain<true>},
+      {"DELETE", "/api/v1/racks/{rack}/drain", set_rack_drain<false>},
+      {"GET", "/api/v1/pools", list_pools, {}, {}, kPageParameters},
       {"GET", "/api/v1/pools/{pool}", get_pool},
       {"PUT",
        "/api/v1/pools/{pool}",
        create_pool,
        {"capacity_bytes", "iops", "p99_ms"},
        {"copies", "write_percent"},
-       /*accepts_dry_run=*/true},
+       {"dry_run"}},
       {"PATCH",
        "/api/v1/pools/{pool}",
        set_pool_target,
@@ -173,7 +247,7 @@ std::span<const ApiRoute> get_api_routes() {
       {"DELETE", "/api/v1/pools/{pool}", delete_pool},
       {"GET", "/api/v1/pools/{pool}/events", list_pool_events},
       {"POST", "/api/v1/pools/{pool}/accept-loss", accept_loss},
-      {"GET", "/api/v1/pools/{pool}/volumes", list_volumes},
+      {"GET", "/api/v1/pools/{pool}/volumes", list_volumes, {}, {}, kPageParameters},
       {"PUT", "/api/v1/pools/{pool}/volumes/{volume}", create_volume, {"size_bytes"}},
       {"PATCH", "/api/v1/pools/{pool}/volumes/{volume}", resize_volume, {"size_bytes"}},
       {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}", delete_volume},

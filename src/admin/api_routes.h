@@ -16,6 +16,9 @@ struct ApiCall {
   // The fields of the body. Those that end in "_ms" are converted to microseconds.
   std::map<std::string, uint64_t> fields;
   bool is_dry_run = false;
+  bool is_forced = false;
+  uint32_t since_s = 0;
+  Page page;
 };
 
 struct ApiRoute {
@@ -25,7 +28,7 @@ struct ApiRoute {
   // The body is a JSON object with these numeric fields.
   std::vector<std::string> required_fields;
   std::vector<std::string> optional_fields;
-  bool accepts_dry_run = false;
+  std::vector<std::string> query_parameters;
 };
 
 // resources/openapi.yaml documents the routes.

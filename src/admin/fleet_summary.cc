@@ -37,6 +37,11 @@ proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks) {
     sum.set_draining_count(sum.draining_count() + rack.draining_count());
     sum.set_drained_count(sum.drained_count() + rack.drained_count());
     sum.set_down_count(sum.down_count() + rack.down_count());
+    sum.set_slow_count(sum.slow_count() + rack.slow_count());
+    sum.set_stalled_count(sum.stalled_count() + rack.stalled_count());
+    sum.set_cloned_count(sum.cloned_count() + rack.cloned_count());
+    sum.set_maintenance_count(sum.maintenance_count() + rack.maintenance_count());
+    sum.set_maintenance_down_count(sum.maintenance_down_count() + rack.maintenance_down_count());
     sum.set_advertised_capacity_bytes(sum.advertised_capacity_bytes() + rack.advertised_capacity_bytes());
     sum.set_advertised_iops(sum.advertised_iops() + rack.advertised_iops());
     sum.set_granted_capacity_bytes(sum.granted_capacity_bytes() + rack.granted_capacity_bytes());
@@ -47,10 +52,14 @@ proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks) {
 }
 
 StateCounts count_servers_by_state(const proto::RackSummary& rack) {
-  return {{"up", rack.up_count()},
+  return {{"up", rack.up_count() - rack.slow_count() - rack.stalled_count() - rack.cloned_count()},
+          {"slow", rack.slow_count()},
+          {"stalled", rack.stalled_count()},
+          {"cloned", rack.cloned_count()},
           {"draining", rack.draining_count()},
           {"drained", rack.drained_count()},
-          {"down", rack.down_count()}};
+          {"maintenance", rack.maintenance_down_count()},
+          {"down", rack.down_count() - rack.maintenance_down_count()}};
 }
 
 StateCounts count_pools_by_state(const std::vector<proto::PoolStatus>& pools) {

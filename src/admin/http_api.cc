@@ -1,6 +1,7 @@
 #include "admin/http_api.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -56,17 +57,44 @@ std::optional<std::vector<std::string>> match_path(const ApiRoute& route, const 
   return names;
 }
 
+Status parse_query_value(const std::string& name, const std::string& text, ApiCall& call) {
+  if (name == "after") return validate_name(call.page.after_name = text);
+  if (name == "dry_run" || name == "force") {
+    const bool is_valid = absl::SimpleAtob(text, name == "force" ? &call.is_forced : &call.is_dry_run);
+    return is_valid ? Status() : absl::InvalidArgumentError(name + " must be true or false");
+  }
+  uint32_t number = 0;
+  if (!absl::SimpleAtoi(text, &number) || number == 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} must be an integer from 1 to {}, not {}", name, UINT32_MAX, quote_text(text)));
+  }
+  if (name == "limit") call.page.limit = number;
+  if (name == "since_s") call.since_s = number;
+  return absl::OkStatus();
+}
+
 Status parse_query(const ApiRoute& route, const std::string& query, ApiCall& call) {
   for (const absl::string_view item : absl::StrSplit(query, '&', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> parameter = absl::StrSplit(item, '=');
-    if (parameter.first != "dry_run" || !route.accepts_dry_run) {
+    if (std::ranges::count(route.query_parameters, parameter.first) == 0) {
       return absl::InvalidArgumentError("unknown query parameter " + quote_text(parameter.first));
     }
-    if (!absl::SimpleAtob(parameter.second, &call.is_dry_run)) {
-      return absl::InvalidArgumentError("dry_run must be true or false");
-    }
+    FEDPOOL_RETURN_IF_ERROR(parse_query_value(parameter.first, parameter.second, call));
   }
   return absl::OkStatus();
+}
+
+// Servers word their errors for the command line. A flag follows a space, which no name contains.
+Status replace_flag_names(const Status& status) {
+  const std::string message = absl::StrReplaceAll(" " + get_message(status), {{" --capacity", " capacity_bytes"},
+                                                                              {" --iops", " iops"},
+                                                                              {" --p99", " p99_ms"},
+                                                                              {" --copies", " copies"},
+                                                                              {" --write-percent", " write_percent"},
+                                                                              {" --size", " size_bytes"},
+                                                                              {" --duration", " duration_ms"},
+                                                                              {" --force", " force=true"}});
+  return {status.code(), message.substr(1)};
 }
 
 Result<uint64_t> parse_field(const std::string& name, const nlohmann::json& value) {
@@ -138,7 +166,8 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSec
       log_info("audit: caller=http address={} requests: {} {:.300}: {}", request.peer_address, request.method,
                request.target, absl::StatusCodeToString(response.status().code()));
     }
-    if (!response.ok()) co_return make_error_response(get_http_status_code(response.status()), response.status());
+    if (!response.ok())
+      co_return make_error_response(get_http_status_code(response.status()), replace_flag_names(response.status()));
     co_return *std::move(response);
   }
   if (allowed_methods.empty()) {

@@ -52,6 +52,8 @@ Json make_json(const proto::ServerRecord& record) {
   return {{"name", record.server().name()},
           {"rack", record.server().rack()},
           {"state", membership::get_state_name(record)},
+          {"disk", membership::get_condition_name(offer.disk_condition())},
+          {"maintenance_ms", record.maintenance_ms()},
           {"address", record.server().address()},
           {"id", format_server_id(record.server())},
           {"advertised", make_resources(offer.advertised_capacity_bytes(), offer.advertised_iops())},

@@ -59,6 +59,7 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   if (!is_from_voter(pool)) return;
   metrics.add_sample("pool_moves_total", "Completed replica moves.", labels, pool.counters().completed_move_count());
   metrics.add_sample("pool_moved_bytes_total", "Data copied by replica moves.", labels, pool.counters().moved_bytes());
+  metrics.add_sample("pool_unwritable_shards", "Shards that accept no writes.", labels, pool.unwritable_shard_count());
   // Only a manager measures the remaining values.
   if (pool.manager().empty()) return;
   metrics.add_sample("pool_used_bytes", "Stored tenant data, counted once.", labels, pool.used_bytes());

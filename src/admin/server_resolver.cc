@@ -25,6 +25,13 @@ ServerList list_refs(const Result<std::vector<proto::ServerRecord>>& records) {
   return servers;
 }
 
+bool has_replica(const proto::PoolLayout& layout, const proto::ServerRef& server) {
+  return std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& shard) {
+    return std::ranges::any_of(shard.replicas(),
+                               [&](const auto& replica) { return replica.server().server_id() == server.server_id(); });
+  });
+}
+
 // Identities with one address are successive disks of one server.
 Status check_single_address(std::string_view server_name, const ServerList& servers) {
   if (std::ranges::count(servers, servers.front().address(), &proto::ServerRef::address) == std::ssize(servers)) {
@@ -39,6 +46,35 @@ Status check_single_address(std::string_view server_name, const ServerList& serv
 }
 
 }  // namespace
+
+Result<std::vector<proto::ServerRecord>> select_servers(const std::vector<proto::ServerRecord>& servers,
+                                                        const ServerSelection& selection) {
+  std::vector<proto::ServerRecord> selected;
+  std::ranges::copy_if(servers, std::back_inserter(selected),
+                       [&](const auto& record) { return record.server().rack() == selection.rack; });
+  if (selected.empty() && !selection.rack.empty())
+    return absl::NotFoundError(fmt::format("rack '{}' does not exist", selection.rack));
+  for (const std::string& name : selection.names) {
+    std::vector<proto::ServerRecord> matches;
+    std::ranges::copy_if(servers, std::back_inserter(matches),
+                         [&](const auto& record) { return has_name_or_id(record.server(), name); });
+    if (matches.empty()) return absl::NotFoundError(fmt::format("server '{}' does not exist", name));
+    FEDPOOL_RETURN_IF_ERROR(check_single_address(name, list_refs(matches)));
+    if (matches.front().server().rack() != selection.rack) selected.push_back(matches.front());
+  }
+  return selected;
+}
+
+Task<Result<proto::GetDrainStatusRequest::Response>> ServerResolver::get_drain_status(proto::ServerRef server) {
+  auto status = co_await endpoint_.call(server.address(), proto::GetDrainStatusRequest(), kServerTimeout);
+  if (!status.ok() || !status->is_disk_stalled()) co_return status;
+  status->set_is_drained(true);
+  co_await run_in_parallel(runtime_, status->pools_size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
+    const auto layout = co_await directory_.fetch_current_layout(status->pools(index).pool_name());
+    if (layout.ok() ? has_replica(*layout, server) : !absl::IsNotFound(layout.status())) status->clear_is_drained();
+  });
+  co_return status;
+}
 
 Task<Result<proto::ServerRef>> ServerResolver::find_running_server(std::string server_name) {
   const Result<std::vector<proto::ServerRecord>> records = co_await fleet_.find_servers_by_name(server_name);
@@ -75,8 +111,8 @@ Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::
   bool may_lose_data = false;
   for (const auto& [server, is_running] : co_await probe_identities(servers)) {
     if (is_running) {
-      const auto drain = co_await endpoint_.call(server.address(), proto::GetDrainStatusRequest(), kServerTimeout);
-      if (!drain.ok() || !drain->is_draining()) continue;
+      const auto drain = co_await get_drain_status(server);
+      if (!drain.ok() || (!drain->is_draining() && !drain->is_drained())) continue;
       if (drain->is_drained()) server_ids.insert(get_server_id(server));
     } else {
       server_ids.insert(get_server_id(server));
@@ -88,7 +124,7 @@ Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::
   if (!server_ids.empty()) co_return server_ids;
   FEDPOOL_CO_RETURN_IF_ERROR(records.status());
   co_return absl::FailedPreconditionError(
-      fmt::format("server '{0}' is running and not drained: run 'fedpool server drain {0} --wait' first", server_name));
+      fmt::format("server '{}' is running and not drained: drain it first", server_name));
 }
 
 auto ServerResolver::probe_identities(ServerList servers) -> Task<std::vector<Identity>> {

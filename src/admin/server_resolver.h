@@ -9,6 +9,17 @@
 
 namespace fedpool::admin {
 
+// The servers with these names or IDs, and all servers of `rack` unless it is empty.
+struct ServerSelection {
+  std::vector<std::string> names;
+  std::string rack;
+};
+
+// Fails with kNotFound if a name or the rack matches none of `servers`, and with kFailedPrecondition if a name is
+// ambiguous.
+Result<std::vector<proto::ServerRecord>> select_servers(const std::vector<proto::ServerRecord>& servers,
+                                                        const ServerSelection& selection);
+
 // Finds the identities that an operator means by a server's name or ID. A name is only a label: a replaced disk leaves
 // an identity with the same name, and two hosts may have been given one. Each method fails with kFailedPrecondition,
 // and lists the IDs, instead of choosing between hosts.
@@ -23,6 +34,8 @@ class ServerResolver {
   Task<Result<proto::ServerRef>> find_running_server(std::string server_name);
   // Returns the identities that are drained or do not answer. Fails if there is none.
   Task<Result<std::set<ServerId>>> find_removable_identities(std::string server_name);
+  // A server whose disk is stalled can release nothing, and counts as drained once no shard has a replica on it.
+  Task<Result<proto::GetDrainStatusRequest::Response>> get_drain_status(proto::ServerRef server);
 
  private:
   struct Identity {

@@ -1,3 +1,4 @@
+#include "base/quantity.h"
 #include "cli/commands.h"
 #include "cli/session.h"
 #include "runtime/condition.h"
@@ -9,9 +10,16 @@ constexpr Duration kDrainPollInterval = 1s;
 
 Task<Status> list_servers(Session session) { co_return session.print_result(co_await session.admin.list_servers()); }
 
-Task<Status> wait_until_drained(Session session, std::string name) {
+Result<admin::ServerSelection> get_selection(const Arguments& arguments) {
+  if (!arguments.contains("NAME") && !arguments.contains("--rack"))
+    return absl::InvalidArgumentError("missing NAME or --rack");
+  return admin::ServerSelection{arguments.get_items("NAME"), arguments.get_text("--rack")};
+}
+
+Task<Status> wait_until_drained(Session session, proto::ServerRef server) {
+  const std::string& name = server.name();
   for (std::string previous_progress;; co_await sleep_for(session.runtime, kDrainPollInterval)) {
-    const Result<admin::DrainStatus> status = co_await session.admin.get_drain_status(name);
+    const Result<admin::DrainStatus> status = co_await session.admin.get_drain_status(server);
     if (!status.ok()) co_return status.status();
     if (!status->is_draining()) co_return absl::AbortedError(fmt::format("the drain of server {} was cancelled", name));
     const std::string progress = fmt::format("Server {}: {}", name, format_text(*status));
@@ -21,22 +29,42 @@ Task<Status> wait_until_drained(Session session, std::string name) {
 }
 
 Task<Status> drain_servers(Session session) {
-  const std::vector<std::string> names = session.arguments.get_items("NAME");
+  const Result<admin::ServerSelection> selection = get_selection(session.arguments);
+  if (!selection.ok()) co_return selection.status();
   const bool is_draining = !session.arguments.is_enabled("--cancel");
   const bool should_wait = session.arguments.is_enabled("--wait");
   if (should_wait && !is_draining) co_return absl::InvalidArgumentError("--wait and --cancel exclude each other");
-  // A mistyped name must not leave the servers before it changed.
-  for (size_t index = 1; index < names.size(); ++index) {
-    FEDPOOL_CO_RETURN_IF_ERROR((co_await session.admin.get_drain_status(names[index])).status());
-  }
-  for (const std::string& name : names) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await session.admin.set_drain(name, is_draining));
-    print_line("Server {} is {}", name, is_draining ? "draining" : "no longer draining");
-  }
+  const Result<std::vector<proto::ServerRef>> servers = co_await session.admin.set_drains(*selection, is_draining);
+  if (!servers.ok()) co_return servers.status();
+  for (const proto::ServerRef& server : *servers)
+    print_line("Server {} is {}", server.name(), is_draining ? "draining" : "no longer draining");
   if (should_wait) {
-    for (const std::string& name : names) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_drained(session, name));
+    for (const proto::ServerRef& server : *servers)
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_drained(session, server));
   }
   co_return absl::OkStatus();
+}
+
+Task<Status> set_maintenance(Session session) {
+  const Arguments& arguments = session.arguments;
+  const Result<admin::ServerSelection> selection = get_selection(arguments);
+  if (!selection.ok()) co_return selection.status();
+  const bool is_dry_run = arguments.is_enabled("--dry-run");
+  if (arguments.is_enabled("--cancel") == (arguments.contains("--duration") || is_dry_run)) {
+    co_return absl::InvalidArgumentError("give either --duration or --cancel");
+  }
+  if (arguments.is_enabled("--cancel")) {
+    co_return print_on_success(co_await session.admin.set_maintenance(*selection, {}), "Maintenance cancelled");
+  }
+  const Result<std::vector<std::string>> effects = co_await session.admin.check_maintenance(*selection);
+  if (!effects.ok()) co_return effects.status();
+  print_text(effects->empty() ? "Every pool can serve reads and writes without these servers\n"
+                              : format_text(*effects));
+  if (!arguments.is_enabled("--force")) FEDPOOL_CO_RETURN_IF_ERROR(admin::refuse_harmful_maintenance(*effects));
+  if (is_dry_run) co_return absl::OkStatus();
+  const Duration duration = arguments.get_duration("--duration");
+  co_return print_on_success(co_await session.admin.set_maintenance(*selection, duration), "Maintenance ends in {}",
+                             format_duration(duration));
 }
 
 Task<Status> remove_servers(Session session) {
@@ -66,6 +94,9 @@ Task<Status> confirm_servers(Session session) {
 CommandGroup make_server_commands() {
   const Parameter names{
       .name = "NAME", .type = ValueType::kNameList, .help = "Names or IDs of servers", .is_required = true};
+  const Parameter optional_names{.name = names.name, .type = names.type, .help = names.help};
+  const Parameter rack{
+      .name = "--rack", .type = ValueType::kName, .help = "Select every server of this rack", .value_name = "RACK"};
   return {
       "server",
       "Run, list, drain, confirm and remove servers",
@@ -75,13 +106,28 @@ CommandGroup make_server_commands() {
         .parameters = {make_json_parameter()},
         .run = run_in_session<list_servers>},
        {.name = "drain",
-        .summary = "Move all data off a server",
+        .summary = "Move all data off servers or a rack",
         .details = "Returns once the drain is recorded. A drain never lowers the number of copies.",
         .example = "server-7 --wait",
-        .parameters = {names,
+        .parameters = {optional_names,
+                       rack,
                        {.name = "--wait", .help = "Show the progress until the server is empty"},
                        {.name = "--cancel", .help = "Let the server accept data again"}},
         .run = run_in_session<drain_servers>},
+       {.name = "maintenance",
+        .summary = "Let servers or a rack stop for a while without a rebuild of their data",
+        .details = "First checks that every pool can serve reads and writes without them. Data still moves if a write "
+                   "quorum or standby space is at risk, and when the time is over. Repeat the command to extend it.",
+        .example = "--rack rack-4 --duration 15min",
+        .parameters = {optional_names,
+                       rack,
+                       {.name = "--duration",
+                        .type = ValueType::kDuration,
+                        .help = "How long the servers may be stopped; at most 24h"},
+                       {.name = "--cancel", .help = "End the maintenance now"},
+                       {.name = "--dry-run", .help = "Only check the pools"},
+                       {.name = "--force", .help = "Start even if a pool would lose reads or writes"}},
+        .run = run_in_session<set_maintenance>},
        {.name = "confirm",
         .summary = "Assert that a server's disk was not restored from a copy",
         .details = "After a reboot, a server cannot tell whether its disk is old, and its pools may wait for absent "

@@ -107,6 +107,25 @@ std::string describe_rack_loss(const admin::RackLossAssessment& assessment) {
                      fmt::join(assessment.shortfalls, " and "));
 }
 
+std::string format_server_notes(const proto::ServerRecord& record) {
+  std::string notes;
+  const auto add_note = [&](const std::string& text) {
+    notes += fmt::format("{}: {}\n", record.server().name(), text);
+  };
+  if (record.maintenance_ms() > 0) add_note("maintenance ends in " + format_time_left(record.maintenance_ms()));
+  if (!membership::is_alive(record)) return notes;
+  const proto::DiskCondition condition = record.offer().disk_condition();
+  if (condition == proto::DISK_CONDITION_SLOW)
+    add_note("warning: the disk is far slower than advertised, so its replicas move");
+  if (condition == proto::DISK_CONDITION_STALLED)
+    add_note("warning: the disk is stalled; once its replicas have moved, the server can be removed");
+  if (condition == proto::DISK_CONDITION_CLONED) {
+    add_note(fmt::format("warning: copies of the disk run at {} and {}; stop the one that was started last",
+                         record.server().address(), record.offer().clone_address()));
+  }
+  return notes;
+}
+
 std::string format_moves(const proto::PoolStatus& pool) {
   Table table({">SHARD", "FROM", "TO", ">COPIED", ">REMAINING", ">TIME LEFT", "REASON"});
   for (const proto::MoveStatus& move : pool.moves()) {
@@ -122,16 +141,21 @@ std::string format_moves(const proto::PoolStatus& pool) {
 std::string format_text(const admin::ClusterStatus& status) {
   const proto::RackSummary fleet = admin::sum_racks(status.racks);
   std::vector<std::string> failures;
+  std::vector<std::string> maintenance;
   for (const proto::RackSummary& rack : status.racks) {
-    if (rack.down_count() > 0) {
-      failures.push_back(fmt::format("{} ({} of {})", rack.rack(), rack.down_count(), membership::count_servers(rack)));
-    }
+    const auto add_rack = [&](std::vector<std::string>& items, uint32_t server_count) {
+      if (server_count > 0)
+        items.push_back(fmt::format("{} ({} of {})", rack.rack(), server_count, membership::count_servers(rack)));
+    };
+    add_rack(failures, rack.down_count() - rack.maintenance_down_count());
+    add_rack(maintenance, rack.maintenance_count());
   }
 
   Table summary({"", ""});
   summary.add_row({"Servers", fmt::format("{} in {} rack{}", format_state_counts(admin::count_servers_by_state(fleet)),
                                           status.racks.size(), status.racks.size() == 1 ? "" : "s")});
   if (!failures.empty()) summary.add_row({"Down", format_names(failures)});
+  if (!maintenance.empty()) summary.add_row({"Maintenance", format_names(maintenance)});
   summary.add_row(
       {"Capacity", fmt::format("{} of {} granted ({})", format_size(fleet.granted_capacity_bytes()),
                                format_size(fleet.advertised_capacity_bytes()),
@@ -166,6 +190,7 @@ std::string format_text(const std::vector<proto::ServerRecord>& servers) {
   const std::set<std::string> duplicate_names = admin::find_duplicate_names(servers);
   std::string notes;
   for (const proto::ServerRecord& record : records) {
+    notes += format_server_notes(record);
     if (duplicate_names.contains(record.server().name())) {
       notes += fmt::format("{}: warning: duplicate name; the server at {} has the ID {}\n", record.server().name(),
                            record.server().address(), format_server_id(record.server()));

@@ -22,7 +22,8 @@ Status ClusterState::check_cluster_id(uint64_t cluster_id) const {
 bool ClusterState::is_behind(const proto::GossipState& peer) const {
   return is_newer(peer.cluster_id(), peer.cluster_version()) ||
          (peer.forgotten_checksum() != 0 && peer.forgotten_checksum() != removed_.get_checksum()) ||
-         (peer.gateway_checksum() != 0 && peer.gateway_checksum() != gateway_checksum_);
+         (peer.gateway_checksum() != 0 && peer.gateway_checksum() != gateway_checksum_) ||
+         (peer.maintenance_checksum() != 0 && peer.maintenance_checksum() != maintenance_.get_checksum());
 }
 
 bool ClusterState::merge_record(const proto::ClusterRecord& record) {
@@ -49,10 +50,12 @@ void ClusterState::write_header(proto::GossipState& state) const {
   state.set_cluster_version(record_.version());
   state.set_forgotten_checksum(removed_.get_checksum());
   state.set_gateway_checksum(gateway_checksum_);
+  state.set_maintenance_checksum(maintenance_.get_checksum());
 }
 
 void ClusterState::write_content(proto::GossipState& state) const {
   *state.mutable_cluster() = record_;
+  maintenance_.write_windows(state);
   for (const auto& [name, generation] : gateway_generations_) {
     proto::GossipState::GatewayGeneration& entry = *state.add_gateways();
     entry.set_name(name);

@@ -5,11 +5,12 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "membership/gossip.pb.h"
+#include "membership/maintenance_schedule.h"
 #include "membership/removed_servers.h"
 
 namespace fedpool::membership {
 
-// The state that every server holds in full: the cluster record, the forgotten servers and the gateways' generations.
+// The state that every server holds in full.
 class ClusterState {
  public:
   [[nodiscard]] const proto::ClusterRecord& get_record() const { return record_; }
@@ -18,6 +19,7 @@ class ClusterState {
   [[nodiscard]] bool is_forgotten(ServerId server_id) const { return removed_.contains(server_id); }
   [[nodiscard]] const RemovedServers& get_removed_servers() const { return removed_; }
   [[nodiscard]] uint32_t get_gateway_generation(const std::string& name) const;
+  [[nodiscard]] const MaintenanceSchedule& get_maintenance() const { return maintenance_; }
   // Whether the header of `peer` shows that it holds something that this state lacks.
   [[nodiscard]] bool is_behind(const proto::GossipState& peer) const;
 
@@ -25,6 +27,7 @@ class ClusterState {
   bool merge_record(const proto::ClusterRecord& record);
   bool add_forgotten(ServerId server_id) { return removed_.insert(server_id); }
   bool raise_gateway_generation(const std::string& name, uint32_t generation);
+  bool merge_maintenance(const proto::MaintenanceWindow& window) { return maintenance_.merge_window(window); }
 
   void write_header(proto::GossipState& state) const;
   // Omits the removed servers.
@@ -37,6 +40,7 @@ class ClusterState {
   RemovedServers removed_;
   std::map<std::string, uint32_t> gateway_generations_;
   uint32_t gateway_checksum_ = 0;
+  MaintenanceSchedule maintenance_;
 };
 
 }  // namespace fedpool::membership

@@ -72,6 +72,7 @@ class RackCollector {
     request.set_rack(fleet_.racks(rack_index).summary().rack());
     request.set_is_current(is_current);
     request.set_omits_records(omits_records_);
+    request.set_includes_maintenance(true);
     return request;
   }
 
@@ -140,10 +141,18 @@ RecordPointers list_all_records(const RackListings& listings) {
 
 }  // namespace
 
+std::string_view get_condition_name(proto::DiskCondition condition) {
+  if (condition == proto::DISK_CONDITION_SLOW) return "slow";
+  if (condition == proto::DISK_CONDITION_STALLED) return "stalled";
+  return condition == proto::DISK_CONDITION_CLONED ? "cloned" : "normal";
+}
+
 std::string_view get_state_name(const ServerRecord& record) {
-  if (!is_alive(record)) return "down";
-  if (record.offer().state() == proto::ServerOffer::DRAINING) return "draining";
-  return record.offer().state() == proto::ServerOffer::DRAINED ? "drained" : "up";
+  const proto::ServerOffer& offer = record.offer();
+  if (!is_alive(record)) return record.maintenance_ms() > 0 ? "maintenance" : "down";
+  if (offer.state() == proto::ServerOffer::DRAINING) return "draining";
+  if (offer.state() == proto::ServerOffer::DRAINED) return "drained";
+  return offer.disk_condition() == proto::DISK_CONDITION_NORMAL ? "up" : get_condition_name(offer.disk_condition());
 }
 
 Task<Result<GetClusterRecordRequest::Response>> FleetClient::get_cluster_record() {

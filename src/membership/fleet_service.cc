@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <list>
+
 #include "membership/view_queries.h"
 
 namespace fedpool::membership {
@@ -10,6 +12,7 @@ using proto::ForgetServersRequest;
 using proto::GetClusterRecordRequest;
 using proto::GetRacksRequest;
 using proto::ListRackRequest;
+using proto::SetMaintenanceRequest;
 
 FleetService::FleetService(Runtime& runtime, rpc::Endpoint& endpoint, FleetView& view, FailureDetector& detector,
                            const RackMirror& mirror, ViewStorage& storage)
@@ -18,9 +21,9 @@ FleetService::FleetService(Runtime& runtime, rpc::Endpoint& endpoint, FleetView&
       detector_(detector),
       mirror_(mirror),
       storage_(storage),
-      registrations_(
-          rpc::serve_methods<GetClusterRecordRequest, GetRacksRequest, ListRackRequest, ForgetServersRequest>(
-              endpoint, [this](auto request) { return handle_request(std::move(request)); })) {}
+      registrations_(rpc::serve_methods<GetClusterRecordRequest, GetRacksRequest, ListRackRequest, ForgetServersRequest,
+                                        SetMaintenanceRequest>(
+          endpoint, [this](auto request) { return handle_request(std::move(request)); })) {}
 
 auto FleetService::handle_request(GetClusterRecordRequest request) -> rpc::ResponseTask<GetClusterRecordRequest> {
   if (request.requires_initialized() && view_.get_cluster().get_record().cluster_id() == 0) {
@@ -65,6 +68,13 @@ auto FleetService::handle_request(ListRackRequest request) -> rpc::ResponseTask<
     std::ranges::shuffle(records, runtime_.get_random());
     records.resize(request.sample_size());
   }
+  std::list<proto::ServerRecord> annotated_records;
+  for (const proto::ServerRecord*& record : records) {
+    const uint64_t maintenance_ms = request.includes_maintenance() ? view_.get_maintenance_ms(record->server()) : 0;
+    if (maintenance_ms == 0) continue;
+    annotated_records.emplace_back(*record).set_maintenance_ms(maintenance_ms);
+    record = &annotated_records.back();
+  }
   ListRackRequest::Response response;
   *response.mutable_summary() = summarize_rack(request.rack(), records);
   if (!request.omits_records()) {
@@ -80,6 +90,25 @@ auto FleetService::handle_request(ForgetServersRequest request) -> rpc::Response
   for (const uint64_t server_id : request.server_ids()) view_.forget_server(ServerId{server_id});
   FEDPOOL_CO_RETURN_IF_ERROR(co_await storage_.wait_for_cluster_save());
   co_return ForgetServersRequest::Response();
+}
+
+auto FleetService::handle_request(SetMaintenanceRequest request) -> rpc::ResponseTask<SetMaintenanceRequest> {
+  if (std::cmp_greater_equal(request.server_ids_size(), MaintenanceSchedule::kMaxWindowCount)) {
+    co_return absl::InvalidArgumentError(fmt::format("server_count={} must be below {}; give a rack instead",
+                                                     request.server_ids_size(), MaintenanceSchedule::kMaxWindowCount));
+  }
+  proto::MaintenanceWindow window;
+  window.set_start_time(std::max(view_.get_time(), view_.get_cluster().get_maintenance().get_latest_start_time() + 1));
+  if (request.duration_ms() > 0) window.set_end_time(view_.get_time() + request.duration_ms());
+  for (const uint64_t server_id : request.server_ids()) {
+    window.set_server_id(server_id);
+    view_.merge_maintenance(window);
+  }
+  window.clear_server_id();
+  window.set_rack(request.rack());
+  if (!request.rack().empty()) view_.merge_maintenance(window);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await storage_.wait_for_cluster_save());
+  co_return SetMaintenanceRequest::Response();
 }
 
 }  // namespace fedpool::membership

@@ -18,6 +18,7 @@ class FleetService {
   rpc::ResponseTask<proto::GetRacksRequest> handle_request(proto::GetRacksRequest request);
   rpc::ResponseTask<proto::ListRackRequest> handle_request(proto::ListRackRequest request);
   rpc::ResponseTask<proto::ForgetServersRequest> handle_request(proto::ForgetServersRequest request);
+  rpc::ResponseTask<proto::SetMaintenanceRequest> handle_request(proto::SetMaintenanceRequest request);
 
   Runtime& runtime_;
   FleetView& view_;

@@ -16,6 +16,8 @@ constexpr int kResampleCount = 3;
 constexpr uint64_t kLargeClockJumpMs = 1000;
 // A heartbeat this recent ends a rack's silence without waiting for the next check.
 constexpr uint64_t kRecentHeartbeatMs = 3000;
+// Several refutations.
+constexpr Duration kCloneTimeout = 40s;
 
 }  // namespace
 
@@ -127,8 +129,13 @@ void FleetView::refute_record(const ServerRecord& record) {
   const bool is_other_run = record.incarnation() != own_record_.incarnation();
   if (record.version() < own_record_.version() || (!is_other_run && is_alive(record))) return;
   if (is_other_run && is_alive(record) && record.server().address() != own_record_.server().address()) {
+    if (record.incarnation() == clone_record_.incarnation() && record.version() > clone_refutation_version_) {
+      clone_activity_time_ = runtime_.get_time();
+    }
     // Two running copies of one disk would otherwise refute each other at the speed of the network.
     if (!clone_refutations_.try_acquire(runtime_.get_time())) return;
+    clone_record_ = record;
+    clone_refutation_version_ = std::max(record.version() + 1, get_time());
     log_warning("this server's identity is also known at address={}; if this repeats, a copy of its disk is running",
                 record.server().address());
   }
@@ -296,6 +303,14 @@ void FleetView::raise_gateway_generation(const std::string& name, uint32_t gener
   if (cluster_.raise_gateway_generation(name, generation)) observer_.handle_cluster_change();
 }
 
+void FleetView::merge_maintenance(const proto::MaintenanceWindow& window) {
+  if (cluster_.merge_maintenance(window)) observer_.handle_cluster_change();
+}
+
+Address FleetView::get_clone_address() const {
+  return runtime_.get_time() < clone_activity_time_ + kCloneTimeout ? clone_record_.server().address() : "";
+}
+
 Status FleetView::merge_state(const proto::GossipState& state, Rotation rotation) {
   if (!is_valid_record(state.sender()) || state.time() > GossipClock::kMaxTime / 2 ||
       state.heartbeat_racks_size() != state.heartbeat_ages_size()) {
@@ -307,6 +322,7 @@ Status FleetView::merge_state(const proto::GossipState& state, Rotation rotation
   merge_cluster_record(state.cluster());
   for (const auto& entry : state.forgotten()) forget_server(ServerId{entry.server_id()});
   for (const auto& entry : state.gateways()) raise_gateway_generation(entry.name(), entry.generation());
+  for (const proto::MaintenanceWindow& window : state.maintenance_windows()) merge_maintenance(window);
   for (const proto::RackSummary& summary : state.summaries()) merge_summary(summary);
   merge_record(state.sender(), rotation);
   for (const ServerRecord& record : state.records()) {

@@ -89,6 +89,12 @@ class FleetView {
   void merge_cluster_record(const proto::ClusterRecord& record);
   void forget_server(ServerId server_id);
   void raise_gateway_generation(const std::string& name, uint32_t generation);
+  void merge_maintenance(const proto::MaintenanceWindow& window);
+  [[nodiscard]] uint64_t get_maintenance_ms(const proto::ServerRef& server) const {
+    return cluster_.get_maintenance().get_remaining_ms(server, get_time());
+  }
+  // See Membership::get_clone_address().
+  [[nodiscard]] Address get_clone_address() const;
   // Fails and changes nothing if `state` is malformed or belongs to another cluster.
   Status merge_state(const proto::GossipState& state, Rotation rotation);
   // Counts a missed check for each rack whose heartbeat is older than `max_age`, and returns those not yet silent.
@@ -124,6 +130,9 @@ class FleetView {
   Rack& own_rack_;
   FleetSize fleet_size_;
   Throttle clone_refutations_{10s};
+  proto::ServerRecord clone_record_;       // The last refuted record of this identity at another address.
+  uint64_t clone_refutation_version_ = 0;  // Only a running process issues a version above it.
+  TimePoint clone_activity_time_ = TimePoint::min();
   // Caches, reset by each change of the own rack.
   mutable std::optional<proto::RackSummary> own_summary_;
   mutable std::optional<uint64_t> rack_checksum_;

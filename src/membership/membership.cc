@@ -96,6 +96,9 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   bool is_forgotten(ServerId server_id) const override { return view_.get_cluster().is_forgotten(server_id); }
   const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
 
+  bool is_in_maintenance(const proto::ServerRef& server) const override { return view_.get_maintenance_ms(server) > 0; }
+  Address get_clone_address() const override { return view_.get_clone_address(); }
+
   uint32_t get_gateway_generation(const std::string& name) const override {
     return view_.get_cluster().get_gateway_generation(name);
   }

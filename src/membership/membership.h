@@ -55,6 +55,11 @@ class Membership {
   // True only if forget_server() was called for it on some server.
   [[nodiscard]] virtual bool is_forgotten(ServerId server_id) const = 0;
 
+  // Whether the operator has announced that `server` may be stopped now.
+  [[nodiscard]] virtual bool is_in_maintenance(const proto::ServerRef& server) const = 0;
+  // Returns where another process runs on a copy of this server's disk, or an empty address.
+  [[nodiscard]] virtual Address get_clone_address() const = 0;
+
   // See membership/gateway_access.h. The highest generation spreads to every server.
   [[nodiscard]] virtual uint32_t get_gateway_generation(const std::string& name) const = 0;
   virtual void raise_gateway_generation(const std::string& name, uint32_t generation) = 0;

@@ -21,6 +21,9 @@ void add_to_summary(const proto::ServerOffer& offer, proto::RackSummary& summary
     summary.set_drained_count(summary.drained_count() + 1);
   } else {
     summary.set_up_count(summary.up_count() + 1);
+    summary.set_slow_count(summary.slow_count() + (offer.disk_condition() == proto::DISK_CONDITION_SLOW));
+    summary.set_stalled_count(summary.stalled_count() + (offer.disk_condition() == proto::DISK_CONDITION_STALLED));
+    summary.set_cloned_count(summary.cloned_count() + (offer.disk_condition() == proto::DISK_CONDITION_CLONED));
   }
   summary.set_advertised_capacity_bytes(summary.advertised_capacity_bytes() + offer.advertised_capacity_bytes());
   summary.set_advertised_iops(summary.advertised_iops() + offer.advertised_iops());
@@ -74,10 +77,13 @@ proto::RackSummary summarize_rack(const std::string& rack, RecordPointers record
   const bool are_all_alive = std::ranges::all_of(records, [](const auto* record) { return is_alive(*record); });
   if (!are_all_alive) records = select_newest_identities(std::move(records));
   for (const proto::ServerRecord* record : records) {
+    const bool is_in_maintenance = record->maintenance_ms() > 0;
+    summary.set_maintenance_count(summary.maintenance_count() + is_in_maintenance);
     if (is_alive(*record)) {
       add_to_summary(record->offer(), summary);
     } else {
       summary.set_down_count(summary.down_count() + 1);
+      summary.set_maintenance_down_count(summary.maintenance_down_count() + is_in_maintenance);
     }
   }
   return summary;
@@ -93,6 +99,8 @@ proto::RackSummary make_silent_summary(const proto::RackSummary& summary) {
   proto::RackSummary silent;
   silent.set_rack(summary.rack());
   silent.set_down_count(count_servers(summary));
+  silent.set_maintenance_count(summary.maintenance_count());
+  silent.set_maintenance_down_count(summary.maintenance_count());
   silent.set_time(summary.time());
   return silent;
 }

@@ -14,8 +14,10 @@ using RecordPointers = std::vector<const proto::ServerRecord*>;
 
 inline ServerId get_server_id(const proto::ServerRecord& record) { return ServerId{record.server().server_id()}; }
 inline bool is_alive(const proto::ServerRecord& record) { return record.liveness() == proto::ServerRecord::ALIVE; }
+// A slow disk still takes the repairs that fit nowhere else.
 inline bool is_up(const proto::ServerRecord& record) {
-  return is_alive(record) && record.offer().state() == proto::ServerOffer::UP;
+  return is_alive(record) && record.offer().state() == proto::ServerOffer::UP &&
+         record.offer().disk_condition() <= proto::DISK_CONDITION_SLOW;
 }
 inline bool is_down(const proto::ServerRecord& record) { return record.liveness() == proto::ServerRecord::DOWN; }
 

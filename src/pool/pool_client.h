@@ -1,14 +1,23 @@
 #pragma once
 
+#include <optional>
+
 #include "pool/pool.pb.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
 
 namespace fedpool::pool {
 
-// Returns the manager's status of the pool, or that of another voter if the manager does not answer. Returns within a
-// second; fails with kUnavailable if no voter answers. See GetPoolStatusRequest for `requests_confirmation`.
+struct StatusOptions {
+  bool requests_confirmation = false;
+  // Permits statuses without members, standbys, voters and volumes, which are most of their bytes.
+  bool omits_lists = false;
+  std::optional<proto::PlannedOutage> planned_outage;
+};
+
+// Returns the manager's status of the pool. If the manager does not answer, returns that of another voter, which asks
+// the members. Returns within 1.5 s; fails with kUnavailable if no voter answers.
 Task<Result<proto::PoolStatus>> fetch_pool_status(Runtime& runtime, rpc::Endpoint& endpoint, proto::PoolRef pool,
-                                                  bool requests_confirmation);
+                                                  const StatusOptions& options);
 
 }  // namespace fedpool::pool

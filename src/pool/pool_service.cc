@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "pool/manager/layout_collection.h"
 #include "pool/manager/recovery.h"
+#include "pool/manager/shard_inspection.h"
 #include "pool/pool_creation.h"
 #include "runtime/scoped_call.h"
 #include "runtime/timeout.h"
@@ -92,6 +93,13 @@ ResponseTask<proto::GetPoolStatusRequest> PoolService::handle_request(proto::Get
   *response.mutable_status() = voter->make_status();
   response.mutable_status()->set_is_confirmed(is_confirmed);
   response.set_is_from_manager(voter->get_manager() != nullptr);
+  Manager* manager = voter->get_manager();
+  if (manager != nullptr && manager->observes_members()) {
+    if (request.has_planned_outage())
+      response.mutable_status()->set_outage_effect(manager->describe_outage(request.planned_outage()));
+  } else if (manager != nullptr || request.requests_inspection()) {
+    co_await inspect_shards(server_, voter->make_layout(), *response.mutable_status());
+  }
   co_return response;
 }
 

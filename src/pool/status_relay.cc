@@ -40,11 +40,10 @@ void clear_lists(proto::PoolStatus& status) {
 }
 
 Task<Statuses> fetch_from_voters(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools,
-                                 bool requests_confirmation, size_t window_size) {
+                                 StatusOptions options, size_t window_size) {
   Statuses statuses(pools.size());
   co_await run_paced_queries(runtime, pools.size(), window_size, [&](size_t index) -> Task<> {
-    Result<proto::PoolStatus> status =
-        co_await fetch_pool_status(runtime, endpoint, pools[index], requests_confirmation);
+    Result<proto::PoolStatus> status = co_await fetch_pool_status(runtime, endpoint, pools[index], options);
     statuses[index] = status.ok() ? *std::move(status) : make_silent_pool_status(pools[index]);
   });
   co_return statuses;
@@ -67,14 +66,14 @@ Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, st
   RelayPoolStatusRequest request;
   request.set_requests_confirmation(options.requests_confirmation);
   request.set_omits_lists(options.omits_lists);
+  if (options.planned_outage) *request.mutable_planned_outage() = *options.planned_outage;
   request.mutable_pools()->Add(pools.begin(), pools.end());
   const auto response =
       co_await rpc::call_any(runtime, endpoint, choose_relays(pools), std::move(request), kRelayOptions);
   if (response.ok() && response->statuses_size() == std::ssize(pools)) {
     co_return Statuses(response->statuses().begin(), response->statuses().end());
   }
-  co_return co_await fetch_from_voters(runtime, endpoint, {pools.begin(), pools.end()}, options.requests_confirmation,
-                                       kRelayWindowSize);
+  co_return co_await fetch_from_voters(runtime, endpoint, {pools.begin(), pools.end()}, options, kRelayWindowSize);
 }
 
 }  // namespace
@@ -82,8 +81,7 @@ Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, st
 Task<Statuses> fetch_pool_statuses(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools,
                                    StatusOptions options) {
   if (pools.size() <= 2 * kClientWindowSize) {
-    co_return co_await fetch_from_voters(runtime, endpoint, std::move(pools), options.requests_confirmation,
-                                         kClientWindowSize);
+    co_return co_await fetch_from_voters(runtime, endpoint, std::move(pools), options, kClientWindowSize);
   }
   Statuses statuses(pools.size());
   co_await run_paced_queries(
@@ -103,9 +101,10 @@ rpc::Registration serve_status_relay(Runtime& runtime, rpc::Endpoint& endpoint) 
           co_return absl::InvalidArgumentError(
               fmt::format("pool_count={} exceeds {}", request.pools_size(), kBatchSize));
         }
-        const Statuses statuses =
-            co_await fetch_from_voters(runtime, endpoint, {request.pools().begin(), request.pools().end()},
-                                       request.requests_confirmation(), kRelayWindowSize);
+        StatusOptions options{.requests_confirmation = request.requests_confirmation()};
+        if (request.has_planned_outage()) options.planned_outage = request.planned_outage();
+        const Statuses statuses = co_await fetch_from_voters(
+            runtime, endpoint, {request.pools().begin(), request.pools().end()}, options, kRelayWindowSize);
         RelayPoolStatusRequest::Response response;
         response.mutable_statuses()->Add(statuses.begin(), statuses.end());
         if (request.omits_lists()) std::ranges::for_each(*response.mutable_statuses(), clear_lists);

@@ -3,16 +3,11 @@
 #include <vector>
 
 #include "pool/pool.pb.h"
+#include "pool/pool_client.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
 
 namespace fedpool::pool {
-
-struct StatusOptions {
-  bool requests_confirmation = false;
-  // Permits statuses without members, standbys, voters and volumes, which are most of their bytes.
-  bool omits_lists = false;
-};
 
 // Returns the status of each of `pools`, in order. A pool whose voters are all silent is unavailable, with the values
 // of its PoolRef. A long list is sent in batches to servers, which share the cost of connecting to every manager.

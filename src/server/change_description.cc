@@ -22,6 +22,11 @@ Description describe_request(const proto::SetDrainRequest& request) {
 
 Description describe_request(const proto::ConfirmDiskRequest& /*request*/) { return "server confirm"; }
 
+Description describe_request(const proto::SetMaintenanceRequest& request) {
+  return fmt::format("server maintenance rack={} ids={:016x} duration_ms={}", request.rack(),
+                     fmt::join(request.server_ids(), ","), request.duration_ms());
+}
+
 Description describe_request(const proto::ForgetServersRequest& request) {
   return fmt::format("server remove ids={:016x}", fmt::join(request.server_ids(), ","));
 }
@@ -98,7 +103,8 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
                       proto::SetGatewayGenerationRequest, proto::CreatePoolRequest, proto::SetPoolTargetRequest,
                       proto::DeletePoolRequest, proto::DeleteVoterlessPoolRequest, proto::CreateVolumeRequest,
                       proto::ResizeVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
-                      proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::AcceptLossRequest>();
+                      proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::AcceptLossRequest,
+                      proto::SetMaintenanceRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -12,6 +12,7 @@ import pytest
 import yaml
 
 from harness.local_cluster import LocalCluster
+from harness.waiting import wait_until
 
 MIB = 1 << 20
 TARGET = {"capacity_bytes": 64 * MIB, "iops": 300, "p99_ms": 500.5}
@@ -70,6 +71,13 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     assert api.send_request("PUT", "cluster") == {"outcome": "already_exists"}
     assert api.send_request("DELETE", "gateways/host-1/credential") == {"closed_link_count": 0, "silent_servers": []}
     assert api.send_request("PUT", "gateways/host-1/credential")["credential"].startswith("gateway:host-1:2:")
+    for path in ("servers/server-1", "racks/rack-1"):
+        assert api.send_request("PUT", f"{path}/maintenance", {"duration_ms": 60_000}) == {"effects": []}
+        wait_until(lambda: api.send_request("GET", "servers/server-1")["maintenance_ms"] > 0, "the maintenance")
+        api.send_request("DELETE", f"{path}/maintenance", expected_status=204)
+    api.send_request("PUT", "racks/rack-1/drain", expected_status=204)
+    assert api.send_request("GET", "servers/server-5/drain")["draining"]
+    api.send_request("DELETE", "racks/rack-1/drain", expected_status=204)
     assert api.send_request("PUT", "pools/db?dry_run=true", TARGET) == {"outcome": "would_fit"}
     assert api.send_request("PUT", "pools/db", TARGET, expected_status=201) == {"outcome": "created"}
     assert api.send_request("PUT", "pools/db", TARGET) == {"outcome": "already_exists"}
@@ -176,3 +184,19 @@ def test_idle_connections_do_not_exclude_a_client(api: ApiClient, cluster: Local
         for _ in range(300):
             connections.enter_context(connect_socket(api))
         assert ApiClient(cluster).send_request("GET", "servers")
+
+
+def test_pages_cover_the_list_once(api: ApiClient, cluster: LocalCluster) -> None:
+    pages, query = [], "?limit=3"
+    while query:
+        api.connection.request("GET", f"/api/v1/servers{query}", None, {"Authorization": f"Bearer {api.token}"})
+        response = api.connection.getresponse()
+        pages.append([server["name"] for server in json.load(response)])
+        query = response.headers.get("Link", "").removeprefix("<").partition(">")[0]
+    assert pages == [cluster.server_names[start : start + 3] for start in (0, 3, 6)]
+    api.send_request("GET", "servers?limit=0", expected_status=400)
+
+
+def test_errors_name_fields_instead_of_flags(api: ApiClient) -> None:
+    error = api.send_request("PUT", "pools/invalid", TARGET | {"write_percent": 101}, expected_status=400)
+    assert error["error"]["message"].startswith("write_percent must")

@@ -98,7 +98,9 @@ def test_alerts_fire_when_a_rack_fails_and_resolve_when_it_returns(
 
         wait_for_alerts("FedpoolNoRackHeadroom")
         cluster.kill_processes("server-2")
-        wait_for_alerts("FedpoolNoRackHeadroom", "FedpoolPoolDegraded", "FedpoolServersDown")
+        wait_for_alerts(
+            "FedpoolNoRackHeadroom", "FedpoolPoolDegraded", "FedpoolPoolRefusesWrites", "FedpoolServersDown"
+        )
         assert query_label(address, 'ALERTS{alertname="FedpoolServersDown"}', "rack") == {"rack-2"}
         cluster.start_processes()
         wait_for_alerts("FedpoolNoRackHeadroom")

@@ -135,6 +135,8 @@ class Fleet::OfferSnapshot final : public membership::Membership {
   Task<Result<proto::ServerRecord>> locate_server(proto::ServerRef server) override {
     co_return absl::NotFoundError(server.name());
   }
+  [[nodiscard]] bool is_in_maintenance(const proto::ServerRef& /*server*/) const override { return false; }
+  [[nodiscard]] Address get_clone_address() const override { return {}; }
   [[nodiscard]] uint32_t get_gateway_generation(const std::string& /*name*/) const override { return 0; }
   void raise_gateway_generation(const std::string& /*name*/, uint32_t /*generation*/) override {}
   void forget_server(ServerId /*server_id*/) override {}

@@ -32,6 +32,7 @@ paths:
   /api/v1/servers:
     get:
       operationId: listServers
+      parameters: [{$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/after"}]
       summary: List the servers.
       responses:
         "200":
@@ -40,6 +41,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/servers/{server}:
     parameters: [{$ref: "#/components/parameters/server"}]
+    get:
+      operationId: getServer
+      summary: Get a server by its name or ID.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Server"}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeServer
       summary: Declare that a server and its disk are permanently gone. Refuses one that runs and is not drained.
@@ -76,9 +85,64 @@ paths:
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/servers/{server}/maintenance:
+    parameters: [{$ref: "#/components/parameters/server"}]
+    put:
+      operationId: startServerMaintenance
+      summary: Let a server stop without a rebuild of its data. Refused if a pool would lose reads or writes.
+      parameters: [{$ref: "#/components/parameters/dryRun"}, {$ref: "#/components/parameters/force"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceCheck"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelServerMaintenance
+      summary: End the maintenance now.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/racks/{rack}/maintenance:
+    parameters: [{$ref: "#/components/parameters/rack"}]
+    put:
+      operationId: startRackMaintenance
+      summary: Let a rack stop without a rebuild of its data. Refused if a pool would lose reads or writes.
+      parameters: [{$ref: "#/components/parameters/dryRun"}, {$ref: "#/components/parameters/force"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceCheck"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelRackMaintenance
+      summary: End the maintenance now.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/racks/{rack}/drain:
+    parameters: [{$ref: "#/components/parameters/rack"}]
+    put:
+      operationId: startRackDrain
+      summary: Start moving all data off the running servers of a rack.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelRackDrain
+      summary: Cancel their drains.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/pools:
     get:
       operationId: listPools
+      parameters: [{$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/after"}]
       summary: List the pools.
       responses:
         "200":
@@ -146,6 +210,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/pool"}]
     get:
       operationId: listVolumes
+      parameters: [{$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/after"}]
       summary: List the volumes.
       responses:
         "200":
@@ -248,6 +313,15 @@ components:
     pool: {name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     volume: {name: volume, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     gateway: {name: gateway, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    rack: {name: rack, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    dryRun: {name: dry_run, in: query, description: Only check., schema: {type: boolean}}
+    force: {name: force, in: query, description: Proceed even if that interrupts tenants., schema: {type: boolean}}
+    limit:
+      name: limit
+      in: query
+      description: The page size. If more follow, the Link header has the URL of the next page.
+      schema: {type: integer, minimum: 1}
+    after: {name: after, in: query, description: List only later names., schema: {$ref: "#/components/schemas/Name"}}
     label: {name: label, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
   responses:
     Creation:
@@ -302,7 +376,9 @@ components:
       properties:
         name: {type: string}
         rack: {type: string}
-        state: {type: string, enum: [up, draining, drained, down]}
+        state: {type: string, enum: [up, slow, stalled, cloned, draining, drained, maintenance, down]}
+        disk: {type: string, enum: [normal, slow, stalled, cloned]}
+        maintenance_ms: {type: integer, description: "The rest of the maintenance window, or 0."}
         address: {type: string}
         id: {type: string, description: "Identity of the disk."}
         advertised: {$ref: "#/components/schemas/Resources"}
@@ -311,6 +387,16 @@ components:
         latency_ms: {type: number}
         scrub_percent: {type: integer, description: "Progress of the running scrub pass."}
         scrub_completion_time_s: {type: integer, format: int64, nullable: true, description: "Of the last pass; Unix time."}
+    Maintenance:
+      type: object
+      required: [duration_ms]
+      properties:
+        duration_ms: {type: number, description: "At most 24 hours."}
+    MaintenanceCheck:
+      type: object
+      required: [effects]
+      properties:
+        effects: {type: array, items: {type: string}, description: "One per pool that would lose reads or writes."}
     DrainingPool:
       type: object
       required: [name, grant_count, used_bytes, blocked_reason]

@@ -108,6 +108,13 @@ Task<> MemberAgent::announce_stop() {
   }
 }
 
+proto::DiskCondition MemberAgent::get_disk_condition() const {
+  const shaper::DeviceHealth health = context_.shaper.get_device_health();
+  if (health.is_stalled) return proto::DISK_CONDITION_STALLED;
+  if (!context_.server.membership.get_clone_address().empty()) return proto::DISK_CONDITION_CLONED;
+  return health.is_slow ? proto::DISK_CONDITION_SLOW : proto::DISK_CONDITION_NORMAL;
+}
+
 bool MemberAgent::is_empty() const {
   return context_.ledger.get_grants().empty() && context_.server.group_host.get_group_count() == 0;
 }
@@ -192,6 +199,7 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
       backfill_bytes += total_bytes - std::min(total_bytes, status->used_bytes);
     }
   }
+  if (get_disk_condition() == proto::DISK_CONDITION_CLONED) bid.set_is_closed(true);
   bid.set_backfill_bytes(backfill_bytes + estimate_source_bytes(context_));
   bid.set_shiftable_iops(shiftable_iops);
   bid.set_overhead_iops(overhead_.get_peak_iops());
@@ -249,6 +257,10 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
   const PoolId pool_id{request.pool_id()};
   proto::GetLayoutPartRequest::Response response;
   response.set_is_voter(context_.server.group_host.find_group(get_group_id(pool_id)) != nullptr);
+  if (request.requests_report()) {
+    *response.mutable_report() =
+        pools_.contains(pool_id) ? pools_.at(pool_id).make_report() : context_.make_empty_report();
+  }
   if (proto::LayoutPart part = load_part(pool_id); part.has_catalog()) {
     if (part.catalog().revision() <= request.known_revision()) part.clear_catalog();
     *response.mutable_part() = std::move(part);
@@ -266,18 +278,30 @@ ResponseTask<proto::OfferCapacityRequest> MemberAgent::handle_request(proto::Off
   co_return proto::OfferCapacityRequest::Response();
 }
 
-ResponseTask<proto::SetDrainRequest> MemberAgent::handle_request(proto::SetDrainRequest request) {
+Task<Status> MemberAgent::set_draining(bool is_draining) {
   const bool was_draining = context_.ledger.is_draining();
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.ledger.set_draining(request.is_draining()));
-  context_.server.monitor.set_draining(request.is_draining());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.ledger.set_draining(is_draining));
+  context_.server.monitor.set_draining(is_draining);
   schedule_reports();
-  if (was_draining && !request.is_draining()) rebalancer_.handle_arrival();
+  if (was_draining && !is_draining) rebalancer_.handle_arrival();
+  co_return absl::OkStatus();
+}
+
+ResponseTask<proto::SetDrainRequest> MemberAgent::handle_request(proto::SetDrainRequest request) {
+  if (get_disk_condition() == proto::DISK_CONDITION_STALLED) {
+    is_drain_requested_ = request.is_draining();
+    deferred_drains_.spawn(
+        [this, request]() -> Task<> { (co_await set_draining(request.is_draining())).IgnoreError(); });
+  } else {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await set_draining(request.is_draining()));
+  }
   co_return proto::SetDrainRequest::Response();
 }
 
 ResponseTask<proto::GetDrainStatusRequest> MemberAgent::handle_request(proto::GetDrainStatusRequest /*request*/) {
   proto::GetDrainStatusRequest::Response response;
-  response.set_is_draining(context_.ledger.is_draining());
+  response.set_is_draining(deferred_drains_.is_empty() ? context_.ledger.is_draining() : is_drain_requested_);
+  response.set_is_disk_stalled(get_disk_condition() == proto::DISK_CONDITION_STALLED);
   response.set_is_drained(is_drained());
   response.set_group_count(context_.server.group_host.get_group_count());
   for (const auto& [pool_id, pool] : pools_) *response.add_pools() = pool.get_drain_status();

@@ -28,8 +28,10 @@ class MemberAgent {
   // Tells the managers that a restart is likely. Returns within a second.
   Task<> announce_stop();
   // Makes every pool report to its manager.
+  Task<Status> set_draining(bool is_draining);
   void schedule_reports();
 
+  [[nodiscard]] proto::DiskCondition get_disk_condition() const;
   // Whether the server has neither grants nor groups.
   [[nodiscard]] bool is_empty() const;
   [[nodiscard]] bool is_drained() const { return context_.ledger.is_draining() && is_empty(); }
@@ -69,6 +71,8 @@ class MemberAgent {
   ReadShiftSelector read_shifts_;
   Timer prune_timer_;
   Rebalancer rebalancer_{context_};
+  bool is_drain_requested_ = false;  // By the last of deferred_drains_.
+  TaskScope deferred_drains_;        // Wait for a stalled disk.
   std::vector<rpc::Registration> registrations_;
 };
 

@@ -13,8 +13,9 @@ namespace {
 
 class LayoutCollector {
  public:
-  LayoutCollector(const ServerContext& server, Duration timeout)
+  LayoutCollector(const ServerContext& server, Duration timeout, bool requests_reports = false)
       : server_(server),
+        requests_reports_(requests_reports),
         timeout_(timeout),
         deadline_(server.runtime.get_time() + timeout),
         call_finished_(server.runtime) {}
@@ -114,12 +115,14 @@ class LayoutCollector {
     proto::GetLayoutPartRequest request;
     request.set_pool_id(result_.layout.pool_id());
     request.set_server_id(member.server_id());
+    request.set_requests_report(requests_reports_);
     request.set_known_revision(result_.layout.revision());
     const auto response =
         co_await server_.endpoint.call(member.address(), request, timeout, rpc::Priority::kBackground);
     if (!response.ok()) co_return false;
     answered_ids_.insert(get_server_id(member));
     result_.has_voter |= response->is_voter();
+    if (response->has_report()) result_.reports[get_server_id(member)] = response->report();
     if (response->has_part()) result_.members.insert(get_server_id(member));
     for (const proto::ShardConfig& config : response->part().configs()) located_shards_.insert(config.shard_index());
     merge_part(response->part());
@@ -127,6 +130,7 @@ class LayoutCollector {
   }
 
   const ServerContext& server_;
+  bool requests_reports_;
   Duration timeout_;
   TimePoint deadline_;
   CollectedLayout result_;
@@ -153,6 +157,13 @@ Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLay
                                      Duration timeout) {
   LayoutCollector collector(server, timeout);
   co_await collector.collect_parts(std::move(layout), std::move(roster));
+  co_return collector.take_result();
+}
+
+Task<CollectedLayout> collect_layout_and_reports(const ServerContext& server, proto::PoolLayout layout,
+                                                 Duration timeout) {
+  LayoutCollector collector(server, timeout, /*requests_reports=*/true);
+  co_await collector.collect_parts(std::move(layout), {});
   co_return collector.take_result();
 }
 

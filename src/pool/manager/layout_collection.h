@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -12,11 +13,12 @@ namespace fedpool::pool {
 struct CollectedLayout {
   // Has the newest catalog, the newest config of each shard, and the voters of the newest roster.
   proto::PoolLayout layout;
-  uint64_t term = 0;                     // Of the newest roster.
-  std::set<ServerId> members;            // The servers that store a part.
-  std::set<std::string> silent_servers;  // Names of those that did not answer and are not removed.
-  std::set<uint32_t> unlocated_shards;   // Indices that a volume uses, and for which no part has a config.
-  bool has_voter = false;                // A server that answered has a replica of the pool's group.
+  uint64_t term = 0;                                // Of the newest roster.
+  std::set<ServerId> members;                       // The servers that store a part.
+  std::set<std::string> silent_servers;             // Names of those that did not answer and are not removed.
+  std::set<uint32_t> unlocated_shards;              // Indices that a volume uses, and for which no part has a config.
+  bool has_voter = false;                           // A server that answered has a replica of the pool's group.
+  std::map<ServerId, proto::MemberReport> reports;  // Only from collect_layout_and_reports().
 
   // Whether `members` has a majority of any shard. Its roster then names the present members of all.
   [[nodiscard]] bool has_majority() const;
@@ -26,6 +28,9 @@ struct CollectedLayout {
 // Needs no manager. Returns once all have answered or failed, at the latest after `timeout`.
 Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLayout layout, proto::PoolRoster roster,
                                      Duration timeout);
+
+Task<CollectedLayout> collect_layout_and_reports(const ServerContext& server, proto::PoolLayout layout,
+                                                 Duration timeout);
 
 // As collect_layout(), but asks every server of the fleet, because the rosters and configs may predate a move. Runs
 // until all have answered or are removed.

@@ -127,6 +127,7 @@ void Manager::refresh_observations() {
   for (auto& [server_id, member] : observations.members) {
     if (member.is_silent())
       member.peer.unobserved_time = context_.server.monitor.find_state(server_id)->unobserved_time;
+    member.is_in_maintenance = context_.server.membership.is_in_maintenance(member.peer.server);
   }
   std::erase_if(observations.move_requests, [&](const auto& entry) { return now > entry.second.expiry_time; });
   for (auto* expiry_times : {&observations.blocking_grants, &observations.read_shift_requests}) {

@@ -8,6 +8,7 @@
 #include "pool/manager/lifecycle.h"
 #include "pool/manager/manager_context.h"
 #include "pool/manager/member_session.h"
+#include "pool/manager/outage_effect.h"
 #include "pool/manager/traffic_monitor.h"
 #include "pool/state/catalog_commands.h"
 
@@ -22,6 +23,12 @@ class Manager {
   // Call after each applied command and each change of the voters.
   void handle_state_change();
   void add_health(proto::PoolStatus& status) const;
+  // If false, add_health() says nothing about the shards.
+  [[nodiscard]] bool observes_members() const { return !context_.needs_recovery(); }
+  [[nodiscard]] std::string describe_outage(const proto::PlannedOutage& outage) {
+    refresh_observations();
+    return describe_outage_effect(context_.state, context_.observations, outage);
+  }
   void record_traffic(const proto::ReportTrafficRequest& report);
 
   // The tasks below must run in this scope.

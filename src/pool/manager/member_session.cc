@@ -129,7 +129,7 @@ void MemberSession::reset_standby_auctions() {
 void MemberSession::count_outage(Duration silence) {
   const TimePoint now = context_.get_time();
   if (now > view_.return_time + kOutageRetention) view_.outage_count = 0;
-  if (silence >= kMinGracePeriod) ++view_.outage_count;
+  if (silence >= kMinGracePeriod && !view_.is_in_maintenance) ++view_.outage_count;
   view_.return_time = now;
 }
 

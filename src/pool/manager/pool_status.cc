@@ -29,6 +29,7 @@ struct Problem {
   size_t moving_count = 0;
   NameSet silent_servers;
   NameSet lost_servers;
+  NameSet maintained_servers;
   std::string shortfall;
   bool lacks_replicas = false;  // The config has fewer replicas than the target.
   bool has_shared_rack = false;
@@ -45,7 +46,9 @@ struct Problem {
       const MemberView& member = observations.get_member(*record);
       if (observations.is_usable(*record) || (!member.is_silent() && !member.has_report)) continue;
       const bool is_lost = member.is_gone() || member.is_reachable();
-      (is_lost ? lost_servers : silent_servers)
+      (is_lost                    ? lost_servers
+       : member.is_in_maintenance ? maintained_servers
+                                  : silent_servers)
           .insert(fmt::format("{} in {}", record->server().name(), record->server().rack()));
     }
   }
@@ -53,6 +56,7 @@ struct Problem {
   [[nodiscard]] std::string describe_servers(const char* fallback = "replicas are catching up") const {
     std::vector<std::string> clauses;
     if (!silent_servers.empty()) clauses.push_back(format_names(silent_servers) + " unreachable");
+    if (!maintained_servers.empty()) clauses.push_back(format_names(maintained_servers) + " stopped for maintenance");
     if (!lost_servers.empty()) clauses.push_back(format_names(lost_servers) + " removed or without the data");
     if (has_shared_rack) clauses.emplace_back("replicas share a rack since a server changed its rack");
     if (clauses.empty()) return lacks_replicas ? "the target needs more replicas" : fallback;
@@ -271,6 +275,8 @@ void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, c
   }
   status.set_min_copy_count(problems.by_copy_count.empty() ? state.get_target().copies()
                                                            : problems.by_copy_count.begin()->first);
+  status.set_unwritable_shard_count(problems.lost.shard_count + problems.unconfirmed.shard_count +
+                                    problems.unreadable.shard_count + problems.unwritable.shard_count);
   add_problems(status, problems);
   add_member_problems(status, state, observations);
   add_standby_warnings(status, state, observations);
@@ -298,7 +304,7 @@ std::string get_evacuation_blocked_reason(const ReplicatedState& state, const Ob
     Problem problem;
     problem.add_shard(shard, observations);
     if (!problem.shortfall.empty()) return problem.shortfall;
-    if (!problem.silent_servers.empty()) {
+    if (!problem.silent_servers.empty() || !problem.maintained_servers.empty()) {
       return fmt::format("shard {} must first regain its copies: {}", shard.shard_index(), problem.describe_servers());
     }
   }

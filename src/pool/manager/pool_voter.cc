@@ -95,7 +95,7 @@ proto::PoolStatus PoolVoter::make_status() const {
     manager_->add_health(status);
   } else {
     add_reason(status, proto::POOL_STATE_DEGRADED,
-               "no manager answers, so I/O continues without repairs; if this lasts, restart a majority of the voters "
+               "no manager answers, so nothing is repaired; if this lasts, restart a majority of the voters "
                "or declare the lost ones permanently gone with `fedpool server remove`");
     if (const std::set<std::string>& names = group_.get_awaited_servers(); !names.empty()) {
       add_reason(

@@ -37,6 +37,7 @@ struct MemberView {
   std::map<GrantId, proto::GrantReport> grants;
   // Awards or releases are in progress, so `grants` may not show their effect yet.
   bool is_busy = false;
+  bool is_in_maintenance = false;
   std::map<GrantId, Backoff> rejections;
   TimePoint reclaim_end_time = TimePoint::min();  // Until then, a repair needs the provisional amounts.
   // When the server last became responsive again, and how many recent silences were long enough to start moves.

@@ -17,6 +17,7 @@ constexpr Duration kRackFailureWindow = 3s;
 constexpr Duration kEmptyPoolBiddingDelay = 250ms;
 constexpr Duration kBiddingSpreadPerServer = 6ms;
 constexpr Duration kMaxBiddingSpread = 1500ms;
+constexpr Duration kMaintenanceCheckInterval = 2s;
 
 // Orders the pools whose grace periods end together. The last ones find room only on slow disks, so those should have
 // the least data per granted byte. The spread lets most pools see the awards of the others in their bids.
@@ -47,7 +48,9 @@ TimePoint compute_repair_deadline(const Silence& silence, const SilentRole& role
   if (is_blocking || role.is_deciding_voter)
     delay = silence.is_partly_unobserved ? std::min(delay, kMinGracePeriod) : 0s;
   if (silence.is_announced && !role.is_standby) delay = std::max(delay, kRestartGracePeriod / (is_blocking ? 2 : 1));
-  return std::max(silence.start_time + delay, role.is_reported ? TimePoint::min() : silence.startup_end_time);
+  const bool is_needed = is_blocking || role.blocks_repair || role.is_standby;
+  return std::max({silence.start_time + delay, role.is_reported ? TimePoint::min() : silence.startup_end_time,
+                   is_needed ? TimePoint::min() : silence.maintenance_check_time});
 }
 
 std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, const Observations& observations) {
@@ -82,7 +85,9 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
             member.peer.incarnation == Incarnation{} ? observations.get_startup_end_time() : TimePoint::min(),
         .stored_bytes = bytes,
         .outage_count = member.outage_count,
-        .bidding_delay = bidding_delay};
+        .bidding_delay = bidding_delay,
+        .maintenance_check_time =
+            member.is_in_maintenance ? observations.now + kMaintenanceCheckInterval : TimePoint::min()};
   }
   return silences;
 }

@@ -20,6 +20,8 @@ struct Silence {
   uint64_t stored_bytes = 0;  // In its replicas of this pool.
   uint32_t outage_count = 0;  // See MemberView.
   Duration bidding_delay{};   // Orders the pools that one failure affects.
+  // While it is in maintenance, when to check that again: a window can be cancelled at any time.
+  TimePoint maintenance_check_time = TimePoint::min();
 };
 
 // What the silence means for one shard.
@@ -28,6 +30,7 @@ struct SilentRole {
   bool is_deciding_voter = false;  // The standby of two replicas.
   bool blocks_writes = false;      // The responsive members are no write quorum.
   bool is_reported = false;        // A gateway's writes are waiting for it.
+  bool blocks_repair = false;      // The repair of another replica cannot complete without it.
 };
 
 // Returns when the member is replaced, unless its server answers first. No other rule starts a repair for silence.

@@ -66,7 +66,8 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
                               {.is_standby = is_standby,
                                .is_deciding_voter = is_standby && get_config().replicas_size() == 2,
                                .blocks_writes = !has_write_quorum(),
-                               .is_reported = observations.blocking_grants.contains(grant_id)});
+                               .is_reported = observations.blocking_grants.contains(grant_id),
+                               .blocks_repair = is_repair(get_shard().move_cause())});
   if (observations.now >= deadline) return proto::MOVE_CAUSE_SILENT;
   context_.steps.grace_end_time = std::min(context_.steps.grace_end_time, deadline);
   return proto::MOVE_CAUSE_NONE;

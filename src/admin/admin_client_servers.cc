@@ -1,0 +1,147 @@
+// The operations on servers.
+
+#include <fmt/format.h>
+
+#include "admin/admin_client.h"
+#include "base/quantity.h"
+#include "membership/server_record.h"
+#include "pool/status_relay.h"
+#include "rpc/hedged_call.h"
+#include "runtime/parallel.h"
+
+namespace fedpool::admin {
+namespace {
+
+using ServerRecords = std::vector<proto::ServerRecord>;
+
+constexpr size_t kRemovalWindowSize = 8;
+constexpr Duration kMaxMaintenanceDuration = 24h;
+constexpr Duration kHedgeDelay = 200ms;
+
+std::vector<std::vector<Address>> list_live_addresses_by_rack(const ServerRecords& servers) {
+  std::map<std::string_view, size_t> index_by_rack;
+  std::vector<std::vector<Address>> racks;
+  for (const proto::ServerRecord& record : servers) {
+    if (!membership::is_alive(record) || record.offer().disk_condition() == proto::DISK_CONDITION_STALLED) continue;
+    const auto [entry, is_new] = index_by_rack.try_emplace(record.server().rack(), racks.size());
+    (is_new ? racks.emplace_back() : racks[entry->second]).push_back(record.server().address());
+  }
+  return racks;
+}
+
+}  // namespace
+
+Status refuse_harmful_maintenance(const std::vector<std::string>& effects) {
+  if (effects.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the maintenance would interrupt {} pool{} ({}); --force starts it regardless", effects.size(),
+                  effects.size() == 1 ? "" : "s", effects.front()));
+}
+
+Task<Result<ServerRecords>> AdminClient::list_servers() { return fleet_.list_servers(); }
+
+Task<Result<ServerRecords>> AdminClient::select_servers(ServerSelection selection) {
+  const Result<ServerRecords> servers = co_await fleet_.list_servers();
+  if (!servers.ok()) co_return servers.status();
+  co_return admin::select_servers(*servers, selection);
+}
+
+Task<Status> AdminClient::set_drain(std::string server_name, bool is_draining) {
+  const Result<proto::ServerRef> server = co_await resolver_.find_running_server(server_name);
+  if (!server.ok()) co_return server.status();
+  co_return co_await set_drain(*server, is_draining);
+}
+
+Task<Status> AdminClient::set_drain(proto::ServerRef server, bool is_draining) {
+  proto::SetDrainRequest request;
+  request.set_is_draining(is_draining);
+  co_return (co_await endpoint_.call(server.address(), request, kServerTimeout)).status();
+}
+
+Task<Result<DrainStatus>> AdminClient::get_drain_status(std::string server_name) {
+  const Result<proto::ServerRef> server = co_await resolver_.find_running_server(server_name);
+  if (!server.ok()) co_return server.status();
+  co_return co_await get_drain_status(*server);
+}
+
+Task<Result<DrainStatus>> AdminClient::get_drain_status(proto::ServerRef server) {
+  return resolver_.get_drain_status(std::move(server));
+}
+
+Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelection selection, bool is_draining) {
+  std::vector<proto::ServerRef> servers;
+  for (const std::string& name : selection.names) {
+    const Result<proto::ServerRef> server = co_await resolver_.find_running_server(name);
+    if (!server.ok()) co_return server.status();
+    if (server->rack() != selection.rack) servers.push_back(*server);
+  }
+  if (!selection.rack.empty()) {
+    const Result<ServerRecords> records = co_await select_servers({.rack = selection.rack});
+    if (!records.ok()) co_return records.status();
+    for (const proto::ServerRecord& record : *records) {
+      if (membership::is_alive(record)) servers.push_back(record.server());
+    }
+    if (servers.empty())
+      co_return absl::UnavailableError(fmt::format("no server of rack '{}' answers", selection.rack));
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(
+      runtime_, servers.size(), servers.size(), [&](size_t index) { return set_drain(servers[index], is_draining); }));
+  co_return servers;
+}
+
+Task<Result<std::vector<std::string>>> AdminClient::check_maintenance(ServerSelection selection) {
+  const Result<ServerRecords> servers = co_await select_servers(selection);
+  if (!servers.ok()) co_return servers.status();
+  const Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
+  if (!pools.ok()) co_return pools.status();
+  proto::PlannedOutage outage;
+  for (const proto::ServerRecord& record : *servers) outage.add_server_ids(record.server().server_id());
+  std::vector<std::string> effects;
+  for (const proto::PoolStatus& pool :
+       co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.planned_outage = outage})) {
+    const std::string effect = pool.has_outage_effect() ? pool.outage_effect() : "no manager can tell the effect";
+    if (!effect.empty()) effects.push_back(pool.name() + ": " + effect);
+  }
+  co_return effects;
+}
+
+Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration duration) {
+  if (duration > kMaxMaintenanceDuration) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("--duration must be at most {}; drain the servers for a longer absence",
+                    format_duration(kMaxMaintenanceDuration)));
+  }
+  const Result<ServerRecords> servers = co_await fleet_.list_servers();
+  if (!servers.ok()) co_return servers.status();
+  const Result<ServerRecords> selected = admin::select_servers(*servers, selection);
+  if (!selected.ok()) co_return selected.status();
+  proto::SetMaintenanceRequest request;
+  request.set_rack(selection.rack);
+  request.set_duration_ms(duration / 1ms);
+  for (const proto::ServerRecord& record : *selected) {
+    if (record.server().rack() != selection.rack) request.add_server_ids(record.server().server_id());
+  }
+  // Every rack gets the request, because the one that is stopped next may not have gossiped it.
+  const std::vector<std::vector<Address>> racks = list_live_addresses_by_rack(*servers);
+  co_return co_await run_until_failure(runtime_, racks.size(), racks.size(), [&](size_t index) -> Task<Status> {
+    co_return (co_await rpc::call_any(runtime_, endpoint_, racks[index], request,
+                                      {.delay = kHedgeDelay, .timeout = kServerTimeout}))
+        .status();
+  });
+}
+
+Task<Status> AdminClient::remove_server(std::string server_name) { return remove_servers({std::move(server_name)}); }
+
+Task<Status> AdminClient::remove_servers(std::vector<std::string> server_names) {
+  std::vector<ServerId> server_ids;
+  Status status;
+  co_await run_in_parallel(runtime_, server_names.size(), kRemovalWindowSize, [&](size_t index) -> Task<> {
+    const Result<std::set<ServerId>> identities = co_await resolver_.find_removable_identities(server_names[index]);
+    status.Update(identities.status());
+    if (identities.ok()) server_ids.insert(server_ids.end(), identities->begin(), identities->end());
+  });
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  co_return co_await fleet_.forget_servers(server_ids);
+}
+
+}  // namespace fedpool::admin

@@ -1,0 +1,74 @@
+#include "pool/manager/shard_inspection.h"
+
+#include <fmt/format.h>
+
+#include "base/name_list.h"
+#include "base/test_hooks.h"
+#include "pool/manager/layout_collection.h"
+#include "pool/manager/pool_status.h"
+#include "pool/reconciler/shard_availability.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr Duration kInspectionTimeout = 400ms;
+constexpr size_t kMaxListedNameCount = 4;
+
+struct Outage {
+  size_t shard_count = 0;
+  std::set<std::string> server_names;  // Of the members that do not serve.
+};
+
+void add_member_views(Observations& observations, const replication::ShardQuorum& quorum,
+                      const CollectedLayout& collected) {
+  for (const proto::ShardMember* member : quorum.get_members()) {
+    const auto [entry, is_new] = observations.members.try_emplace(get_server_id(member->server()));
+    const auto report = collected.reports.find(entry->first);
+    if (!is_new || report == collected.reports.end()) continue;
+    MemberView& view = entry->second;
+    view.peer.incarnation = Incarnation{report->second.incarnation()};
+    view.has_report = true;
+    for (const proto::GrantReport& grant : report->second.grants())
+      view.grants[GrantId{grant.grant().grant_id()}] = grant;
+  }
+}
+
+void add_outage(proto::PoolStatus& status, proto::PoolState state, const Outage& outage, std::string_view effect) {
+  if (outage.shard_count == 0) return;
+  const std::string cause = outage.server_names.empty()
+                                ? "too few reachable replicas have caught up"
+                                : "unreachable, or restarted and not yet readmitted: " +
+                                      format_name_list(outage.server_names, kMaxListedNameCount);
+  add_reason(status, state,
+             fmt::format("{} of {} shards {}; {}", outage.shard_count, status.shard_count(), effect, cause));
+}
+
+}  // namespace
+
+Task<> inspect_shards(const ServerContext& server, proto::PoolLayout layout, proto::PoolStatus& status) {
+  if (FEDPOOL_PLANTED_BUG("pool.status_skips_inspection")) co_return;
+  const CollectedLayout collected = co_await collect_layout_and_reports(server, std::move(layout), kInspectionTimeout);
+  // Version 0.3.0 answers without a report.
+  if (!std::ranges::all_of(collected.members,
+                           [&](ServerId server_id) { return collected.reports.contains(server_id); }))
+    co_return;
+  Observations observations;
+  Outage unreadable;
+  Outage unwritable;
+  for (const proto::ShardConfig& config : collected.layout.shards()) {
+    const replication::ShardQuorum quorum(config);
+    add_member_views(observations, quorum, collected);
+    const ShardAvailability availability = get_shard_availability(quorum, observations);
+    if (availability == ShardAvailability::kWritable) continue;
+    Outage& outage = availability == ShardAvailability::kReadOnly ? unwritable : unreadable;
+    ++outage.shard_count;
+    for (const size_t index : replication::MemberIndices(quorum.get_all() & ~observations.select_usable(quorum))) {
+      outage.server_names.insert(quorum.get_members()[index]->server().name());
+    }
+  }
+  add_outage(status, proto::POOL_STATE_UNAVAILABLE, unreadable, "have no read quorum");
+  add_outage(status, proto::POOL_STATE_DEGRADED, unwritable, "serve reads but no writes");
+  status.set_unwritable_shard_count(unreadable.shard_count + unwritable.shard_count);
+}
+
+}  // namespace fedpool::pool

@@ -80,7 +80,9 @@ Task<Status> AdminClient::check_secret_rollout(rpc::ClusterSecret secret) {
   const Result<std::vector<proto::ServerRecord>> servers = co_await fleet_.list_servers();
   if (!servers.ok()) co_return servers.status();
   std::vector<uint32_t> expected_fingerprints;
-  if (secret.get_keys().size() > 1) std::ranges::transform(secret.get_keys(), std::back_inserter(expected_fingerprints), &rpc::SecretKey::get_fingerprint);
+  if (secret.get_keys().size() > 1)
+    std::ranges::transform(secret.get_keys(), std::back_inserter(expected_fingerprints),
+                           &rpc::SecretKey::get_fingerprint);
   std::set<std::string> outdated_servers;
   std::set<std::string> outdated_peers;
   for (const proto::ServerRecord& record : *servers) {

@@ -245,7 +245,7 @@ bool is_sync_pending(const proto::ShardConfig& config) { return config.number() 
 bool keeps_copies_after_sync(const proto::ShardConfig& config) {
   const ShardQuorum quorum(config);
   const size_t rack_count = quorum.count_racks(quorum.get_all() & ~quorum.select_by_disk_state(ShardMember::REMOVED));
-  return quorum.get_next_replicas().count() >= std::min(rack_count, get_required_copies(config));
+  return quorum.count_racks(quorum.get_next_replicas()) >= std::min(rack_count, get_required_copies(config));
 }
 
 bool can_complete_sync(const proto::ShardConfig& config, const SyncedNumberLookup& get_synced_number) {

@@ -57,6 +57,11 @@ bool needs_hand_off(const Member& member) {
   return member.get_context().get_standby_space().needs_hand_off(member.is_voting_standby());
 }
 
+// The standby is then one of the copies that a write needs.
+bool do_replicas_share_rack(const ShardQuorum& quorum) {
+  return quorum.count_racks(quorum.get_replicas()) < quorum.get_replicas().count();
+}
+
 bool has_writes(const Member& member) {
   return std::ranges::any_of(member.get_context().store.list_volumes(member.get_grant_id()),
                              [&](VolumeId volume_id) { return member.has_extents(volume_id); });
@@ -65,7 +70,8 @@ bool has_writes(const Member& member) {
 }  // namespace
 
 void StandbyHandOff::check_standby(Member& member) {
-  if (!member.is_standby() || is_sync_pending(member.get_config()) || !has_writes(member)) {
+  if (!member.is_standby() || is_sync_pending(member.get_config()) || !has_writes(member) ||
+      do_replicas_share_rack(*member.get_quorum())) {
     holding_since_ = TimePoint::max();
   } else if (member.get_skipped_number() >= member.get_config().converged_number()) {
     member.request_sync();

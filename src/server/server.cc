@@ -210,8 +210,9 @@ class StorageServer final : public Server {
     offer.set_granted_capacity_bytes(bid.granted_bytes());
     offer.set_granted_iops(static_cast<uint64_t>(std::ceil(bid.granted_iops())));
     offer.set_latency_us(bid.device_latency_us());
-if (const std::vector<rpc::SecretKey>& keys = options_.secret.get_keys(); keys.size() > 1) {
- for (const rpc::SecretKey& key : keys) offer.add_secret_fingerprints(key.get_fingerprint()); }
+    if (const std::vector<rpc::SecretKey>& keys = options_.secret.get_keys(); keys.size() > 1) {
+      for (const rpc::SecretKey& key : keys) offer.add_secret_fingerprints(key.get_fingerprint());
+    }
     offer.set_secondary_secret_peer(secondary_secret_peer_);
     offer.set_disk_condition(agent_ ? agent_->get_disk_condition() : proto::DISK_CONDITION_NORMAL);
     if (offer.disk_condition() == proto::DISK_CONDITION_CLONED)

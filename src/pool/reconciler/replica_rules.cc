@@ -207,9 +207,14 @@ proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::Gr
 }
 
 // Completing a move to a draining server would copy the data twice. A repair accepts that, to restore the copy sooner.
-std::vector<Vacancy> find_draining_destinations(const ShardEditor& editor) {
+std::vector<Vacancy> find_vacancies_in_move(const ShardEditor& editor) {
   std::vector<Vacancy> vacancies;
-  if (!is_moving(editor.get_shard()) || is_repair(editor.get_shard().move_cause())) return vacancies;
+  if (!is_moving(editor.get_shard())) return vacancies;
+  for (const proto::GrantRecord* replica : list_final_replicas(editor.get_shard())) {
+    // The move cannot complete with it.
+    if (is_rack_duplicate(editor.get_shard(), *replica)) return {make_vacancy(proto::MOVE_CAUSE_SHARED_RACK, *replica)};
+  }
+  if (is_repair(editor.get_shard().move_cause())) return vacancies;
   for (const proto::GrantRecord* replica : list_new_replicas(editor.get_shard())) {
     if (editor.find_evacuation(*replica) == proto::MOVE_CAUSE_DRAIN)
       vacancies.push_back(make_vacancy(proto::MOVE_CAUSE_DRAIN, *replica));
@@ -319,7 +324,7 @@ void update_replicas(ShardEditor& editor) {
   }
   if (vacancies.empty() || !is_auction_due(editor) || !observations.are_usable(replicas)) return;
   int& budget = editor.get_context().voluntary_move_budget;
-  if (const std::vector<Vacancy> destinations = find_draining_destinations(editor); !destinations.empty()) {
+  if (const std::vector<Vacancy> destinations = find_vacancies_in_move(editor); !destinations.empty()) {
     demand_replicas(editor, destinations);
   } else if (budget > 0 && !is_moving(shard)) {
     --budget;

@@ -79,12 +79,12 @@ TEST(MaintenanceOnThreeRacks, CheckReportsThatWritesWouldStop) {
 
 TEST(MaintenanceUnderHeavyWrites, DataMovesBeforeTheStandbysAreFull) {
   LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 2, .hardware = {.device_bytes = 32 * kMiB}});
-  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 44 * kMiB, .iops = 5000, .p99 = 1s});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 52 * kMiB, .iops = 5000, .p99 = 1s});
   ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = "rack-0"}, 1h)));
   for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->crash();
-  for (uint64_t block_index = 0; block_index < 44 * kMiB / kBlockBytes; ++block_index) {
+  for (uint64_t block_index = 0; block_index < 52 * kMiB / kBlockBytes; ++block_index) {
     Block block(kBlockBytes);
- cluster.get_admin_process().fill_secure_random(block);
+    cluster.get_admin_process().fill_secure_random(block);
     ASSERT_OK(cluster.write_block(pool_id, block_index, block));
   }
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_counters(pool_id).started_move_count() > 0; }, 10s));

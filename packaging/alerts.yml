@@ -34,6 +34,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Pool {{ $labels.pool }} misses its p99 target within its IOPS budget."}
+      - alert: FedpoolSloMissed
+        expr: max by (pool) (increase(fedpool_pool_slo_windows_total{result="missed"}[1h])) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Pool {{ $labels.pool }} missed its SLO in several windows of the last hour."}
       - alert: FedpoolServersDown
         expr: max by (rack) (fedpool_rack_servers{state="down"}) > 0
         for: 15m

@@ -152,8 +152,10 @@ Task<Status> AdminClient::accept_loss(std::string pool_name) {
   co_return (co_await call_manager(pool_name, proto::AcceptLossRequest())).status();
 }
 
-Task<Status> AdminClient::delete_pool(std::string pool_name) {
-  const Status status = (co_await call_manager(pool_name, proto::DeletePoolRequest())).status();
+Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
+  proto::DeletePoolRequest deletion;
+  deletion.set_is_forced(is_forced);
+  const Status status = (co_await call_manager(pool_name, deletion)).status();
   if (!absl::IsUnavailable(status)) co_return status;
   const auto contact = co_await fleet_.get_cluster_record();
   if (!contact.ok()) co_return status;
@@ -177,17 +179,41 @@ Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail 
                                                {.omits_lists = detail == PoolDetail::kSummary});
 }
 
-Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::string pool_name) {
+template <typename Request>
+Task<Result<typename Request::Response>> AdminClient::call_voter(std::string pool_name, Request request) {
   const Result<proto::PoolStatus> pool = co_await get_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
   std::vector<Address> addresses;
   for (const proto::ServerRef& voter : pool->voters()) {
     addresses.insert(voter.name() == pool->manager() ? addresses.begin() : addresses.end(), voter.address());
   }
-  proto::ListPoolEventsRequest request;
   request.set_pool_id(pool->pool_id());
-  const auto response = co_await rpc::call_any(runtime_, endpoint_, addresses, request,
-                                               {.delay = kRetryDelay, .timeout = kServerTimeout});
+  co_return co_await rpc::call_any(runtime_, endpoint_, addresses, request,
+                                   {.delay = kRetryDelay, .timeout = kServerTimeout});
+}
+
+Task<Result<SloReport>> AdminClient::get_slo_report(std::string pool_name, Duration duration) {
+  const auto response = co_await call_voter(pool_name, proto::GetPoolSloRequest());
+  if (!response.ok()) co_return response.status();
+  co_return make_slo_report(response->history(),
+                            std::max<int64_t>(0, runtime_.get_wall_time().time_since_epoch() / 1s - duration / 1s));
+}
+
+Task<Result<VolumeDetails>> AdminClient::get_volume_details(std::string pool_name, std::string volume_name) {
+  const Result<VolumeInfo> volume = co_await get_volume(pool_name, volume_name);
+  if (!volume.ok()) co_return volume.status();
+  VolumeDetails details{*volume};
+  proto::ListAttachmentsRequest request;
+  request.set_volume_name(volume_name);
+  const auto response = co_await call_voter(pool_name, request);
+  if (response.ok() && (response->is_complete() || !response->attachments().empty())) {
+    details.attachments.emplace(response->attachments().begin(), response->attachments().end());
+  }
+  co_return details;
+}
+
+Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::string pool_name) {
+  const auto response = co_await call_voter(pool_name, proto::ListPoolEventsRequest());
   if (!response.ok()) co_return response.status();
   co_return std::vector(response->events().begin(), response->events().end());
 }
@@ -223,8 +249,9 @@ Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volum
   co_return (co_await call_manager(pool_name, request)).status();
 }
 
-Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volume_name) {
+Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volume_name, bool is_forced) {
   proto::DeleteVolumeRequest request;
+  request.set_is_forced(is_forced);
   request.set_name(volume_name);
   request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   co_return (co_await call_manager(pool_name, request)).status();

@@ -6,6 +6,7 @@
 
 #include "admin/page.h"
 #include "admin/server_resolver.h"
+#include "admin/slo_report.h"
 #include "base/export_name.h"
 #include "directory/cluster_init.h"
 #include "directory/directory_client.h"
@@ -40,6 +41,11 @@ VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
                         make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()})};
   return {pool.name(), volume.name(), volume.size_bytes(), volume.volume_id() != 0 ? name.to_string() : ""};
 }
+
+struct VolumeDetails {
+  VolumeInfo volume;
+  std::optional<std::vector<proto::Attachment>> attachments;  // Absent while no manager knows them.
+};
 
 struct VolumeListing {
   std::vector<VolumeInfo> volumes;
@@ -115,18 +121,22 @@ class AdminClient {
   Task<Result<proto::PoolTarget>> set_pool_target(std::string pool_name, TargetChange change);
   // See proto::AcceptLossRequest.
   Task<Status> accept_loss(std::string pool_name);
-  // Deletes the volumes too.
-  Task<Status> delete_pool(std::string pool_name);
+  // Deletes the volumes too. Unless `is_forced`, fails with kFailedPrecondition while one is attached, as
+  // delete_volume() does.
+  Task<Status> delete_pool(std::string pool_name, bool is_forced = false);
   // These two report the last known values of a pool whose manager is silent.
   Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
   Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull, Page* page = nullptr);
   // Oldest first.
   Task<Result<std::vector<proto::PoolEvent>>> list_pool_events(std::string pool_name);
+  // Covers the last `duration`, and more if a recorded period spans its start.
+  Task<Result<SloReport>> get_slo_report(std::string pool_name, Duration duration);
 
   // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size.
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
   Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
-  Task<Status> delete_volume(std::string pool_name, std::string volume_name);
+  Task<Status> delete_volume(std::string pool_name, std::string volume_name, bool is_forced = false);
+  Task<Result<VolumeDetails>> get_volume_details(std::string pool_name, std::string volume_name);
   Task<Result<VolumeInfo>> get_volume(std::string pool_name, std::string volume_name);
   Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);
   Task<Result<VolumeListing>> list_all_volumes();
@@ -149,6 +159,9 @@ class AdminClient {
 
   template <typename Request>
   Task<Result<typename Request::Response>> call_manager(std::string pool_name, Request request);
+  // Prefers the manager.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_voter(std::string pool_name, Request request);
   Task<Status> set_drain(proto::ServerRef server, bool is_draining);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);

@@ -148,12 +148,22 @@ Reply set_pool_target(const ApiCall& call) {
   co_return make_response(co_await call.admin.set_pool_target(call.names[0], get_target_change(call)));
 }
 
-Reply delete_pool(const ApiCall& call) { co_return make_response(co_await call.admin.delete_pool(call.names[0])); }
+Reply delete_pool(const ApiCall& call) {
+  co_return make_response(co_await call.admin.delete_pool(call.names[0], call.is_forced));
+}
 
 Reply accept_loss(const ApiCall& call) { co_return make_response(co_await call.admin.accept_loss(call.names[0])); }
 
 Reply list_pool_events(const ApiCall& call) {
   co_return make_response(co_await call.admin.list_pool_events(call.names[0]));
+}
+
+Reply get_pool_slo(const ApiCall& call) {
+  co_return make_response(co_await call.admin.get_slo_report(call.names[0], std::chrono::seconds(call.since_s)));
+}
+
+Reply get_volume(const ApiCall& call) {
+  co_return make_response(co_await call.admin.get_volume_details(call.names[0], call.names[1]));
 }
 
 Reply list_volumes(const ApiCall& call) {
@@ -171,7 +181,7 @@ Reply resize_volume(const ApiCall& call) {
 }
 
 Reply delete_volume(const ApiCall& call) {
-  co_return make_response(co_await call.admin.delete_volume(call.names[0], call.names[1]));
+  co_return make_response(co_await call.admin.delete_volume(call.names[0], call.names[1], call.is_forced));
 }
 
 Reply list_credentials(const ApiCall& call) {
@@ -244,13 +254,15 @@ std::span<const ApiRoute> get_api_routes() {
        set_pool_target,
        {},
        {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent"}},
-      {"DELETE", "/api/v1/pools/{pool}", delete_pool},
+      {"DELETE", "/api/v1/pools/{pool}", delete_pool, {}, {}, {"force"}},
       {"GET", "/api/v1/pools/{pool}/events", list_pool_events},
       {"POST", "/api/v1/pools/{pool}/accept-loss", accept_loss},
+      {"GET", "/api/v1/pools/{pool}/slo", get_pool_slo, {}, {}, {"since_s"}},
       {"GET", "/api/v1/pools/{pool}/volumes", list_volumes, {}, {}, kPageParameters},
+      {"GET", "/api/v1/pools/{pool}/volumes/{volume}", get_volume},
       {"PUT", "/api/v1/pools/{pool}/volumes/{volume}", create_volume, {"size_bytes"}},
       {"PATCH", "/api/v1/pools/{pool}/volumes/{volume}", resize_volume, {"size_bytes"}},
-      {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}", delete_volume},
+      {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}", delete_volume, {}, {}, {"force"}},
       {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
       {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},
       {"DELETE", "/api/v1/pools/{pool}/credentials/{label}", revoke_credential},

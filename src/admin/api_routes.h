@@ -17,7 +17,7 @@ struct ApiCall {
   std::map<std::string, uint64_t> fields;
   bool is_dry_run = false;
   bool is_forced = false;
-  uint32_t since_s = 0;
+  uint32_t since_s = kDefaultSloDuration / 1s;
   Page page;
 };
 

@@ -147,6 +147,33 @@ Json make_json(const VolumeInfo& volume) {
           {"size_bytes", volume.size_bytes}};
 }
 
+Json make_json(const VolumeDetails& details) {
+  const auto make_attachment = [](const proto::Attachment& attachment) -> Json {
+    return {{"gateway", attachment.gateway_name()},
+            {"address", attachment.address()},
+            {"connection_count", attachment.connection_count()},
+            {"report_age_ms", attachment.report_age_ms()}};
+  };
+  Json document = make_json(details.volume);
+  document["attachments"] = details.attachments ? make_array(*details.attachments, make_attachment) : Json();
+  return document;
+}
+
+Json make_json(const SloReport& report) {
+  const auto make_miss = [](const proto::SloPeriod& period) -> Json {
+    return {{"start", format_unix_seconds(period.start_s())},
+            {"end", format_unix_seconds(period.end_s())},
+            {"windows_missed", period.missed_count()},
+            {"causes", list_cause_names(period.causes())}};
+  };
+  const std::optional<double> attainment = report.get_attainment();
+  return {{"since", format_unix_seconds(report.total.start_s())},
+          {"windows_met", report.total.met_count()},
+          {"windows_missed", report.total.missed_count()},
+          {"attainment", attainment ? Json(*attainment) : Json()},
+          {"misses", make_array(report.misses, make_miss)}};
+}
+
 Json make_json(const proto::PoolCredential& credential) {
   return {{"identity", credential.identity()}, {"key", absl::BytesToHexString(credential.key())}};
 }
@@ -170,6 +197,11 @@ Json make_json(const ClusterStatus& status) {
   });
   document["pools"] = make_json(status.pools);
   return document;
+}
+
+std::string format_unix_seconds(uint64_t time_s) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(static_cast<int64_t>(time_s)),
+                          absl::UTCTimeZone());
 }
 
 std::string format_event_time(const proto::PoolEvent& event) {

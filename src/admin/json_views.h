@@ -10,7 +10,8 @@ namespace fedpool::admin {
 
 using Json = nlohmann::ordered_json;
 
-// Returns an RFC 3339 timestamp in UTC.
+// Both return an RFC 3339 timestamp in UTC.
+std::string format_unix_seconds(uint64_t time_s);
 std::string format_event_time(const proto::PoolEvent& event);
 
 Json make_json(const proto::ServerRecord& record);
@@ -20,6 +21,8 @@ Json make_json(const proto::MoveStatus& move);
 Json make_json(const proto::PoolStatus& pool);
 Json make_json(const proto::PoolEvent& event);
 Json make_json(const VolumeInfo& volume);
+Json make_json(const VolumeDetails& details);
+Json make_json(const SloReport& report);
 Json make_json(const proto::PoolCredential& credential);
 Json make_json(const GatewayCredential& credential);
 Json make_json(const GatewayRevocation& revocation);

@@ -6,6 +6,7 @@
 #include "admin/fleet_summary.h"
 #include "admin/json_views.h"
 #include "base/server_ref.h"
+#include "pool/state/slo_history.h"
 
 namespace fedpool::admin {
 namespace {
@@ -16,18 +17,26 @@ class MetricSet {
  public:
   // A name that ends in "_total" is a counter, and any other is a gauge.
   void add_sample(std::string_view name, const char* help, const Labels& labels, double value) {
-    const auto [entry, is_new] = index_by_name_.emplace(name, families_.size());
-    if (is_new) {
-      using enum prometheus::MetricType;
-      families_.push_back(
-          {.name = "fedpool_" + std::string(name), .help = help, .type = name.ends_with("_total") ? Counter : Gauge});
-    }
-    families_[entry->second].metric.push_back({.label = labels, .counter = {value}, .gauge = {value}});
+    using enum prometheus::MetricType;
+    get_family(name, help, name.ends_with("_total") ? Counter : Gauge)
+        .metric.push_back({.label = labels, .counter = {value}, .gauge = {value}});
+  }
+
+  void add_histogram(std::string_view name, const char* help, const Labels& labels,
+                     prometheus::ClientMetric::Histogram histogram) {
+    get_family(name, help, prometheus::MetricType::Histogram)
+        .metric.push_back({.label = labels, .histogram = std::move(histogram)});
   }
 
   [[nodiscard]] std::string serialize_text() const { return prometheus::TextSerializer().Serialize(families_); }
 
  private:
+  prometheus::MetricFamily& get_family(std::string_view name, const char* help, prometheus::MetricType type) {
+    const auto [entry, is_new] = index_by_name_.emplace(name, families_.size());
+    if (is_new) families_.push_back({.name = "fedpool_" + std::string(name), .help = help, .type = type});
+    return families_[entry->second];
+  }
+
   std::map<std::string_view, size_t> index_by_name_;
   std::vector<prometheus::MetricFamily> families_;
 };
@@ -45,6 +54,25 @@ void add_rack_metrics(MetricSet& metrics, const proto::RackSummary& rack) {
   metrics.add_sample("rack_granted_iops", "IOPS granted to pools.", labels, rack.granted_iops());
 }
 
+void add_slo_metrics(MetricSet& metrics, const Labels& labels, const proto::SloTotals& totals) {
+  for (const auto& [result, count] :
+       {std::pair("met", totals.met_count()), std::pair("missed", totals.missed_count())}) {
+    metrics.add_sample("pool_slo_windows_total", "10 s windows with traffic.", {labels[0], {"result", result}}, count);
+  }
+  for (const auto& [type, count] : {std::pair("read", totals.read_count()), std::pair("write", totals.write_count())}) {
+    metrics.add_sample("pool_requests_total", "Tenant requests.", {labels[0], {"type", type}}, count);
+  }
+  metrics.add_sample("pool_request_errors_total", "Tenant requests that failed.", labels, totals.error_count());
+  prometheus::ClientMetric::Histogram histogram{.sample_sum = totals.latency_sum_us() / 1e6};
+  for (int index = 0; index < pool::kLatencyBucketCount; ++index) {
+    if (index < totals.latency_counts_size()) histogram.sample_count += totals.latency_counts(index);
+    histogram.bucket.push_back({histogram.sample_count, std::ldexp(1e-6, pool::kFirstLatencyExponent + index)});
+  }
+  histogram.bucket.back().upper_bound = std::numeric_limits<double>::infinity();
+  metrics.add_histogram("pool_request_duration_seconds", "Latency of tenant requests in the gateways.", labels,
+                        std::move(histogram));
+}
+
 void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   const Labels labels{{"pool", pool.name()}};
   const proto::PoolTarget& target = pool.target();
@@ -60,6 +88,7 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   metrics.add_sample("pool_moves_total", "Completed replica moves.", labels, pool.counters().completed_move_count());
   metrics.add_sample("pool_moved_bytes_total", "Data copied by replica moves.", labels, pool.counters().moved_bytes());
   metrics.add_sample("pool_unwritable_shards", "Shards that accept no writes.", labels, pool.unwritable_shard_count());
+  add_slo_metrics(metrics, labels, pool.slo());
   // Only a manager measures the remaining values.
   if (pool.manager().empty()) return;
   metrics.add_sample("pool_used_bytes", "Stored tenant data, counted once.", labels, pool.used_bytes());

@@ -1,3 +1,4 @@
+#include "base/quantity.h"
 #include "cli/commands.h"
 #include "cli/session.h"
 
@@ -51,9 +52,15 @@ Task<Status> list_pool_events(Session session) {
   co_return session.print_result(co_await session.admin.list_pool_events(session.arguments.get_text("NAME")));
 }
 
+Task<Status> show_slo(Session session) {
+  co_return session.print_result(co_await session.admin.get_slo_report(session.arguments.get_text("NAME"),
+                                                                       session.arguments.get_duration("--since")));
+}
+
 Task<Status> delete_pool(Session session) {
   const std::string name = session.arguments.get_text("NAME");
-  co_return print_on_success(co_await session.admin.delete_pool(name), "Pool {} deleted", name);
+  co_return print_on_success(co_await session.admin.delete_pool(name, session.arguments.is_enabled("--force")),
+                             "Pool {} deleted", name);
 }
 
 std::vector<Parameter> make_target_parameters(const Parameter& name, bool is_new) {
@@ -120,10 +127,21 @@ CommandGroup make_pool_commands() {
                        "earlier contents or as zeros. This cannot be undone. Exits 1 if there is no such shard.",
             .parameters = {name},
             .run = run_in_session<accept_loss>},
+           {.name = "slo",
+            .summary = "Show the 10 s windows in which a pool met and missed its target",
+            .details = "A window is missed if a request failed, or if over 1% of the requests within the budget "
+                       "exceeded the p99. Windows without traffic do not count.",
+            .parameters = {name,
+                           {.name = "--since",
+                            .type = ValueType::kDuration,
+                            .help = "How far to look back",
+                            .default_value = format_duration(admin::kDefaultSloDuration)},
+                           make_json_parameter()},
+            .run = run_in_session<show_slo>},
            {.name = "delete",
             .summary = "Delete a pool and all of its volumes",
-            .details = "This cannot be undone.",
-            .parameters = {name},
+            .details = "This cannot be undone. Refused while a volume is attached.",
+            .parameters = {name, {.name = "--force", .help = "Delete even if a volume is attached"}},
             .run = run_in_session<delete_pool>}}};
 }
 

@@ -302,6 +302,40 @@ std::string format_text(const std::vector<admin::VolumeInfo>& volumes) {
   return table.format_rows();
 }
 
+std::string format_text(const admin::VolumeDetails& details) {
+  Table summary({"", ""});
+  summary.add_row({"Volume", details.volume.pool_name + "/" + details.volume.volume_name});
+  summary.add_row({"Size", format_size(details.volume.size_bytes)});
+  summary.add_row({"Export", details.volume.export_name});
+  if (!details.attachments || details.attachments->empty()) {
+    summary.add_row({"Attached", details.attachments ? "no" : "unknown until a manager has heard from the gateways"});
+    return summary.format_rows();
+  }
+  Table table({"GATEWAY", "ADDRESS", ">CONNECTIONS", ">REPORT AGE"});
+  for (const proto::Attachment& attachment : *details.attachments) {
+    table.add_row({attachment.gateway_name(), attachment.address(), format_count(attachment.connection_count()),
+                   format_microseconds(attachment.report_age_ms() * 1000)});
+  }
+  return summary.format_rows() + "\n" + table.format_rows();
+}
+
+std::string format_text(const admin::SloReport& report) {
+  const std::optional<double> attainment = report.get_attainment();
+  Table summary({"", ""});
+  summary.add_row({"Since", admin::format_unix_seconds(report.total.start_s())});
+  summary.add_row(
+      {"Windows", fmt::format("{} met, {} missed (10s each, with traffic)", format_count(report.total.met_count()),
+                              format_count(report.total.missed_count()))});
+  summary.add_row({"Attainment", attainment ? fmt::format("{:.4f}%", 100 * *attainment) : "-"});
+  Table table({"FROM", "TO", ">MISSED", "CAUSES"});
+  for (const proto::SloPeriod& period : report.misses) {
+    table.add_row({admin::format_unix_seconds(period.start_s()), admin::format_unix_seconds(period.end_s()),
+                   format_count(period.missed_count()),
+                   fmt::to_string(fmt::join(admin::list_cause_names(period.causes()), ", "))});
+  }
+  return summary.format_rows() + (report.misses.empty() ? "" : "\n" + table.format_rows());
+}
+
 std::string format_text(const proto::PoolCredential& credential) {
   return fmt::format("{}:{}\n", credential.identity(), absl::BytesToHexString(credential.key()));
 }

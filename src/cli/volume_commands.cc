@@ -36,10 +36,16 @@ Task<Status> list_volumes(Session session) {
   co_return listing->status;
 }
 
+Task<Status> show_volume(Session session) {
+  const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
+  co_return session.print_result(co_await session.admin.get_volume_details(names[0], names[1]));
+}
+
 Task<Status> delete_volume(Session session) {
   const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
-  co_return print_on_success(co_await session.admin.delete_volume(names[0], names[1]), "Volume {}/{} deleted", names[0],
-                             names[1]);
+  co_return print_on_success(
+      co_await session.admin.delete_volume(names[0], names[1], session.arguments.is_enabled("--force")),
+      "Volume {}/{} deleted", names[0], names[1]);
 }
 
 }  // namespace
@@ -72,10 +78,14 @@ CommandGroup make_volume_commands() {
             .parameters = {{.name = "POOL", .type = ValueType::kName, .help = "List only the volumes of this pool"},
                            make_json_parameter()},
             .run = run_in_session<list_volumes>},
+           {.name = "show",
+            .summary = "Show a volume and the gateways on which it is attached",
+            .parameters = {name, make_json_parameter()},
+            .run = run_in_session<show_volume>},
            {.name = "delete",
             .summary = "Delete a volume and its data",
-            .details = "This cannot be undone.",
-            .parameters = {name},
+            .details = "This cannot be undone. Refused while it is attached.",
+            .parameters = {name, {.name = "--force", .help = "Delete even if it is attached"}},
             .run = run_in_session<delete_volume>}}};
 }
 

@@ -53,6 +53,10 @@ class Volume {
 
   // Returns ExportName::unique_id.
   [[nodiscard]] virtual std::string get_unique_id() const = 0;
+  // Brackets the time in which a client can send requests. The volume is then attached, which prevents its deletion.
+  virtual void add_connection() {}
+  virtual void remove_connection() {}
+
   // May grow when the volume is opened again.
   [[nodiscard]] virtual uint64_t get_size_bytes() const = 0;
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t length) = 0;

@@ -77,6 +77,8 @@ Task<> Connection::run_adopted_connection(Attachment attachment) {
 Task<> Connection::run_transmission(Attachment attachment) {
   if (!pool_) pool_.emplace(context_, attachment.name.pool_name);
   const client::Volume* volume = attachment.volume.get();
+  attachment.volume->add_connection();
+  const absl::Cleanup remove_connection = [attached = attachment.volume] { attached->remove_connection(); };
   co_await wait_for_orphaned_requests(volume);
   channel_.allow_offload(context_.runtime);
   transmission_.emplace(context_.runtime, channel_, std::move(attachment), context_.options, pool_->get_usage());

@@ -45,9 +45,11 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
                          proto::AcceptLossRequest, proto::GetPoolStatusRequest, proto::ListPoolEventsRequest,
                          proto::CreateVolumeRequest, proto::ResizeVolumeRequest, proto::DeleteVolumeRequest,
                          proto::IssueCredentialRequest, proto::RevokeCredentialRequest, proto::GetPoolLayoutRequest,
-                         proto::ReportTrafficRequest, proto::ReportMemberRequest, proto::MoveGrantRequest,
-                         proto::ReduceGrantsRequest>(
+                         proto::GetPoolSloRequest, proto::ListAttachmentsRequest, proto::ReportMemberRequest,
+                         proto::MoveGrantRequest, proto::ReduceGrantsRequest>(
           server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
+  registrations_.push_back(
+      server.endpoint.serve<proto::ReportTrafficRequest>(std::bind_front(&PoolService::handle_report, this)));
 }
 
 const PoolVoter* PoolService::find_voter(PoolId pool_id) const {
@@ -100,6 +102,14 @@ ResponseTask<proto::GetPoolStatusRequest> PoolService::handle_request(proto::Get
   } else if (manager != nullptr || request.requests_inspection()) {
     co_await inspect_shards(server_, voter->make_layout(), *response.mutable_status());
   }
+  co_return response;
+}
+
+ResponseTask<proto::GetPoolSloRequest> PoolService::handle_request(proto::GetPoolSloRequest request) {
+  const PoolVoter* voter = find_voter(PoolId{request.pool_id()});
+  if (voter == nullptr) co_return make_no_voter_error();
+  proto::GetPoolSloRequest::Response response;
+  *response.mutable_history() = voter->get_state().get_snapshot().slo();
   co_return response;
 }
 
@@ -162,10 +172,11 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::Get
   co_return response;
 }
 
-ResponseTask<proto::ReportTrafficRequest> PoolService::handle_request(proto::ReportTrafficRequest request) {
+ResponseTask<proto::ReportTrafficRequest> PoolService::handle_report(proto::ReportTrafficRequest request,
+                                                                     rpc::LinkPtr link) {
   const PoolVoter* voter = find_voter(PoolId{request.pool_id()});
   if (voter == nullptr) co_return make_no_voter_error();
-  if (Manager* manager = voter->get_manager()) manager->record_traffic(request);
+  if (Manager* manager = voter->get_manager()) manager->record_traffic(request, link);
   proto::ReportTrafficRequest::Response response;
   if (const auto leader = voter->get_group().get_leader()) response.set_manager_address(leader->address());
   response.set_layout_revision(voter->get_state().get_snapshot().layout_revision());

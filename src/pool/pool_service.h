@@ -34,7 +34,8 @@ class PoolService {
   ResponseTask<proto::GetPoolStatusRequest> handle_request(proto::GetPoolStatusRequest request);
   ResponseTask<proto::ListPoolEventsRequest> handle_request(proto::ListPoolEventsRequest request);
   ResponseTask<proto::GetPoolLayoutRequest> handle_request(proto::GetPoolLayoutRequest request);
-  ResponseTask<proto::ReportTrafficRequest> handle_request(proto::ReportTrafficRequest request);
+  ResponseTask<proto::ReportTrafficRequest> handle_report(proto::ReportTrafficRequest request, rpc::LinkPtr link);
+  ResponseTask<proto::GetPoolSloRequest> handle_request(proto::GetPoolSloRequest request);
 
   const ServerContext& server_;
   const MemberAgent& agent_;

@@ -21,8 +21,9 @@ bool is_gateway_method(uint32_t method_id) {
   const bool is_lookup = is_one_of<proto::GetPoolLayoutRequest, proto::FindPoolRequest, proto::ListDirectoryRequest,
                                    proto::FindLeaderRequest, proto::GetClusterRecordRequest, proto::GetRacksRequest,
                                    proto::ListRackRequest>(method_id);
-  const bool is_monitoring = is_one_of<proto::GetPoolStatusRequest, proto::RelayPoolStatusRequest,
-                                       proto::ListPoolEventsRequest, proto::GetDrainStatusRequest>(method_id);
+  const bool is_monitoring =
+      is_one_of<proto::GetPoolStatusRequest, proto::RelayPoolStatusRequest, proto::ListPoolEventsRequest,
+                proto::GetDrainStatusRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest>(method_id);
   return is_data_path || is_lookup || is_monitoring;
 }
 

@@ -53,7 +53,9 @@ Description describe_request(const proto::SetPoolTargetRequest& request) {
 
 Description describe_request(const proto::AcceptLossRequest& /*request*/) { return "pool accept-loss"; }
 
-Description describe_request(const proto::DeletePoolRequest& /*request*/) { return "pool delete"; }
+Description describe_request(const proto::DeletePoolRequest& request) {
+  return fmt::format("pool delete force={}", request.is_forced());
+}
 
 Description describe_request(const proto::DeleteVoterlessPoolRequest& request) {
   return "pool delete pool=" + request.name();
@@ -68,7 +70,7 @@ Description describe_request(const proto::ResizeVolumeRequest& request) {
 }
 
 Description describe_request(const proto::DeleteVolumeRequest& request) {
-  return "volume delete volume=" + request.name();
+  return fmt::format("volume delete force={} volume={}", request.is_forced(), request.name());
 }
 
 Description describe_request(const proto::IssueCredentialRequest& request) {

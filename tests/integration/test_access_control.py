@@ -1,5 +1,6 @@
 """Gateway credentials, rotation of the cluster secret, and the audit log."""
 
+import socket
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -131,3 +132,13 @@ def test_secret_rotation_fails_no_request(start_cluster: Callable[..., LocalClus
             "the old secret to be refused",
         )
     assert cluster.wait_for_healthy_pool("db")["counters"]["started_move_count"] == 0
+
+
+def test_attached_volume_is_deleted_only_by_force(cluster: LocalCluster) -> None:
+    with connect_libnbd(cluster.create_volume("attached")):
+        (attachment,) = cluster.cli.run_json("volume", "show", "attached/disk")["attachments"]
+        assert (attachment["gateway"], attachment["connection_count"]) == (socket.gethostname(), 1)
+        for command in ("volume delete attached/disk", "pool delete attached"):
+            with pytest.raises(CommandError, match=f"exited 1.*attached on {socket.gethostname()}"):
+                cluster.cli.run(*command.split())
+        cluster.cli.run("pool", "delete", "attached", "--force")

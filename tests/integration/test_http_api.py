@@ -95,6 +95,8 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
 
     api.send_request("PUT", "pools/db/volumes/disk", {"size_bytes": MIB}, expected_status=201)
     api.send_request("PUT", "pools/db/volumes/disk", {"size_bytes": MIB})
+    assert api.send_request("GET", "pools/db/volumes/disk")["attachments"] == []
+    assert api.send_request("GET", "pools/db/slo?since_s=60")["attainment"] is None
     api.send_request("PATCH", "pools/db/volumes/disk", {"size_bytes": 2 * MIB}, expected_status=204)
     assert api.send_request("GET", "pools/db/volumes")[0]["size_bytes"] == 2 * MIB
     api.send_request("DELETE", "pools/db/volumes/disk", expected_status=204)

@@ -73,7 +73,7 @@ def test_metrics_are_well_formed_and_documented(cluster: LocalCluster) -> None:
     )
     subprocess.run([PROMETHEUS_DIRECTORY / "promtool", "check", "metrics"], input=metrics, text=True, check=True)
     exported, documented, alerted = (
-        set(re.findall(r"fedpool_\w+", text))
+        set(re.findall(r"(fedpool_\w+?)(?:_bucket|_sum|_count)?\b", text))
         for text in (metrics, (REPOSITORY / "docs/monitoring.md").read_text(), ALERT_RULES)
     )
     assert exported == documented

@@ -184,7 +184,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deletePool
-      summary: Delete a pool and its volumes.
+      parameters: [{$ref: "#/components/parameters/force"}]
+      summary: Delete a pool and its volumes. Refused while one is attached.
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -206,6 +207,18 @@ paths:
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/slo:
+    parameters: [{$ref: "#/components/parameters/pool"}]
+    get:
+      operationId: getPoolSlo
+      summary: Count the 10 s windows in which the pool met and missed its target.
+      parameters:
+        - {name: since_s, in: query, description: Seconds before now., schema: {type: integer, default: 3600}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SloReport"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/pools/{pool}/volumes:
     parameters: [{$ref: "#/components/parameters/pool"}]
     get:
@@ -219,6 +232,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/pools/{pool}/volumes/{volume}:
     parameters: [{$ref: "#/components/parameters/pool"}, {$ref: "#/components/parameters/volume"}]
+    get:
+      operationId: getVolume
+      summary: Get a volume with its attachments.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VolumeDetails"}}}
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: createVolume
       summary: Create a volume.
@@ -240,7 +261,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteVolume
-      summary: Delete a volume.
+      parameters: [{$ref: "#/components/parameters/force"}]
+      summary: Delete a volume. Refused while it is attached.
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -369,6 +391,45 @@ components:
         pool: {type: string}
         volume: {type: string}
         size_bytes: {type: integer, format: int64}
+    Attachment:
+      type: object
+      required: [gateway, address, connection_count, report_age_ms]
+      properties:
+        gateway: {type: string}
+        address: {type: string}
+        connection_count: {type: integer}
+        report_age_ms: {type: integer}
+    VolumeDetails:
+      allOf:
+        - {$ref: "#/components/schemas/Volume"}
+        - required: [attachments]
+          properties:
+            attachments:
+              type: array
+              nullable: true
+              description: Null while no manager knows them.
+              items: {$ref: "#/components/schemas/Attachment"}
+    SloMiss:
+      type: object
+      required: [start, end, windows_missed, causes]
+      properties:
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        windows_missed: {type: integer}
+        causes:
+          type: array
+          items:
+            type: string
+            enum: [latency, errors, gateway_stall, unreachable_server, slow_server, move, no_manager]
+    SloReport:
+      type: object
+      required: [since, windows_met, windows_missed, attainment, misses]
+      properties:
+        since: {type: string, format: date-time, description: "Earlier than requested if a merged period spans that time."}
+        windows_met: {type: integer}
+        windows_missed: {type: integer}
+        attainment: {type: number, nullable: true, description: "From 0 to 1. Null without traffic."}
+        misses: {type: array, items: {$ref: "#/components/schemas/SloMiss"}}
     Server:
       type: object
       required: [name, rack, state, address, id, advertised, granted, used_bytes, latency_ms, scrub_percent,

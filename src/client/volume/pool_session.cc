@@ -9,8 +9,6 @@ namespace fedpool::client {
 namespace {
 
 constexpr Duration kMinRefreshInterval = 1s;
-constexpr Duration kReportInterval = 1s;
-constexpr Duration kMinReportInterval = 100ms;
 constexpr Duration kReportTimeout = 250ms;
 constexpr int kReportAttemptCount = 3;
 // In an overload, in round trips.
@@ -24,15 +22,12 @@ PoolSession::PoolSession(GatewayContext& gateway, proto::PoolLayout layout, Layo
       fetch_layout_(std::move(fetch_layout)),
       budget_(gateway.runtime, gateway.budgets.acquire_value(PoolId{layout.pool_id()})),
       layout_changed_(gateway.runtime),
-      report_changed_(gateway.runtime) {
+      reporter_(gateway.runtime, gateway.endpoint.get_round_trip(), std::bind_front(&PoolSession::send_report, this)) {
   context_.request_layout = [this] {
     if (refresh_.is_empty()) refresh_.spawn(refresh_layout());
   };
-  context_.report_blocking_member = [this](GrantId grant_id) {
-    if (blocking_grant_ids_.insert(grant_id).second) report_changed_.notify_all();
-  };
+  context_.report_blocking_member = [this](GrantId grant_id) { reporter_.record_blocking_member(grant_id); };
   apply_layout(std::move(layout));
-  tasks_.spawn(report_traffic());
 }
 
 void PoolSession::apply_layout(proto::PoolLayout layout) {
@@ -45,6 +40,7 @@ void PoolSession::apply_layout(proto::PoolLayout layout) {
   layout.clear_shards();
   layout_ = layout;  // A copy, because a cleared message keeps its memory.
   budget_.set_target(layout_.target());
+  reporter_.set_target_p99(std::chrono::microseconds(layout_.target().p99_us()));
   context_.hedge_policy.set_target_latency(std::chrono::microseconds(layout_.target().p99_us()));
 }
 
@@ -61,9 +57,8 @@ Task<Result<ShardLocator*>> PoolSession::wait_for_locator(uint32_t shard_index, 
 
 void PoolSession::record_request(bool is_write, double io_units, TimePoint start_time, const Status& status) {
   const TimePoint now = get_runtime().get_time();
-  if (meter_.is_empty()) report_changed_.notify_all();
-  meter_.record_request({is_write, io_units, now - start_time, !budget_.was_exceeded_since(start_time), !status.ok()},
-                        std::chrono::microseconds(layout_.target().p99_us()));
+  reporter_.record_request(
+      {is_write, io_units, now - start_time, !budget_.was_exceeded_since(start_time), !status.ok()});
   if (status.ok() || now < next_error_log_time_) return;
   next_error_log_time_ = now + kErrorLogInterval;
   log_warning("a {} in pool {} failed: {}", is_write ? "write" : "read", layout_.name(), get_message(status));
@@ -81,33 +76,14 @@ Task<> PoolSession::refresh_layout() {
                                                                                             kRefreshRoundTripCount));
 }
 
-Task<> PoolSession::report_traffic() {
-  Runtime& runtime = get_runtime();
-  while (true) {
-    while (meter_.is_empty() && blocking_grant_ids_.empty()) co_await report_changed_.wait();
-    const TimePoint start_time = runtime.get_time();
-    co_await sleep_for(runtime, context_.gateway.endpoint.get_round_trip().extend_delay(kMinReportInterval,
-                                                                                        rpc::kTimeoutRoundTripCount));
-    while (blocking_grant_ids_.empty()) {
-      if (!co_await report_changed_.wait_until(start_time + kReportInterval)) break;
-    }
-    proto::ReportTrafficRequest report = meter_.take_report();
-    report.set_pool_id(layout_.pool_id());
-    report.set_gateway_id(context_.gateway.gateway_id);
-    report.set_interval_us((runtime.get_time() - start_time) / 1us);
-    for (const GrantId grant_id : std::exchange(blocking_grant_ids_, {})) {
-      report.add_blocking_grant_ids(to_number(grant_id));
-    }
-    const Duration p99 = std::chrono::microseconds(layout_.target().p99_us());
-    for (const ServerId server_id : find_late_servers(locators_, p99, runtime.get_time())) {
-      report.add_late_server_ids(to_number(server_id));
-    }
-    tasks_.spawn(send_report(std::move(report)));
-  }
-}
-
 // A voter that is not the manager discards the report and names the manager.
-Task<> PoolSession::send_report(proto::ReportTrafficRequest report) {
+Task<bool> PoolSession::send_report(proto::ReportTrafficRequest report) {
+  report.set_pool_id(layout_.pool_id());
+  report.set_gateway_id(context_.gateway.gateway_id);
+  const Duration p99 = std::chrono::microseconds(layout_.target().p99_us());
+  for (const ServerId server_id : find_late_servers(locators_, p99, get_runtime().get_time())) {
+    report.add_late_server_ids(to_number(server_id));
+  }
   for (int attempt = 0; attempt < kReportAttemptCount && !layout_.voters().empty(); ++attempt) {
     const Address address =
         !manager_address_.empty()
@@ -121,8 +97,9 @@ Task<> PoolSession::send_report(proto::ReportTrafficRequest report) {
     if (response.ok()) round_trip.add_sample(address, now - start_time);
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
-    if (manager_address_ == address) break;
+    if (manager_address_ == address) co_return true;
   }
+  co_return false;
 }
 
 }  // namespace fedpool::client

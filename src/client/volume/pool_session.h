@@ -1,11 +1,10 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "client/transport/shard_locator.h"
 #include "client/volume/pool_budget.h"
-#include "client/volume/traffic_meter.h"
+#include "client/volume/traffic_reporter.h"
 
 namespace fedpool::client {
 
@@ -24,28 +23,27 @@ class PoolSession {
   // A layout from the members lacks the shards of which none was reachable.
   Task<Result<ShardLocator*>> wait_for_locator(uint32_t shard_index, TimePoint deadline);
   PoolBudget& get_budget() { return budget_; }
+  TrafficReporter& get_reporter() { return reporter_; }
 
-  void record_shard_units(uint32_t shard_index, double io_units) { meter_.record_shard_units(shard_index, io_units); }
+  void record_shard_units(uint32_t shard_index, double io_units) {
+    reporter_.record_shard_units(shard_index, io_units);
+  }
   void record_request(bool is_write, double io_units, TimePoint start_time, const Status& status);
 
  private:
   Task<> refresh_layout();
-  Task<> report_traffic();
-  Task<> send_report(proto::ReportTrafficRequest report);
+  Task<bool> send_report(proto::ReportTrafficRequest report);
 
   SessionContext context_;
   proto::PoolLayout layout_;
   LayoutFetcher fetch_layout_;
   std::map<uint32_t, ShardLocator> locators_;
   PoolBudget budget_;
-  TrafficMeter meter_;
-  std::set<GrantId> blocking_grant_ids_;
   Address manager_address_;
   TimePoint next_error_log_time_ = TimePoint::min();
   Condition layout_changed_;
-  Condition report_changed_;
   TaskScope refresh_;
-  TaskScope tasks_;
+  TrafficReporter reporter_;
 };
 
 }  // namespace fedpool::client

@@ -24,6 +24,8 @@ class StripedVolume final : public Volume {
   [[nodiscard]] std::string get_unique_id() const override {
     return make_unique_volume_id(PoolId{pool_->get_layout().pool_id()}, volume_id_);
   }
+  void add_connection() override { pool_->get_reporter().add_connection(volume_id_); }
+  void remove_connection() override { pool_->get_reporter().remove_connection(volume_id_); }
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
   Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "pool/state/slo_history.h"
+
 namespace fedpool::client {
 
 void TrafficMeter::record_request(const RequestSample& sample, Duration target_p99) {
@@ -14,7 +16,9 @@ void TrafficMeter::record_request(const RequestSample& sample, Duration target_p
     counts_.set_read_units(counts_.read_units() + sample.io_units);
   }
   counts_.set_error_count(counts_.error_count() + sample.is_error);
+  counts_.set_latency_sum_us(counts_.latency_sum_us() + sample.latency / 1us);
   if (sample.is_within_budget) {
+    counts_.set_max_latency_us(std::max<uint64_t>(counts_.max_latency_us(), sample.latency / 1us));
     counts_.set_within_budget_count(counts_.within_budget_count() + 1);
     // The target is the latency of one I/O unit.
     counts_.set_late_count(counts_.late_count() + (sample.latency > target_p99 * sample.io_units));
@@ -34,6 +38,13 @@ proto::ReportTrafficRequest TrafficMeter::take_report() {
     included_count += latency_histogram_[bucket_count++];
   }
   if (request_count > 0) counts_.set_p99_us(std::exp2(static_cast<double>(bucket_count) / kBucketsPerOctave));
+  for (int index = 0; index < std::ssize(latency_histogram_); ++index) {
+    if (latency_histogram_[index] == 0) continue;
+    const int bucket =
+        std::clamp(index / kBucketsPerOctave + 1 - pool::kFirstLatencyExponent, 0, pool::kLatencyBucketCount - 1);
+    counts_.mutable_latency_counts()->Resize(bucket + 1, 0);
+    (*counts_.mutable_latency_counts())[bucket] += latency_histogram_[index];
+  }
   latency_histogram_ = {};
   return std::exchange(counts_, {});
 }

@@ -16,12 +16,16 @@ constexpr Duration kCommitRetryDelay = 1s;
 constexpr Duration kMovePollInterval = 1s;
 constexpr uint64_t kMovePollsPerUsagePoll = 5;
 constexpr Duration kReportWaitTime = 300ms;
+constexpr Duration kReportDeliveryTime = 2s;
 
 }  // namespace
 
 Manager::Manager(const ServerContext& server, consensus::Group& group, const ReplicatedState& state)
     : context_{server, group, state} {
   context_.observations.restart_time = server.restart_time;
+  attachments_known_time_ =
+      context_.get_time() +
+      (state.get_snapshot().volumes().empty() ? 0s : kAttachmentReportInterval + kReportDeliveryTime);
   inherit_latency_miss();
   handle_state_change();
   tasks_.spawn(run_reconciler());
@@ -241,6 +245,11 @@ void Manager::add_health(proto::PoolStatus& status) const {
   add_shard_health(status, context_.state, context_.observations);
   const TrafficSummary traffic = traffic_.get_summary(context_.get_time());
   add_traffic(status, traffic);
+  for (const auto& [gateway_name, duration] : gateways_.list_stalls(context_.get_time())) {
+    add_reason(status, proto::POOL_STATE_DEGRADED,
+               fmt::format("the gateway {} was serving requests and has been silent for {}s; check its host",
+                           gateway_name, duration / 1s));
+  }
   if (has_inherited_latency_miss() && !traffic.has_missed_p99()) {
     add_reason(status, proto::POOL_STATE_DEGRADED, "the p99 was missed shortly before this manager was elected");
   }

@@ -5,10 +5,12 @@
 #include "base/task_scope.h"
 #include "base/throttle.h"
 #include "pool/manager/auction_runner.h"
+#include "pool/manager/gateway_table.h"
 #include "pool/manager/lifecycle.h"
 #include "pool/manager/manager_context.h"
 #include "pool/manager/member_session.h"
 #include "pool/manager/outage_effect.h"
+#include "pool/manager/slo_recorder.h"
 #include "pool/manager/traffic_monitor.h"
 #include "pool/state/catalog_commands.h"
 
@@ -29,7 +31,7 @@ class Manager {
     refresh_observations();
     return describe_outage_effect(context_.state, context_.observations, outage);
   }
-  void record_traffic(const proto::ReportTrafficRequest& report);
+  void record_traffic(const proto::ReportTrafficRequest& report, const rpc::LinkPtr& link);
 
   // The tasks below must run in this scope.
   TaskScope& get_scope() { return tasks_; }
@@ -37,6 +39,8 @@ class Manager {
   Task<Status> wait_for_reports();
   ResponseTask<proto::AwaitCreationRequest> handle_request(proto::AwaitCreationRequest request);
   ResponseTask<proto::DeletePoolRequest> handle_request(proto::DeletePoolRequest request);
+  ResponseTask<proto::DeleteVolumeRequest> handle_request(proto::DeleteVolumeRequest request);
+  ResponseTask<proto::ListAttachmentsRequest> handle_request(proto::ListAttachmentsRequest request);
   ResponseTask<proto::SetPoolTargetRequest> handle_request(proto::SetPoolTargetRequest request);
   ResponseTask<proto::AcceptLossRequest> handle_request(proto::AcceptLossRequest request);
   ResponseTask<proto::IssueCredentialRequest> handle_request(proto::IssueCredentialRequest request);
@@ -69,11 +73,17 @@ class Manager {
   [[nodiscard]] bool has_inherited_latency_miss() const;
   Task<> shift_grants();
   Task<> wait_for_capacity();
+  // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached.
+  Task<Status> wait_until_detached(std::optional<std::string> volume_name);
+  proto::PoolCommand make_slo_command();
   Task<Status> commit_change(PoolLog::CommandFactory make_command);
   [[nodiscard]] std::vector<uint64_t> find_unknown_grants(const proto::MemberReport& report) const;
 
   ManagerContext context_;
   TrafficMonitor traffic_;
+  GatewayTable gateways_;
+  TimePoint attachments_known_time_;  // By then, every gateway with an attachment has reported to this manager.
+  SloRecorder slo_{context_.state.get_snapshot().slo()};
   TimePoint inherited_miss_end_time_ = TimePoint::min();
   bool has_unpolled_writes_ = false;
   Throttle fleet_check_throttle_{kFleetCheckInterval};

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/name_list.h"
 #include "base/test_hooks.h"
 #include "pool/manager/manager.h"
 #include "pool/reconciler/shard_availability.h"
@@ -12,6 +13,10 @@ namespace {
 constexpr size_t kCredentialKeyBytes = 32;
 constexpr Duration kCapacityTimeout = 5s;
 constexpr Duration kMoveRequestLifetime = 3s;
+// A gateway reports the end of an attachment at once, so its report may be on the way.
+constexpr Duration kDetachmentTimeout = 1s;
+constexpr Duration kDetachmentPollInterval = 20ms;
+constexpr size_t kMaxListedNameCount = 8;
 
 // Covers as many further shards as fit in one command, and adds them to `accepted_shards`.
 proto::PoolCommand make_loss_command(const ReplicatedState& state, const Observations& observations,
@@ -62,7 +67,43 @@ ResponseTask<proto::AwaitCreationRequest> Manager::handle_request(proto::AwaitCr
   co_return response;
 }
 
-ResponseTask<proto::DeletePoolRequest> Manager::handle_request(proto::DeletePoolRequest /*request*/) {
+Task<Status> Manager::wait_until_detached(std::optional<std::string> volume_name) {
+  const ReplicatedState& state = context_.state;
+  const proto::VolumeLayout* volume = volume_name ? state.find_volume(*volume_name) : nullptr;
+  if (state.get_phase() != proto::PoolHeader::ACTIVE || (volume_name && volume == nullptr)) co_return absl::OkStatus();
+  const std::optional<VolumeId> volume_id = volume_name ? std::optional(VolumeId{volume->volume_id()}) : std::nullopt;
+  const TimePoint deadline = context_.get_time() + kDetachmentTimeout;
+  for (;; co_await sleep_for(context_.server.runtime, kDetachmentPollInterval)) {
+    const std::vector<proto::Attachment> attachments = gateways_.list_attachments(context_.get_time(), volume_id);
+    if (attachments.empty() && context_.get_time() >= attachments_known_time_) co_return absl::OkStatus();
+    if (attachments.empty() || context_.get_time() < deadline) continue;
+    std::vector<std::string> names;
+    std::ranges::transform(attachments, std::back_inserter(names), &proto::Attachment::gateway_name);
+    const std::string& pool_name = state.get_header().name();
+    co_return absl::FailedPreconditionError(fmt::format(
+        "{} is attached on {}; disconnect its clients, or delete it with --force",
+        volume_name ? fmt::format("volume {}/{}", pool_name, *volume_name) : "a volume of pool " + pool_name,
+        format_name_list(names, kMaxListedNameCount)));
+  }
+}
+
+ResponseTask<proto::ListAttachmentsRequest> Manager::handle_request(proto::ListAttachmentsRequest request) {
+  proto::ListAttachmentsRequest::Response response;
+  response.set_is_complete(context_.get_time() >= attachments_known_time_);
+  if (const proto::VolumeLayout* volume = context_.state.find_volume(request.volume_name())) {
+    const auto attachments = gateways_.list_attachments(context_.get_time(), VolumeId{volume->volume_id()});
+    response.mutable_attachments()->Add(attachments.begin(), attachments.end());
+  }
+  co_return response;
+}
+
+ResponseTask<proto::DeleteVolumeRequest> Manager::handle_request(proto::DeleteVolumeRequest request) {
+  if (!request.is_forced()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(request.name()));
+  co_return co_await handle_request<proto::DeleteVolumeRequest>(std::move(request));
+}
+
+ResponseTask<proto::DeletePoolRequest> Manager::handle_request(proto::DeletePoolRequest request) {
+  if (!request.is_forced()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(std::nullopt));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await lifecycle_.delete_pool());
   co_return proto::DeletePoolRequest::Response();
 }

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kBlockingReportLifetime = 3s;
 constexpr Duration kLatencyCheckInterval = 3s;
 constexpr Duration kMissEndTolerance = 500ms;
+// A window is recorded once its last report has arrived.
+constexpr Duration kSloReportDelay = 1500ms;
+constexpr uint64_t kMaxReportAgeUs = 24h / 1us;
 
 constexpr Duration kSkewSamplingPeriod = 30s;
 constexpr Duration kShiftAwardTime = 3s;
@@ -46,6 +49,22 @@ void record_late_servers(ManagerContext& context, const proto::ReportTrafficRequ
   if (std::ranges::any_of(late_ids, is_late)) context.notify_change();
 }
 
+// Returns what may explain the late or failed requests of `report`.
+uint32_t find_miss_causes(const ManagerContext& context, const proto::ReportTrafficRequest& report) {
+  if (report.late_count() + report.error_count() == 0) return 0;
+  if (report.has_stalled()) return proto::MISS_CAUSE_GATEWAY_STALL;
+  uint32_t causes = report.age_us() > 0 ? proto::MISS_CAUSE_NO_MANAGER : 0;
+  if (!report.blocking_grant_ids().empty()) causes |= proto::MISS_CAUSE_UNREACHABLE_SERVER;
+  for (const auto& [server_id, member] : context.observations.members) {
+    if (member.is_silent()) {
+      causes |= proto::MISS_CAUSE_UNREACHABLE_SERVER;
+    } else if (member.is_slow || std::ranges::count(report.late_server_ids(), to_number(server_id)) > 0) {
+      causes |= proto::MISS_CAUSE_SLOW_SERVER;
+    }
+  }
+  return std::ranges::any_of(context.state.get_shards(), is_moving) ? causes | proto::MISS_CAUSE_MOVE : causes;
+}
+
 }  // namespace
 
 bool Manager::has_inherited_latency_miss() const { return context_.get_time() < inherited_miss_end_time_; }
@@ -78,11 +97,21 @@ proto::PoolCommand Manager::make_latency_command() const {
   return command;
 }
 
+proto::PoolCommand Manager::make_slo_command() {
+  proto::PoolCommand command;
+  if (context_.needs_recovery() || !gateways_.list_stalls(context_.get_time()).empty()) return command;
+  proto::SloHistory windows =
+      slo_.take_windows(context_.server.runtime.get_wall_time().time_since_epoch() - kSloReportDelay);
+  if (!windows.periods().empty()) *command.mutable_slo() = std::move(windows);
+  return command;
+}
+
 Task<> Manager::record_latency_state() {
   const auto make_command = [this] { return make_latency_command(); };
   while (true) {
     co_await sleep_until(context_.server.runtime, context_.server.runtime.get_next_tick(kLatencyCheckInterval));
     (co_await context_.log.commit_command(make_command)).IgnoreError();
+    (co_await context_.log.commit_command([this] { return make_slo_command(); })).IgnoreError();
   }
 }
 
@@ -117,8 +146,13 @@ Task<> Manager::shift_grants() {
   }
 }
 
-void Manager::record_traffic(const proto::ReportTrafficRequest& report) {
+void Manager::record_traffic(const proto::ReportTrafficRequest& report, const rpc::LinkPtr& link) {
   const TimePoint now = context_.get_time();
+  for (const proto::ReportTrafficRequest* added : gateways_.add_report(now, report, link)) {
+    const Duration age = std::chrono::microseconds(std::min(added->age_us(), kMaxReportAgeUs));
+    slo_.add_report(*added, context_.server.runtime.get_wall_time().time_since_epoch() - age,
+                    find_miss_causes(context_, *added));
+  }
   traffic_.add_report(now, report, context_.state.get_shards().size());
   record_late_servers(context_, report);
   has_unpolled_writes_ |= report.write_count() > 0;

@@ -249,6 +249,7 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state) {
   status.mutable_members()->Assign(members.begin(), members.end());
   status.mutable_standbys()->Assign(standbys.begin(), standbys.end());
   *status.mutable_counters() = state.get_snapshot().counters();
+  *status.mutable_slo() = state.get_snapshot().slo().totals();
 
   status.set_state(proto::POOL_STATE_HEALTHY);
   if (state.get_phase() != proto::PoolHeader::ACTIVE) {

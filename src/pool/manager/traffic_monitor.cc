@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kRateLifetime = 3s;
 // A report of stalled writes covers too short an interval for a rate.
 constexpr Duration kMinRateInterval = 200ms;
-constexpr double kPermittedLateFraction = 0.01;
 constexpr double kStandardDeviationCount = 4;
 // Late requests are not independent: one short stall delays every request in flight.
 constexpr double kIgnoredLateCount = 20;

@@ -11,6 +11,11 @@
 namespace fedpool::pool {
 
 inline constexpr Duration kLatencyWindow = 30s;
+inline constexpr double kPermittedLateFraction = 0.01;
+
+inline bool has_requests(const proto::ReportTrafficRequest& report) {
+  return report.read_count() + report.write_count() + report.late_count() > 0;
+}
 
 struct TrafficSummary {
   // Of the last seconds.

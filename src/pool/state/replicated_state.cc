@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "market/demand.h"
+#include "pool/state/slo_history.h"
 #include "pool/state/volume_allocation.h"
 
 namespace fedpool::pool {
@@ -49,6 +50,7 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
     snapshot_.set_layout_revision(snapshot_.revision());
   }
   append_events(command);
+  if (command.has_slo()) append_slo_history(*snapshot_.mutable_slo(), command.slo());
   add_counters(*snapshot_.mutable_counters(), command.counters());
   return absl::OkStatus();
 }

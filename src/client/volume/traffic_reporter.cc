@@ -1,0 +1,121 @@
+#include "client/volume/traffic_reporter.h"
+
+#include <cmath>
+
+#include "pool/manager/gateway_table.h"
+#include "pool/manager/traffic_monitor.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kMinReportInterval = 100ms;
+constexpr Duration kMinStall = 200ms;
+
+}  // namespace
+
+TrafficReporter::TrafficReporter(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, Sender send_report)
+    : runtime_(runtime),
+      round_trip_(round_trip),
+      send_report_(std::move(send_report)),
+      session_id_(runtime.get_random()()),
+      changed_(runtime) {
+  tasks_.spawn(run_reports());
+}
+
+void TrafficReporter::record_request(const RequestSample& sample) {
+  if (meter_.is_empty()) changed_.notify_all();
+  meter_.record_request(sample, target_p99_);
+}
+
+void TrafficReporter::record_blocking_member(GrantId grant_id) {
+  if (blocking_grant_ids_.insert(grant_id).second) changed_.notify_all();
+}
+
+void TrafficReporter::add_connection(VolumeId volume_id) {
+  if (++connection_counts_[volume_id] == 1) request_prompt_report();
+}
+
+void TrafficReporter::remove_connection(VolumeId volume_id) {
+  if (--connection_counts_.at(volume_id) > 0) return;
+  connection_counts_.erase(volume_id);
+  request_prompt_report();
+}
+
+void TrafficReporter::request_prompt_report() {
+  is_report_urgent_ = true;
+  changed_.notify_all();
+}
+
+Task<> TrafficReporter::run_reports() {
+  // An empty report follows the last one with requests, so that the manager can tell idleness from a stall.
+  for (bool had_requests = false;;) {
+    const TimePoint idle_end_time = connection_counts_.empty()
+                                        ? TimePoint::max()
+                                        : runtime_.get_time() + pool::kAttachmentReportInterval - kReportInterval;
+    while (!had_requests && !is_report_urgent_ && meter_.is_empty() && blocking_grant_ids_.empty() &&
+           (was_delivered_ || connection_counts_.empty())) {
+      if (!co_await changed_.wait_until(idle_end_time)) break;
+    }
+    const TimePoint start_time = runtime_.get_time();
+    const TimePoint deadline = co_await wait_for_interval_end();
+    proto::ReportTrafficRequest report = take_report(runtime_.get_time() - start_time, runtime_.get_time() - deadline);
+    had_requests = pool::has_requests(report);
+    tasks_.spawn(deliver_report(std::move(report)));
+  }
+}
+
+Task<TimePoint> TrafficReporter::wait_for_interval_end() {
+  const TimePoint blocking_deadline =
+      runtime_.get_time() + round_trip_.extend_delay(kMinReportInterval, rpc::kTimeoutRoundTripCount);
+  const TimePoint deadline = std::max(blocking_deadline, runtime_.get_time() + kReportInterval);
+  while (!is_report_urgent_) {
+    if (!co_await changed_.wait_until(blocking_grant_ids_.empty() ? deadline : blocking_deadline)) break;
+  }
+  is_report_urgent_ = false;
+  co_return deadline;
+}
+
+proto::ReportTrafficRequest TrafficReporter::take_report(Duration interval, Duration stall) {
+  proto::ReportTrafficRequest report = meter_.take_report();
+  report.set_session_id(session_id_);
+  report.set_sequence(++sequence_);
+  report.set_interval_us(interval / 1us);
+  for (const GrantId grant_id : std::exchange(blocking_grant_ids_, {}))
+    report.add_blocking_grant_ids(to_number(grant_id));
+  for (const auto& [volume_id, count] : connection_counts_)
+    (*report.mutable_connection_counts())[to_number(volume_id)] = count;
+  if (stall > std::max(kMinStall, target_p99_)) {
+    // Requests wait in the clients and the sockets during a stall, where no latency is measured.
+    const uint64_t delayed_count = std::llround(request_rate_ * to_seconds(stall - target_p99_));
+    report.set_has_stalled(true);
+    report.set_within_budget_count(report.within_budget_count() + delayed_count);
+    report.set_late_count(report.late_count() + delayed_count);
+  } else {
+    request_rate_ =
+        static_cast<double>(report.within_budget_count()) / to_seconds(std::max(interval, kMinReportInterval));
+  }
+  return report;
+}
+
+Task<> TrafficReporter::deliver_report(proto::ReportTrafficRequest report) {
+  const TimePoint now = runtime_.get_time();
+  std::deque<UndeliveredReport> included;
+  if (was_delivered_) included.swap(undelivered_);
+  proto::ReportTrafficRequest request = report;
+  for (const UndeliveredReport& earlier : included)
+    (*request.add_undelivered_reports() = earlier.report).set_age_us((now - earlier.end_time) / 1us);
+  was_delivered_ = co_await send_report_(std::move(request));
+  if (was_delivered_) {
+    if (!undelivered_.empty()) request_prompt_report();
+    co_return;
+  }
+  report.clear_shard_units();
+  report.clear_connection_counts();
+  if (pool::has_requests(report)) included.push_back({report, now});
+  std::ranges::move(included, std::back_inserter(undelivered_));
+  while (undelivered_.size() > pool::kMaxUndeliveredReportCount) undelivered_.pop_front();
+  changed_.notify_all();
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/ids.h"
+#include "base/task_scope.h"
+#include "client/volume/traffic_meter.h"
+#include "rpc/round_trip_estimator.h"
+#include "runtime/condition.h"
+#include "runtime/runtime.h"
+
+namespace fedpool::client {
+
+// Decides when a gateway reports to a pool's manager, and what: traffic, blocking members, attachments and its own
+// stalls.
+class TrafficReporter {
+ public:
+  // Adds the fields that depend on the layout, and returns whether the manager has received the report.
+  using Sender = std::function<Task<bool>(proto::ReportTrafficRequest)>;
+
+  TrafficReporter(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, Sender send_report);
+
+  void set_target_p99(Duration target_p99) { target_p99_ = target_p99; }
+  void record_request(const RequestSample& sample);
+  void record_shard_units(uint32_t shard_index, double io_units) { meter_.record_shard_units(shard_index, io_units); }
+  void record_blocking_member(GrantId grant_id);
+  void add_connection(VolumeId volume_id);
+  void remove_connection(VolumeId volume_id);
+
+ private:
+  struct UndeliveredReport {
+    proto::ReportTrafficRequest report;
+    TimePoint end_time;
+  };
+
+  Task<> run_reports();
+  // Returns the time at which the interval should have ended at the latest.
+  Task<TimePoint> wait_for_interval_end();
+  proto::ReportTrafficRequest take_report(Duration interval, Duration stall);
+  Task<> deliver_report(proto::ReportTrafficRequest report);
+  void request_prompt_report();
+
+  Runtime& runtime_;
+  const rpc::RoundTripEstimator& round_trip_;
+  Sender send_report_;
+  uint64_t session_id_;
+  uint64_t sequence_ = 0;
+  Duration target_p99_{};
+  TrafficMeter meter_;
+  double request_rate_ = 0;  // Within the budget, per second, in the previous report.
+  std::set<GrantId> blocking_grant_ids_;
+  std::map<VolumeId, uint32_t> connection_counts_;
+  bool is_report_urgent_ = false;
+  bool was_delivered_ = true;  // The latest report that has an outcome.
+  std::deque<UndeliveredReport> undelivered_;
+  Condition changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::client

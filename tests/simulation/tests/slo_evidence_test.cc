@@ -1,0 +1,91 @@
+// What gateways report to a manager: windows met and missed, stalls and attachments.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using absl::StatusCode;
+using testing::Contains;
+
+class GatewayReports : public testing::Test {
+ protected:
+  GatewayReports() {
+    volume_->add_connection();
+    cluster_.advance_time(60s);
+  }
+
+  admin::SloReport get_report(Duration duration = 1h) {
+    return cluster_.run_task(cluster_.get_admin().get_slo_report("db", duration)).value();
+  }
+  Status delete_volume() { return cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)); }
+
+  LoadedCluster cluster_;
+  PoolId pool_id_ = cluster_.create_loaded_pool({.capacity_bytes = 16 * kMiB, .p99 = 200ms});
+  SimulatedGateway& gateway_ = cluster_.get_gateways().front();
+  client::Volume* volume_ = cluster_.run_task(gateway_.get_open_volume("db", kDefaultVolumeName)).value();
+};
+
+TEST_F(GatewayReports, WindowsAndCountersSurviveAChangeOfTheManager) {
+  cluster_.find_manager(pool_id_)->crash();
+  cluster_.advance_time(60s);
+  EXPECT_NEAR(get_report().total.met_count(), 12, 1);
+  EXPECT_NEAR(get_report(30s).total.met_count(), 3, 1);
+  EXPECT_EQ(get_report().total.missed_count(), 0);
+  const proto::SloTotals totals = cluster_.get_pool_status(pool_id_).slo();
+  EXPECT_GT(totals.write_count(), 0);
+  EXPECT_EQ(std::reduce(totals.latency_counts().begin(), totals.latency_counts().end()),
+            totals.read_count() + totals.write_count());
+}
+
+TEST_F(GatewayReports, StalledGatewayDegradesThePoolAndMissesItsWindows) {
+  gateway_.get_process().pause();
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_DEGRADED, "the gateway gateway-0", 5s));
+  cluster_.advance_time(16s);
+  gateway_.get_process().resume();
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_DEGRADED, "the p99 is missed", 2s));
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_HEALTHY, "", 35s));
+
+  const admin::SloReport report = get_report();
+  ASSERT_EQ(report.misses.size(), 1);
+  EXPECT_THAT(report.total.missed_count(), testing::AnyOf(2, 3, 4));
+  EXPECT_THAT(admin::list_cause_names(report.total.causes()), Contains("gateway_stall"));
+}
+
+TEST_F(GatewayReports, OutageOfAllServersIsRecordedAfterItEnds) {
+  for (SimulatedServer& server : cluster_.get_servers()) server.crash();
+  cluster_.advance_time(100s);
+  for (SimulatedServer& server : cluster_.get_servers()) server.start();
+  cluster_.advance_time(60s);
+  const admin::SloReport report = get_report();
+  EXPECT_NEAR(report.total.missed_count(), 10, 1);
+  EXPECT_THAT(admin::list_cause_names(report.total.causes()), Contains("errors"));
+}
+
+TEST_F(GatewayReports, NewManagerRefusesToDeleteAnIdleAttachedVolume) {
+  cluster_.get_tenant(pool_id_).stop_traffic();
+  cluster_.advance_time(2min);
+  cluster_.find_manager(pool_id_)->crash(CrashKind::kPowerLoss);
+  EXPECT_THAT(delete_volume(), has_error(StatusCode::kFailedPrecondition, "attached on gateway-0"));
+  EXPECT_THAT(cluster_.run_task(cluster_.get_admin().delete_pool("db")), has_error(StatusCode::kFailedPrecondition));
+  volume_->remove_connection();
+  EXPECT_OK(delete_volume());
+}
+
+TEST_F(GatewayReports, AttachmentOutlastsARestartButNotTheLossOfItsGateway) {
+  cluster_.remove_tenant(pool_id_);
+  gateway_.crash();
+  cluster_.advance_time(10s);
+  EXPECT_THAT(delete_volume(), has_error(StatusCode::kFailedPrecondition));
+  EXPECT_EQ(cluster_.get_pool_status(pool_id_).state(), proto::POOL_STATE_HEALTHY);
+  cluster_.advance_time(30s);
+  EXPECT_OK(delete_volume());
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

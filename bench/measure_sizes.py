@@ -9,11 +9,11 @@ import traceback
 from pathlib import Path
 from typing import Any
 
-from size import gateway_cases, server_cases, wide_pool_cases
+from size import gateway_cases, repair_cases, server_cases, wide_pool_cases
 from size.report import Report
 from size.suite import GB, Options, Suite
 
-SUITES: list[Suite[Any]] = [server_cases.SUITE, wide_pool_cases.SUITE, gateway_cases.SUITE]
+SUITES: list[Suite[Any]] = [server_cases.SUITE, repair_cases.SUITE, wide_pool_cases.SUITE, gateway_cases.SUITE]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -31,8 +31,10 @@ def run_suite(suite: Suite[Any], case_names: list[str], options: Options, report
     """Run the cases in order. One that fails may have broken the fixture, so the next gets a new one."""
     remaining_names = [name for name in suite.cases if name in case_names]
     while remaining_names:
+        has_started = False
         try:
             with suite.start_fixture(options) as fixture:
+                has_started = True
                 while remaining_names:
                     report.add_figures(
                         remaining_names[0], options.stored_bytes, suite.cases[remaining_names[0]](fixture)
@@ -41,6 +43,8 @@ def run_suite(suite: Suite[Any], case_names: list[str], options: Options, report
         except Exception as error:
             traceback.print_exc()
             report.add_failure(remaining_names.pop(0) if remaining_names else "cleanup", options.stored_bytes, error)
+            if not has_started:
+                return
 
 
 def main() -> int:

@@ -1,12 +1,14 @@
 """Servers with sparse disks, and gateways, on this host."""
 
+import re
 import shutil
 import signal
 import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
 from pathlib import Path
 
 from harness.cli import Cli
@@ -17,6 +19,7 @@ from harness.waiting import wait_for_listener, wait_until
 from size.suite import GB, KIB, Options
 
 NVME_FLAGS = ("--iops=100000", "--bandwidth=2GB/s", "--latency=100us", "--emulate-device")
+SSD_FLAGS = ("--iops=30000", "--bandwidth=500MB/s", "--latency=300us", "--emulate-device")
 JOIN_ADDRESS_COUNT = 4
 START_TIMEOUT_S = 600
 
@@ -97,6 +100,16 @@ class Fleet:
     def read_peak_memory_bytes(self, name: str) -> int:
         return int(Path(f"/proc/{self.processes[name].pid}/status").read_text().split("VmHWM:")[1].split()[0]) * KIB
 
+    def read_longest_step_cpu_ms(self) -> float:
+        """Return the most CPU time of an event loop step of any server, in the last one to two minutes."""
+        token = self.cli.run("secret", "token", "--read-only").strip()
+        with closing(HTTPConnection("127.0.0.1", self._ports.stop)) as connection:
+            connection.request("GET", "/metrics/servers", headers={"Authorization": f"Bearer {token}"})
+            metrics = connection.getresponse().read().decode()
+        return 1e3 * max(
+            map(float, re.findall(r"^fedpool_server_longest_step_cpu_seconds\S* (\S+)", metrics, re.MULTILINE))
+        )
+
     def _start_process(self, name: str, *arguments: str) -> None:
         log_path = self.directory / f"{name}.log"
         log_path.touch()
@@ -109,7 +122,7 @@ def run_fleet(options: Options, server_count: int, rack_count: int, *server_flag
     """Run an initialized cluster with the gateway "gateway". `server_flags` must give the capacity and the profile."""
     with (
         tempfile.TemporaryDirectory(prefix="fedpool-size-", dir=choose_emulation_directory()) as directory,
-        reserve_ports(server_count) as base_port,
+        reserve_ports(server_count + 1) as base_port,
     ):
         ports = range(base_port, base_port + server_count)
         fleet = Fleet(options.binary, Path(directory), ports, rack_count, server_flags)
@@ -119,6 +132,7 @@ def run_fleet(options: Options, server_count: int, rack_count: int, *server_flag
             fleet.cli.run("cluster", "init")
             wait_until(lambda: len(fleet.cli.list_servers()) == server_count, f"server_count={server_count}")
             fleet.start_gateway()
+            fleet.start_gateway("metrics-gateway", f"--http-listen=127.0.0.1:{ports.stop}")
             yield fleet
         finally:
             fleet.stop_processes(*fleet.processes)

@@ -3,7 +3,7 @@
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
 import nbd
@@ -19,7 +19,7 @@ FILL_FRACTION = 0.75
 # Just below the manager's limit for the size of a shard.
 SHARD_FRACTION = 0.0199
 SHARD_COUNTS = {"main": 38, "trimmed": 4, "single": 1, "deleted": 8}
-IOPS_PER_SHARD = 60
+IOPS_PER_SHARD = 80
 # store_inflater expands each object that has this many blocks.
 MARKER_BLOCK_COUNT = 13
 TENANT_REQUEST_RATE = 1000
@@ -38,12 +38,14 @@ class FullCluster:
         working_set_mib = min(256, self.shard_bytes // MIB)
         self.tenant = Tenant(options.binary, fleet.get_uri("main/disk"), working_set_mib)
         self.bystander = Tenant(options.binary, fleet.get_uri("bystander/disk", "bystander-gateway"), 1)
+        self.longest_step_cpu_ms = 0.0
 
     @contextmanager
     def run_loads(self) -> Iterator[None]:
         with self.tenant.run_load(TENANT_REQUEST_RATE), self.bystander.run_load(BYSTANDER_REQUEST_RATE):
             time.sleep(0.5)
             yield
+        self.longest_step_cpu_ms = max(self.longest_step_cpu_ms, self.fleet.read_longest_step_cpu_ms())
 
     def list_managed_pools(self) -> list[JsonObject]:
         def list_pools() -> list[JsonObject]:
@@ -80,11 +82,11 @@ class FullCluster:
         self.cli.run("pool", "create", pool_name, f"--capacity={size_bytes}", f"--iops={iops}", f"--p99={P99_MS}ms")
         self.cli.run("volume", "create", f"{pool_name}/disk", f"--size={size_bytes}")
 
-    def write_markers(self, pool_name: str) -> None:
+    def write_markers(self, pool_name: str, shard_count: int) -> None:
         stripe_bytes = 1 << (min(MIB, max(64 * KIB, self.shard_bytes // 400)).bit_length() - 1)
         connection = nbd.NBD()
         connection.connect_uri(self.fleet.get_uri(f"{pool_name}/disk"))
-        for shard_index in range(SHARD_COUNTS[pool_name]):
+        for shard_index in range(shard_count):
             for block_index in range(MARKER_BLOCK_COUNT):
                 connection.pwrite(bytes(BLOCK_BYTES), shard_index * stripe_bytes + block_index * BLOCK_BYTES)
         connection.shutdown()
@@ -105,8 +107,8 @@ class FullCluster:
         self.fleet.start_servers()
         self.fleet.start_gateway()
 
-    def check_stored_bytes(self) -> None:
-        expected_bytes = 3 * sum(SHARD_COUNTS.values()) * self.shard_bytes
+    def check_stored_bytes(self, shard_count: int) -> None:
+        expected_bytes = 3 * shard_count * self.shard_bytes
         wait_until(
             lambda: (
                 sum(int(server["used_bytes"]) for server in self.cli.list_servers().values()) >= 0.9 * expected_bytes
@@ -116,20 +118,25 @@ class FullCluster:
 
 
 @contextmanager
-def run_full_cluster(options: Options, extent_blocks: int = 1) -> Iterator[FullCluster]:
+def run_full_cluster(
+    options: Options,
+    shard_counts: Mapping[str, int] = SHARD_COUNTS,
+    device_flags: tuple[str, ...] = NVME_FLAGS,
+    extent_blocks: int = 1,
+) -> Iterator[FullCluster]:
     capacity_flag = f"--capacity={int(options.stored_bytes / FILL_FRACTION)}"
-    with run_fleet(options, SERVER_COUNT, SERVER_COUNT, capacity_flag, *NVME_FLAGS) as fleet:
+    with run_fleet(options, SERVER_COUNT, SERVER_COUNT, capacity_flag, *device_flags) as fleet:
         cluster = FullCluster(options, fleet)
-        for name, shard_count in SHARD_COUNTS.items():
+        for name, shard_count in shard_counts.items():
             cluster.create_volume(name, shard_count * cluster.shard_bytes, shard_count * IOPS_PER_SHARD)
             if options.uses_real_data:
                 cluster.write_random_blocks(f"{name}/disk", f"--bs={extent_blocks * BLOCK_BYTES}")
             else:
-                cluster.write_markers(name)
+                cluster.write_markers(name, shard_count)
         cluster.create_volume("bystander", 64 * MIB, 2500)
         if not options.uses_real_data:
             cluster.inflate_stores(extent_blocks)
-        cluster.check_stored_bytes()
+        cluster.check_stored_bytes(sum(shard_counts.values()))
         cluster.wait_for_redundancy()
         fleet.start_gateway("bystander-gateway")
         with cluster.run_loads():  # The first requests attach the volumes.

@@ -3,9 +3,11 @@
 import signal
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import nbd
 
+from harness.waiting import wait_until
 from size.full_cluster import BYSTANDER_REQUEST_RATE, TENANT_REQUEST_RATE, FullCluster, run_full_cluster
 from size.suite import GIB, MIB, Figure, Suite
 from size.tenant import P99_MS
@@ -13,6 +15,8 @@ from size.tenant import P99_MS
 MAX_FENCED_REQUEST_MS = 20
 # Below the shortest grace period.
 PAUSE_S = 4.5
+MISSED_WRITE_RATE = 5000
+CATCH_UP_S = 4
 MAX_MEMORY_MIB = 7.1 * 1024
 
 
@@ -72,6 +76,44 @@ def measure_pause(cluster: FullCluster) -> list[Figure]:
     ]
 
 
+def measure_catch_up(cluster: FullCluster) -> list[Figure]:
+    """Count the CPU time of all servers, above their idle use, in the seconds after a pause."""
+    fleet = cluster.fleet
+
+    def measure_cpu_seconds() -> float:
+        start_seconds = fleet.read_cpu_seconds(*fleet.server_names)
+        fleet.processes["server-1"].send_signal(signal.SIGCONT)
+        time.sleep(CATCH_UP_S)
+        return fleet.read_cpu_seconds(*fleet.server_names) - start_seconds
+
+    idle_seconds = measure_cpu_seconds()
+    fleet.processes["server-1"].send_signal(signal.SIGSTOP)
+    with cluster.tenant.run_load(MISSED_WRITE_RATE, read_percent=0):
+        time.sleep(3)
+    catch_up_seconds = measure_cpu_seconds()
+    cluster.wait_for_redundancy()
+    missed_count = cluster.tenant.request_count * 3 / len(fleet.server_names)
+    return [Figure("cpu_us_per_missed_write", 1e6 * (catch_up_seconds - idle_seconds) / missed_count, 50)]
+
+
+def measure_scrub(cluster: FullCluster) -> list[Figure]:
+    """Extrapolate from what an idle server reads in a few seconds."""
+    path = Path(f"/proc/{cluster.fleet.processes['server-0'].pid}/io")
+
+    def measure_read_rate(duration_s: float) -> float:
+        start_bytes = int(path.read_text().split()[1])
+        time.sleep(duration_s)
+        return (int(path.read_text().split()[1]) - start_bytes) / duration_s
+
+    wait_until(lambda: measure_read_rate(0.5) > 100_000, "the scrub to start")
+    return [Figure("pass_days", cluster.options.stored_bytes / measure_read_rate(3) / 86400, 7)]
+
+
+def get_longest_step(cluster: FullCluster) -> list[Figure]:
+    """Cover the cases that have run."""
+    return [Figure("longest_step_cpu_ms", cluster.longest_step_cpu_ms, 1)]
+
+
 def measure_rolling_restart(cluster: FullCluster) -> list[Figure]:
     """Each restart also changes the config of every shard on the server twice."""
     move_count = cluster.count_started_moves()
@@ -127,9 +169,12 @@ SUITE = Suite(
         "gateway_restart": measure_gateway_restart,
         "takeover": measure_takeover,
         "pause": measure_pause,
+        "scrub": measure_scrub,
+        "catch_up": measure_catch_up,
         "rolling_restart": measure_rolling_restart,
         "trim": measure_trim,
         "volume_deletion": measure_volume_deletion,
         "pool_deletion": measure_pool_deletion,
+        "event_loop": get_longest_step,
     },
 )

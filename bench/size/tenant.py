@@ -63,3 +63,7 @@ class Tenant:
     @property
     def missed_window_count(self) -> int:
         return sum(window["on_time_count"] < 0.99 * window["request_count"] for window in self._results[-1].windows)
+
+    @property
+    def request_count(self) -> int:
+        return sum(window["success_count"] for window in self._results[-1].windows)

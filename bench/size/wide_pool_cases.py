@@ -7,8 +7,9 @@ from collections.abc import Callable
 
 import nbd
 
+from harness.waiting import wait_until
 from size.suite import MIB, Figure, Suite
-from size.wide_pool import REQUEST_RATE, WidePool, run_wide_pool
+from size.wide_pool import POOL_NAME, REQUEST_RATE, WidePool, run_wide_pool
 
 SAMPLE_COUNT = 20
 # CPU time on a shared host varies by about this factor.
@@ -84,6 +85,29 @@ def measure_silent_rack(pool: WidePool) -> list[Figure]:
     return [Figure("longest_request_ms", pool.tenant.longest_request_ms, 100), Figure("p99_ms", pool.tenant.p99_ms)]
 
 
+def measure_rack_removal(pool: WidePool) -> list[Figure]:
+    """Kill and remove a rack without the manager, and wait until every shard has its copies again."""
+    fleet, manager = pool.fleet, pool.get_manager_name()
+    names = pool.list_rack_servers(fleet.server_names.index(manager) + 1)
+
+    def is_repaired() -> bool:
+        status = fleet.cli.get_pool(POOL_NAME)
+        return status["move_count"] == 0 and status["min_copy_count"] == 3 and not set(status["members"]) & set(names)
+
+    with pool.tenant.run_load(REQUEST_RATE):
+        fleet.stop_processes(*names)
+        start_time = time.monotonic()
+        wait_until(lambda: fleet.cli.run("server", "remove", *names), "the removal of a rack")
+        wait_until(is_repaired, "the repair of a rack")
+        duration_s = time.monotonic() - start_time
+    return [
+        Figure("longest_request_ms", pool.tenant.longest_request_ms, 100),
+        Figure("repaired_after_s", duration_s),
+        Figure("manager_change_count", int(pool.get_manager_name() != manager), 0),
+        Figure("longest_step_cpu_ms", fleet.read_longest_step_cpu_ms(), 1),
+    ]
+
+
 SUITE = Suite(
     run_wide_pool,
     {
@@ -91,5 +115,6 @@ SUITE = Suite(
         "attach_one_gateway": make_attach_case(1),
         "attach_50_gateways": make_attach_case(50),
         "silent_rack": measure_silent_rack,
+        "rack_removal": measure_rack_removal,
     },
 )

@@ -169,7 +169,7 @@ bool VolumeSync::can_mark_lost(const Extent& extent) const {
 
 Task<Status> VolumeSync::handle_lost_block(MergedExtent extent) {
   if (FEDPOOL_PLANTED_BUG("skip_lost_block")) co_return absl::OkStatus();
-  if (can_mark_lost(extent) || FEDPOOL_PLANTED_BUG("lose_block_of_silent_member")) {
+  if (can_mark_lost(extent)) {
     co_return co_await copier_.store_lost_block(extent);
   }
   postponed_status_ = absl::DataLossError(

@@ -48,13 +48,40 @@ std::vector<BlockRange> merge_overlapping_ranges(std::vector<BlockRange> ranges)
   return merged;
 }
 
-Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, bool were_writes_complete) {
+struct UnsettledRanges {
+  std::vector<BlockRange> tail;
+  std::vector<BlockRange> void_ranges;
+};
+
+UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceResult& fence,
+                                      std::vector<BlockRange> void_ranges) {
+  const ShardRoute& route = ownership.get_route();
+  const replication::CommitState& commit_state = ownership.get_state().commit_state;
+  const bool is_fence_complete = fence.granted == route.get_all();
+  replication::VersionReports tails;
+  for (const size_t index : MemberIndices(fence.granted)) tails.add_report(index, fence.tails[index]);
+  std::vector<BlockRange> tail;
+  for (const replication::MergedExtent& extent : merge_highest_versions(kAllBlocks, tails)) {
+    // Without a new seal, a version that a write quorum holds stays valid.
+    const bool is_committed = is_fence_complete && route.is_write_quorum(extent.holders);
+    if (commit_state.is_void(extent.version)) {
+      // It is overwritten only so that its seal can be dropped.
+      if (is_fence_complete) void_ranges.push_back(extent.blocks);
+    } else if (!is_committed && !commit_state.is_settled(extent.version)) {
+      tail.push_back(extent.blocks);
+    }
+  }
+  return {merge_overlapping_ranges(std::move(tail)), merge_overlapping_ranges(std::move(void_ranges))};
+}
+
+Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, bool were_writes_complete,
+                          bool are_void_versions_replaced) {
   replication::CommitState& commit_state = ownership.get_state().commit_state;
   replication::CommitState sealed = commit_state;
   const Version epoch_start = replication::get_epoch_start(ownership.get_epoch());
   const bool is_clean_handover = sealed.get_watermark() == replication::get_epoch_end(ownership.get_epoch() - 1);
   if (fence.granted == ownership.get_route().get_all()) {
-    if (fence.has_all_void_versions && !sealed.get_seals().empty()) {
+    if (are_void_versions_replaced && fence.has_all_void_versions && !sealed.get_seals().empty()) {
       FEDPOOL_COVER("client.seals_dropped");
       sealed.drop_seals(epoch_start);
     }
@@ -80,36 +107,25 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
   const bool were_writes_complete = !ownership->get_state().commit_state.may_have_incomplete(
       replication::get_config_start(ownership->get_route().get_config().converged_number()),
       replication::get_epoch_start(ownership->get_epoch()));
-  std::vector<BlockRange> ranges = list_unsettled_ranges(*ownership, fence);
-  unsettled_ranges_.clear();  // After a failure, the read that needs a range adds it again.
+  auto [ranges, void_ranges] = list_unsettled_ranges(*ownership, fence, std::exchange(void_ranges_, {}));
   const size_t rewrite_count = FEDPOOL_PLANTED_BUG("no_restamp_on_read") ? 0 : ranges.size();
   for (const SentWrite& write : sent_writes_) {
     if (std::ranges::find(ranges, write.blocks) == ranges.end()) ranges.push_back(write.blocks);
   }
-  const auto settle = [&](size_t index) { return settle_range(ownership, ranges[index], index < rewrite_count); };
-  FEDPOOL_CO_RETURN_IF_ERROR(
-      co_await run_until_failure(ownership->get_runtime(), ranges.size(), kMaxConcurrentRanges, settle));
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await update_seals(*ownership, fence, were_writes_complete));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await settle_ranges(ownership, std::move(ranges), rewrite_count));
+  // A void version may stay under its seal, so an unreadable one does not stop the shard.
+  const Status cleanup = co_await settle_ranges(ownership, void_ranges, void_ranges.size());
+  if (!absl::IsUnavailable(cleanup) && !absl::IsDataLoss(cleanup)) FEDPOOL_CO_RETURN_IF_ERROR(cleanup);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await update_seals(*ownership, fence, were_writes_complete, cleanup.ok()));
   ownership->mark_settled();
   co_return absl::OkStatus();
 }
 
-std::vector<BlockRange> Settlement::list_unsettled_ranges(const Ownership& ownership, const FenceResult& fence) const {
-  const ShardRoute& route = ownership.get_route();
-  const replication::CommitState& commit_state = ownership.get_state().commit_state;
-  replication::VersionReports tails;
-  for (const size_t index : MemberIndices(fence.granted)) tails.add_report(index, fence.tails[index]);
-  std::vector<BlockRange> ranges = unsettled_ranges_;
-  for (const replication::MergedExtent& extent : merge_highest_versions(kAllBlocks, tails)) {
-    const bool is_fence_complete = fence.granted == route.get_all();
-    // A void version is overwritten only so that its seal can be dropped. Without a new seal, a version that a write
-    // quorum holds stays valid.
-    const bool needs_rewrite = commit_state.is_void(extent.version)
-                                   ? is_fence_complete
-                                   : !is_fence_complete || !route.is_write_quorum(extent.holders);
-    if (needs_rewrite && !commit_state.is_settled(extent.version)) ranges.push_back(extent.blocks);
-  }
-  return merge_overlapping_ranges(std::move(ranges));
+Task<Status> Settlement::settle_ranges(const OwnershipPtr& ownership, std::vector<BlockRange> ranges,
+                                       size_t rewrite_count) {
+  co_return co_await run_until_failure(
+      ownership->get_runtime(), ranges.size(), kMaxConcurrentRanges,
+      [&](size_t index) { return settle_range(ownership, ranges[index], index < rewrite_count); });
 }
 
 Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite) {

@@ -22,8 +22,8 @@ class Settlement {
  public:
   // Checks `write` for conflicts in each later epoch, until it is unlinked or destroyed.
   void track_write(SentWrite& write) { sent_writes_.push_back(write); }
-  // Makes the next epoch store `blocks` again.
-  void add_unsettled_range(BlockRange blocks) { unsettled_ranges_.push_back(blocks); }
+  // Makes the next epoch try to store `blocks` again.
+  void add_void_range(BlockRange blocks) { void_ranges_.push_back(blocks); }
 
   // Stores each block with an unsettled version again under the new epoch, and seals the earlier epochs unless every
   // member has reported its tail. Afterwards every version of an earlier epoch is settled or void.
@@ -31,15 +31,15 @@ class Settlement {
   Task<Status> settle_epochs(OwnershipPtr ownership, const FenceResult& fence);
 
  private:
-  [[nodiscard]] std::vector<BlockRange> list_unsettled_ranges(const Ownership& ownership,
-                                                              const FenceResult& fence) const;
+  // Stores the first `rewrite_count` ranges again, and checks all for conflicts.
+  Task<Status> settle_ranges(const OwnershipPtr& ownership, std::vector<BlockRange> ranges, size_t rewrite_count);
   Task<Status> settle_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite);
   [[nodiscard]] bool is_overwritten_by_other_owner(const SentWrite& write, const Extent& extent) const;
   [[nodiscard]] bool may_conflict(const Extent& extent) const;
   void mark_conflicts(const BlockContents& contents);
 
   IntrusiveList<SentWrite> sent_writes_;
-  std::vector<BlockRange> unsettled_ranges_;
+  std::vector<BlockRange> void_ranges_;
   std::set<uint64_t> own_epochs_;  // Since the oldest tracked write.
 };
 

@@ -42,7 +42,7 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
   for (const Extent& extent : contents->extents) {
     if (ownership.get_state().commit_state.is_void(extent.version)) {
       FEDPOOL_COVER("client.void_version_required");
-      epochs_.get_settlement().add_unsettled_range(extent.blocks);
+      epochs_.get_settlement().add_void_range(extent.blocks);
       ownership.end_epoch();
     }
     while (!ownership.has_ended() && !ownership.is_readable(extent.version)) {

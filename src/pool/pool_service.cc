@@ -1,7 +1,5 @@
 #include "pool/pool_service.h"
 
-#include "base/test_hooks.h"
-#include "pool/manager/layout_collection.h"
 #include "pool/manager/recovery.h"
 #include "pool/manager/shard_inspection.h"
 #include "pool/pool_creation.h"
@@ -11,7 +9,6 @@
 namespace fedpool::pool {
 namespace {
 
-constexpr Duration kLayoutCollectionTimeout = 400ms;
 constexpr Duration kConfirmationTimeout = 1s;
 // Covers the first election after a cold start.
 constexpr Duration kRestartPeriod = 15s;
@@ -132,36 +129,10 @@ PoolId PoolService::find_pool_id(const proto::GetPoolLayoutRequest& request) con
   return agent_.find_pool_id(request.name()).value_or(PoolId{});
 }
 
-ResponseTask<proto::GetPoolLayoutRequest> PoolService::find_layout(PoolId pool_id, bool needs_all_volumes) {
-  const Status not_found = absl::NotFoundError("this server does not know the pool");
-  proto::GetPoolLayoutRequest::Response response;
-  response.set_is_from_manager(find_manager(pool_id) != nullptr);
-  proto::PoolLayout& layout = *response.mutable_layout();
-  if (const PoolVoter* voter = find_voter(pool_id)) {
-    if (voter->get_state().get_phase() == proto::PoolHeader::DELETING) co_return not_found;
-    layout = voter->make_layout();
-    // A voter that has restarted or was cut off may lack a volume.
-    if (voter->get_group().is_current()) co_return response;
-    // An attached gateway needs only newer configs. In an overload, all gateways ask for those at once.
-    if (server_.endpoint.get_round_trip().is_overloaded() && !needs_all_volumes) co_return response;
-  }
-  proto::LayoutPart part = agent_.load_part(pool_id);
-  if (layout.revision() == 0) layout = std::move(*part.mutable_catalog());
-  if (layout.revision() == 0) co_return not_found;
-  if (part.roster().voters().empty()) *part.mutable_roster()->mutable_voters() = layout.voters();
-  *part.mutable_roster()->add_members() = server_.get_local_server();
-  FEDPOOL_COVER("pool.layout_without_manager");
-  CollectedLayout collected =
-      co_await collect_layout(server_, std::move(layout), part.roster(), kLayoutCollectionTimeout);
-  response.set_lacks_majority(!collected.has_majority());
-  layout = std::move(collected.layout);
-  co_return response;
-}
-
 ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::GetPoolLayoutRequest request) {
   const PoolId pool_id = find_pool_id(request);
   const bool may_answer_as_manager = !request.requires_confirmation() || co_await confirm_manager(pool_id);
-  auto response = co_await find_layout(pool_id, request.requires_confirmation());
+  auto response = co_await layouts_.find_layout(pool_id, request);
   FEDPOOL_CO_RETURN_IF_ERROR(response.status());
   if (request.requires_majority() && response->lacks_majority()) {
     co_return absl::UnavailableError("no majority confirms this server's layout of the pool");

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "pool/agent/member_agent.h"
+#include "pool/layout_service.h"
 #include "pool/manager/pool_voter.h"
 
 namespace fedpool::pool {
@@ -23,7 +24,6 @@ class PoolService {
   // Returns whether a majority of the voters confirms promptly that this server is the manager.
   Task<bool> confirm_manager(PoolId pool_id);
   [[nodiscard]] PoolId find_pool_id(const proto::GetPoolLayoutRequest& request) const;
-  ResponseTask<proto::GetPoolLayoutRequest> find_layout(PoolId pool_id, bool needs_all_volumes);
 
   // For the methods that only the manager serves.
   template <typename Request>
@@ -40,6 +40,7 @@ class PoolService {
   const ServerContext& server_;
   const MemberAgent& agent_;
   PoolVoter::Index voters_;
+  LayoutService layouts_{server_, agent_, std::bind_front(&PoolService::find_voter, this)};
   rpc::Registration group_kind_;
   std::vector<rpc::Registration> registrations_;
 };

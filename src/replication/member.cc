@@ -122,19 +122,12 @@ std::set<VolumeId> Member::list_stored_volumes() const {
   return volume_ids;
 }
 
-void Member::set_volumes(std::vector<VolumeId> volume_ids, VolumeId next_volume_id) {
-  if (next_volume_id < next_volume_id_) return;
-  std::erase_if(volume_ids, [this](VolumeId volume_id) { return is_deleted(volume_id); });
-  std::ranges::sort(volume_ids);
-  if (next_volume_id == next_volume_id_ && volume_ids == live_volume_ids_) return;
-  live_volume_ids_ = std::move(volume_ids);
-  next_volume_id_ = next_volume_id;
-  wake_waiters();
+void Member::set_volumes(std::shared_ptr<const VolumeSet> volumes) {
+  if (volumes->count_deleted() != volume_set_->count_deleted()) wake_waiters();
+  volume_set_ = std::move(volumes);
 }
 
-bool Member::is_deleted(VolumeId volume_id) const {
-  return volume_id < next_volume_id_ && !std::ranges::binary_search(live_volume_ids_, volume_id);
-}
+bool Member::is_deleted(VolumeId volume_id) const { return volume_set_->is_deleted(volume_id); }
 
 Version Member::get_handed_off_version() const {
   return uses_standby_space() ? get_config_start(get_config().converged_number()) : Version{};

@@ -12,6 +12,7 @@
 #include "replication/standby_space.h"
 #include "replication/suspect_blocks.h"
 #include "replication/turn_queue.h"
+#include "replication/volume_set.h"
 #include "rpc/endpoint.h"
 #include "runtime/condition.h"
 #include "runtime/runtime.h"
@@ -90,7 +91,7 @@ class Member {
   VolumeState& get_volume_state(VolumeId volume_id);
   // Returns the volumes with stored blocks or seals, deleted ones included.
   [[nodiscard]] std::set<VolumeId> list_stored_volumes() const;
-  void set_volumes(std::vector<VolumeId> volume_ids, VolumeId next_volume_id);
+  void set_volumes(std::shared_ptr<const VolumeSet> volumes);
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const;
 
   // Returns the highest version that a standby has handed off and must no longer report; zero on a replica.
@@ -161,8 +162,7 @@ class Member {
   uint64_t required_converged_number_ = 0;
   ReplicaStatus status_;
   std::map<VolumeId, VolumeState> volumes_;
-  std::vector<VolumeId> live_volume_ids_;
-  VolumeId next_volume_id_{};
+  std::shared_ptr<const VolumeSet> volume_set_ = std::make_shared<VolumeSet>();
   SuspectBlocks suspect_blocks_{context_.metadata, grant_id_};
   uint64_t write_count_ = 0;
   IntrusiveList<RunningWrite> running_writes_;

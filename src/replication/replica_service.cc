@@ -53,7 +53,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     entry.tasks.spawn(run_corruption_repair(*entry.member));
     PoolEntry& pool = pools_[pool_id];
     pool.members.push_back(entry.member);
-    entry.member->set_volumes(pool.volume_ids, pool.next_volume_id);
+    entry.member->set_volumes(pool.volumes);
   }
 
   Task<> remove_replica(GrantId grant_id) override {
@@ -82,9 +82,12 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   void set_volumes(PoolId pool_id, std::vector<VolumeId> volume_ids, VolumeId next_volume_id) override {
     const auto pool = pools_.find(pool_id);
     if (pool == pools_.end()) return;
-    for (const MemberPtr& member : pool->second.members) member->set_volumes(volume_ids, next_volume_id);
-    pool->second.volume_ids = std::move(volume_ids);
-    pool->second.next_volume_id = next_volume_id;
+    std::shared_ptr<const VolumeSet>& volumes = pool->second.volumes;
+    if (next_volume_id < volumes->next_id) return;
+    std::erase_if(volume_ids, [&](VolumeId volume_id) { return volumes->is_deleted(volume_id); });
+    std::ranges::sort(volume_ids);
+    volumes = std::make_shared<VolumeSet>(std::move(volume_ids), next_volume_id);
+    for (const MemberPtr& member : pool->second.members) member->set_volumes(volumes);
   }
 
   void set_standby_capacity(uint64_t capacity_bytes) override { standby_capacity_bytes_ = capacity_bytes; }
@@ -110,8 +113,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
 
   struct PoolEntry {
     std::vector<MemberPtr> members;
-    std::vector<VolumeId> volume_ids;
-    VolumeId next_volume_id{};
+    std::shared_ptr<const VolumeSet> volumes = std::make_shared<VolumeSet>();
   };
 
   [[nodiscard]] MemberPtr find_member(GrantId grant_id) const {

@@ -1,11 +1,13 @@
 #include "client/volume/volume_map.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <map>
 
 #include "base/units.h"
+#include "replication/volume_layout.h"
 #include "store/block_store.h"
 
 namespace fedpool::client {
@@ -18,13 +20,16 @@ Result<VolumeMap> VolumeMap::create(const proto::VolumeLayout& layout) {
   VolumeMap map;
   map.size_bytes_ = layout.size_bytes();
   map.stripe_blocks_ = layout.stripe_blocks();
-  std::map<uint32_t, uint64_t> block_counts_by_shard;
+  absl::flat_hash_map<uint32_t, uint64_t> block_counts_by_shard;
   uint64_t end_block = 0;
   for (const proto::VolumeSegment& source : layout.segments()) {
     if (source.row_count() > kAllBlocks.end) return invalid;
     const uint64_t column_blocks = source.row_count() * map.stripe_blocks_;
-    Segment segment{{end_block, end_block + column_blocks * source.shard_indices_size()}};
-    for (const uint32_t shard_index : source.shard_indices()) {
+    const std::vector<uint32_t> shard_indices = replication::list_shard_indices(source);
+    Segment segment{{end_block, end_block + column_blocks * shard_indices.size()}};
+    segment.columns.reserve(shard_indices.size());
+    block_counts_by_shard.reserve(shard_indices.size());
+    for (const uint32_t shard_index : shard_indices) {
       uint64_t& block_count = block_counts_by_shard[shard_index];
       segment.columns.push_back({shard_index, block_count});
       block_count += column_blocks;

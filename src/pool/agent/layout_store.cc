@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "replication/volume_layout.h"
 #include "runtime/condition.h"
 
 namespace fedpool::pool {
@@ -44,18 +45,41 @@ Message LayoutStore::load_message(const std::string& key) const {
 
 void LayoutStore::save_catalog(proto::PoolLayout catalog) {
   const PoolId pool_id{catalog.pool_id()};
-  if (catalog.revision() < load_message<proto::PoolLayout>(make_catalog_key(pool_id)).revision()) return;
+  if (catalog.revision() < load_catalog_index(pool_id).revision()) return;
   std::set<std::string> deleted_keys = list_keys(make_key(pool_id, "volume/"));
   for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
     const uint32_t volume_id = volume.volume_id();
     deleted_keys.erase(make_volume_key(pool_id, volume_id));
-    if (!volume.segments().empty()) set_value(make_volume_key(pool_id, volume_id), volume.SerializeAsString());
+    if (!volume.segments().empty()) save_volume(pool_id, volume);
     volume.Clear();
     volume.set_volume_id(volume_id);
   }
   for (const std::string& key : deleted_keys) set_value(key, std::nullopt);
   set_value(make_catalog_key(pool_id), catalog.SerializeAsString());
   request_flush();
+}
+
+proto::PoolLayout LayoutStore::save_catalog_changes(proto::PoolLayout changes, const std::set<uint32_t>& deleted_ids) {
+  const PoolId pool_id{changes.pool_id()};
+  proto::PoolLayout index = load_catalog_index(pool_id);
+  auto& entries = *index.mutable_volumes();
+  for (const proto::VolumeLayout& volume : changes.volumes()) {
+    save_volume(pool_id, volume);
+    if (volume.volume_id() >= index.next_volume_id()) entries.Add()->set_volume_id(volume.volume_id());
+  }
+  for (const uint32_t volume_id : deleted_ids) set_value(make_volume_key(pool_id, volume_id), std::nullopt);
+  entries.erase(std::remove_if(entries.begin(), entries.end(),
+                               [&](const auto& entry) { return deleted_ids.contains(entry.volume_id()); }),
+                entries.end());
+  changes.mutable_volumes()->Swap(&entries);
+  set_value(make_catalog_key(pool_id), changes.SerializeAsString());
+  request_flush();
+  return changes;
+}
+
+void LayoutStore::save_volume(PoolId pool_id, proto::VolumeLayout volume) {
+  replication::compact_volume(volume);
+  set_value(make_volume_key(pool_id, volume.volume_id()), volume.SerializeAsString());
 }
 
 void LayoutStore::save_roster(PoolId pool_id, const proto::PoolRoster& roster) {
@@ -76,8 +100,12 @@ void LayoutStore::erase_pool(PoolId pool_id) {
   for (const std::string& key : list_keys(make_key(pool_id, ""))) set_value(key, std::nullopt);
 }
 
+proto::PoolLayout LayoutStore::load_catalog_index(PoolId pool_id) const {
+  return load_message<proto::PoolLayout>(make_catalog_key(pool_id));
+}
+
 proto::PoolLayout LayoutStore::load_catalog(PoolId pool_id) const {
-  auto catalog = load_message<proto::PoolLayout>(make_catalog_key(pool_id));
+  proto::PoolLayout catalog = load_catalog_index(pool_id);
   for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
     volume = load_message<proto::VolumeLayout>(make_volume_key(pool_id, volume.volume_id()));
     // A catalog without one of its volumes would declare that volume deleted.
@@ -98,10 +126,12 @@ proto::ShardConfig LayoutStore::load_config(PoolId pool_id, uint32_t shard_index
   return load_message<proto::ShardConfig>(make_config_key(pool_id, shard_index));
 }
 
-proto::LayoutPart LayoutStore::load_part(PoolId pool_id) const {
+proto::LayoutPart LayoutStore::load_part(PoolId pool_id, uint64_t known_revision) const {
   proto::LayoutPart part;
-  if (proto::PoolLayout catalog = load_catalog(pool_id); catalog.revision() > 0)
-    *part.mutable_catalog() = std::move(catalog);
+  proto::PoolLayout catalog = load_catalog_index(pool_id);
+  catalog.clear_volumes();
+  if (catalog.revision() > known_revision) catalog = load_catalog(pool_id);
+  if (catalog.revision() > 0) *part.mutable_catalog() = std::move(catalog);
   *part.mutable_roster() = load_roster(pool_id);
   for (const std::string& key : list_keys(make_key(pool_id, "config/"))) {
     *part.add_configs() = load_message<proto::ShardConfig>(key);

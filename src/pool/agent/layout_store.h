@@ -23,6 +23,8 @@ class LayoutStore {
   void save_catalog(proto::PoolLayout catalog);
   void save_roster(PoolId pool_id, const proto::PoolRoster& roster);
   void save_config(const proto::ShardConfig& config);
+  // `changes` has only the volumes that differ from those of the stored catalog. Returns the new catalog index.
+  proto::PoolLayout save_catalog_changes(proto::PoolLayout changes, const std::set<uint32_t>& deleted_ids);
   void erase_config(PoolId pool_id, uint32_t shard_index);
   void erase_pool(PoolId pool_id);
   // Makes the changes so far durable without the delay.
@@ -33,13 +35,17 @@ class LayoutStore {
   [[nodiscard]] proto::VolumeLayout load_volume(PoolId pool_id, VolumeId volume_id) const;
   [[nodiscard]] proto::PoolRoster load_roster(PoolId pool_id) const;
   [[nodiscard]] proto::ShardConfig load_config(PoolId pool_id, uint32_t shard_index) const;
-  [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id) const;
+  // Its volumes have only their volume_id.
+  [[nodiscard]] proto::PoolLayout load_catalog_index(PoolId pool_id) const;
+  // The catalog has no volumes unless its revision is above `known_revision`.
+  [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision = 0) const;
   [[nodiscard]] std::set<PoolId> list_pools() const;
 
  private:
   template <typename Message>
   [[nodiscard]] Message load_message(const std::string& key) const;
   [[nodiscard]] std::set<std::string> list_keys(const std::string& prefix) const;
+  void save_volume(PoolId pool_id, proto::VolumeLayout volume);
   void set_value(std::string key, std::optional<std::string> value);
   void request_flush();
   Task<> run_flushes();

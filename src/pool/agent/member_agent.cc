@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "pool/agent/repair_load.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 
@@ -261,7 +262,8 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
     *response.mutable_report() =
         pools_.contains(pool_id) ? pools_.at(pool_id).make_report() : context_.make_empty_report();
   }
-  if (proto::LayoutPart part = load_part(pool_id); part.has_catalog()) {
+  if (proto::LayoutPart part = load_part(pool_id, request.known_revision()); part.has_catalog()) {
+    if (!request.accepts_shard_bitmaps()) replication::expand_volumes(*part.mutable_catalog()->mutable_volumes());
     if (part.catalog().revision() <= request.known_revision()) part.clear_catalog();
     *response.mutable_part() = std::move(part);
   }

@@ -37,7 +37,9 @@ class MemberAgent {
   [[nodiscard]] bool is_drained() const { return context_.ledger.is_draining() && is_empty(); }
   [[nodiscard]] std::optional<PoolId> find_pool_id(std::string_view pool_name) const;
   // Has no catalog if this server is no member of the pool.
-  [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id) const { return layout_store_.load_part(pool_id); }
+  [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision) const {
+    return layout_store_.load_part(pool_id, known_revision);
+  }
 
  private:
   // Longer than a manager keeps a MoveGrantRequest.

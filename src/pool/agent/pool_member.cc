@@ -92,7 +92,13 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
   provisional_ = update.provisional();
   proto::LayoutPart& changes = *update.mutable_changes();
   const bool has_base = update.base_catalog_revision() == 0 || update.base_catalog_revision() == catalog_revision_;
-  if (has_base) adopt_catalog(std::move(*changes.mutable_catalog()));
+  if (has_base && update.omits_unchanged_volumes()) {
+    const auto& deleted_ids = update.deleted_volume_ids();
+    apply_catalog(
+        context_.layout_store.save_catalog_changes(changes.catalog(), {deleted_ids.begin(), deleted_ids.end()}));
+  } else if (has_base) {
+    adopt_catalog(std::move(*changes.mutable_catalog()));
+  }
   if (changes.has_roster()) context_.layout_store.save_roster(pool_id_, changes.roster());
   for (const proto::ShardConfig& config : changes.configs()) {
     context_.layout_store.save_config(config);
@@ -111,6 +117,7 @@ Task<> PoolMember::fetch_catalog_from(proto::ServerRef server) {
   proto::GetLayoutPartRequest request;
   request.set_pool_id(to_number(pool_id_));
   request.set_server_id(server.server_id());
+  request.set_accepts_shard_bitmaps(true);
   request.set_known_revision(catalog_revision_);
   const auto response = co_await context_.server.endpoint.call(server.address(), request);
   if (response.ok()) adopt_catalog(response->part().catalog());
@@ -125,7 +132,6 @@ void PoolMember::adopt_catalog(proto::PoolLayout catalog) {
   if (catalog.revision() <= catalog_revision_) return;
   apply_catalog(catalog);
   context_.layout_store.save_catalog(std::move(catalog));
-  context_.catalog_changed.notify_all();
 }
 
 void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
@@ -136,6 +142,7 @@ void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
   std::vector<VolumeId> volume_ids;
   for (const proto::VolumeLayout& volume : catalog.volumes()) volume_ids.push_back(VolumeId{volume.volume_id()});
   context_.replica_host.set_volumes(pool_id_, std::move(volume_ids), VolumeId{catalog.next_volume_id()});
+  context_.catalog_changed.notify_all();
 }
 
 proto::MemberReport PoolMember::make_report() const {

@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 
+#include "replication/volume_layout.h"
+
 namespace fedpool::pool {
 namespace {
 
@@ -94,9 +96,10 @@ std::optional<uint64_t> find_volume_block(const proto::VolumeLayout& volume, uin
   uint64_t row_index = shard_block / volume.stripe_blocks();
   uint64_t first_stripe_index = 0;
   for (const proto::VolumeSegment& segment : volume.segments()) {
-    const int column_count = segment.shard_indices_size();
-    for (int column_index = 0; column_index < column_count; ++column_index) {
-      if (segment.shard_indices(column_index) != shard_index) continue;
+    const std::vector<uint32_t> shard_indices = replication::list_shard_indices(segment);
+    const size_t column_count = shard_indices.size();
+    for (size_t column_index = 0; column_index < column_count; ++column_index) {
+      if (shard_indices[column_index] != shard_index) continue;
       if (row_index < segment.row_count()) {
         const uint64_t stripe_index = first_stripe_index + row_index * column_count + column_index;
         return stripe_index * volume.stripe_blocks() + shard_block % volume.stripe_blocks();

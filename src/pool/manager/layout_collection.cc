@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "pool/state/shard_queries.h"
 #include "replication/quorum.h"
+#include "replication/volume_layout.h"
 #include "runtime/condition.h"
 
 namespace fedpool::pool {
@@ -41,8 +42,9 @@ class LayoutCollector {
     }
   }
 
+  void find_unlocated_shards() { result_.unlocated_shards = list_unlocated_shards(); }
+
   CollectedLayout take_result() {
-    result_.unlocated_shards = list_unlocated_shards();
     for (const proto::ServerRef& member : list_silent_members()) result_.silent_servers.insert(member.name());
     for (auto& [shard_index, config] : configs_) *result_.layout.add_shards() = std::move(config);
     *result_.layout.mutable_voters() = std::move(voters_);
@@ -65,13 +67,19 @@ class LayoutCollector {
   }
 
   [[nodiscard]] std::set<uint32_t> list_unlocated_shards() const {
-    std::set<uint32_t> indices;
+    std::vector<bool> is_used;
     for (const proto::VolumeLayout& volume : result_.layout.volumes()) {
       for (const proto::VolumeSegment& segment : volume.segments()) {
-        indices.insert(segment.shard_indices().begin(), segment.shard_indices().end());
+        for (const uint32_t index : replication::list_shard_indices(segment)) {
+          if (index >= is_used.size()) is_used.resize(index + 1);
+          is_used[index] = true;
+        }
       }
     }
-    for (const uint32_t index : located_shards_) indices.erase(index);
+    std::set<uint32_t> indices;
+    for (uint32_t index = 0; index < is_used.size(); ++index) {
+      if (is_used[index] && !located_shards_.contains(index)) indices.insert(index);
+    }
     return indices;
   }
 
@@ -116,6 +124,7 @@ class LayoutCollector {
     request.set_pool_id(result_.layout.pool_id());
     request.set_server_id(member.server_id());
     request.set_requests_report(requests_reports_);
+    request.set_accepts_shard_bitmaps(true);
     request.set_known_revision(result_.layout.revision());
     const auto response =
         co_await server_.endpoint.call(member.address(), request, timeout, rpc::Priority::kBackground);
@@ -173,6 +182,7 @@ Task<CollectedLayout> collect_complete_layout(const ServerContext& server, proto
   LayoutCollector collector(server, call_timeout);
   co_await collector.collect_parts(std::move(layout), std::move(roster));
   if (!FEDPOOL_PLANTED_BUG("pool.collect_only_from_roster")) co_await collector.search_fleet(std::move(handle_silence));
+  collector.find_unlocated_shards();
   co_return collector.take_result();
 }
 

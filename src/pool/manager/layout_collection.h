@@ -16,9 +16,10 @@ struct CollectedLayout {
   uint64_t term = 0;                                // Of the newest roster.
   std::set<ServerId> members;                       // The servers that store a part.
   std::set<std::string> silent_servers;             // Names of those that did not answer and are not removed.
-  std::set<uint32_t> unlocated_shards;              // Indices that a volume uses, and for which no part has a config.
   bool has_voter = false;                           // A server that answered has a replica of the pool's group.
   std::map<ServerId, proto::MemberReport> reports;  // Only from collect_layout_and_reports().
+  // Indices that a volume uses, and for which no part has a config. Only from collect_complete_layout().
+  std::set<uint32_t> unlocated_shards;
 
   // Whether `members` has a majority of any shard. Its roster then names the present members of all.
   [[nodiscard]] bool has_majority() const;

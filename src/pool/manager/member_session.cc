@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "pool/reconciler/repair_deadline.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -170,7 +171,7 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   if (delivery.reported_catalog_revision == 0) delivery.config_revision = delivery.roster_version = 0;
 
   if (delivery.reported_catalog_revision < state.get_snapshot().catalog_revision()) {
-    add_catalog(request, delivery);
+    add_catalog(request, delivery.reported_catalog_revision);
   }
   add_roster(request, delivery);
   if (delivery.config_revision == state.get_snapshot().revision()) return request;
@@ -183,19 +184,30 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   return request;
 }
 
-void MemberSession::add_catalog(proto::UpdateMemberRequest& request, Delivery& delivery) const {
-  const bool is_incremental = delivery.reported_catalog_revision == delivery.catalog_revision;
-  if (is_incremental) request.set_base_catalog_revision(delivery.catalog_revision);
-  auto previous_sizes = std::exchange(delivery.volume_sizes, {});
-  proto::PoolLayout& catalog = *request.mutable_changes()->mutable_catalog() = context_.state.make_catalog();
-  for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
-    const uint32_t volume_id = volume.volume_id();
-    delivery.volume_sizes[volume_id] = volume.size_bytes();
-    if (!is_incremental || previous_sizes[volume_id] != volume.size_bytes()) continue;
-    volume.Clear();
-    volume.set_volume_id(volume_id);
+void MemberSession::add_catalog(proto::UpdateMemberRequest& request, uint64_t base_revision) const {
+  const ReplicatedState& state = context_.state;
+  proto::PoolLayout& catalog = *request.mutable_changes()->mutable_catalog();
+  const bool is_version_0_3 = !view_.disk_evidence;
+  const std::optional<std::set<VolumeId>> changed_ids = state.list_changed_volumes(base_revision);
+  catalog = changed_ids ? state.make_catalog({}) : state.make_catalog();
+  if (changed_ids) request.set_base_catalog_revision(base_revision);
+  if (changed_ids && is_version_0_3) {
+    for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
+      proto::VolumeLayout& entry = *catalog.add_volumes();
+      entry.set_volume_id(volume.volume_id());
+      if (changed_ids->contains(VolumeId{volume.volume_id()})) entry = volume;
+    }
+  } else if (changed_ids) {
+    request.set_omits_unchanged_volumes(true);
+    for (const VolumeId volume_id : *changed_ids) {
+      if (const proto::VolumeLayout* volume = state.find_volume(volume_id)) {
+        *catalog.add_volumes() = *volume;
+      } else {
+        request.add_deleted_volume_ids(to_number(volume_id));
+      }
+    }
   }
-  delivery.catalog_revision = catalog.revision();
+  if (is_version_0_3) replication::expand_volumes(*catalog.mutable_volumes());
 }
 
 void MemberSession::add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const {

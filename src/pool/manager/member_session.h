@@ -32,8 +32,6 @@ class MemberSession {
   struct Delivery {
     uint64_t report_sequence = 0;
     uint64_t reported_catalog_revision = 0;
-    uint64_t catalog_revision = 0;
-    std::map<uint32_t, uint64_t> volume_sizes;  // At catalog_revision. A volume changes only by growing.
     uint64_t config_revision = 0;
     uint64_t roster_version = 0;
     TimePoint roster_time;
@@ -44,7 +42,7 @@ class MemberSession {
   void count_outage(Duration silence);
   Task<> run_calls();
   [[nodiscard]] proto::UpdateMemberRequest make_update(Delivery& delivery) const;
-  void add_catalog(proto::UpdateMemberRequest& request, Delivery& delivery) const;
+  void add_catalog(proto::UpdateMemberRequest& request, uint64_t base_revision) const;
   void add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const;
   Task<bool> send_update(const proto::UpdateMemberRequest& request, Delivery delivery);
   Task<bool> run_ledger_steps(LedgerSteps steps);

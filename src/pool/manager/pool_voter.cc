@@ -81,8 +81,8 @@ void PoolVoter::discard_if_orphaned(const Status& lookup_status) {
   group_.discard_replica(absl::IsNotFound(lookup_status));
 }
 
-proto::PoolLayout PoolVoter::make_layout() const {
-  proto::PoolLayout layout = state_.make_layout();
+proto::PoolLayout PoolVoter::make_layout(const proto::LayoutSelection& selection) const {
+  proto::PoolLayout layout = state_.make_layout(selection);
   for (proto::ServerRef& voter : group_.get_voters()) *layout.add_voters() = std::move(voter);
   return layout;
 }

@@ -18,7 +18,7 @@ class PoolVoter final : public consensus::StateMachine {
   ~PoolVoter() override;
 
   Result<std::string> apply_command(std::string_view command) override;
-  [[nodiscard]] std::string save_snapshot() const override { return state_.get_snapshot().SerializeAsString(); }
+  [[nodiscard]] std::string save_snapshot() const override { return state_.serialize_snapshot(); }
   void restore_snapshot(std::string_view snapshot) override;
   void start_leading(uint64_t term) override;
   void stop_leading() override { manager_.reset(); }
@@ -29,7 +29,7 @@ class PoolVoter final : public consensus::StateMachine {
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
   // nullptr unless this server leads.
   [[nodiscard]] Manager* get_manager() const { return manager_.get(); }
-  [[nodiscard]] proto::PoolLayout make_layout() const;
+  [[nodiscard]] proto::PoolLayout make_layout(const proto::LayoutSelection& selection = get_full_selection()) const;
   [[nodiscard]] proto::PoolStatus make_status() const;
 
  private:

@@ -13,6 +13,7 @@
 #include "pool/state/volume_allocation.h"
 #include "replication/config_transitions.h"
 #include "replication/quorum.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -47,7 +48,7 @@ proto::ShardPlan plan_collected_shards(const ReplicatedState& state, const proto
   std::vector<uint64_t> min_bytes(std::max<size_t>(collected_count, state.get_shards().size()));
   for (const proto::VolumeLayout& volume : collected.volumes()) {
     for (const proto::VolumeSegment& segment : volume.segments()) {
-      min_bytes.resize(std::max<size_t>(min_bytes.size(), *segment.shard_indices().rbegin() + 1));
+      min_bytes.resize(std::max<size_t>(min_bytes.size(), replication::list_shard_indices(segment).back() + 1));
     }
     add_allocated_bytes(volume, min_bytes);
   }
@@ -105,6 +106,7 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   if (header.phase() == proto::PoolHeader::CREATING) header.set_phase(proto::PoolHeader::ACTIVE);
   for (const auto& volume : state.get_snapshot().volumes()) command.add_deleted_volume_ids(volume.volume_id());
   *command.mutable_volumes() = collected.volumes();
+  replication::expand_volumes(*command.mutable_volumes());
 
   const proto::ShardPlan& plan = *command.mutable_plan() = plan_collected_shards(state, collected);
   for (const proto::ShardConfig& config : collected.shards()) {
@@ -158,9 +160,9 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
   ReplicatedState state;
   Status status = state.apply_command(make_recovery_command(state, collected.layout));
   if (status.ok()) {
-    status = co_await server.group_host.create_group(
-        get_group_id(pool_id), consensus::GroupKind::kPool, state.get_snapshot().SerializeAsString(),
-        {server.get_local_server()}, {.first_position = collected.term + kSkippedTermCount});
+    status = co_await server.group_host.create_group(get_group_id(pool_id), consensus::GroupKind::kPool,
+                                                     state.serialize_snapshot(), {server.get_local_server()},
+                                                     {.first_position = collected.term + kSkippedTermCount});
   }
   log_warning("pool {}: every voter is removed; creating a new group: {}", collected.layout.name(), status.ToString());
 }

@@ -12,6 +12,7 @@
 #include "pool/state/shard_queries.h"
 #include "pool/state/validation.h"
 #include "pool/state/volume_allocation.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -87,6 +88,7 @@ Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume
     command.mutable_plan()->set_capacity_bytes(index, required_bytes);
   }
   *command.add_volumes() = std::move(volume);
+  replication::expand_volumes(*command.mutable_volumes());
   return absl::OkStatus();
 }
 

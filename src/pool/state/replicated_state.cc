@@ -5,12 +5,22 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/check.h"
 #include "market/demand.h"
 #include "pool/state/slo_history.h"
 #include "pool/state/volume_allocation.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
+
+constexpr size_t kMaxVolumeChangeCount = 256;
+
+// Returns the first of the sorted `volumes` whose identifier is at least `volume_id`.
+auto find_volume_position(auto& volumes, uint32_t volume_id) {
+  return std::partition_point(volumes.begin(), volumes.end(),
+                              [&](const proto::VolumeLayout& volume) { return volume.volume_id() < volume_id; });
+}
 
 void add_counters(proto::PoolCounters& total, const proto::PoolCounters& added) {
   total.set_started_move_count(total.started_move_count() + added.started_move_count());
@@ -24,8 +34,29 @@ void add_counters(proto::PoolCounters& total, const proto::PoolCounters& added) 
 
 }  // namespace
 
-ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot) : snapshot_(std::move(snapshot)) {
-  count_allocated_bytes();
+ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot)
+    : snapshot_(std::move(snapshot)),
+      allocated_bytes_(snapshot_.shards_size()),
+      volume_change_base_(snapshot_.catalog_revision()) {
+  for (proto::VolumeLayout& volume : *snapshot_.mutable_volumes()) {
+    add_allocated_bytes(volume, allocated_bytes_);
+    replication::compact_volume(volume);
+  }
+}
+
+// Concatenated messages merge when they are parsed, so only one volume at a time is expanded.
+std::string ReplicatedState::serialize_snapshot() const {
+  proto::PoolSnapshot part = snapshot_;
+  part.clear_volumes();
+  std::string bytes = part.SerializeAsString();
+  part = {};
+  for (const proto::VolumeLayout& volume : snapshot_.volumes()) {
+    part.clear_volumes();
+    *part.add_volumes() = volume;
+    replication::expand_volumes(*part.mutable_volumes());
+    part.AppendToString(&bytes);
+  }
+  return bytes;
 }
 
 Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
@@ -49,6 +80,8 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
     snapshot_.set_catalog_revision(snapshot_.revision());
     snapshot_.set_layout_revision(snapshot_.revision());
   }
+  // The members may have applied the lost commits.
+  if (command.skipped_revision_count() > 0) volume_change_base_ = snapshot_.revision();
   append_events(command);
   if (command.has_slo()) append_slo_history(*snapshot_.mutable_slo(), command.slo());
   add_counters(*snapshot_.mutable_counters(), command.counters());
@@ -66,18 +99,40 @@ void ReplicatedState::apply_shard(const proto::ShardRecord& shard) {
 
 void ReplicatedState::apply_volumes(const proto::PoolCommand& command) {
   auto& volumes = *snapshot_.mutable_volumes();
-  const auto find_by_id = [&](uint32_t volume_id) {
-    return std::find_if(volumes.begin(), volumes.end(),
-                        [&](const proto::VolumeLayout& volume) { return volume.volume_id() == volume_id; });
-  };
   for (const uint32_t volume_id : command.deleted_volume_ids()) {
-    if (const auto stored = find_by_id(volume_id); stored != volumes.end()) volumes.erase(stored);
+    const auto stored = find_volume_position(volumes, volume_id);
+    if (stored == volumes.end() || stored->volume_id() != volume_id) continue;
+    subtract_allocated_bytes(*stored);
+    volumes.erase(stored);
+    record_volume_change(volume_id);
   }
   for (const proto::VolumeLayout& volume : command.volumes()) {
-    const auto stored = find_by_id(volume.volume_id());
-    (stored != volumes.end() ? *stored : *volumes.Add()) = volume;
+    const auto position = find_volume_position(volumes, volume.volume_id());
+    proto::VolumeLayout& stored = position != volumes.end() ? *position : *volumes.Add();
+    FEDPOOL_CHECK(stored.volume_id() == 0 || stored.volume_id() == volume.volume_id(),
+                  "the new volume_id={} is below volume_id={}", volume.volume_id(), stored.volume_id());
+    subtract_allocated_bytes(stored);
+    add_allocated_bytes(volume, allocated_bytes_);
+    replication::compact_volume(stored = volume);
+    record_volume_change(volume.volume_id());
   }
-  count_allocated_bytes();
+}
+
+void ReplicatedState::record_volume_change(uint32_t volume_id) {
+  volume_changes_.emplace_back(snapshot_.revision(), VolumeId{volume_id});
+  if (volume_changes_.size() <= kMaxVolumeChangeCount) return;
+  volume_change_base_ = std::max(volume_change_base_, volume_changes_.front().first);
+  volume_changes_.pop_front();
+}
+
+std::optional<std::set<VolumeId>> ReplicatedState::list_changed_volumes(uint64_t catalog_revision) const {
+  if (catalog_revision == 0 || catalog_revision < volume_change_base_) return std::nullopt;
+  std::set<VolumeId> volume_ids;
+  for (auto change = volume_changes_.rbegin(); change != volume_changes_.rend() && change->first > catalog_revision;
+       ++change) {
+    volume_ids.insert(change->second);
+  }
+  return volume_ids;
 }
 
 void ReplicatedState::append_events(const proto::PoolCommand& command) {
@@ -89,9 +144,15 @@ void ReplicatedState::append_events(const proto::PoolCommand& command) {
   if (events.size() > kMaxEventCount) events.DeleteSubrange(0, events.size() - kMaxEventCount);
 }
 
-void ReplicatedState::count_allocated_bytes() {
-  allocated_bytes_.assign(snapshot_.shards_size(), 0);
-  for (const proto::VolumeLayout& volume : snapshot_.volumes()) add_allocated_bytes(volume, allocated_bytes_);
+void ReplicatedState::subtract_allocated_bytes(const proto::VolumeLayout& volume) {
+  std::vector<uint64_t> volume_bytes(allocated_bytes_.size());
+  add_allocated_bytes(volume, volume_bytes);
+  std::ranges::transform(allocated_bytes_, volume_bytes, allocated_bytes_.begin(), std::minus());
+}
+
+const proto::VolumeLayout* ReplicatedState::find_volume(VolumeId volume_id) const {
+  const auto volume = find_volume_position(snapshot_.volumes(), to_number(volume_id));
+  return volume != snapshot_.volumes().end() && volume->volume_id() == to_number(volume_id) ? &*volume : nullptr;
 }
 
 const proto::VolumeLayout* ReplicatedState::find_volume(std::string_view name) const {
@@ -114,23 +175,24 @@ proto::Grant ReplicatedState::make_grant(uint32_t shard_index, double traffic_fr
                                     traffic_fraction);
 }
 
-proto::PoolLayout ReplicatedState::make_catalog() const {
+proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& selection) const {
   proto::PoolLayout catalog;
   catalog.set_pool_id(get_header().pool_id());
   catalog.set_name(get_header().name());
   catalog.set_revision(snapshot_.catalog_revision());
   *catalog.mutable_target() = get_target();
-  *catalog.mutable_volumes() = snapshot_.volumes();
+  add_selected_volumes(catalog, snapshot_.volumes(), selection);
   catalog.set_next_volume_id(get_header().next_volume_id());
   *catalog.mutable_credentials() = get_header().credentials();
   return catalog;
 }
 
-proto::PoolLayout ReplicatedState::make_layout() const {
-  proto::PoolLayout layout = make_catalog();
+proto::PoolLayout ReplicatedState::make_layout(const proto::LayoutSelection& selection) const {
+  proto::PoolLayout layout = make_catalog(selection);
   layout.set_revision(snapshot_.layout_revision());
   for (const proto::ShardRecord& shard : snapshot_.shards()) {
-    if (shard.has_config()) *layout.add_shards() = shard.config();
+    if (shard.has_config() && !is_config_known(shard.config(), snapshot_, selection))
+      *layout.add_shards() = shard.config();
   }
   return layout;
 }

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <deque>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/status.h"
 #include "pool/state.pb.h"
+#include "pool/state/layout_selection.h"
 
 namespace fedpool::pool {
 
@@ -22,6 +26,8 @@ class ReplicatedState {
   Status apply_command(const proto::PoolCommand& command);
 
   [[nodiscard]] const proto::PoolSnapshot& get_snapshot() const { return snapshot_; }
+  // Like the commands, the result has no shard_bitmap, because any voter may run version 0.3.0.
+  [[nodiscard]] std::string serialize_snapshot() const;
   [[nodiscard]] const proto::PoolHeader& get_header() const { return snapshot_.header(); }
   [[nodiscard]] const proto::PoolTarget& get_target() const { return get_header().target(); }
   [[nodiscard]] const proto::ShardPlan& get_plan() const { return snapshot_.plan(); }
@@ -30,6 +36,9 @@ class ReplicatedState {
   [[nodiscard]] proto::PoolHeader::Phase get_phase() const { return get_header().phase(); }
 
   [[nodiscard]] const proto::VolumeLayout* find_volume(std::string_view name) const;
+  [[nodiscard]] const proto::VolumeLayout* find_volume(VolumeId volume_id) const;
+  // Returns the volumes that were created, resized or deleted after `catalog_revision`, or nullopt if it is too old.
+  [[nodiscard]] std::optional<std::set<VolumeId>> list_changed_volumes(uint64_t catalog_revision) const;
   // Returns the sum of the volume sizes.
   [[nodiscard]] uint64_t get_volume_bytes() const;
   // Returns, by shard_index, how many bytes the volumes can store in the shard.
@@ -40,18 +49,22 @@ class ReplicatedState {
   [[nodiscard]] proto::Grant make_grant(uint32_t shard_index, double traffic_fraction) const;
 
   // Returns the layout without voters and shards.
-  [[nodiscard]] proto::PoolLayout make_catalog() const;
+  [[nodiscard]] proto::PoolLayout make_catalog(const proto::LayoutSelection& selection = get_full_selection()) const;
   // Returns the layout without voters.
-  [[nodiscard]] proto::PoolLayout make_layout() const;
+  [[nodiscard]] proto::PoolLayout make_layout(const proto::LayoutSelection& selection = get_full_selection()) const;
 
  private:
   void apply_shard(const proto::ShardRecord& shard);
   void apply_volumes(const proto::PoolCommand& command);
   void append_events(const proto::PoolCommand& command);
-  void count_allocated_bytes();
+  void record_volume_change(uint32_t volume_id);
+  void subtract_allocated_bytes(const proto::VolumeLayout& volume);
 
   proto::PoolSnapshot snapshot_;
   std::vector<uint64_t> allocated_bytes_;
+  // Every change of a volume after volume_change_base_, with its revision, oldest first.
+  std::deque<std::pair<uint64_t, VolumeId>> volume_changes_;
+  uint64_t volume_change_base_ = 0;
 };
 
 proto::PoolEvent& add_event(proto::PoolCommand& command, std::string kind, std::string message);

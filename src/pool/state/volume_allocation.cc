@@ -6,9 +6,12 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/units.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
+
+using replication::list_shard_indices;
 
 constexpr uint64_t kMinStripeBytes = 64 * kKiB;
 constexpr uint64_t kMaxStripeBytes = kMiB;
@@ -17,7 +20,8 @@ constexpr uint64_t kMinStripesPerShard = 4;
 
 uint64_t count_stripes(const proto::VolumeLayout& volume) {
   uint64_t stripe_count = 0;
-  for (const auto& segment : volume.segments()) stripe_count += segment.row_count() * segment.shard_indices_size();
+  for (const auto& segment : volume.segments())
+    stripe_count += segment.row_count() * list_shard_indices(segment).size();
   return stripe_count;
 }
 
@@ -50,7 +54,7 @@ void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<u
   };
   if (!volume.segments().empty()) {
     const uint64_t unused_bytes = round_up(volume.size_bytes(), stripe_bytes) - volume.size_bytes();
-    take_bytes(*volume.segments().rbegin()->shard_indices().rbegin(), unused_bytes);
+    take_bytes(list_shard_indices(*volume.segments().rbegin()).back(), unused_bytes);
   }
   uint64_t missing_count = divide_rounding_up(size_bytes, stripe_bytes) - count_stripes(volume);
   while (missing_count > 0) {
@@ -78,7 +82,7 @@ void add_allocated_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> 
   // Only the last stripe can be partial, and it belongs to the last shard of the last segment.
   uint64_t remaining_bytes = volume.size_bytes();
   for (const proto::VolumeSegment& segment : volume.segments()) {
-    for (const uint32_t index : segment.shard_indices()) {
+    for (const uint32_t index : list_shard_indices(segment)) {
       const uint64_t bytes = std::min(remaining_bytes, segment.row_count() * stripe_bytes);
       allocated_bytes[index] += bytes;
       remaining_bytes -= bytes;
@@ -91,7 +95,7 @@ uint64_t count_shard_blocks(const proto::VolumeLayout& volume, uint32_t shard_in
   uint64_t remaining_blocks = volume.size_bytes() / kBlockBytes;
   uint64_t block_count = 0;
   for (const proto::VolumeSegment& segment : volume.segments()) {
-    const auto& indices = segment.shard_indices();
+    const std::vector<uint32_t> indices = list_shard_indices(segment);
     const uint64_t row_blocks = stripe_blocks * indices.size();
     const uint64_t segment_blocks = std::min(remaining_blocks, segment.row_count() * row_blocks);
     remaining_blocks -= segment_blocks;

@@ -1,0 +1,74 @@
+#include "pool/layout_service.h"
+
+#include "base/test_hooks.h"
+#include "pool/manager/layout_collection.h"
+#include "pool/state/layout_selection.h"
+#include "replication/volume_layout.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr Duration kCollectionTimeout = 400ms;
+
+Status make_unknown_pool_error() { return absl::NotFoundError("this server does not know the pool"); }
+
+}  // namespace
+
+ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool_id,
+                                                                     proto::GetPoolLayoutRequest request) {
+  const proto::LayoutSelection& selection = request.has_selection() ? request.selection() : get_full_selection();
+  const PoolVoter* voter = find_voter_(pool_id);
+  if (voter != nullptr && voter->get_state().get_phase() == proto::PoolHeader::DELETING) {
+    co_return make_unknown_pool_error();
+  }
+  proto::GetPoolLayoutRequest::Response response;
+  response.set_is_from_manager(voter != nullptr && voter->get_manager() != nullptr);
+  // A voter that has restarted or was cut off may lack a volume. An attached gateway needs only newer configs, and in
+  // an overload all gateways ask for those at once.
+  const bool accepts_stale_voter =
+      !request.requires_confirmation() && server_.endpoint.get_round_trip().is_overloaded();
+  if (voter != nullptr && (voter->get_group().is_current() || accepts_stale_voter)) {
+    *response.mutable_layout() = voter->make_layout(selection);
+  } else {
+    const auto call = collections_.acquire_value(pool_id);
+    if (!*call) call->emplace(server_.runtime);
+    const auto collection = co_await (*call)->call([&] { return collect_parts(pool_id); });
+    FEDPOOL_CO_RETURN_IF_ERROR(collection->status());
+    response.set_lacks_majority(!collection->value().has_majority);
+    *response.mutable_layout() = select_parts(collection->value(), selection);
+  }
+  if (!request.has_selection()) replication::expand_volumes(*response.mutable_layout()->mutable_volumes());
+  co_return response;
+}
+
+Task<Result<LayoutService::Collection>> LayoutService::collect_parts(PoolId pool_id) {
+  const PoolVoter* voter = find_voter_(pool_id);
+  proto::PoolLayout layout = voter != nullptr ? voter->make_layout() : proto::PoolLayout();
+  proto::LayoutPart part = agent_.load_part(pool_id, layout.revision());
+  if (layout.revision() == 0) layout = std::move(*part.mutable_catalog());
+  if (layout.revision() == 0) co_return make_unknown_pool_error();
+  if (part.roster().voters().empty()) *part.mutable_roster()->mutable_voters() = layout.voters();
+  *part.mutable_roster()->add_members() = server_.get_local_server();
+  FEDPOOL_COVER("pool.layout_without_manager");
+  CollectedLayout collected = co_await collect_layout(server_, std::move(layout), part.roster(), kCollectionTimeout);
+  Collection collection{.has_majority = collected.has_majority()};
+  collection.header = std::move(collected.layout);
+  collection.lists.mutable_volumes()->Swap(collection.header.mutable_volumes());
+  collection.lists.mutable_shards()->Swap(collection.header.mutable_shards());
+  co_return collection;
+}
+
+proto::PoolLayout LayoutService::select_parts(const Collection& collection,
+                                              const proto::LayoutSelection& selection) const {
+  proto::PoolLayout layout = collection.header;
+  add_selected_volumes(layout, collection.lists.volumes(), selection);
+  const PoolVoter* voter = find_voter_(PoolId{layout.pool_id()});
+  for (const proto::ShardConfig& config : collection.lists.shards()) {
+    if (voter == nullptr || !is_config_known(config, voter->get_state().get_snapshot(), selection)) {
+      *layout.add_shards() = config;
+    }
+  }
+  return layout;
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/shared_registry.h"
+#include "pool/agent/member_agent.h"
+#include "pool/manager/pool_voter.h"
+#include "runtime/batched_call.h"
+
+namespace fedpool::pool {
+
+// Answers layout requests from a voter's state, or else from the parts that the pool's members store.
+class LayoutService {
+ public:
+  // The references must outlive the service.
+  LayoutService(const ServerContext& server, const MemberAgent& agent,
+                std::function<const PoolVoter*(PoolId)> find_voter)
+      : server_(server), agent_(agent), find_voter_(std::move(find_voter)) {}
+
+  // Confirms no manager, and ignores the pool that `request` names.
+  ResponseTask<proto::GetPoolLayoutRequest> find_layout(PoolId pool_id, proto::GetPoolLayoutRequest request);
+
+ private:
+  struct Collection {
+    proto::PoolLayout header;
+    proto::PoolLayout lists;  // Has only the volumes and the shards.
+    bool has_majority = false;
+  };
+
+  Task<Result<Collection>> collect_parts(PoolId pool_id);
+  [[nodiscard]] proto::PoolLayout select_parts(const Collection& collection,
+                                               const proto::LayoutSelection& selection) const;
+
+  const ServerContext& server_;
+  const MemberAgent& agent_;
+  std::function<const PoolVoter*(PoolId)> find_voter_;
+  SharedRegistry<PoolId, std::optional<BatchedCall<Result<Collection>>>> collections_;
+};
+
+}  // namespace fedpool::pool

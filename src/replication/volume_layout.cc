@@ -1,0 +1,46 @@
+#include "replication/volume_layout.h"
+
+#include <algorithm>
+#include <climits>
+
+namespace fedpool::replication {
+
+std::vector<uint32_t> list_shard_indices(const proto::VolumeSegment& segment) {
+  const std::string& bitmap = segment.shard_bitmap();
+  std::vector<uint32_t> indices(segment.shard_indices().begin(), segment.shard_indices().end());
+  indices.reserve(bitmap.size() * CHAR_BIT);
+  for (uint32_t index = 0; index < bitmap.size() * CHAR_BIT; ++index) {
+    if ((bitmap[index / CHAR_BIT] >> (index % CHAR_BIT) & 1) != 0) indices.push_back(index);
+  }
+  return indices;
+}
+
+void compact_volume(proto::VolumeLayout& volume) {
+  for (proto::VolumeSegment& segment : *volume.mutable_segments()) {
+    const auto& indices = segment.shard_indices();
+    if (indices.empty() || std::adjacent_find(indices.begin(), indices.end(), std::greater_equal()) != indices.end())
+      continue;
+    std::string bitmap(*indices.rbegin() / CHAR_BIT + 1, '\0');
+    if (std::ssize(bitmap) >= indices.size()) continue;
+    for (const uint32_t index : indices) {
+      bitmap[index / CHAR_BIT] = static_cast<char>(bitmap[index / CHAR_BIT] | 1 << (index % CHAR_BIT));
+    }
+    // A new message, because a cleared field keeps its memory.
+    proto::VolumeSegment compacted;
+    compacted.set_row_count(segment.row_count());
+    compacted.set_shard_bitmap(std::move(bitmap));
+    segment = std::move(compacted);
+  }
+}
+
+void expand_volumes(google::protobuf::RepeatedPtrField<proto::VolumeLayout>& volumes) {
+  for (proto::VolumeLayout& volume : volumes) {
+    for (proto::VolumeSegment& segment : *volume.mutable_segments()) {
+      const std::vector<uint32_t> indices = list_shard_indices(segment);
+      segment.mutable_shard_indices()->Assign(indices.begin(), indices.end());
+      segment.clear_shard_bitmap();
+    }
+  }
+}
+
+}  // namespace fedpool::replication

@@ -111,14 +111,31 @@ Task<bool> CommandExecutor::execute_read_in_parts(const Request& read, uint64_t 
   co_return true;
 }
 
-Task<bool> CommandExecutor::execute_write_part(SplitWrite& write, uint64_t offset, Buffer payload) {
-  const uint64_t length = payload.size();
-  Status status = write.status;
-  if (status.ok()) status = co_await attachment_.volume->write(offset, std::move(payload), origin_);
-  if (absl::IsAborted(status)) co_return finish_request(write.request, status);
-  write.status.Update(status);
-  write.unfinished_bytes -= length;
-  co_return write.unfinished_bytes > 0 || finish_request(write.request, write.status);
+bool CommandExecutor::can_split(const Request& request) const {
+  return request.command == kCommandWrite || (request.command == kCommandRead && attachment_.has_structured_replies &&
+                                              (request.flags & kFlagDontFragment) == 0);
+}
+
+Task<bool> CommandExecutor::execute_part(SplitRequest& whole, uint64_t offset, uint64_t length, Buffer payload) {
+  Status status = whole.status;
+  if (status.ok() && whole.request.command == kCommandWrite) {
+    status = co_await attachment_.volume->write(offset, std::move(payload), origin_);
+  } else if (status.ok()) {
+    Result<client::BufferList> data = co_await attachment_.volume->read_buffers(offset, length);
+    status = data.status();
+    if (data.ok()) {
+      channel_.write_value(ChunkHeader{.flags = 0,
+                                       .type = kChunkData,
+                                       .cookie = whole.request.cookie,
+                                       .length = static_cast<uint32_t>(sizeof(Big64) + length)});
+      channel_.write_value(Big64(offset));
+      send_data(*std::move(data));
+    }
+  }
+  if (absl::IsAborted(status)) co_return finish_request(whole.request, status);
+  whole.status.Update(status);
+  whole.unfinished_bytes -= length;
+  co_return whole.unfinished_bytes > 0 || finish_request(whole.request, whole.status);
 }
 
 bool CommandExecutor::finish_request(const Request& request, const Status& status) {

@@ -6,7 +6,7 @@
 
 namespace fedpool::nbd {
 
-struct SplitWrite {
+struct SplitRequest {
   Request request;
   uint64_t unfinished_bytes = request.length;
   Status status;
@@ -24,8 +24,10 @@ class CommandExecutor {
   // Runs `read` with at most `part_bytes` in memory. No other reply may be sent meanwhile. Returns as
   // execute_request(); a failure after the first part closes the connection, because the reply has begun.
   Task<bool> execute_read_in_parts(const Request& read, uint64_t part_bytes);
-  // Stores a part of `write`, and sends the reply after the last to finish. Returns as execute_request().
-  Task<bool> execute_write_part(SplitWrite& write, uint64_t offset, Buffer payload);
+  // Whether the parts of `request` can run independently: true for a write, and for a read whose reply has chunks.
+  [[nodiscard]] bool can_split(const Request& request) const;
+  // The last part to finish completes the reply. Returns as execute_request().
+  Task<bool> execute_part(SplitRequest& whole, uint64_t offset, uint64_t length, Buffer payload);
   // Sends a reply without data.
   void send_completion(const Request& request, ErrorCode error);
 

@@ -25,6 +25,7 @@ class MemoryAccount {
 
   void set_held_bytes(uint64_t byte_count);
   [[nodiscard]] bool can_add_bytes(uint64_t byte_count) const;
+  [[nodiscard]] uint64_t get_pool_bytes() const { return pool_.in_flight_bytes; }
   // Returns what the connection may hold regardless of the others: a power of two, and at least kBlockBytes.
   [[nodiscard]] uint64_t get_guaranteed_bytes() const;
 

@@ -7,6 +7,10 @@ namespace {
 constexpr uint64_t kRequestStateBytes = 4 * kKiB;
 // No further read starts beyond this many bytes of reads and unsent replies, which a client can hold for any time.
 constexpr uint64_t kMaxReadAheadBytes = 32 * kMiB;
+// Further parts would only wait in memory, and receiving them in a burst would delay the other connections.
+constexpr uint64_t kMaxPoolBacklogBytes = 16 * kMiB;
+// Without progress for this long, the parts wait for a quorum, and must not hide the requests behind them.
+constexpr Duration kBacklogTimeout = 2s;
 // A connection that is not reading gets no notification when its peer closes.
 constexpr Duration kAdmissionPollInterval = 20ms;
 
@@ -120,11 +124,16 @@ void Transmission::add_request_bytes(const Request& request, int64_t byte_count)
   update_charge();
 }
 
+bool Transmission::has_part_backlog() const {
+  return memory_.get_pool_bytes() >= kMaxPoolBacklogBytes && scheduler_.get_time() < progress_time_ + kBacklogTimeout;
+}
+
 bool Transmission::can_admit(const Request& request, uint64_t byte_count) {
   update_charge();
   const uint64_t unsent_bytes = channel_.get_stream().get_pending_write_bytes();
   if (request_count_ == 0 && unsent_bytes == 0) return true;
   if (request.command == kCommandRead && read_bytes_ + unsent_bytes >= kMaxReadAheadBytes) return false;
+  if (executor_.can_split(request) && byte_count < request.length && has_part_backlog()) return false;
   return !is_sending_parts_ && request_count_ < options_.max_in_flight_requests && memory_.can_add_bytes(byte_count);
 }
 
@@ -143,11 +152,12 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
   if (serial_detector_.record_request(now, request_count_ > 0)) {
     scheduler_.poll_until(now + options_.serial_poll_duration);
   }
-  ++request_count_;
+  if (request_count_++ == 0) progress_time_ = now;
   if (!co_await execute(request)) set_state(State::kAborted);
   --request_count_;
   is_sending_parts_ = false;
-  if (is_within_grace_period()) last_completion_time_ = scheduler_.get_time();
+  progress_time_ = scheduler_.get_time();
+  if (is_within_grace_period()) last_completion_time_ = progress_time_;
   add_request_bytes(request, -static_cast<int64_t>(byte_count));
   if (is_waiting_for_completion_) channel_.get_progress_condition().notify_all();
 }
@@ -168,8 +178,8 @@ Task<> Transmission::read_requests() {
     const uint64_t buffer_bytes = error == kSuccess ? get_buffer_bytes(request) : 0;
     const uint64_t payload_bytes = get_payload_bytes(request);
     channel_.get_stream().record_received_payload(payload_bytes);
-    if (error == kSuccess && payload_bytes > kBlockBytes && payload_bytes > memory_.get_guaranteed_bytes()) {
-      if (!co_await receive_split_write(request, memory_.get_guaranteed_bytes())) break;
+    if (buffer_bytes > kBlockBytes && buffer_bytes > memory_.get_guaranteed_bytes() && executor_.can_split(request)) {
+      if (!co_await split_request(request)) break;
       continue;
     }
     if (!can_admit(request, buffer_bytes)) co_await wait_for_admission(request, buffer_bytes, payload_bytes);
@@ -196,19 +206,22 @@ Task<> Transmission::read_requests() {
   }
 }
 
-Task<bool> Transmission::receive_split_write(Request write, uint64_t part_bytes) {
-  const auto state = std::make_shared<SplitWrite>(write);
-  const uint64_t end = write.offset + write.length;
-  for (uint64_t offset = write.offset; offset < end;) {
-    const uint64_t length = get_part_length(write, offset, part_bytes);
-    co_await wait_for_admission(write, length, end - offset);
-    add_request_bytes(write, length);
-    std::optional<Buffer> payload = co_await channel_.read_bytes(length);
-    if (payload && check_peer_closed()) co_await inspect_final_input(end - offset - length);
+Task<bool> Transmission::split_request(Request request) {
+  const auto whole = std::make_shared<SplitRequest>(request);
+  const uint64_t part_bytes = std::max(kBlockBytes, memory_.get_guaranteed_bytes() / 4);
+  const bool has_payload = request.command == kCommandWrite;
+  const uint64_t end = request.offset + request.length;
+  for (uint64_t offset = request.offset; offset < end;) {
+    const uint64_t length = get_part_length(request, offset, part_bytes);
+    co_await wait_for_admission(request, length, has_payload ? end - offset : 0);
+    add_request_bytes(request, length);
+    std::optional<Buffer> payload = co_await channel_.read_bytes(has_payload ? length : 0);
+    if (payload && check_peer_closed()) co_await inspect_final_input(has_payload ? end - offset - length : 0);
     if (!payload || state_ != State::kReading) co_return false;
-    requests_.spawn(run_request(write, length, [this, state, offset, part = *std::move(payload)](const Request&) {
-      return executor_.execute_write_part(*state, offset, part);
-    }));
+    requests_.spawn(
+        run_request(request, length, [this, whole, offset, length, data = *std::move(payload)](const Request&) {
+          return executor_.execute_part(*whole, offset, length, data);
+        }));
     offset += length;
   }
   co_return true;

@@ -38,8 +38,9 @@ class Transmission final : private client::RequestOrigin {
   [[nodiscard]] bool can_admit(const Request& request, uint64_t byte_count);
   Task<> wait_for_admission(const Request& request, uint64_t byte_count, uint64_t unread_payload_bytes);
   Task<> read_requests();
-  // Starts each part of `write` as it arrives. Returns false if no further request is to be read.
-  Task<bool> receive_split_write(Request write, uint64_t part_bytes);
+  // Starts the parts of `request` one by one. Returns false if no further request is to be read.
+  Task<bool> split_request(Request request);
+  [[nodiscard]] bool has_part_backlog() const;
   void start_read(const Request& read);
   void add_request_bytes(const Request& request, int64_t byte_count);
   // Awaits `execute()`, and then subtracts `byte_count` from request_bytes_.
@@ -57,6 +58,7 @@ class Transmission final : private client::RequestOrigin {
   bool has_disconnect_request_ = false;
   TimePoint last_open_time_;                           // When the peer was last seen not to have closed.
   TimePoint last_completion_time_ = TimePoint::min();  // Of a request after DISC. Extends the grace period.
+  TimePoint progress_time_;  // When a request last completed, or started on an idle connection.
   Timer poll_timer_;
 
   SerialClientDetector serial_detector_{options_.serial_poll_duration / 2};

@@ -33,6 +33,10 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
     failed_.set(member_index);
     return;
   }
+  if (header_.blocks.size() * kBlockBytes > kIoUnitBytes ||
+      (header_.flags & replication::RequestHeader::kAboveBudget) != 0) {
+    ownership_.get_state().gateway.router.get_delay_prober().maybe_send_probe(link);
+  }
   header_.request_id = first_request_id_ + member_index;
   if (is_timed_ && ownership_.get_state().gateway.router.get_receiver_age(first_request_id_) < kMaxTimedSendDelay) {
     header_.request_id |= kTimedFlag;

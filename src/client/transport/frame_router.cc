@@ -53,6 +53,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
     return;
   }
   const uint64_t request_id = reply->header.request_id;
+  if (request_id == DelayProber::kRequestId) return delay_prober_.handle_reply(*link);
   if (const auto channel = link_index_.find(link.get()); channel != link_index_.end()) {
     channel->second->record_reply();
     const uint64_t latency_ns = std::min<uint64_t>(reply->header.expected_latency_ns, Duration(1h).count());
@@ -67,6 +68,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
 }
 
 void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {
+  delay_prober_.forget_link(*link);
   const auto entry = link_index_.find(link.get());
   if (entry == link_index_.end()) return;
   PeerChannel& channel = *entry->second;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/intrusive_list.h"
+#include "client/transport/delay_prober.h"
 #include "client/transport/peer_channel.h"
 #include "client/volume/pool_budget.h"
 #include "replication/wire.h"
@@ -37,6 +38,7 @@ class FrameRouter : private rpc::FrameHandler {
   ~FrameRouter() override;
 
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
+  DelayProber& get_delay_prober() { return delay_prober_; }
   // The channel closes some time after its last reference is dropped. The router must outlive it.
   std::shared_ptr<PeerChannel> get_channel(const Address& address);
 
@@ -56,6 +58,7 @@ class FrameRouter : private rpc::FrameHandler {
 
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;
+  DelayProber delay_prober_{scheduler_};
   PeerChannel::LinkIndex link_index_;
   absl::flat_hash_map<Address, std::weak_ptr<PeerChannel>> channels_;
   uint64_t last_receiver_number_ = 0;

@@ -23,6 +23,7 @@ PoolSession::PoolSession(GatewayContext& gateway, proto::PoolLayout layout, Layo
       budget_(gateway.runtime, gateway.budgets.acquire_value(PoolId{layout.pool_id()})),
       layout_changed_(gateway.runtime),
       reporter_(gateway.runtime, gateway.endpoint.get_round_trip(), std::bind_front(&PoolSession::send_report, this)) {
+  gateway.router.get_delay_prober().add_listener(bulk_window_);
   context_.request_layout = [this] {
     if (refresh_.is_empty()) refresh_.spawn(refresh_layout());
   };
@@ -41,6 +42,7 @@ void PoolSession::apply_layout(proto::PoolLayout layout) {
   layout_ = layout;  // A copy, because a cleared message keeps its memory.
   budget_.set_target(layout_.target());
   reporter_.set_target_p99(std::chrono::microseconds(layout_.target().p99_us()));
+  bulk_window_.set_target_latency(std::chrono::microseconds(layout_.target().p99_us()));
   context_.hedge_policy.set_target_latency(std::chrono::microseconds(layout_.target().p99_us()));
 }
 

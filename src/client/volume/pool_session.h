@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/transport/shard_locator.h"
+#include "client/volume/bulk_window.h"
 #include "client/volume/pool_budget.h"
 #include "client/volume/traffic_reporter.h"
 
@@ -23,6 +24,7 @@ class PoolSession {
   // A layout from the members lacks the shards of which none was reachable.
   Task<Result<ShardLocator*>> wait_for_locator(uint32_t shard_index, TimePoint deadline);
   PoolBudget& get_budget() { return budget_; }
+  BulkWindow& get_bulk_window() { return bulk_window_; }
   TrafficReporter& get_reporter() { return reporter_; }
 
   void record_shard_units(uint32_t shard_index, double io_units) {
@@ -39,6 +41,7 @@ class PoolSession {
   LayoutFetcher fetch_layout_;
   std::map<uint32_t, ShardLocator> locators_;
   PoolBudget budget_;
+  BulkWindow bulk_window_{get_runtime()};
   Address manager_address_;
   TimePoint next_error_log_time_ = TimePoint::min();
   Condition layout_changed_;

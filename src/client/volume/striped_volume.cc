@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <numeric>
 
 #include "base/byte_queue.h"
 #include "runtime/parallel.h"
@@ -11,6 +12,8 @@ namespace fedpool::client {
 namespace {
 
 constexpr size_t kMaxConcurrentPieces = 64;
+// Larger requests pass the BulkWindow.
+constexpr uint64_t kMaxUnpacedBytes = 64 * kKiB;
 constexpr uint64_t kMaxAllocationStripes = 65536;
 
 BlockRange get_covering_blocks(uint64_t offset, uint64_t length) {
@@ -56,7 +59,8 @@ Task<Status> StripedVolume::write_shard(uint32_t shard_index, ShardWrite write, 
 }
 
 template <typename UnitFunction, typename Operation>
-Task<Status> StripedVolume::run_requests(size_t count, bool is_write, UnitFunction get_units, Operation operation) {
+Task<Status> StripedVolume::run_requests(size_t count, bool is_write, bool is_large, UnitFunction get_units,
+                                         Operation operation) {
   Runtime& runtime = pool_->get_runtime();
   const TimePoint start_time = runtime.get_time();
   double total_units = 0;
@@ -64,6 +68,11 @@ Task<Status> StripedVolume::run_requests(size_t count, bool is_write, UnitFuncti
     const double io_units = get_units(index);
     total_units += io_units;
     const PoolBudget::Ticket ticket = co_await pool_->get_budget().admit_request(io_units, is_write);
+    std::unique_ptr<BulkWindow::Permit> permit;
+    if (is_large || ticket.is_above_budget) {
+      const double copy_count = is_write ? pool_->get_layout().target().copies() : 1;
+      permit = co_await pool_->get_bulk_window().acquire_permit(io_units * copy_count * kIoUnitBytes);
+    }
     co_return co_await operation(index, RequestOptions{runtime.get_time() + request_timeout_, ticket.is_above_budget,
                                                        pool_->get_budget().was_exceeded_since(start_time)});
   });
@@ -73,16 +82,17 @@ Task<Status> StripedVolume::run_requests(size_t count, bool is_write, UnitFuncti
 
 template <typename Operation>
 Task<Status> StripedVolume::run_pieces(uint64_t offset, uint64_t length, bool is_write, Operation operation) {
-  const uint64_t stripe_bytes = map_.get_stripe_blocks() * kBlockBytes;
-  const uint64_t first_stripe = offset / stripe_bytes;
+  const uint64_t piece_bytes =
+      std::gcd(map_.get_stripe_blocks() * kBlockBytes, pool_->get_bulk_window().get_piece_bytes());
+  const uint64_t first_piece = offset / piece_bytes;
   const auto get_piece = [=, this](size_t index) {
-    const uint64_t begin = std::max(offset, (first_stripe + index) * stripe_bytes);
-    const uint64_t piece_length = std::min(offset + length, (first_stripe + index + 1) * stripe_bytes) - begin;
+    const uint64_t begin = std::max(offset, (first_piece + index) * piece_bytes);
+    const uint64_t piece_length = std::min(offset + length, (first_piece + index + 1) * piece_bytes) - begin;
     return Piece{map_.map_stripe(get_covering_blocks(begin, piece_length)), begin - offset, begin % kBlockBytes,
                  piece_length, index};
   };
   return run_requests(
-      divide_rounding_up(offset + length, stripe_bytes) - first_stripe, is_write,
+      divide_rounding_up(offset + length, piece_bytes) - first_piece, is_write, length > kMaxUnpacedBytes,
       [=](size_t index) { return count_io_units(length) * get_piece(index).length / length; },
       [=](size_t index, RequestOptions options) { return operation(get_piece(index), options); });
 }
@@ -157,7 +167,7 @@ Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const
 
 Task<Status> StripedVolume::write_zero_blocks(std::vector<ShardRange> ranges, const RequestOrigin& origin) {
   co_return co_await run_requests(
-      ranges.size(), true, [](size_t) { return 1.0; },
+      ranges.size(), true, false, [](size_t) { return 1.0; },
       [&](size_t index, RequestOptions options) {
         return write_shard(ranges[index].shard_index, {ranges[index].blocks}, options, origin);
       });

@@ -48,7 +48,7 @@ class StripedVolume final : public Volume {
   Task<Status> run_pieces(uint64_t offset, uint64_t length, bool is_write, Operation operation);
   // Awaits `operation(index, RequestOptions)` for each of `count` requests of `get_units(index)` I/O units.
   template <typename UnitFunction, typename Operation>
-  Task<Status> run_requests(size_t count, bool is_write, UnitFunction get_units, Operation operation);
+  Task<Status> run_requests(size_t count, bool is_write, bool is_large, UnitFunction get_units, Operation operation);
   [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
   Task<Result<BlockContents>> read_shard(ShardRange range, QuorumRead::Mode mode, RequestOptions options);
   Task<Result<bool>> is_unwritten(ShardRange range, TimePoint deadline);

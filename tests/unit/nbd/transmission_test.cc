@@ -61,6 +61,26 @@ TEST_F(TransmissionTest, StructuredReadsUseChunksForEveryOutcome) {
   expect_chunk(client, kChunkError, encode_value(ErrorChunk{.error = kErrorIo}));
 }
 
+TEST_F(TransmissionTest, LargeStructuredReadIsSentInChunksAndCanFailMidway) {
+  options.memory_limit_bytes = kMiB;
+  volume.max_requested_bytes = 6 * kMiB;
+  volume.content.replace(3 * kMiB, 4, "data");
+  TestClient& client = attach_structured_client();
+  for (const ChunkType final_type : {kChunkNone, kChunkError}) {
+    client.send_request(kCommandRead, 1, 4 * kMiB);
+    uint64_t received_bytes = 0;
+    ChunkHeader header;
+    while ((header = client.receive_value<ChunkHeader>()).flags != kChunkDone) {
+      const uint64_t offset = client.receive_value<Big64>();
+      const std::string data = client.receive_bytes(header.length - sizeof(Big64));
+      EXPECT_TRUE(data == volume.content.substr(offset, data.size()));
+      received_bytes += data.size();
+    }
+    EXPECT_EQ(header.type, final_type);
+    EXPECT_EQ(received_bytes == 4 * kMiB, final_type == kChunkNone);
+  }
+}
+
 TEST_F(TransmissionTest, BlockStatusNeedsContextOfTheSameExport) {
   volume.content.replace(512, 1024, 1024, 'x');
   const std::string first_extent = encode_value(Big32(kAllocationContextId)) + encode_value(ExtentDescriptor{512, 3});

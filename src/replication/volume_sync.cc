@@ -121,10 +121,11 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
   for (const MergedExtent& extent : resolve_versions(blocks, reports, commit_state_, *sources_.quorum, sources_.current,
                                                      sources_.members & ~members)) {
     // The convergence would release the last copies. The next gateway replaces the void version.
-    const bool is_only_on_leaving_members = (sources_.quorum->get_next_replicas() & ~extent.void_holders).none() &&
-                                            !commit_state_.is_void(extent.version);
+    const bool is_only_on_leaving_members =
+        (sources_.quorum->get_next_replicas() & ~extent.void_holders).none() && !commit_state_.is_void(extent.version);
     const bool is_missing = find_extent(*local_extents, extent.blocks.begin).version < extent.version;
-    if (((is_missing && extent.is_undecided) || is_only_on_leaving_members) && can_wait && !FEDPOOL_PLANTED_BUG("copy_undecided_version")) {
+    if (((is_missing && extent.is_undecided) || is_only_on_leaving_members) && can_wait &&
+        !FEDPOOL_PLANTED_BUG("copy_undecided_version")) {
       postponed_status_ = absl::UnavailableError(
           fmt::format("a failed write hides block {} of volume_id={}", extent.blocks.begin, to_number(volume_id_)));
     } else if (is_missing) {

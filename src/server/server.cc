@@ -9,6 +9,7 @@
 #include "pool/pool_service.h"
 #include "pool/status_relay.h"
 #include "replication/replica_service.h"
+#include "replication/volume_layout.h"
 #include "server/access_policy.h"
 #include "server/disk_witness.h"
 #include "server/name_guard.h"
@@ -113,7 +114,10 @@ class StorageServer final : public Server {
 
   [[nodiscard]] std::optional<proto::PoolLayout> get_pool_layout(PoolId pool_id) const override {
     const pool::PoolVoter* voter = pool_service_->find_voter(pool_id);
-    return voter != nullptr ? std::optional(voter->make_layout()) : std::nullopt;
+    if (voter == nullptr) return std::nullopt;
+    proto::PoolLayout layout = voter->make_layout();
+    replication::expand_volumes(*layout.mutable_volumes());
+    return layout;
   }
 
   [[nodiscard]] std::optional<proto::PoolStatus> get_pool_status(PoolId pool_id) const override {

@@ -8,6 +8,7 @@
 #include "pool/state/validation.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/config_transitions.h"
+#include "replication/volume_layout.h"
 #include "simulation/runtime/status_matchers.h"
 
 namespace fedpool::pool {
@@ -114,7 +115,7 @@ TEST(VolumeAllocation, OnePercentOfAVolumeSpansEveryShard) {
     ASSERT_OK(catalog.create_volume("disk", volume_bytes));
     const proto::VolumeLayout& volume = *catalog.get_state().find_volume("disk");
     ASSERT_EQ(volume.segments_size(), 1);
-    EXPECT_EQ(volume.segments(0).shard_indices_size(), shard_count);
+    EXPECT_EQ(replication::list_shard_indices(volume.segments(0)).size(), shard_count);
     EXPECT_EQ(volume.stripe_blocks() * kBlockBytes, volume_bytes > kTiB ? kMiB : 64 * kKiB);
     EXPECT_LE(volume.stripe_blocks() * kBlockBytes * shard_count, volume_bytes / 100);
   }

@@ -159,6 +159,7 @@ void measure_cluster_status(Fleet& fleet, const std::string& prefix, Report& rep
 
 Task<> attach_pool(ModelServer& host, std::vector<Address> join_addresses, std::string pool_name,
                    std::atomic<size_t>& attached_count) {
+  while (!host.is_serving()) co_await sleep_for(host, 10ms);
   directory::DirectoryClient directory(host, host.instance->get_endpoint(), std::move(join_addresses));
   while (!(co_await directory.fetch_layout(pool_name)).ok()) co_await sleep_for(host, 1s);
   ++attached_count;

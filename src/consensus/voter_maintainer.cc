@@ -31,14 +31,15 @@ int64_t count_rack_servers(const ServerList& servers, const std::string& rack) {
   return std::count_if(servers.begin(), servers.end(), [&](const auto& server) { return server.rack() == rack; });
 }
 
-// Drops the last voters of a rack that has half of the votes, if the other racks can then form a majority. Two racks
-// get an odd count, so that one of them can.
+// Drops the last voters of a rack that has half of the votes, if the other racks can then form a majority. Two or five
+// racks get five voters, so that one of the two, or any three of the five, are a majority.
 void limit_largest_rack(ServerList& voters) {
   while (!voters.empty()) {
     std::map<std::string, size_t> counts;
     for (const proto::ServerRef& voter : voters) ++counts[voter.rack()];
     const auto& [rack, count] = *std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
-    if (counts.size() > 2 ? 2 * count < voters.size() : counts.size() == 1 || voters.size() < kVoterCount) return;
+    const bool is_sixth_harmful = voters.size() == kVoterCount && (counts.size() == 2 || counts.size() == 5);
+    if (!is_sixth_harmful && (counts.size() <= 2 || 2 * count < voters.size())) return;
     voters.erase(std::prev(std::ranges::find(voters.rbegin(), voters.rend(), rack, &proto::ServerRef::rack).base()));
   }
 }
@@ -130,6 +131,7 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
   ServerList voters = select_voters(failed_voters, select_voters(candidates));
   limit_largest_rack(voters);
   retain_draining_voters(voters);
+  add_draining_server(voters);
   size_t healthy_count = 0;
   for (proto::ServerRef& voter : voters) {
     voter = peers_.get_current_reference(voter);
@@ -170,6 +172,18 @@ void VoterMaintainer::retain_draining_voters(ServerList& voters) const {
     if (voters.size() < kMinFaultTolerantVoterCount && state != nullptr && state->is_draining && !state->is_removed &&
         !state->is_replaced) {
       voters.push_back(voter);
+    }
+  }
+}
+
+// Two voters tolerate no failure, so even a draining server is better than no third.
+void VoterMaintainer::add_draining_server(ServerList& voters) const {
+  if (voters.size() != 2 || !are_lists_equivalent(voters, list_voters(node_.get_log().get_config()))) return;
+  for (const proto::ServerRecord& record : membership_.list_known_servers()) {
+    const ServerId server_id = get_server_id(record.server());
+    if (record.liveness() == proto::ServerRecord::ALIVE && record.offer().state() == proto::ServerOffer::DRAINING &&
+        !contains_server(voters, server_id) && node_.is_follower_healthy(server_id)) {
+      return voters.push_back(record.server());
     }
   }
 }

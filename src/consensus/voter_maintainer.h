@@ -36,6 +36,7 @@ class VoterMaintainer {
   std::vector<proto::ServerRef> choose_voters(TimePoint now);
   std::vector<proto::ServerRef> list_retained_voters(TimePoint now, std::vector<proto::ServerRef>& failed_voters);
   void retain_draining_voters(std::vector<proto::ServerRef>& voters) const;
+  void add_draining_server(std::vector<proto::ServerRef>& voters) const;
   void add_sampled_servers(std::vector<proto::ServerRef>& candidates);
   [[nodiscard]] bool is_eligible(const proto::ServerRef& server) const;
   [[nodiscard]] bool is_leaving(ServerId server_id) const;

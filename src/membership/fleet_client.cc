@@ -139,6 +139,25 @@ RecordPointers list_all_records(const RackListings& listings) {
   return records;
 }
 
+// Gossip does not spread the records of a dead rack, so a FleetPoll may wait for a server that few others know.
+Task<std::vector<ServerRecord>> search_views(Runtime& runtime, rpc::Endpoint& endpoint, RecordPointers servers,
+                                             std::string name) {
+  constexpr size_t kMaxViewCount = 256;
+  std::vector<Address> addresses;
+  for (const ServerRecord* record : servers) {
+    if (is_alive(*record)) addresses.push_back(record->server().address());
+  }
+  std::ranges::shuffle(addresses, runtime.get_random());
+  addresses.resize(std::min(addresses.size(), kMaxViewCount));
+  GetRacksRequest request;
+  request.set_server_name(std::move(name));
+  const auto view = co_await rpc::call_any(runtime, endpoint, std::move(addresses), request,
+                                           {.delay = 1ms, .timeout = kMirrorTimeout},
+                                           [](const auto& response) { return !response.records().empty(); });
+  if (!view.ok()) co_return std::vector<ServerRecord>();
+  co_return std::vector(view->records().begin(), view->records().end());
+}
+
 }  // namespace
 
 std::string_view get_condition_name(proto::DiskCondition condition) {
@@ -191,6 +210,7 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::s
   for (const ServerRecord* record : list_all_records(*listings)) {
     if (has_name_or_id(record->server(), name)) identities.push_back(*record);
   }
+  if (identities.empty()) identities = co_await search_views(runtime_, endpoint_, list_all_records(*listings), name);
   if (identities.empty()) co_return absl::NotFoundError(fmt::format("server {} does not exist", quote_text(name)));
   std::ranges::sort(identities, is_newer_identity);
   co_return identities;

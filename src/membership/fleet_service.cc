@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "base/server_ref.h"
 #include "membership/view_queries.h"
 
 namespace fedpool::membership {
@@ -35,9 +36,15 @@ auto FleetService::handle_request(GetClusterRecordRequest request) -> rpc::Respo
   co_return response;
 }
 
-auto FleetService::handle_request(GetRacksRequest /*request*/) -> rpc::ResponseTask<GetRacksRequest> {
+auto FleetService::handle_request(GetRacksRequest request) -> rpc::ResponseTask<GetRacksRequest> {
   constexpr size_t kMaxAddressCount = 32;
   GetRacksRequest::Response response;
+  if (!request.server_name().empty()) {
+    for (const proto::ServerRecord& record : list_newest_identities(view_)) {
+      if (has_name_or_id(record.server(), request.server_name())) *response.add_records() = record;
+    }
+    co_return response;
+  }
   *response.mutable_cluster() = view_.get_cluster().get_record();
   for (const proto::RackSummary& summary : summarize_racks(view_)) {
     GetRacksRequest::Rack& rack = *response.add_racks();

@@ -21,6 +21,7 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
   if (voter != nullptr && voter->get_state().get_phase() == proto::PoolHeader::DELETING) {
     co_return make_unknown_pool_error();
   }
+  if (voter != nullptr && voter->needs_recovery()) voter = nullptr;
   proto::GetPoolLayoutRequest::Response response;
   response.set_is_from_manager(voter != nullptr && voter->get_manager() != nullptr);
   // A voter that has restarted or was cut off may lack a volume. An attached gateway needs only newer configs, and in
@@ -43,7 +44,7 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
 
 Task<Result<LayoutService::Collection>> LayoutService::collect_parts(PoolId pool_id) {
   const PoolVoter* voter = find_voter_(pool_id);
-  proto::PoolLayout layout = voter != nullptr ? voter->make_layout() : proto::PoolLayout();
+  proto::PoolLayout layout = voter != nullptr && !voter->needs_recovery() ? voter->make_layout() : proto::PoolLayout();
   proto::LayoutPart part = agent_.load_part(pool_id, layout.revision());
   if (layout.revision() == 0) layout = std::move(*part.mutable_catalog());
   if (layout.revision() == 0) co_return make_unknown_pool_error();

@@ -1,8 +1,8 @@
 #pragma once
 
 // An epoch is (config number, counter) in one integer. Members grant each epoch to one gateway only, and none of them
-// forgets a grant within a config, because a restarted server needs a new config. So an epoch has at most one owner.
-// Its writes have sequences from 1.
+// forgets a grant within a config, because a restarted server needs a new config or its FenceMemory. So an epoch has at
+// most one owner. Its writes have sequences from 1.
 
 #include <cstdint>
 

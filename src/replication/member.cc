@@ -33,6 +33,13 @@ void compute_digests(Member& member, ReplicaStatus& status) {
   }
 }
 
+bool may_act_as(const MemberContext& context, const proto::ShardMember& member) {
+  if (Incarnation{member.incarnation()} == context.incarnation) return true;
+  if (!context.fences || !context.fences->may_resume(member)) return false;
+  FEDPOOL_COVER("replication.resumed_without_manager");
+  return true;
+}
+
 }  // namespace
 
 Member::Member(MemberContext& context, PoolId pool_id, GrantId grant_id)
@@ -49,13 +56,15 @@ void Member::apply_config(const proto::ShardConfig& config) {
   if (quorum_ && (config.number() <= get_config().number() || config.shard_index() != get_config().shard_index())) {
     return;
   }
-  if (!validate_config(config).ok()) return;
+  if (get_config_start(config.number() + 1).epoch <= inherited_epoch_ || !validate_config(config).ok()) return;
   auto quorum = std::make_shared<const ShardQuorum>(config);
   const std::optional<size_t> index = quorum->find_member(grant_id_);
   if (!index && !quorum_) return;
+  const bool was_active = is_active();
   quorum_ = std::move(quorum);
   index_ = index;
-  if (index && Incarnation{quorum_->get_members()[*index]->incarnation()} != context_.incarnation) index_.reset();
+  if (index && !may_act_as(context_, *quorum_->get_members()[*index])) index_.reset();
+  if (is_active() || was_active || inherited_epoch_ != 0) remember_epoch(get_config_start(config.number()).epoch);
   config_number_ = config.number();
   converged_number_ = config.converged_number();
   if (index) {
@@ -102,6 +111,7 @@ std::string Member::get_seal_key(std::optional<VolumeId> volume_id) const {
 VolumeState& Member::get_volume_state(VolumeId volume_id) {
   const auto [entry, is_new] = volumes_.try_emplace(volume_id);
   if (is_new) {
+    entry->second.epoch = inherited_epoch_;
     CommitState& commit_state = entry->second.commit_state;
     commit_state.advance_watermark(context_.store.get_watermark(get_object_id(volume_id)));
     proto::CommitState stored;

@@ -32,6 +32,7 @@ struct MemberContext {
   std::function<void(PoolId, GrantId)> status_listener;
   HotBlockCache hot_blocks;
   LayoutRecorder record_layout;
+  std::unique_ptr<FenceMemory> fences;
 };
 
 // A member's state for one volume. Only the seals and, with each write, the watermark are durable.
@@ -60,9 +61,14 @@ class Member {
 
   // Ignores a config that is invalid, of another shard, or not newer than the present one.
   void apply_config(const proto::ShardConfig& config);
+  // Call before the member acts under `epoch`.
+  void remember_epoch(uint64_t epoch) const {
+    if (context_.fences) context_.fences->raise_epoch(grant_id_, epoch);
+  }
   // Refuses all further requests.
   void deactivate();
-  // Whether the latest config names this member and incarnation. The accessors of the config require it.
+  // Whether the latest config names this member, and this incarnation or one that it resumes. The accessors of the
+  // config require it.
   [[nodiscard]] bool is_active() const { return index_.has_value(); }
   [[nodiscard]] bool has_config(uint64_t number) const { return is_active() && config_number_ == number; }
   // Zero before the first config.
@@ -155,6 +161,7 @@ class Member {
   // Copied from the config, because every request needs them and the config is rarely in the processor's cache.
   bool is_standby_ = false;
   uint64_t config_number_ = 0;
+  uint64_t inherited_epoch_ = context_.fences ? context_.fences->get_epoch(grant_id_) : 0;
   uint64_t converged_number_ = 0;
   uint64_t joined_number_ = 0;
   uint64_t recovered_number_ = 0;

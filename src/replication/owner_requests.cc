@@ -29,7 +29,10 @@ ReplyStatus check_epoch(Member& member, const RequestHeader& header) {
 }
 
 void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_t owner_id, const rpc::LinkPtr& link) {
-  if (epoch != state.epoch) state.earlier_write_count = member.get_write_count();
+  if (epoch != state.epoch) {
+    state.earlier_write_count = member.get_write_count();
+    member.remember_epoch(epoch);
+  }
   state.epoch = epoch;
   state.owner_id = owner_id;
   if (state.owner_link != link) state.owner_link = link;

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "replication/fence_memory.h"
 #include "replication/layout.pb.h"
 #include "store/extent.h"
 
@@ -75,6 +76,8 @@ class ReplicaHost {
   virtual void set_status_listener(std::function<void(PoolId, GrantId)> listener) = 0;
   // No block is stored before `recorder` has covered it, so each copy of a block has the metadata that finds it.
   virtual void set_layout_recorder(LayoutRecorder recorder) = 0;
+  // Lets the members resume under the configs of earlier incarnations. Call before add_replica().
+  virtual void set_fence_memory(std::unique_ptr<FenceMemory> fences) = 0;
 };
 
 }  // namespace fedpool::replication

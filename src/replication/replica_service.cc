@@ -68,6 +68,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     } else {
       member = std::make_shared<Member>(context_, PoolId{}, grant_id);
     }
+    if (context_.fences) context_.fences->erase_grant(grant_id);
     co_await member->wait_for_writes();
     for (const VolumeId volume_id : member->list_stored_volumes()) co_await member->delete_volume(volume_id);
     (co_await member->get_suspect_blocks().delete_blocks()).IgnoreError();
@@ -99,6 +100,8 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
 
   void set_layout_recorder(LayoutRecorder recorder) override { context_.record_layout = std::move(recorder); }
   [[nodiscard]] ScrubProgress get_scrub_progress() const override { return scrubber_.get_progress(); }
+
+  void set_fence_memory(std::unique_ptr<FenceMemory> fences) override { context_.fences = std::move(fences); }
 
   void set_status_listener(std::function<void(PoolId, GrantId)> listener) override {
     context_.status_listener = std::move(listener);

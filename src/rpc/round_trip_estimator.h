@@ -32,7 +32,7 @@ class RoundTripEstimator {
     return std::max(minimum, round_trip_count * get_median());
   }
   // From 0 on an idle network to nearly 1 in a severe overload.
-  [[nodiscard]] double get_saturation() const { return to_seconds(get_median()) / to_seconds(kMaxMedian); }
+  [[nodiscard]] double get_saturation() const { return std::pow(to_seconds(get_median()) / to_seconds(kMaxMedian), 2); }
   // Whether optional calls should wait.
   [[nodiscard]] bool is_overloaded() const { return median_ >= kOverloadMedian; }
 

@@ -6,9 +6,9 @@
 
 namespace fedpool {
 
-// A few words of a host's memory. They start as zeros and survive the end of a process, but not a reboot, and no copy
-// of a disk contains them.
-using HostMemory = std::array<uint64_t, 8>;
+// One page of a host's memory. It starts as zeros and survives the end of a process, but not a reboot, and no copy
+// of a disk contains it.
+using HostMemory = std::array<uint64_t, 512>;
 using HostMemoryPtr = std::shared_ptr<HostMemory>;
 
 }  // namespace fedpool

@@ -114,7 +114,7 @@ class StorageServer final : public Server {
 
   [[nodiscard]] std::optional<proto::PoolLayout> get_pool_layout(PoolId pool_id) const override {
     const pool::PoolVoter* voter = pool_service_->find_voter(pool_id);
-    if (voter == nullptr) return std::nullopt;
+    if (voter == nullptr || voter->needs_recovery()) return std::nullopt;
     proto::PoolLayout layout = voter->make_layout();
     replication::expand_volumes(*layout.mutable_volumes());
     return layout;
@@ -137,6 +137,8 @@ class StorageServer final : public Server {
     endpoint_ = *std::move(endpoint);
     replica_host_ =
         options_.factories.make_replica_host(runtime_, *endpoint_, *store_, *store_, *shaper_, incarnation_);
+    replica_host_->set_fence_memory(
+        std::make_unique<replication::FenceMemory>(runtime_, ref_, witness_.get_evidence()));
     ledger_.emplace(runtime_, *store_, *shaper_,
                     market::LedgerOptions{.server = ref_,
                                           .incarnation = incarnation_,

@@ -6,7 +6,6 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "pool/agent/repair_load.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::pool {
@@ -201,7 +200,7 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
     }
   }
   if (get_disk_condition() == proto::DISK_CONDITION_CLONED) bid.set_is_closed(true);
-  bid.set_backfill_bytes(backfill_bytes + estimate_source_bytes(context_));
+  bid.set_backfill_bytes(backfill_bytes);
   bid.set_shiftable_iops(shiftable_iops);
   bid.set_overhead_iops(overhead_.get_peak_iops());
   proto::Resources& provisional = *bid.mutable_provisional() = {};

@@ -66,8 +66,8 @@ Task<> Lifecycle::recover_state() {
   };
   Task<CollectedLayout> collection =
       is_in_phase(PoolHeader::DELETING)
-          ? collect_layout(context_.server, state.make_layout(), context_.roster, kRecoveryCallTimeout)
-          : collect_complete_layout(context_.server, state.make_layout(), context_.roster, kRecoveryCallTimeout,
+          ? collect_layout(context_.server, make_trusted_layout(state), context_.roster, kRecoveryCallTimeout)
+          : collect_complete_layout(context_.server, make_trusted_layout(state), context_.roster, kRecoveryCallTimeout,
                                     handle_silence);
   const CollectedLayout collected = co_await collection;
   FEDPOOL_COVER("pool.recover_state");

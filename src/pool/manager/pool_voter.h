@@ -30,6 +30,10 @@ class PoolVoter final : public consensus::StateMachine {
   // nullptr unless this server leads.
   [[nodiscard]] Manager* get_manager() const { return manager_.get(); }
   [[nodiscard]] proto::PoolLayout make_layout(const proto::LayoutSelection& selection = get_full_selection()) const;
+  // The state of a rebuilt group may lack commits, and end with a command that the lost majority had discarded.
+  [[nodiscard]] bool needs_recovery() const {
+    return state_.get_header().rebuild_count() != group_.get_rebuild_count();
+  }
   [[nodiscard]] proto::PoolStatus make_status() const;
 
  private:

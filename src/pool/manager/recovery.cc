@@ -92,6 +92,16 @@ void add_lost_shards(const ServerContext& server, const ServerField& voters, Col
 
 }  // namespace
 
+proto::PoolLayout make_trusted_layout(const ReplicatedState& state) {
+  proto::PoolLayout layout = state.make_layout();
+  const uint64_t revision = state.get_snapshot().revision();
+  layout.set_revision(std::min(layout.revision(), revision - 1));
+  for (proto::ShardConfig& config : *layout.mutable_shards()) {
+    if (state.get_shards()[config.shard_index()].config_revision() == revision) config.Clear();
+  }
+  return layout;
+}
+
 proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected) {
   proto::PoolCommand command;
   const uint64_t revision = state.get_snapshot().revision();
@@ -109,8 +119,12 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   replication::expand_volumes(*command.mutable_volumes());
 
   const proto::ShardPlan& plan = *command.mutable_plan() = plan_collected_shards(state, collected);
-  for (const proto::ShardConfig& config : collected.shards()) {
-    const uint32_t index = config.shard_index();
+  std::map<uint32_t, proto::ShardConfig> configs;
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (shard.has_config()) configs[shard.shard_index()] = shard.config();
+  }
+  for (const proto::ShardConfig& config : collected.shards()) configs[config.shard_index()] = config;
+  for (const auto& [index, config] : configs) {
     *command.add_shards() = make_shard_record(
         config, market::make_replica_grant(PoolId{header.pool_id()}, index, header.target(), plan.capacity_bytes(index),
                                            plan.traffic_fractions(index)));

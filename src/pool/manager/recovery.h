@@ -8,6 +8,10 @@
 
 namespace fedpool::pool {
 
+// Returns the layout of a rebuilt group, such that the members' layout overrides the last command. A manager proposes
+// one command at a time, so only that one can have been discarded by the lost majority.
+proto::PoolLayout make_trusted_layout(const ReplicatedState& state);
+
 // Returns the command that adopts whatever `collected` has that is newer than `state`, and raises every revision,
 // config number and volume identifier above those that the lost commits may have used.
 proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected);

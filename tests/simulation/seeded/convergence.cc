@@ -128,12 +128,12 @@ Status check_storage_leaks(const RunContext& context, const SimulatedServer& ser
                     used_bytes);
 }
 
-// With three racks or more, no rack may have half of the votes. Two racks have an odd count.
+// With three racks or more, no rack may have half of the votes. Two or five racks have an odd count.
 size_t get_expected_voter_count(RunContext& context) {
   std::map<std::string, size_t> rack_sizes;
   for (const SimulatedServer* server : context.list_servers()) ++rack_sizes[server->get_rack()];
-  size_t voter_count =
-      std::min(consensus::kVoterCount - (rack_sizes.size() == 2 ? 1 : 0), context.list_servers().size());
+  size_t voter_count = std::min(consensus::kVoterCount - (rack_sizes.size() == 2 || rack_sizes.size() == 5 ? 1 : 0),
+                                context.list_servers().size());
   for (; rack_sizes.size() > 2; --voter_count) {
     size_t eligible_count = 0;
     for (const auto& [rack, size] : rack_sizes) eligible_count += std::min(size, (voter_count - 1) / 2);

@@ -74,5 +74,22 @@ TEST_F(DiskEvidence, NeedsTheOperatorAfterAReboot) {
   EXPECT_TRUE(has_manager_after(5s));
 }
 
+TEST(RestartWithoutAManager, MembersResumeAndKeepTheirFences) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1, .gateway_count = 2});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB});
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1), 0));
+  cluster.get_network().isolate({&cluster.get_gateways()[0].get_process()});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(2), 1));
+  for (SimulatedServer& server : cluster.get_servers()) server.crash();
+  for (const proto::ShardMember& replica : config.replicas()) cluster.get_server(replica.server().name()).start();
+  cluster.get_network().heal_all();
+  // The deposed gateway may close the connection, but must not write under its old epoch.
+  if (!cluster.write_block(pool_id, 0, make_block(3), 0).ok())
+    ASSERT_OK(cluster.write_block(pool_id, 0, make_block(3), 0));
+  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(3));
+  EXPECT_EQ(cluster.find_manager(pool_id), nullptr);
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

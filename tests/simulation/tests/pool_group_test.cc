@@ -40,6 +40,15 @@ TEST(SmallVoter, RecoversARebuiltGroupInSeveralCommands) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+TEST(NewGroup, SurvivesAFailureWhileOneOfThreeServersDrains) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  ASSERT_OK(set_drain(cluster, cluster.get_server("server-2")));
+  cluster.advance_time(5s);
+  const PoolId pool_id = cluster.create_pool({.copy_count = 1});
+  cluster.find_manager(pool_id)->crash();
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 5s));
+}
+
 TEST(LaggingVoter, ServesNoLayoutThatLacksACommittedVolume) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.volume_bytes = 0});

@@ -1,0 +1,59 @@
+#include "replication/fence_memory.h"
+
+#include <atomic>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::replication {
+
+FenceMemory::FenceMemory(Runtime& runtime, proto::ServerRef server, const proto::DiskEvidence& evidence)
+    : runtime_(runtime), server_(std::move(server)), evidence_(evidence) {
+  while (open_page()) {
+  }
+}
+
+void FenceMemory::raise_epoch(GrantId grant_id, uint64_t epoch) {
+  auto entry = slots_.find(grant_id);
+  if (entry == slots_.end()) {
+    if (free_slots_.empty() && !is_exhausted_) open_page();
+    if (free_slots_.empty()) return;
+    entry = slots_.emplace(grant_id, free_slots_.back()).first;
+    free_slots_.pop_back();
+    entry->second[0] = to_number(grant_id);
+    std::atomic_signal_fence(std::memory_order_release);  // The process may be killed between the two stores.
+  }
+  entry->second[1] = std::max(entry->second[1], epoch);
+}
+
+void FenceMemory::erase_grant(GrantId grant_id) {
+  if (const auto entry = slots_.extract(grant_id)) free_slots_.emplace_back(entry.mapped())[1] = 0;
+}
+
+uint64_t FenceMemory::get_epoch(GrantId grant_id) const {
+  const auto entry = slots_.find(grant_id);
+  return entry == slots_.end() || FEDPOOL_PLANTED_BUG("resume_without_fence") ? 0 : entry->second[1];
+}
+
+bool FenceMemory::may_resume(const proto::ShardMember& member) const {
+  return slots_.contains(GrantId{member.grant_id()}) && member.server().rack() == server_.rack() &&
+         continues_incarnation(evidence_, Incarnation{member.incarnation()});
+}
+
+bool FenceMemory::open_page() {
+  // The server's identifier itself is the key of the disk witness.
+  const HostMemoryPtr page = runtime_.open_host_memory(server_.server_id() + 1 + pages_.size());
+  is_exhausted_ = !page;
+  if (is_exhausted_) return false;
+  pages_.push_back(page);
+  for (size_t end = page->size(); end > 0; end -= 2) {
+    uint64_t* slot = &page->at(end - 2);
+    if (slot[1] == 0) {
+      free_slots_.push_back(slot);
+    } else {
+      slots_[GrantId{slot[0]}] = slot;
+    }
+  }
+  return page->at(page->size() - 2) != 0;
+}
+
+}  // namespace fedpool::replication

@@ -1,6 +1,7 @@
 #include "pool/pool_creation.h"
 
 #include <map>
+#include <numeric>
 
 #include "base/names.h"
 #include "base/stop_point.h"
@@ -109,7 +110,9 @@ ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, pr
   ReplicatedState state = make_initial_state(server, request);
   Observations observations{.now = server.runtime.get_time()};
   observations.shards.resize(state.get_shards().size());
-  const std::vector<Demand> demands = reconcile_pool(state, observations).demands;
+  std::vector<uint32_t> shard_indices(state.get_shards().size());
+  std::iota(shard_indices.begin(), shard_indices.end(), 0);
+  const std::vector<Demand> demands = reconcile_shards(state, observations, shard_indices).demands;
   market::PlacementRequest placement_request{.members = {server.get_local_server()}};
   for (const Demand& demand : demands) placement_request.shards.push_back(demand.shard);
   const market::Placement placement = co_await server.auction.plan_placement(std::move(placement_request));

@@ -47,6 +47,10 @@ class WidePool {
             cluster_.run_task(cluster_.get_admin().create_volume("db", fmt::format("disk-{}", index), kMiB)).status());
       }
     });
+    measure_phase("10 statuses", 5s, [&] {
+      for (int index = 0; index < 10; ++index)
+        check_status(cluster_.run_task(cluster_.get_admin().get_pool("db")).status());
+    });
     measure_phase("restart", 5s, [&] {
       rack[0]->crash();
       rack[0]->start();

@@ -244,11 +244,15 @@ Status MemberAgent::check_server_id(uint64_t server_id) const {
 
 ResponseTask<proto::UpdateMemberRequest> MemberAgent::handle_request(proto::UpdateMemberRequest request) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_server_id(request.server_id()));
+  const bool is_known =
+      Incarnation{request.known_incarnation()} == context_.server.monitor.get_local_state().incarnation;
+  const uint64_t base_sequence = is_known ? request.known_report_sequence() : 0;
   if (request.is_abandoned()) rebalancer_.handle_abandonment();
   const auto pool = pools_.find(PoolId{request.pool_id()});
   if (pool != pools_.end()) pool->second.apply_update(std::move(request));
   proto::UpdateMemberRequest::Response response;
-  *response.mutable_report() = pool != pools_.end() ? pool->second.make_report() : context_.make_empty_report();
+  *response.mutable_report() =
+      pool != pools_.end() ? pool->second.make_report(base_sequence) : context_.make_empty_report();
   co_return response;
 }
 

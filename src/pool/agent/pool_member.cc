@@ -145,7 +145,7 @@ void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
   context_.catalog_changed.notify_all();
 }
 
-proto::MemberReport PoolMember::make_report() const {
+proto::MemberReport PoolMember::make_report(uint64_t base_sequence) {
   proto::MemberReport report = context_.make_empty_report();
   report.set_catalog_revision(catalog_revision_);
   for (const GrantId grant_id : grant_ids_) {
@@ -157,6 +157,7 @@ proto::MemberReport PoolMember::make_report() const {
     grant.mutable_grant()->clear_covered_racks();
     if (const auto status = context_.replica_host.get_status(grant_id)) set_replica_status(grant, *status);
   }
+  report_delta_.reduce_report(report, base_sequence);
   return report;
 }
 

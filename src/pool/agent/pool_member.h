@@ -6,6 +6,7 @@
 #include "base/task_scope.h"
 #include "market/ledger.h"
 #include "pool/agent/layout_store.h"
+#include "pool/agent/report_delta.h"
 #include "pool/server_context.h"
 #include "replication/replica_host.h"
 
@@ -46,7 +47,8 @@ class PoolMember {
   void fetch_catalog(const proto::ShardConfig& config);
   // Returns 0 if the catalog lacks the volume.
   [[nodiscard]] uint64_t get_block_count(VolumeId volume_id, uint32_t shard_index) const;
-  [[nodiscard]] proto::MemberReport make_report() const;
+  // May omit the grants that are unchanged since the report `base_sequence`.
+  [[nodiscard]] proto::MemberReport make_report(uint64_t base_sequence = 0);
   void schedule_report();
   // Whether the manager has answered a report with is_stopping.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
@@ -78,6 +80,7 @@ class PoolMember {
   AgentContext& context_;
   PoolId pool_id_;
   std::set<GrantId> grant_ids_;
+  ReportDelta report_delta_;
   std::string pool_name_;
   uint64_t catalog_revision_ = 0;
   VolumeId next_volume_id_{};

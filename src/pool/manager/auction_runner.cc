@@ -71,26 +71,43 @@ proto::PoolCommand make_intent_command(const ReplicatedState& state, const std::
   return command;
 }
 
-void AuctionRunner::start_auctions(std::vector<Demand> demands) {
-  std::map<Kind, std::vector<Demand>> demands_by_kind;
+AuctionRunner::Kind AuctionRunner::get_kind(const Demand& demand) const {
+  if (demand.vacancies.empty()) return {market::Purpose::kRepair, true};
+  return {choose_purpose(demand.vacancies.front().cause, get_progress(demand))};
+}
+
+void AuctionRunner::add_demands(std::vector<Demand> demands) {
   for (Demand& demand : demands) {
-    const Kind kind = demand.vacancies.empty()
-                          ? Kind{market::Purpose::kRepair, true}
-                          : Kind{choose_purpose(demand.vacancies.front().cause, get_progress(demand))};
     ShardProgress& progress = get_progress(demand);
-    if (kind == Kind{market::Purpose::kRepair} && !progress.repair_time) {
+    if (get_kind(demand) == Kind{market::Purpose::kRepair} && !progress.repair_time) {
       progress.repair_time = context_.get_time();
       progress.replica_auctions = {};
     }
+    const uint32_t shard_index = demand.shard.grant.shard_index();
+    if (waiting_demands_.emplace(shard_index, std::move(demand)).second) ++context_.observations.demand_count;
+  }
+}
+
+void AuctionRunner::withdraw_demand(uint32_t shard_index) {
+  context_.observations.demand_count -= waiting_demands_.erase(shard_index);
+}
+
+void AuctionRunner::start_auctions() {
+  std::map<Kind, std::vector<Demand>> demands_by_kind;
+  for (auto& [shard_index, demand] : waiting_demands_) {
+    const Kind kind = get_kind(demand);
     if (running_kinds_.contains(kind) || (demand.destination && demands_by_kind.contains(kind))) continue;
-    progress.is_bidding = true;
+    get_progress(demand).is_bidding = true;
     for (const Vacancy& vacancy : demand.vacancies)
       context_.observations.move_requests.erase(vacancy.replaced_grant_id);
     demands_by_kind[kind].push_back(std::move(demand));
   }
-  for (auto& [kind, selected_demands] : demands_by_kind) {
+  std::erase_if(waiting_demands_,
+                [&](const auto& entry) { return context_.observations.shards[entry.first].is_bidding; });
+  for (auto& [kind, demands] : demands_by_kind) {
+    std::ranges::sort(demands, {}, [](const Demand& demand) { return demand.shard.replicas.size(); });
     running_kinds_.insert(kind);
-    auctions_.spawn(run_auction(kind, std::move(selected_demands)));
+    auctions_.spawn(run_auction(kind, std::move(demands)));
   }
 }
 
@@ -115,7 +132,6 @@ Task<> AuctionRunner::run_auction(Kind kind, std::vector<Demand> demands) {
   }
   evictions_[kind] = std::move(placement.evictions);
   running_kinds_.erase(kind);
-  context_.notify_change();
 }
 
 // The assignments of a shard are adjacent. After a failed commit, the shards have no intents and so count as short.
@@ -125,7 +141,7 @@ Task<> AuctionRunner::commit_intents(const std::vector<Demand>& demands,
     std::set<uint32_t> shard_indices;
     const auto end = std::ranges::find_if(assignments, [&](const market::Assignment& assignment) {
       shard_indices.insert(assignment.grant.shard_index());
-      return std::ssize(shard_indices) > get_max_shards_per_command(context_.state, context_.observations);
+      return std::ssize(shard_indices) > get_max_shards_per_command(context_.observations);
     });
     const auto make_command = [&] { return make_intent_command(context_.state, demands, {assignments.begin(), end}); };
     if (!(co_await context_.log.commit_command(make_command)).ok()) co_return;
@@ -167,6 +183,8 @@ market::PlacementRequest AuctionRunner::make_request(Kind kind, const std::vecto
 void AuctionRunner::record_outcome(const Demand& demand, const market::Placement& placement, Duration first_delay) {
   ShardProgress& progress = get_progress(demand);
   progress.is_bidding = false;
+  --context_.observations.demand_count;
+  context_.notify_shard_change(demand.shard.grant.shard_index());
   if (demand.vacancies.empty()) {
     return progress.standby_auctions.record_failure(context_.get_time(), first_delay, kMaxStandbyBackoff);
   }

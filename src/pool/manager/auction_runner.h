@@ -16,9 +16,12 @@ class AuctionRunner {
  public:
   explicit AuctionRunner(ManagerContext& context) : context_(context) {}
 
-  // Starts one auction per purpose, and one for standbys. Ignores the demands of a kind whose auction is still running,
+  // A shard has at most one demand. Withdraw it before the shard is reconciled again.
+  void add_demands(std::vector<Demand> demands);
+  void withdraw_demand(uint32_t shard_index);
+  // Starts one auction per purpose, and one for standbys. The demands of a kind whose auction is still running wait,
   // because two plans from the same bids would choose the same servers.
-  void start_auctions(std::vector<Demand> demands);
+  void start_auctions();
 
  private:
   struct Kind {
@@ -28,6 +31,7 @@ class AuctionRunner {
     auto operator<=>(const Kind&) const = default;
   };
 
+  [[nodiscard]] Kind get_kind(const Demand& demand) const;
   Task<> run_auction(Kind kind, std::vector<Demand> demands);
   Task<> commit_intents(const std::vector<Demand>& demands, std::span<const market::Assignment> assignments);
   [[nodiscard]] market::PlacementRequest make_request(Kind kind, const std::vector<Demand>& demands) const;
@@ -35,6 +39,7 @@ class AuctionRunner {
   [[nodiscard]] ShardProgress& get_progress(const Demand& demand) const;
 
   ManagerContext& context_;
+  std::map<uint32_t, Demand> waiting_demands_;  // By shard index.
   std::set<Kind> running_kinds_;
   std::map<Kind, std::vector<market::Eviction>> evictions_;  // Of the latest auction.
   TaskScope auctions_;

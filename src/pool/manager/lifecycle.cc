@@ -27,6 +27,8 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kVoterTimeout = 3s;
 constexpr int kMaxRegistrationAttemptCount = 3;
 constexpr double kMaxFleetRegistrationsPerSecond = 1000;
+// The comparison visits every member, and a repair causes thousands of changes a second.
+constexpr Duration kRegistrationBatchDelay = 20ms;
 constexpr Duration kRegistrationCheckInterval = 5s;
 constexpr Duration kPlacementTimeout = 20s;
 // Concurrent creations can make one auction miss, so a creation fails only after several.
@@ -157,8 +159,8 @@ proto::PoolRef Lifecycle::make_pool_ref() const {
   std::set<std::string> members;
   const uint64_t max_member_count = std::max<uint64_t>(
       16, kMaxRegisteredMemberCount / context_.server.membership.get_fleet_size().get_server_count());
-  for (const proto::ShardRecord& shard : context_.state.get_shards()) {
-    for (const proto::ShardMember& replica : shard.config().replicas()) members.insert(replica.server().name());
+  for (const auto& [server_id, member] : context_.observations.members) {
+    if (context_.observations.shard_index.has_replica(server_id)) members.insert(member.peer.server.name());
     if (members.size() > max_member_count) return pool;
   }
   pool.mutable_members()->Assign(members.begin(), members.end());
@@ -204,6 +206,7 @@ Task<> Lifecycle::maintain_registration() {
   while (!is_in_phase(PoolHeader::DELETING)) {
     if (make_registration() == registered_) {
       co_await context_.changed.wait_for(runtime.get_random().add_jitter(kRegistrationCheckInterval));
+      co_await sleep_for(runtime, kRegistrationBatchDelay);
       continue;
     }
     // Spreads the calls of the managers that a failure or a cold start affects together.
@@ -239,7 +242,7 @@ Task<> Lifecycle::finish_deletion() {
   }
   check_stop_point("grants_released");
   is_deleted_ = true;
-  context_.notify_change();
+  context_.changed.notify_all();
   do {
     co_await sleep_for(runtime, kGroupRetentionTime);
   } while (!(co_await context_.group.destroy_group()).ok());

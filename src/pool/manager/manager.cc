@@ -1,16 +1,19 @@
 #include "pool/manager/manager.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "pool/manager/pool_status.h"
 
 namespace fedpool::pool {
 namespace {
 
-constexpr Duration kIdlePassInterval = 5s;
-// A pass takes about 10 us per shard, during which the server does no I/O. This limits passes to a tenth of its time.
-constexpr Duration kBatchDelayPerShard = 100us;
+// Between the passes of one round, during each of which the server does no I/O.
+constexpr Duration kPassDelay = 1ms;
 constexpr Duration kCommitRetryDelay = 1s;
 
 constexpr Duration kMovePollInterval = 1s;
@@ -27,64 +30,110 @@ Manager::Manager(const ServerContext& server, consensus::Group& group, const Rep
       context_.get_time() +
       (state.get_snapshot().volumes().empty() ? 0s : kAttachmentReportInterval + kReportDeliveryTime);
   inherit_latency_miss();
-  handle_state_change();
+  context_.observations.shards.resize(state.get_shards().size());
+  for (const proto::ShardRecord& shard : state.get_shards()) index_shard(shard);
+  update_settings();
+  update_roster();
   tasks_.spawn(run_reconciler());
   tasks_.spawn(poll_members());
   tasks_.spawn(record_latency_state());
   tasks_.spawn(shift_grants());
 }
 
-void Manager::handle_state_change() {
-  context_.observations.shards.resize(context_.state.get_shards().size());
-  update_sessions();
+void Manager::handle_command(const proto::PoolCommand& command) {
+  Observations& observations = context_.observations;
+  const auto& shards = context_.state.get_shards();
+  const size_t unplaced_count = observations.shard_index.get_unplaced_shards().size();
+  const size_t previous_count = observations.shards.size();
+  observations.shards.resize(shards.size());
+  for (const proto::ShardRecord& shard : shards | std::views::drop(previous_count)) index_shard(shard);
+  for (const proto::ShardRecord& shard : command.shards()) index_shard(shard);
+  if (command.has_plan()) settings_.clear();
+  update_settings();
+  // The placed shards carry the traffic of the others.
+  if (observations.shard_index.get_unplaced_shards().size() != unplaced_count) context_.notify_pool_change();
   update_roster();
-  for (auto& [server_id, session] : sessions_) session.notify_change();
-  context_.notify_change();
+  if (context_.state.get_snapshot().catalog_revision() == context_.state.get_snapshot().revision()) notify_sessions();
+  context_.changed.notify_all();
 }
 
-void Manager::update_sessions() {
-  std::map<ServerId, std::vector<GrantId>> grant_ids;
-  for (const proto::ShardRecord& shard : context_.state.get_shards()) {
-    for (const proto::GrantRecord& record : shard.grants()) {
-      std::vector<GrantId>& server_grant_ids = grant_ids[get_server_id(record.server())];
-      if (server_grant_ids.empty()) sessions_.try_emplace(get_server_id(record.server()), context_, record.server());
-      server_grant_ids.push_back(get_grant_id(record));
+void Manager::handle_voter_change() {
+  update_roster();
+  context_.changed.notify_all();
+}
+
+// Also keeps a session for exactly the servers that have a grant record.
+void Manager::index_shard(const proto::ShardRecord& shard) {
+  ShardIndex& index = context_.observations.shard_index;
+  for (const ServerId server_id : index.update_shard(shard)) {
+    if (index.get_server_shards(server_id).empty()) {
+      sessions_.erase(server_id);
+    } else {
+      sessions_.at(server_id).prune_rejections();
     }
   }
-  std::erase_if(sessions_, [&](const auto& entry) { return !grant_ids.contains(entry.first); });
-  for (auto& [server_id, member] : context_.observations.members) {
-    const std::vector<GrantId>& known_ids = grant_ids[server_id];
-    std::erase_if(member.rejections,
-                  [&](const auto& entry) { return std::ranges::count(known_ids, entry.first) == 0; });
+  for (const proto::GrantRecord& record : shard.grants()) {
+    sessions_.try_emplace(get_server_id(record.server()), context_, record.server()).first->second.notify_change();
   }
+  context_.notify_shard_change(shard.shard_index());
+}
+
+// After a change that concerns every shard, the steps that have not started are outdated.
+void Manager::update_settings() {
+  const proto::PoolHeader& header = context_.state.get_header();
+  const std::string settings = fmt::format("{} {} {}", proto::PoolHeader::Phase_Name(header.phase()),
+                                           header.has_previous_target(), header.target().SerializeAsString());
+  if (std::exchange(settings_, settings) == settings) return;
+  for (auto& [server_id, session] : sessions_) session.discard_queued_steps();
+  for (uint32_t index = 0; index < context_.observations.shards.size(); ++index) auctions_.withdraw_demand(index);
+  context_.notify_pool_change();
 }
 
 void Manager::update_roster() {
-  proto::PoolRoster roster;
-  roster.set_term(context_.log.get_stamp().term());
-  for (proto::ServerRef& voter : context_.group.get_voters()) *roster.add_voters() = std::move(voter);
-  for (const auto& [server_id, member] : context_.observations.members) *roster.add_members() = member.peer.server;
-  if (roster.SerializeAsString() == context_.roster.SerializeAsString()) return;
-  context_.roster = std::move(roster);
+  const std::vector<proto::ServerRef> voters = context_.group.get_voters();
+  const auto members =
+      context_.observations.members | std::views::values |
+      std::views::transform([](const MemberView& member) -> const proto::ServerRef& { return member.peer.server; });
+  proto::PoolRoster& roster = context_.roster;
+  const uint64_t term = context_.log.get_stamp().term();
+  if (roster.term() == term && std::ranges::equal(roster.voters(), voters, is_same_ref) &&
+      std::ranges::equal(roster.members(), members, is_same_ref))
+    return;
+  roster.set_term(term);
+  roster.mutable_voters()->Assign(voters.begin(), voters.end());
+  roster.mutable_members()->Assign(members.begin(), members.end());
   ++context_.roster_version;
+  notify_sessions();
+}
+
+void Manager::notify_sessions() {
+  for (auto& [server_id, session] : sessions_) session.notify_change();
+}
+
+std::optional<ServerId> Manager::notify_grant_change(GrantId grant_id) {
+  for (const auto& [server_id, member] : context_.observations.members) {
+    const auto report = member.grants.find(grant_id);
+    if (report == member.grants.end()) continue;
+    context_.notify_shard_change(report->second.grant().shard_index());
+    return server_id;
+  }
+  return std::nullopt;
 }
 
 void Manager::update_preferred_voters() {
   if (context_.is_overloaded() && !preferred_voter_ids_.empty()) return;
   const auto& members = context_.observations.members;
+  std::vector<ServerId> server_ids;
+  for (const auto& [server_id, member] : members) {
+    if (!member.is_slow) server_ids.push_back(server_id);
+  }
+  if (std::exchange(preferred_voter_ids_, server_ids) == server_ids) return;
   std::vector<proto::ServerRef> servers;
   // Includes this server, so that a change of the members causes no change of the manager.
   const proto::ServerRef& local_server = context_.server.get_local_server();
   if (!members.contains(get_server_id(local_server))) servers.push_back(local_server);
-  std::vector<ServerId> server_ids;
-  for (const auto& [server_id, member] : members) {
-    if (member.is_slow) continue;
-    servers.push_back(member.peer.server);
-    server_ids.push_back(server_id);
-  }
-  if (std::exchange(preferred_voter_ids_, server_ids) != server_ids) {
-    context_.group.set_preferred_voters(std::move(servers));
-  }
+  for (const ServerId server_id : server_ids) servers.push_back(members.at(server_id).peer.server);
+  context_.group.set_preferred_voters(std::move(servers));
 }
 
 Task<> Manager::run_reconciler() {
@@ -93,33 +142,81 @@ Task<> Manager::run_reconciler() {
   co_await lifecycle_.start_managing();
   while (true) {
     Steps steps;
-    std::vector<uint32_t> reconfigured_shards;
-    uint64_t seen_change_count = 0;
     const Status status = co_await context_.log.commit_command([&] {
-      seen_change_count = context_.change_count;
-      refresh_observations();
-      steps = reconcile_pool(context_.state, context_.observations);
-      for (const proto::ShardRecord& shard : steps.command.shards()) {
-        const uint64_t committed_number = context_.state.get_shards()[shard.shard_index()].config().number();
-        if (shard.config().number() != committed_number) reconfigured_shards.push_back(shard.shard_index());
-      }
-      return steps.command;
+      steps = run_pass();
+      return std::move(steps.command);
     });
     if (!status.ok()) {
       log_warning("pool {}: cannot commit: {}", context_.state.get_header().name(), get_message(status));
+      for (const ShardVisit& visit : steps.visits) context_.notify_shard_change(visit.shard_index);
       co_await sleep_for(runtime, kCommitRetryDelay);
       continue;
     }
-    const TimePoint grace_end_time = steps.grace_end_time;
-    start_steps(std::move(steps), reconfigured_shards);
-    update_preferred_voters();
-    if (context_.change_count == seen_change_count) {
-      const TimePoint check_time = std::min(get_next_check_time(), std::max(context_.get_time(), grace_end_time));
-      co_await context_.changed.wait_until(check_time);
+    record_steps(std::move(steps));
+    if (!context_.shard_queue.is_round_complete()) {
+      co_await sleep_for(runtime, kPassDelay);
+      continue;
     }
+    finish_round();
+    co_await wait_for_due_shards();
     // Lets the reports of several members share one pass and one log entry.
     const Duration min_delay = context_.server.endpoint.get_round_trip().extend_delay(2ms, rpc::kHedgeRoundTripCount);
-    co_await sleep_for(runtime, std::max(min_delay, kBatchDelayPerShard * context_.state.get_shards().size()));
+    co_await sleep_for(runtime, min_delay);
+  }
+}
+
+Task<> Manager::wait_for_due_shards() {
+  ShardQueue& queue = context_.shard_queue;
+  TimePoint deadline = std::min(idle_pass_time_, queue.get_next_check_time());
+  for (const auto& [server_id, member] : context_.observations.members) {
+    // Gossip reports the rack of a returned server a little later, and standbys may then move back to it.
+    if (context_.get_time() < member.return_time + kIdlePassInterval)
+      deadline = std::min(deadline, context_.get_time() + kFleetCheckInterval);
+  }
+  while (!queue.has_due_shards() && context_.get_time() < deadline) co_await context_.changed.wait_until(deadline);
+}
+
+// Reconciles as many of the due shards as one command can change.
+Steps Manager::run_pass() {
+  refresh_observations();
+  const Observations& observations = context_.observations;
+  const ReplicatedState& state = context_.state;
+  ShardQueue& queue = context_.shard_queue;
+  const size_t max_count =
+      state.get_phase() == proto::PoolHeader::DELETING ? SIZE_MAX : get_max_shards_per_command(observations);
+  // Covers the expiry of requests, which frees resources and is not urgent.
+  if (observations.now >= idle_pass_time_) {
+    idle_pass_time_ = observations.now + observations.fleet_size.scale_period(kIdlePassInterval);
+    queue.add_in_rotation(max_count, observations.shards.size());
+  }
+  const std::vector<uint32_t> shard_indices = queue.take_shards(observations.now, max_count);
+  for (const uint32_t shard_index : shard_indices) prepare_visit(state.get_shards()[shard_index]);
+  Steps steps = reconcile_shards(state, observations, shard_indices);
+  for (const ShardVisit& visit : steps.visits) target_progress_.record_visit(visit);
+  // A command with shards may lower their amounts.
+  if (state.get_header().has_previous_target() && target_progress_.is_target_met() && !queue.has_due_shards() &&
+      steps.command.shards().empty()) {
+    (*steps.command.mutable_header() = state.get_header()).clear_previous_target();
+  }
+  return steps;
+}
+
+void Manager::prepare_visit(const proto::ShardRecord& shard) {
+  FEDPOOL_COVER("pool.shard_visited");
+  Observations& observations = context_.observations;
+  auctions_.withdraw_demand(shard.shard_index());
+  for (const proto::GrantRecord& record : shard.grants()) {
+    if (observations.get_member(record).is_busy)
+      sessions_.at(get_server_id(record.server())).notify_when_idle(shard.shard_index());
+  }
+  ShardProgress& progress = observations.shards[shard.shard_index()];
+  if (is_moving(shard)) {
+    progress.move_time = observations.now;
+    if (!progress.first_move_sample && observations.are_usable(list_new_replicas(shard))) {
+      progress.first_move_sample = {observations.now, observations.count_copied_bytes(shard)};
+    }
+  } else if (std::exchange(progress.first_move_sample, std::nullopt)) {
+    progress.standby_auctions = {};
   }
 }
 
@@ -137,18 +234,6 @@ void Manager::refresh_observations() {
   for (auto* expiry_times : {&observations.blocking_grants, &observations.read_shift_requests}) {
     std::erase_if(*expiry_times, [&](const auto& entry) { return now > entry.second; });
   }
-  for (const proto::ShardRecord& shard : context_.state.get_shards()) {
-    ShardProgress& progress = observations.shards[shard.shard_index()];
-    if (is_moving(shard)) {
-      progress.move_time = now;
-      if (!progress.first_move_sample && observations.are_usable(list_new_replicas(shard))) {
-        progress.first_move_sample = {now, observations.count_copied_bytes(shard)};
-      }
-    } else if (std::exchange(progress.first_move_sample, std::nullopt)) {
-      progress.standby_auctions = {};
-    }
-  }
-
   if (fleet_check_throttle_.try_acquire(now)) refresh_fleet_size();
 }
 
@@ -156,57 +241,55 @@ void Manager::refresh_observations() {
 void Manager::refresh_fleet_size() {
   Observations& observations = context_.observations;
   uint32_t up_count = 0;
-  observations.rack_count = 0;
+  const size_t previous_rack_count = std::exchange(observations.rack_count, 0);
   for (const proto::RackSummary& rack : context_.server.membership.get_rack_summaries()) {
     up_count += rack.up_count();
     observations.rack_count += rack.up_count() > 0 ? 1 : 0;
   }
+  if (observations.rack_count != previous_rack_count) context_.notify_pool_change();
   if (up_count <= std::exchange(observations.server_count, up_count)) return;
-  for (ShardProgress& progress : observations.shards) {
-    progress.replica_auctions.retry_time = progress.standby_auctions.retry_time = observations.now;
-  }
-}
-
-void Manager::start_steps(Steps steps, const std::vector<uint32_t>& reconfigured_shards) {
-  Observations& observations = context_.observations;
-  for (const uint32_t shard_index : reconfigured_shards)
-    observations.shards[shard_index].config_time = observations.now;
-  for (const uint32_t shard_index : steps.satisfied_shards) {
-    observations.shards[shard_index].replica_auctions = {};
-    observations.shards[shard_index].repair_time.reset();
-  }
-  for (auto& [server_id, ledger_steps] : steps.ledger_steps) {
-    const auto session = sessions_.find(server_id);
-    if (session != sessions_.end() && observations.members.at(server_id).is_reachable()) {
-      session->second.start_ledger_steps(std::move(ledger_steps));
+  for (uint32_t index = 0; index < observations.shards.size(); ++index) {
+    for (Backoff* backoff :
+         {&observations.shards[index].replica_auctions, &observations.shards[index].standby_auctions}) {
+      if (std::exchange(backoff->retry_time, observations.now) > observations.now) context_.notify_shard_change(index);
     }
   }
-  auctions_.start_auctions(std::move(steps.demands));
-  for (const auto& [server_id, member] : observations.members) {
-    sessions_.at(server_id).set_provisional(steps.provisional[server_id]);
-    sessions_.at(server_id).set_blocked_reason(
-        member.is_draining ? get_evacuation_blocked_reason(context_.state, observations, member.peer.server) : "");
-  }
 }
 
-TimePoint Manager::get_next_check_time() const {
+void Manager::record_steps(Steps steps) {
+  ShardQueue& queue = context_.shard_queue;
+  for (const ShardVisit& visit : steps.visits) {
+    ShardProgress& progress = context_.observations.shards[visit.shard_index];
+    if (visit.is_reconfigured) progress.config_time = context_.observations.now;
+    if (visit.is_satisfied) {
+      progress.replica_auctions = {};
+      progress.repair_time.reset();
+    }
+    queue.set_check_time(visit.shard_index, visit.check_time);
+    if (visit.is_postponed) queue.postpone_shard(visit.shard_index);
+  }
+  queue.resume_postponed(std::max(0, steps.voluntary_move_budget));
+  for (auto& [server_id, ledger_steps] : steps.ledger_steps) {
+    if (const auto session = sessions_.find(server_id); session != sessions_.end())
+      session->second.queue_ledger_steps(std::move(ledger_steps));
+  }
+  auctions_.add_demands(std::move(steps.demands));
+}
+
+// The steps of a whole round share one auction per kind and one call per ledger.
+void Manager::finish_round() {
   const Observations& observations = context_.observations;
-  const TimePoint now = context_.get_time();
-  TimePoint check_time = now + observations.fleet_size.scale_period(kIdlePassInterval);
-  const auto add_deadline = [&](TimePoint deadline) {
-    if (deadline > observations.now) check_time = std::min(check_time, deadline);
-  };
-  for (const ShardProgress& progress : observations.shards) {
-    add_deadline(progress.replica_auctions.retry_time);
-    add_deadline(progress.standby_auctions.retry_time);
-    add_deadline(progress.config_time + kMinRenewalInterval);
+  std::map<ServerId, proto::Resources> provisional = target_progress_.sum_provisional_amounts();
+  for (auto& [server_id, session] : sessions_) {
+    const MemberView& member = session.get_view();
+    session.start_ledger_steps();
+    const auto amounts = provisional.find(server_id);
+    session.set_provisional(amounts != provisional.end() ? amounts->second : proto::Resources::default_instance());
+    session.set_blocked_reason(
+        member.is_draining ? get_evacuation_blocked_reason(context_.state, observations, member.peer.server) : "");
   }
-  for (const auto& [server_id, member] : observations.members) {
-    for (const auto& [grant_id, rejection] : member.rejections) add_deadline(rejection.retry_time);
-    // Gossip reports the rack of a returned server a little later, and standbys may then move back to it.
-    if (now < member.return_time + kIdlePassInterval) add_deadline(now + kFleetCheckInterval);
-  }
-  return check_time;
+  auctions_.start_auctions();
+  update_preferred_voters();
 }
 
 // Members report changes of state by themselves, but not changes of byte counts.
@@ -222,9 +305,8 @@ Task<> Manager::poll_members() {
     if (poll_count % kMovePollsPerUsagePoll == 0 && std::exchange(has_unpolled_writes_, false)) {
       for (auto& [server_id, session] : sessions_) session.request_report();
     }
-    for (const proto::ShardRecord& shard : context_.state.get_shards()) {
-      if (!is_moving(shard)) continue;
-      for (const auto* replica : list_new_replicas(shard))
+    for (const uint32_t shard_index : context_.observations.shard_index.get_moving_shards()) {
+      for (const auto* replica : list_new_replicas(context_.state.get_shards()[shard_index]))
         sessions_.at(get_server_id(replica->server())).request_report();
     }
   }

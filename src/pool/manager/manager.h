@@ -11,19 +11,21 @@
 #include "pool/manager/member_session.h"
 #include "pool/manager/outage_effect.h"
 #include "pool/manager/slo_recorder.h"
+#include "pool/manager/target_progress.h"
 #include "pool/manager/traffic_monitor.h"
 #include "pool/state/catalog_commands.h"
 
 namespace fedpool::pool {
 
-// Executes the steps of reconcile_pool() while this server leads the pool's group. It may be destroyed at any time, and
-// may go on after it is deposed: it can then commit nothing, and members ignore or refuse what it still sends.
+// Executes the steps of reconcile_shards() while this server leads the pool's group. It may be destroyed at any time,
+// and may go on after it is deposed: it can then commit nothing, and members ignore or refuse what it still sends.
 class Manager {
  public:
   Manager(const ServerContext& server, consensus::Group& group, const ReplicatedState& state);
 
-  // Call after each applied command and each change of the voters.
-  void handle_state_change();
+  // Call after `command` is applied.
+  void handle_command(const proto::PoolCommand& command);
+  void handle_voter_change();
   void add_health(proto::PoolStatus& status) const;
   // If false, add_health() says nothing about the shards.
   [[nodiscard]] bool observes_members() const { return !context_.needs_recovery(); }
@@ -59,12 +61,19 @@ class Manager {
   static constexpr Duration kFleetCheckInterval = 1s;
 
   Task<> run_reconciler();
+  Task<> wait_for_due_shards();
+  Steps run_pass();
+  void prepare_visit(const proto::ShardRecord& shard);
   void refresh_observations();
   void refresh_fleet_size();
-  void start_steps(Steps steps, const std::vector<uint32_t>& reconfigured_shards);
-  [[nodiscard]] TimePoint get_next_check_time() const;
-  void update_sessions();
+  void record_steps(Steps steps);
+  void finish_round();
+  void index_shard(const proto::ShardRecord& shard);
+  void update_settings();
   void update_roster();
+  void notify_sessions();
+  // Returns the server that has reported the grant.
+  std::optional<ServerId> notify_grant_change(GrantId grant_id);
   void update_preferred_voters();
   Task<> poll_members();
   void inherit_latency_miss();
@@ -87,6 +96,9 @@ class Manager {
   TimePoint inherited_miss_end_time_ = TimePoint::min();
   bool has_unpolled_writes_ = false;
   Throttle fleet_check_throttle_{kFleetCheckInterval};
+  TargetProgress target_progress_;
+  std::string settings_;  // Encodes the parts of the header that concern every shard.
+  TimePoint idle_pass_time_;
   std::vector<ServerId> preferred_voter_ids_;
   std::map<ServerId, MemberSession> sessions_;
   AuctionRunner auctions_{context_};

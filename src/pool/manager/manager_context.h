@@ -1,5 +1,7 @@
 #pragma once
 
+#include "pool/manager/call_pacer.h"
+#include "pool/manager/shard_queue.h"
 #include "pool/reconciler/observations.h"
 #include "pool/server_context.h"
 #include "pool/state/pool_log.h"
@@ -15,12 +17,23 @@ struct ManagerContext {
   Observations observations;
   proto::PoolRoster roster;
   uint64_t roster_version = 0;
-  // Notified, and incremented, after each change of the state or of the observations.
+  CallPacer call_pacer{server.runtime};
+  ShardQueue shard_queue;
+  // Notified after each change of the state or of the observations.
   Condition changed{server.runtime};
-  uint64_t change_count = 0;
 
-  void notify_change() {
-    ++change_count;
+  // Each of these makes the reconciler visit the shards that a change concerns.
+  void notify_shard_change(uint32_t shard_index) {
+    if (shard_index < observations.shards.size()) shard_queue.add_shard(shard_index);
+    changed.notify_all();
+  }
+  void notify_server_change(ServerId server_id) {
+    for (const auto& [shard_index, is_replica] : observations.shard_index.get_server_shards(server_id))
+      shard_queue.add_shard(shard_index);
+    changed.notify_all();
+  }
+  void notify_pool_change() {
+    shard_queue.add_in_rotation(observations.shards.size(), observations.shards.size());
     changed.notify_all();
   }
 

@@ -23,7 +23,7 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const Observa
                                      std::set<uint32_t>& accepted_shards) {
   proto::PoolCommand command;
   for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (command.shards_size() >= get_max_shards_per_command(state, observations)) break;
+    if (command.shards_size() >= get_max_shards_per_command(observations)) break;
     if (shard.has_config() && needs_operator(replication::ShardQuorum(shard.config()), observations) &&
         accepted_shards.insert(shard.shard_index()).second) {
       (*command.add_shards() = shard).set_is_loss_accepted(true);
@@ -198,7 +198,7 @@ ResponseTask<proto::MoveGrantRequest> Manager::handle_request(proto::MoveGrantRe
     move.cause = proto::MOVE_CAUSE_OVERLOAD;
   }
   context_.observations.move_requests[GrantId{request.grant_id()}] = std::move(move);
-  context_.notify_change();
+  notify_grant_change(GrantId{request.grant_id()});
   co_return proto::MoveGrantRequest::Response();
 }
 
@@ -212,7 +212,7 @@ ResponseTask<proto::ReduceGrantsRequest> Manager::handle_request(proto::ReduceGr
   for (const uint64_t grant_id : request.shifted_grant_ids()) {
     if (member.grants.contains(GrantId{grant_id})) observations.read_shift_requests[GrantId{grant_id}] = expiry_time;
   }
-  context_.notify_change();
+  context_.notify_server_change(entry->first);
   co_return proto::ReduceGrantsRequest::Response();
 }
 

@@ -45,8 +45,9 @@ void record_late_servers(ManagerContext& context, const proto::ReportTrafficRequ
   }
   const TimePoint now = context.get_time();
   observations.late_servers.add_report(report.gateway_id(), late_ids, silent_ids, now);
-  const auto is_late = [&](ServerId server_id) { return observations.late_servers.is_late(server_id, now); };
-  if (std::ranges::any_of(late_ids, is_late)) context.notify_change();
+  for (const ServerId server_id : late_ids) {
+    if (observations.late_servers.is_late(server_id, now)) context.notify_server_change(server_id);
+  }
 }
 
 // Returns what may explain the late or failed requests of `report`.
@@ -158,11 +159,9 @@ void Manager::record_traffic(const proto::ReportTrafficRequest& report, const rp
   has_unpolled_writes_ |= report.write_count() > 0;
   for (const uint64_t grant_id : report.blocking_grant_ids()) {
     context_.observations.blocking_grants[GrantId{grant_id}] = now + kBlockingReportLifetime;
-    for (const auto& [server_id, member] : context_.observations.members) {
-      if (member.grants.contains(GrantId{grant_id})) context_.server.monitor.check_peer(server_id);
-    }
+    if (const std::optional<ServerId> holder = notify_grant_change(GrantId{grant_id}))
+      context_.server.monitor.check_peer(*holder);
   }
-  if (!report.blocking_grant_ids().empty()) context_.notify_change();
 }
 
 }  // namespace fedpool::pool

@@ -22,22 +22,19 @@ bool has_active_grant(const proto::ShardRecord& shard, const proto::ServerRef& s
   });
 }
 
-// Byte counts change with every report, and no rule needs to react to them at once.
-std::string encode_without_byte_counts(proto::GrantReport report) {
-  report.clear_used_bytes();
-  report.clear_copied_bytes();
-  return report.SerializeAsString();
+// Replaces `known`, and returns whether more than its byte counts has changed. No rule reacts to those at once.
+bool replace_report(proto::GrantReport& known, const proto::GrantReport& report) {
+  known.set_used_bytes(report.used_bytes());
+  known.set_copied_bytes(report.copied_bytes());
+  if (known.SerializeAsString() == report.SerializeAsString()) return false;
+  known = report;
+  return true;
 }
 
 bool has_same_state(const MemberView& view, const proto::MemberReport& report) {
-  const auto is_known = [&](const proto::GrantReport& grant) {
-    const auto known = view.grants.find(GrantId{grant.grant().grant_id()});
-    return known != view.grants.end() && encode_without_byte_counts(known->second) == encode_without_byte_counts(grant);
-  };
   const bool is_confirmed = view.disk_evidence && view.disk_evidence->is_confirmed();
   return view.has_report && view.is_draining == report.is_draining() && view.is_slow == report.is_slow() &&
-         is_confirmed == report.disk_evidence().is_confirmed() && std::ssize(view.grants) == report.grants_size() &&
-         std::ranges::all_of(report.grants(), is_known);
+         is_confirmed == report.disk_evidence().is_confirmed();
 }
 
 }  // namespace
@@ -74,12 +71,38 @@ void MemberSession::set_provisional(const proto::Resources& provisional) {
   request_report();
 }
 
-void MemberSession::start_ledger_steps(LedgerSteps steps) {
-  view_.is_busy = true;
-  is_abandoned_ |= steps.is_abandoned;
-  ledger_steps_ = std::move(steps);
+void MemberSession::queue_ledger_steps(LedgerSteps steps) {
+  LedgerSteps& queued = queued_steps_ ? *queued_steps_ : queued_steps_.emplace();
+  queued.is_abandoned |= steps.is_abandoned;
+  for (const auto list : {&LedgerSteps::repair_awards, &LedgerSteps::growth_awards, &LedgerSteps::releases}) {
+    for (proto::Grant& grant : steps.*list) {
+      notify_when_idle(grant.shard_index());
+      (queued.*list).push_back(std::move(grant));
+    }
+  }
+}
+
+void MemberSession::start_ledger_steps() {
+  if (!queued_steps_ || !view_.is_reachable()) return discard_queued_steps();
+  set_busy(true);
+  is_abandoned_ |= queued_steps_->is_abandoned;
+  ledger_steps_ = std::exchange(queued_steps_, std::nullopt);
   ledger_stamp_ = context_.log.get_stamp();
   notify_change();
+}
+
+void MemberSession::prune_rejections() {
+  if (view_.rejections.empty()) return;
+  auto previous = std::exchange(view_.rejections, {});
+  for (const auto& [shard_index, is_replica] : get_shards()) {
+    for (const proto::GrantRecord& record : context_.state.get_shards()[shard_index].grants()) {
+      view_.rejections.insert(previous.extract(get_grant_id(record)));
+    }
+  }
+}
+
+const ShardIndex::ServerShards& MemberSession::get_shards() const {
+  return context_.observations.shard_index.get_server_shards(get_server_id(view_.peer.server));
 }
 
 void MemberSession::apply_report(const proto::MemberReport& report) {
@@ -91,16 +114,37 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   // A config that admits this incarnation must have its rack, so the view cannot wait for handle_peer_change().
   view_.peer.server = watch_->get_state().server;
   delivery_.reported_catalog_revision = report.catalog_revision();
-  if (!has_same_state(view_, report)) context_.notify_change();
+  if (!has_same_state(view_, report)) context_.notify_server_change(get_server_id(view_.peer.server));
   view_.has_report = true;
   view_.report_time = context_.get_time();
   if (std::exchange(view_.is_draining, report.is_draining()) != report.is_draining()) reset_standby_auctions();
   view_.is_stopping = report.is_stopping();
   view_.is_slow = report.is_slow();
   view_.disk_evidence = report.has_disk_evidence() ? std::optional(report.disk_evidence()) : std::nullopt;
-  view_.grants.clear();
-  for (const proto::GrantReport& grant : report.grants()) view_.grants[GrantId{grant.grant().grant_id()}] = grant;
+  apply_grant_reports(report);
   notify_change();
+}
+
+void MemberSession::apply_grant_reports(const proto::MemberReport& report) {
+  std::map<GrantId, proto::GrantReport> unlisted;
+  if (!report.omits_unchanged_grants()) unlisted.swap(view_.grants);
+  for (const proto::GrantReport& grant : report.grants()) {
+    const GrantId grant_id{grant.grant().grant_id()};
+    const uint32_t shard_index = grant.grant().shard_index();
+    view_.grants.insert(unlisted.extract(grant_id));
+    proto::GrantReport& known = view_.grants[grant_id];
+    const bool has_new_size = known.used_bytes() != grant.used_bytes();
+    if (replace_report(known, grant)) context_.notify_shard_change(shard_index);
+    if (has_new_size && shard_index < context_.observations.shards.size()) {
+      context_.observations.update_used_bytes(context_.state.get_shards()[shard_index]);
+    }
+  }
+  for (const auto& [grant_id, released] : unlisted) context_.notify_shard_change(released.grant().shard_index());
+}
+
+void MemberSession::set_busy(bool is_busy) {
+  if (!std::exchange(view_.is_busy, is_busy) || is_busy) return;
+  for (const uint32_t shard_index : std::exchange(waiting_shards_, {})) context_.notify_shard_change(shard_index);
 }
 
 void MemberSession::handle_peer_change() {
@@ -115,16 +159,23 @@ void MemberSession::handle_peer_change() {
   if (has_restarted || previous.is_responsive != view_.peer.is_responsive) {
     calls_.cancel_all();
     ledger_steps_.reset();
-    view_.has_report = view_.is_busy = false;
+    discard_queued_steps();
+    view_.has_report = false;
+    set_busy(false);
     is_report_due_ = true;
     calls_.spawn(run_calls());
   }
   reset_standby_auctions();
-  context_.notify_change();
+  context_.notify_server_change(get_server_id(view_.peer.server));
 }
 
 void MemberSession::reset_standby_auctions() {
-  for (ShardProgress& shard : context_.observations.shards) shard.standby_auctions = {};
+  std::vector<ShardProgress>& shards = context_.observations.shards;
+  for (uint32_t index = 0; index < shards.size(); ++index) {
+    if (shards[index].standby_auctions.failure_count == 0) continue;
+    shards[index].standby_auctions = {};
+    context_.notify_shard_change(index);
+  }
 }
 
 void MemberSession::count_outage(Duration silence) {
@@ -139,6 +190,7 @@ Task<> MemberSession::run_calls() {
   if (!view_.peer.is_responsive || view_.peer.incarnation == Incarnation{}) co_return;
   while (context_.needs_recovery()) co_await has_work_.wait();
   while (true) {
+    co_await context_.call_pacer.wait_for_turn();
     Delivery delivery = delivery_;
     const proto::UpdateMemberRequest update = make_update(delivery);
     bool is_successful = true;
@@ -166,6 +218,8 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   request.set_blocked_reason(blocked_reason_);
   *request.mutable_provisional() = provisional_;
   request.set_is_abandoned(is_abandoned_);
+  request.set_known_report_sequence(delivery.report_sequence);
+  request.set_known_incarnation(to_number(view_.peer.incarnation));
   // A server without grants stores nothing of the pool.
   if (!view_.has_report || view_.grants.empty()) return request;
   if (delivery.reported_catalog_revision == 0) delivery.config_revision = delivery.roster_version = 0;
@@ -175,7 +229,8 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   }
   add_roster(request, delivery);
   if (delivery.config_revision == state.get_snapshot().revision()) return request;
-  for (const proto::ShardRecord& shard : state.get_shards()) {
+  for (const auto& [shard_index, is_replica] : get_shards()) {
+    const proto::ShardRecord& shard = state.get_shards()[shard_index];
     if (shard.config_revision() > delivery.config_revision && has_active_grant(shard, view_.peer.server)) {
       *request.mutable_changes()->add_configs() = shard.config();
     }
@@ -227,6 +282,7 @@ void MemberSession::add_roster(proto::UpdateMemberRequest& request, Delivery& de
 
 Task<bool> MemberSession::send_update(const proto::UpdateMemberRequest& request, Delivery delivery) {
   is_report_due_ = false;
+  context_.call_pacer.record_call(request.changes().configs_size());
   const auto response = co_await context_.server.endpoint.call(view_.peer.server.address(), request, kUpdateTimeout);
   const bool is_delivered = response.ok() && Incarnation{response->report().incarnation()} == view_.peer.incarnation;
   if (is_delivered) {
@@ -234,7 +290,7 @@ Task<bool> MemberSession::send_update(const proto::UpdateMemberRequest& request,
     delivery.reported_catalog_revision = delivery_.reported_catalog_revision;
     delivery_ = std::move(delivery);
     is_abandoned_ &= !request.is_abandoned();
-    if (std::exchange(view_.is_busy, ledger_steps_.has_value()) != view_.is_busy) context_.notify_change();
+    set_busy(ledger_steps_.has_value());
   }
   if (response.ok()) apply_report(response->report());
   is_report_due_ |= !is_delivered;
@@ -242,6 +298,7 @@ Task<bool> MemberSession::send_update(const proto::UpdateMemberRequest& request,
 }
 
 Task<bool> MemberSession::run_ledger_steps(LedgerSteps steps) {
+  context_.call_pacer.record_call(steps.repair_awards.size() + steps.growth_awards.size() + steps.releases.size());
   bool is_successful = co_await award_grants(market::Purpose::kRepair, steps.repair_awards);
   for (const Status& status :
        co_await context_.server.auction.release_grants(ledger_stamp_, make_assignments(steps.releases))) {

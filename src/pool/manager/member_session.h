@@ -17,13 +17,20 @@ class MemberSession {
   MemberSession(ManagerContext& context, const proto::ServerRef& server);
   ~MemberSession();
 
+  [[nodiscard]] const MemberView& get_view() const { return view_; }
   // Delivers whatever has changed in the state or the roster.
   void notify_change() { has_work_.notify_all(); }
   void request_report();
   void set_blocked_reason(std::string reason);
   void set_provisional(const proto::Resources& provisional);
-  // The steps must follow from the present state, and the member must not be busy.
-  void start_ledger_steps(LedgerSteps steps);
+  // The steps must follow from the present state, and the member must not be busy. They wait for start_ledger_steps().
+  void queue_ledger_steps(LedgerSteps steps);
+  void discard_queued_steps() { queued_steps_.reset(); }
+  void start_ledger_steps();
+  // Makes the reconciler visit the shard once the member is no longer busy.
+  void notify_when_idle(uint32_t shard_index) { waiting_shards_.insert(shard_index); }
+  // Forgets the rejections of grants that have no record any more.
+  void prune_rejections();
   // Ignores a report that is outdated, or from another incarnation than the monitored one.
   void apply_report(const proto::MemberReport& report);
 
@@ -37,6 +44,9 @@ class MemberSession {
     TimePoint roster_time;
   };
 
+  [[nodiscard]] const ShardIndex::ServerShards& get_shards() const;
+  void apply_grant_reports(const proto::MemberReport& report);
+  void set_busy(bool is_busy);
   void handle_peer_change();
   void reset_standby_auctions();
   void count_outage(Duration silence);
@@ -57,7 +67,9 @@ class MemberSession {
   bool is_abandoned_ = false;
   std::string blocked_reason_;
   proto::Resources provisional_;
+  std::optional<LedgerSteps> queued_steps_;
   std::optional<LedgerSteps> ledger_steps_;
+  ShardSet waiting_shards_;
   proto::ManagerStamp ledger_stamp_;
   Condition has_work_;
   TaskScope calls_;

@@ -302,7 +302,8 @@ void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
 
 std::string get_evacuation_blocked_reason(const ReplicatedState& state, const Observations& observations,
                                           const proto::ServerRef& server) {
-  for (const proto::ShardRecord& shard : state.get_shards()) {
+  for (const auto& [shard_index, is_replica] : observations.shard_index.get_server_shards(get_server_id(server))) {
+    const proto::ShardRecord& shard = state.get_shards()[shard_index];
     if (!has_server(list_replicas(shard), server) && !has_server(list_standbys(shard), server)) continue;
     Problem problem;
     problem.add_shard(shard, observations);

@@ -31,7 +31,7 @@ Result<std::string> PoolVoter::apply_command(std::string_view command) {
     return absl::InvalidArgumentError("malformed pool command");
   }
   FEDPOOL_RETURN_IF_ERROR(state_.apply_command(parsed));
-  if (manager_) manager_->handle_state_change();
+  if (manager_) manager_->handle_command(parsed);
   return std::string();
 }
 
@@ -45,7 +45,7 @@ void PoolVoter::restore_snapshot(std::string_view snapshot) {
 void PoolVoter::start_leading(uint64_t /*term*/) { manager_ = std::make_unique<Manager>(server_, group_, state_); }
 
 void PoolVoter::handle_voter_change() {
-  if (manager_) manager_->handle_state_change();
+  if (manager_) manager_->handle_voter_change();
 }
 
 Task<std::vector<proto::ServerRef>> PoolVoter::find_published_voters() {

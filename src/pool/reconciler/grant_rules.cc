@@ -139,29 +139,20 @@ void update_ledgers(ShardEditor& editor) {
   }
 }
 
-void update_provisional_amounts(ReconcileContext& context) {
-  const ReplicatedState& state = context.state;
-  if (!state.get_header().has_previous_target()) return;
-  const bool is_met = std::ranges::all_of(state.get_shards(), [&](const proto::ShardRecord& shard) {
-    const GrantAmounts required = get_amounts(state.make_required_grant(shard.shard_index()));
-    return required.capacity_bytes == 0 || holds_amounts(shard, required);
-  });
-  // A command with shards may lower their amounts.
-  if (is_met && context.steps.command.shards().empty()) {
-    (*context.steps.command.mutable_header() = state.get_header()).clear_previous_target();
-    return;
-  }
-  for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (!shard.has_config()) continue;
-    const GrantAmounts guaranteed = context.get_guaranteed_amounts(shard.shard_index());
-    for (const proto::GrantRecord* replica : list_final_replicas(shard)) {
-      const GrantAmounts held = get_amounts(replica->grant());
-      const GrantAmounts retained =
-          get_lower_amounts(held, add_read_shares(guaranteed, replica->grant().read_share_count()));
-      proto::Resources& sum = context.steps.provisional[get_server_id(replica->server())];
-      sum.set_capacity_bytes(sum.capacity_bytes() + held.capacity_bytes - retained.capacity_bytes);
-      sum.set_iops(sum.iops() + held.iops - retained.iops);
-    }
+void measure_target_progress(const ShardEditor& editor) {
+  if (!editor.get_state().get_header().has_previous_target()) return;
+  const proto::ShardRecord& shard = editor.get_shard();
+  ShardVisit& visit = editor.get_visit();
+  const GrantAmounts required = editor.get_required_amounts();
+  visit.is_short_of_new_target = required.capacity_bytes > 0 && !holds_amounts(shard, required);
+  if (!shard.has_config()) return;
+  const GrantAmounts guaranteed = editor.get_context().get_guaranteed_amounts(shard.shard_index());
+  for (const proto::GrantRecord* replica : list_final_replicas(shard)) {
+    const GrantAmounts held = get_amounts(replica->grant());
+    const GrantAmounts retained =
+        get_lower_amounts(held, add_read_shares(guaranteed, replica->grant().read_share_count()));
+    visit.provisional.push_back(
+        {get_server_id(replica->server()), held.capacity_bytes - retained.capacity_bytes, held.iops - retained.iops});
   }
 }
 

@@ -43,6 +43,11 @@ uint64_t Observations::estimate_used_bytes(const proto::ShardRecord& shard) cons
   return used_bytes;
 }
 
+void Observations::update_used_bytes(const proto::ShardRecord& shard) {
+  const uint64_t estimate = estimate_used_bytes(shard);
+  used_bytes += estimate - std::exchange(shards[shard.shard_index()].used_bytes, estimate);
+}
+
 uint64_t Observations::count_copied_bytes(const proto::ShardRecord& shard) const {
   uint64_t copied_bytes = 0;
   for (const proto::GrantRecord* replica : list_new_replicas(shard)) {

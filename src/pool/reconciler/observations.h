@@ -10,6 +10,7 @@
 #include "health/peer_monitor.h"
 #include "pool/member.pb.h"
 #include "pool/reconciler/late_server_tracker.h"
+#include "pool/reconciler/shard_index.h"
 #include "pool/state/shard_queries.h"
 #include "replication/quorum.h"
 
@@ -56,6 +57,7 @@ struct MoveSample {
 
 struct ShardProgress {
   bool is_bidding = false;
+  uint64_t used_bytes = 0;   // See Observations::update_used_bytes.
   Backoff replica_auctions;  // Shortfalls and rejected awards.
   Backoff standby_auctions;
   TimePoint config_time = TimePoint::min();     // When this manager last changed the config.
@@ -82,6 +84,9 @@ struct Observations {
   // Has every server with a grant record.
   std::map<ServerId, MemberView> members;
   std::vector<ShardProgress> shards;
+  ShardIndex shard_index;
+  uint64_t used_bytes = 0;  // The sum over `shards`.
+  size_t demand_count = 0;  // The shards that are in an auction or wait for one.
   std::map<GrantId, MoveRequest> move_requests;
   // Until when a member's request counts that the replica should give a share of its reads to another.
   std::map<GrantId, TimePoint> read_shift_requests;
@@ -107,6 +112,8 @@ struct Observations {
   [[nodiscard]] bool are_usable(const RecordList& records) const { return count_usable(records) == records.size(); }
   // Returns the size of the shard's data, as its replicas last reported it.
   [[nodiscard]] uint64_t estimate_used_bytes(const proto::ShardRecord& shard) const;
+  // Stores that estimate. Call after a report has changed it.
+  void update_used_bytes(const proto::ShardRecord& shard);
   // Returns what the new replicas of the move in progress have fetched.
   [[nodiscard]] uint64_t count_copied_bytes(const proto::ShardRecord& shard) const;
 

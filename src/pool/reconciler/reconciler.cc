@@ -1,33 +1,31 @@
 #include "pool/reconciler/reconciler.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "pool/reconciler/shard_rules.h"
 
 namespace fedpool::pool {
 namespace {
 
-// A shard record takes about 1 KiB. The lower limit suits the smallest metadata map, and the upper one a single commit.
-constexpr int kMinShardsPerCommand = 24;
-constexpr int kMaxShardsPerCommand = 256;
+// Visiting, committing or applying this many shards takes well below a millisecond each.
+constexpr uint64_t kMaxShardsPerCommand = 16;
 // A record with the most members, and with the bids and events of a move.
 constexpr uint64_t kMaxCommandBytesPerShard = 8 * kKiB;
-// Each command costs a pass over all shards, so a change of every shard should take few commands.
-constexpr int kCommandsPerPool = 8;
 constexpr int kMinVoluntaryMoveLimit = 16;
 constexpr int kShardsPerVoluntaryMove = 8;
 
 ReconcileContext make_context(const ReplicatedState& state, const Observations& observations) {
   ReconcileContext context{state, observations, find_silent_servers(state, observations)};
-  context.voluntary_move_budget = std::max(kMinVoluntaryMoveLimit, state.get_shards().size() / kShardsPerVoluntaryMove);
-  for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (shard.has_config()) context.placed_bytes += state.get_plan().capacity_bytes(shard.shard_index());
-    if (!shard.has_config()) {
-      context.unplaced_traffic_fraction += state.get_plan().traffic_fractions(shard.shard_index());
-    } else if ((is_moving(shard) && !is_repair(shard.move_cause())) || !list_replica_intents(shard).empty() ||
-               observations.shards[shard.shard_index()].is_bidding) {
-      --context.voluntary_move_budget;
-    }
+  const ShardIndex& index = observations.shard_index;
+  context.steps.voluntary_move_budget =
+      std::max(kMinVoluntaryMoveLimit, state.get_shards().size() / kShardsPerVoluntaryMove) -
+      static_cast<int>(index.count_voluntary_moves() + observations.demand_count);
+  const proto::ShardPlan& plan = state.get_plan();
+  context.placed_bytes = std::reduce(plan.capacity_bytes().begin(), plan.capacity_bytes().end());
+  for (const uint32_t shard_index : index.get_unplaced_shards()) {
+    context.placed_bytes -= plan.capacity_bytes(shard_index);
+    context.unplaced_traffic_fraction += plan.traffic_fractions(shard_index);
   }
   context.placed_bytes = std::min(context.placed_bytes, state.get_target().capacity_bytes());
   return context;
@@ -45,6 +43,20 @@ Steps release_all_grants(const ReplicatedState& state, const Observations& obser
   return steps;
 }
 
+// Covers the backoffs. A rule that waits for another time schedules that itself.
+void schedule_retries(const ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  editor.schedule_check(editor.get_progress().replica_auctions.retry_time);
+  editor.schedule_check(editor.get_progress().standby_auctions.retry_time);
+  for (const proto::GrantRecord& record : editor.get_shard().grants()) {
+    if (const Backoff* rejection = observations.find_rejection(record)) editor.schedule_check(rejection->retry_time);
+    const MemberView& member = observations.get_member(record);
+    editor.schedule_check(member.reclaim_end_time);
+    if (!member.is_reachable())
+      editor.schedule_check(observations.now + observations.fleet_size.scale_period(kIdlePassInterval));
+  }
+}
+
 void reconcile_shard(ShardEditor& editor) {
   prune_grant_records(editor);
   if (editor.get_shard().has_config()) {
@@ -59,28 +71,27 @@ void reconcile_shard(ShardEditor& editor) {
     place_shard(editor);
   }
   update_ledgers(editor);
+  measure_target_progress(editor);
+  schedule_retries(editor);
 }
 
 }  // namespace
 
-Steps reconcile_pool(const ReplicatedState& state, const Observations& observations) {
+Steps reconcile_shards(const ReplicatedState& state, const Observations& observations,
+                       std::span<const uint32_t> shard_indices) {
   if (state.get_phase() == proto::PoolHeader::DELETING) return release_all_grants(state, observations);
   ReconcileContext context = make_context(state, observations);
-  for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (context.steps.command.shards_size() >= get_max_shards_per_command(state, observations)) break;
-    ShardEditor editor(context, shard);
+  for (const uint32_t shard_index : shard_indices) {
+    ShardEditor editor(context, state.get_shards()[shard_index], context.steps.visits.emplace_back(shard_index));
     reconcile_shard(editor);
     std::move(editor).add_to_command();
   }
-  update_provisional_amounts(context);
-  std::ranges::sort(context.steps.demands, {}, [](const Demand& demand) { return demand.shard.replicas.size(); });
   return std::move(context.steps);
 }
 
-int get_max_shards_per_command(const ReplicatedState& state, const Observations& observations) {
-  const int limit =
-      std::clamp(state.get_shards().size() / kCommandsPerPool, kMinShardsPerCommand, kMaxShardsPerCommand);
-  return static_cast<int>(std::clamp<uint64_t>(observations.max_command_bytes / kMaxCommandBytesPerShard, 1, limit));
+int get_max_shards_per_command(const Observations& observations) {
+  return static_cast<int>(
+      std::clamp<uint64_t>(observations.max_command_bytes / kMaxCommandBytesPerShard, 1, kMaxShardsPerCommand));
 }
 
 market::Purpose get_purpose(proto::MoveCause cause) {

@@ -22,9 +22,7 @@ constexpr Duration kMaintenanceCheckInterval = 2s;
 // Orders the pools whose grace periods end together. The last ones find room only on slow disks, so those should have
 // the least data per granted byte. The spread lets most pools see the awards of the others in their bids.
 Duration compute_bidding_delay(const ReplicatedState& state, const Observations& observations) {
-  double used_bytes = 0;
-  for (const proto::ShardRecord& shard : state.get_shards())
-    used_bytes += static_cast<double>(observations.estimate_used_bytes(shard));
+  const auto used_bytes = static_cast<double>(observations.used_bytes);
   const double used_fraction = std::min(1.0, used_bytes / static_cast<double>(state.get_target().capacity_bytes() + 1));
   const Duration spread = std::min(kMaxBiddingSpread, kBiddingSpreadPerServer * (observations.server_count + 1));
   return from_seconds(to_seconds(kEmptyPoolBiddingDelay) * (1 - used_fraction)) +
@@ -66,10 +64,9 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
     rack_time = std::min(rack_time, get_start_time(member));
   }
   if (stored_bytes.empty()) return {};
-  for (const proto::ShardRecord& shard : state.get_shards()) {
-    for (const proto::ShardMember& replica : shard.config().replicas()) {
-      const auto entry = stored_bytes.find(get_server_id(replica.server()));
-      if (entry != stored_bytes.end()) entry->second += observations.estimate_used_bytes(shard);
+  for (auto& [server_id, bytes] : stored_bytes) {
+    for (const auto& [shard_index, is_replica] : observations.shard_index.get_server_shards(server_id)) {
+      if (is_replica) bytes += observations.shards[shard_index].used_bytes;
     }
   }
   const Duration bidding_delay = compute_bidding_delay(state, observations);

@@ -319,16 +319,17 @@ void update_replicas(ShardEditor& editor) {
   }
   const std::vector<Vacancy> vacancies = find_voluntary_vacancies(editor, replicas);
   const ShardProgress& progress = editor.get_progress();
-  if (progress.repair_time || (vacancies.empty() && progress.replica_auctions.failure_count > 0)) {
-    editor.get_context().steps.satisfied_shards.push_back(editor.get_index());
-  }
+  editor.get_visit().is_satisfied =
+      progress.repair_time || (vacancies.empty() && progress.replica_auctions.failure_count > 0);
   if (vacancies.empty() || !is_auction_due(editor) || !observations.are_usable(replicas)) return;
-  int& budget = editor.get_context().voluntary_move_budget;
+  int& budget = editor.get_context().steps.voluntary_move_budget;
   if (const std::vector<Vacancy> destinations = find_vacancies_in_move(editor); !destinations.empty()) {
     demand_replicas(editor, destinations);
   } else if (budget > 0 && !is_moving(shard)) {
     --budget;
     demand_replicas(editor, vacancies);
+  } else {
+    editor.get_visit().is_postponed = !is_moving(shard);
   }
 }
 

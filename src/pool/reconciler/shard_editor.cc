@@ -69,7 +69,7 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
                                .is_reported = observations.blocking_grants.contains(grant_id),
                                .blocks_repair = is_repair(get_shard().move_cause())});
   if (observations.now >= deadline) return proto::MOVE_CAUSE_SILENT;
-  context_.steps.grace_end_time = std::min(context_.steps.grace_end_time, deadline);
+  schedule_check(deadline);
   return proto::MOVE_CAUSE_NONE;
 }
 
@@ -186,6 +186,7 @@ Demand& ShardEditor::add_demand(std::vector<Vacancy> vacancies, const RecordList
 }
 
 void ShardEditor::add_to_command() && {
+  visit_.is_reconfigured = get_config().number() != committed_.config().number();
   if (changed_) *context_.steps.command.add_shards() = *std::move(changed_);
 }
 

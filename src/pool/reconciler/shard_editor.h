@@ -9,12 +9,11 @@
 
 namespace fedpool::pool {
 
-// The inputs and the output of one call of reconcile_pool().
+// The inputs and the output of one call of reconcile_shards().
 struct ReconcileContext {
   const ReplicatedState& state;
   const Observations& observations;
   std::map<ServerId, Silence> silent_servers;
-  int voluntary_move_budget = 0;  // How many more moves other than repairs may start.
   double unplaced_traffic_fraction = 0;
   uint64_t placed_bytes = 0;  // The planned capacity of the shards that have a config, at most the target's.
   Steps steps;
@@ -31,7 +30,8 @@ struct ReconcileContext {
 // were taken before the first change show the committed values.
 class ShardEditor {
  public:
-  ShardEditor(ReconcileContext& context, const proto::ShardRecord& shard) : context_(context), committed_(shard) {}
+  ShardEditor(ReconcileContext& context, const proto::ShardRecord& shard, ShardVisit& visit)
+      : context_(context), committed_(shard), visit_(visit) {}
 
   [[nodiscard]] ReconcileContext& get_context() const { return context_; }
   [[nodiscard]] const ReplicatedState& get_state() const { return context_.state; }
@@ -40,6 +40,7 @@ class ShardEditor {
   [[nodiscard]] const proto::ShardConfig& get_config() const { return get_shard().config(); }
   [[nodiscard]] uint32_t get_index() const { return committed_.shard_index(); }
   [[nodiscard]] const ShardProgress& get_progress() const { return context_.observations.shards[get_index()]; }
+  [[nodiscard]] ShardVisit& get_visit() const { return visit_; }
   [[nodiscard]] proto::PoolCounters& get_counters() const { return *context_.steps.command.mutable_counters(); }
 
   // Returns MOVE_CAUSE_SILENT or MOVE_CAUSE_LOST if the member must be replaced, otherwise MOVE_CAUSE_NONE.
@@ -75,6 +76,11 @@ class ShardEditor {
   void erase_record(GrantId grant_id);
   proto::PoolEvent& record_event(std::string kind, std::string_view message);
 
+  // Requests another visit at `time`, unless that has passed.
+  void schedule_check(TimePoint time) const {
+    if (time > context_.observations.now) visit_.check_time = std::min(visit_.check_time, time);
+  }
+
   // Whether an auction for this shard is neither running nor requested.
   [[nodiscard]] bool can_demand() const { return !has_demand_ && !get_progress().is_bidding; }
   // Requests an auction. `replicas` and `standbys` are the members that stay.
@@ -89,6 +95,7 @@ class ShardEditor {
 
   ReconcileContext& context_;
   const proto::ShardRecord& committed_;
+  ShardVisit& visit_;
   std::optional<proto::ShardRecord> changed_;
   bool has_demand_ = false;
 };

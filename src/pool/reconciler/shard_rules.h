@@ -1,6 +1,6 @@
 #pragma once
 
-// The rules that reconcile_pool() applies to each shard, in this order.
+// The rules that reconcile_shards() applies to each shard, in this order.
 
 #include "pool/reconciler/shard_editor.h"
 
@@ -29,11 +29,10 @@ void update_standbys(ShardEditor& editor);
 void update_read_shares(ShardEditor& editor);
 // Awards, resizes and releases grants until each ledger agrees with the shard's records and the plan.
 void update_ledgers(ShardEditor& editor);
+// While the header has a previous target: records whether the shard meets the new one, and its provisional amounts.
+void measure_target_progress(const ShardEditor& editor);
 
 // Returns the replica that should acquire the IOPS for a further share of the reads, or nullptr.
 const proto::GrantRecord* find_read_share_receiver(const ShardEditor& editor);
-
-// After all shards: drops the previous target once the present one is met, and until then sums the provisional amounts.
-void update_provisional_amounts(ReconcileContext& context);
 
 }  // namespace fedpool::pool

@@ -58,6 +58,7 @@ bool is_renewal_due(const ShardEditor& editor) {
     if (!record.grant().is_standby() && observations.get_member(record).return_time > config_time) return true;
     needs_sync |= report->needs_sync() && report->config_number() == config.number();
   }
+  if (needs_sync) editor.schedule_check(config_time + kMinRenewalInterval);
   return needs_sync && !replication::is_sync_pending(config) && observations.now >= config_time + kMinRenewalInterval &&
          observations.are_usable(list_replicas(editor.get_shard()));
 }

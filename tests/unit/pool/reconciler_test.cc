@@ -37,7 +37,9 @@ class Reconciler : public testing::Test {
   }
 
   Steps run_pass() {
-    Steps steps = reconcile_pool(state_, observations_);
+    observations_.shard_index.update_shard(state_.get_shards()[0]);
+    observations_.update_used_bytes(state_.get_shards()[0]);
+    Steps steps = reconcile_shards(state_, observations_, std::array{0U});
     apply_command(steps.command);
     return steps;
   }
@@ -160,9 +162,9 @@ TEST_F(Reconciler, FullerPoolBidsFirst) {
   (*command.mutable_header() = state_.get_header()).mutable_target()->set_capacity_bytes(kGiB);
   apply_command(command);
   set_silent(1, 1s);
-  const TimePoint empty_end_time = run_pass().grace_end_time;
+  const TimePoint empty_end_time = run_pass().visits.at(0).check_time;
   get_report(2).set_used_bytes(kGiB);
-  EXPECT_LT(run_pass().grace_end_time, empty_end_time);
+  EXPECT_LT(run_pass().visits.at(0).check_time, empty_end_time);
 }
 
 TEST_F(Reconciler, ShardWithoutAWriteQuorumGetsNoGracePeriod) {

@@ -55,3 +55,20 @@ We first took a failure of the destination, one replica and the voter quorum dur
 so only from the moment at which the move may end. A learner phase moves that moment from the start of the copy to its
 end, for one more config per move. Letting a member tell the gateway "I have not reported this move as synchronized" would
 save the config, but needs the same extra round through the manager and a second kind of quorum.
+
+## An election on the I/O path
+
+A manager that was paused while moves started and ended made a few requests take 1.4 s. We suspected a config that had
+reached only some members, but gateways deliver configs themselves. `ManagerPause` pauses the manager after each of the
+first 12 commits of a drain, on 3, 4 and 6 racks (simulated). Five of its 36 cases had a write of 1.6 to 1.8 s, all on four
+racks. The destination was in the rack of the standby and the leaving replica counts as no copy, so the shard had exactly
+three racks, one of them the manager's.
+
+| Change | Cases with a write above 100 ms |
+|---|---|
+| None | 5 of 36 |
+| Replace a displaced standby at once, not after the move | 3 of 36 |
+| Also plan it in the replica's auction, so that both join in one config | 0 of 36 |
+
+Without a further rack the planner adds no standby. A destination on the very server of its rack's standby then still
+leaves a gap of one auction.

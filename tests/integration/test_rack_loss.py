@@ -29,10 +29,8 @@ def read_blocks(connection: nbd.NBD) -> dict[int, bytes]:
 @contextmanager
 def restart_servers(cluster: LocalCluster, names: list[str], *, is_reboot: bool) -> Iterator[None]:
     """Unlike `cluster up`, this starts only `names`. A reboot also loses the disk evidence in shared memory."""
-    directories = [Path(f"/proc/{cluster.get_process_id(name)}") for name in names]
-    commands = [(directory / "cmdline").read_text().split("\0")[:-1] for directory in directories]
-    mapped_paths = {word for directory in directories for word in (directory / "maps").read_text().split()}
-    evidence_paths = [Path(path) for path in mapped_paths if Path(path).parent == Path("/dev/shm")]
+    commands = [Path(f"/proc/{cluster.get_process_id(name)}/cmdline").read_text().split("\0")[:-1] for name in names]
+    evidence_paths = [path for name in names for path in cluster.get_evidence_paths(name)]
     assert len(evidence_paths) >= len(names)
     cluster.kill_processes(*names)
     for path in evidence_paths if is_reboot else []:

@@ -39,6 +39,11 @@ class LocalCluster:
     def get_device_path(self, name: str) -> Path:
         return max(self.directory.glob(f"**/{name}/*"), key=lambda path: path.stat().st_size)
 
+    def get_evidence_paths(self, name: str) -> set[Path]:
+        """Return the shared memory by which a running server recognizes its disk. A reboot deletes it."""
+        words = Path(f"/proc/{self.get_process_id(name)}/maps").read_text().split()
+        return {path for path in map(Path, words) if path.parent == Path("/dev/shm")}
+
     def send_signal(self, name: str, signal_number: int) -> None:
         os.kill(self.get_process_id(name), signal_number)
 

@@ -39,6 +39,10 @@ def run_stored_cluster(binary: Path, directory: Path) -> Iterator[LocalCluster]:
     with run_local_cluster(
         binary, SERVER_COUNT, SERVER_COUNT, "--uncapped", "--capacity=32MiB", directory=directory
     ) as cluster:
+        # Each run of an archive has the same server identities, so the next one would detect a rollback.
+        for name in cluster.server_names:
+            for path in cluster.get_evidence_paths(name):
+                path.unlink(missing_ok=True)
         yield cluster
 
 

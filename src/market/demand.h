@@ -68,7 +68,6 @@ struct ShardDemand {
   std::optional<Assignment> undersized_replica;
 };
 
-inline constexpr uint32_t kMissesUntilBorrowing = 5;
 struct PlacementRequest {
   Purpose purpose = Purpose::kGrowth;
   std::vector<ShardDemand> shards;

@@ -79,6 +79,24 @@ ReplicatedState make_initial_state(const ServerContext& server, const proto::Cre
   return state;
 }
 
+// In a dry run, the assignments are incomplete if other replicas would have to move first.
+Task<Result<std::vector<market::Assignment>>> plan_assignments(const ServerContext& server,
+                                                               const proto::CreatePoolRequest& request,
+                                                               const std::vector<Demand>& demands) {
+  market::PlacementRequest placement_request{.members = {server.get_local_server()},
+                                             .is_dry_run = request.is_dry_run()};
+  for (const Demand& demand : demands) placement_request.shards.push_back(demand.shard);
+  market::Placement placement =
+      co_await server.auction.plan_new_pool(std::move(placement_request), kCreationTimeout * 3 / 4);
+  if (placement.shortfall.empty() || (request.is_dry_run() && !placement.evictions.empty()))
+    co_return std::move(placement.assignments);
+  if (placement.evictions.empty()) co_return make_shortfall_error(request.name(), placement.shortfall);
+  co_return absl::ResourceExhaustedError(
+      fmt::format("pool {} fits only after {} replicas of other pools have moved; the moves have started, so create it "
+                  "again when they have ended",
+                  request.name(), placement.evictions.size()));
+}
+
 }  // namespace
 
 ResponseTask<proto::CreatePoolRequest> create_pool(const ServerContext& server, proto::CreatePoolRequest request) {
@@ -113,22 +131,20 @@ ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, pr
   std::vector<uint32_t> shard_indices(state.get_shards().size());
   std::iota(shard_indices.begin(), shard_indices.end(), 0);
   const std::vector<Demand> demands = reconcile_shards(state, observations, shard_indices).demands;
-  market::PlacementRequest placement_request{.members = {server.get_local_server()}};
-  for (const Demand& demand : demands) placement_request.shards.push_back(demand.shard);
-  const market::Placement placement = co_await server.auction.plan_placement(std::move(placement_request));
-  if (!placement.shortfall.empty()) co_return make_shortfall_error(request.name(), placement.shortfall);
+  const Result<std::vector<market::Assignment>> assignments = co_await plan_assignments(server, request, demands);
+  FEDPOOL_CO_RETURN_IF_ERROR(assignments.status());
 
   proto::StartPoolRequest::Response response;
   response.mutable_response()->set_shard_count(state.get_shards().size());
   if (request.is_dry_run()) co_return response;
 
   check_stop_point("creation_planned");
-  proto::PoolCommand intents = make_intent_command(state, demands, placement.assignments);
+  proto::PoolCommand intents = make_intent_command(state, demands, *assignments);
   intents.set_base_revision(state.get_snapshot().revision());
   FEDPOOL_CO_RETURN_IF_ERROR(state.apply_command(intents));
   std::vector<proto::ServerRef> voters = {server.get_local_server()};
   std::set<ServerId> voter_ids = {get_server_id(voters.front())};
-  for (const market::Assignment& assignment : placement.assignments) {
+  for (const market::Assignment& assignment : *assignments) {
     if (voter_ids.insert(get_server_id(assignment.server)).second) voters.push_back(assignment.server);
   }
   const consensus::GroupId group_id = get_group_id(state.get_pool_id());

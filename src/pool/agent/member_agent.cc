@@ -51,6 +51,12 @@ market::LedgerHooks MemberAgent::make_ledger_hooks(std::function<void()> handle_
     request.set_may_borrow_capacity(grant.may_borrow_capacity());
     request_move(grant, std::move(request));
   };
+  hooks.on_repacking_request = [this](const proto::Grant& grant, const proto::ServerRef& destination) {
+    proto::MoveGrantRequest request;
+    *request.mutable_destination() = destination;
+    request.set_is_repacking(true);
+    request_move(grant, std::move(request));
+  };
   hooks.on_reclaim_request = [this](const proto::ReclaimRequest& request) { reclaim_resources(request); };
   hooks.complete_bid = [this](proto::Bid& bid) { complete_bid(bid); };
   hooks.describe_grant = [this](proto::MovableGrant& listing) { return describe_grant(listing); };

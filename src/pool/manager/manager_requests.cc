@@ -192,7 +192,7 @@ ResponseTask<proto::MoveGrantRequest> Manager::handle_request(proto::MoveGrantRe
   MoveRequest move{.expiry_time = context_.get_time() + kMoveRequestLifetime,
                    .may_borrow_capacity = request.may_borrow_capacity()};
   if (request.has_destination()) {
-    move.cause = proto::MOVE_CAUSE_REBALANCE;
+    move.cause = request.is_repacking() ? proto::MOVE_CAUSE_REPACKING : proto::MOVE_CAUSE_REBALANCE;
     move.destination = request.destination();
   } else if (request.is_overloaded()) {
     move.cause = proto::MOVE_CAUSE_OVERLOAD;

@@ -203,7 +203,8 @@ proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::Gr
   if ((quorum.get_replicas() & ~observations.select_current(quorum)).any()) return proto::MOVE_CAUSE_NONE;
   const proto::MoveCause cause = request->second.cause;
   const bool is_in_cooldown = observations.now < editor.get_progress().move_time + kRebalanceCooldown;
-  return is_in_cooldown && cause != proto::MOVE_CAUSE_EVICTION ? proto::MOVE_CAUSE_NONE : cause;
+  const bool is_awaited = cause == proto::MOVE_CAUSE_EVICTION || cause == proto::MOVE_CAUSE_REPACKING;
+  return is_in_cooldown && !is_awaited ? proto::MOVE_CAUSE_NONE : cause;
 }
 
 // Completing a move to a draining server would copy the data twice. A repair accepts that, to restore the copy sooner.
@@ -237,20 +238,6 @@ std::vector<Vacancy> find_voluntary_vacancies(const ShardEditor& editor, const R
   return choices[editor.get_progress().replica_auctions.failure_count % choices.size()];
 }
 
-bool may_borrow_capacity(const ShardEditor& editor, const Vacancy& vacancy, size_t retained_count) {
-  if (vacancy.cause == proto::MOVE_CAUSE_EVICTION) {
-    return editor.get_observations().move_requests.at(vacancy.replaced_grant_id).may_borrow_capacity;
-  }
-  const ShardProgress& progress = editor.get_progress();
-  const uint32_t miss_count = progress.replica_auctions.failure_count;
-  // Without a repair_time, the misses are those of an earlier, voluntary move.
-  if (is_repair(vacancy.cause)) {
-    return progress.repair_time && miss_count >= (retained_count == 1 ? 1 : market::kMissesUntilBorrowing);
-  }
-  return (vacancy.cause == proto::MOVE_CAUSE_REDUCED_REPAIR || vacancy.cause == proto::MOVE_CAUSE_DRAIN) &&
-         miss_count >= market::kMissesUntilBorrowing;
-}
-
 void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies) {
   const proto::ShardRecord& shard = editor.get_shard();
   const Observations& observations = editor.get_observations();
@@ -271,10 +258,11 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
     demand.shard.leaving_server = server;
   }
   if (first.cause == proto::MOVE_CAUSE_RESIZE) return;
-  if (first.cause == proto::MOVE_CAUSE_REBALANCE) {
-    demand.destination = observations.move_requests.at(first.replaced_grant_id).destination;
+  if (const auto request = observations.move_requests.find(first.replaced_grant_id);
+      request != observations.move_requests.end() && request->second.cause == first.cause) {
+    demand.destination = request->second.destination;
+    demand.may_borrow_capacity = request->second.may_borrow_capacity;
   }
-  demand.may_borrow_capacity = may_borrow_capacity(editor, first, retained.size());
   // A raised target that does not fit must neither block a repair nor gain the priority of one.
   demand.shard.grant = replace_amounts(std::move(demand.shard.grant), editor.get_repair_amounts(replaced));
 }

@@ -131,6 +131,8 @@ std::string_view describe_cause(proto::MoveCause cause) {
       return "its repair found too few IOPS there";
     case proto::MOVE_CAUSE_EVICTION:
       return "a repair needs the server's resources";
+    case proto::MOVE_CAUSE_REPACKING:
+      return "a new or growing pool needs the server's resources";
     case proto::MOVE_CAUSE_REBALANCE:
       return "a new server is less loaded";
     case proto::MOVE_CAUSE_OVERLOAD:

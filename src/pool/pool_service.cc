@@ -9,6 +9,9 @@
 namespace fedpool::pool {
 namespace {
 
+// About half a millisecond.
+constexpr size_t kShardsPerScanStep = 48;
+constexpr Duration kScanStepDelay = 200us;
 constexpr Duration kConfirmationTimeout = 1s;
 // Covers the first election after a cold start.
 constexpr Duration kRestartPeriod = 15s;
@@ -86,10 +89,14 @@ ResponseTask<proto::GetPoolStatusRequest> PoolService::handle_request(proto::Get
         .IgnoreError();
   }
   const bool is_confirmed = request.requests_confirmation() && co_await confirm_manager(pool_id);
+  ShardScan scan;
+  while (find_voter(pool_id) != nullptr && find_voter(pool_id)->advance_scan(scan, kShardsPerScanStep)) {
+    co_await sleep_for(server_.runtime, kScanStepDelay);
+  }
   const PoolVoter* voter = find_voter(pool_id);
   if (voter == nullptr) co_return make_no_voter_error();
   proto::GetPoolStatusRequest::Response response;
-  *response.mutable_status() = voter->make_status();
+  *response.mutable_status() = voter->make_status(std::move(scan));
   response.mutable_status()->set_is_confirmed(is_confirmed);
   response.set_is_from_manager(voter->get_manager() != nullptr);
   Manager* manager = voter->get_manager();

@@ -321,10 +321,10 @@ Task<Status> Manager::wait_for_reports() {
   co_return absl::OkStatus();
 }
 
-void Manager::add_health(proto::PoolStatus& status) const {
+void Manager::add_health(proto::PoolStatus& status, const ShardScan& scan) const {
   lifecycle_.add_health(status);
   if (context_.needs_recovery() || context_.state.get_phase() != proto::PoolHeader::ACTIVE) return;
-  add_shard_health(status, context_.state, context_.observations);
+  add_shard_health(status, context_.state, context_.observations, scan);
   const TrafficSummary traffic = traffic_.get_summary(context_.get_time());
   add_traffic(status, traffic);
   for (const auto& [gateway_name, duration] : gateways_.list_stalls(context_.get_time())) {

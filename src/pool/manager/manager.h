@@ -11,6 +11,7 @@
 #include "pool/manager/member_session.h"
 #include "pool/manager/outage_effect.h"
 #include "pool/manager/slo_recorder.h"
+#include "pool/manager/pool_status.h"
 #include "pool/manager/target_progress.h"
 #include "pool/manager/traffic_monitor.h"
 #include "pool/state/catalog_commands.h"
@@ -26,7 +27,8 @@ class Manager {
   // Call after `command` is applied.
   void handle_command(const proto::PoolCommand& command);
   void handle_voter_change();
-  void add_health(proto::PoolStatus& status) const;
+  [[nodiscard]] const Observations& get_observations() const { return context_.observations; }
+  void add_health(proto::PoolStatus& status, const ShardScan& scan) const;
   // If false, add_health() says nothing about the shards.
   [[nodiscard]] bool observes_members() const { return !context_.needs_recovery(); }
   [[nodiscard]] std::string describe_outage(const proto::PlannedOutage& outage) {

@@ -198,19 +198,12 @@ void add_member_problems(proto::PoolStatus& status, const ReplicatedState& state
   }
 }
 
-void add_standby_warnings(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
-  const auto& shards = state.get_shards();
-  const size_t unprotected_count = std::count_if(shards.begin(), shards.end(), [&](const proto::ShardRecord& shard) {
-    return shard.config().copies() > 1 && observations.count_usable(list_standbys(shard)) == 0;
-  });
+void add_standby_warnings(proto::PoolStatus& status, size_t unprotected_count, size_t dependent_count) {
   if (unprotected_count > 0) {
     status.add_warnings(fmt::format("{} of {} shards have no standby, so one more failure would block their writes",
                                     unprotected_count, status.shard_count()));
   }
   if (status.min_copy_count() < status.target().copies()) return;
-  const size_t dependent_count = std::count_if(shards.begin(), shards.end(), [&](const proto::ShardRecord& shard) {
-    return depends_on_one_rack(shard, observations);
-  });
   if (dependent_count > 0) {
     status.add_warnings(fmt::format(
         "{} of {} shards have no voting standby in a further rack, so one more failure could block their reads",
@@ -220,7 +213,65 @@ void add_standby_warnings(proto::PoolStatus& status, const ReplicatedState& stat
 
 }  // namespace
 
-proto::PoolStatus make_committed_status(const ReplicatedState& state) {
+struct ShardScan::Totals {
+  std::string encoded_target;
+  bool has_observations = false;
+  int next_index = 0;
+
+  uint32_t shard_count = 0;
+  NameSet members;
+  NameSet standbys;
+  uint64_t granted_bytes = 0;
+  double granted_iops = 0;
+
+  Problems problems;
+  uint64_t used_bytes = 0;
+  uint32_t move_count = 0;
+  std::vector<proto::MoveStatus> moves;
+  size_t unprotected_count = 0;
+  size_t dependent_count = 0;
+
+  void add_grants(const ReplicatedState& state, const proto::ShardRecord& shard) {
+    if (state.get_plan().capacity_bytes(shard.shard_index()) > 0) ++shard_count;
+    const RecordList former_members = list_former_members(shard);
+    for (const proto::GrantRecord& record : shard.grants()) {
+      if (record.state() != proto::GrantRecord::ACTIVE || has_record(former_members, get_grant_id(record))) continue;
+      (record.grant().is_standby() ? standbys : members).insert(record.server().name());
+      if (record.grant().is_standby()) continue;
+      granted_bytes += record.grant().capacity_bytes();
+      granted_iops += record.grant().iops();
+    }
+  }
+
+  void add_health(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations) {
+    inspect_grants(state, shard, observations, problems);
+    if (!shard.has_config()) return;
+    inspect_copies(state, shard, observations, problems);
+    used_bytes += observations.estimate_used_bytes(shard);
+    if (shard.config().copies() > 1 && observations.count_usable(list_standbys(shard)) == 0) ++unprotected_count;
+    if (depends_on_one_rack(shard, observations)) ++dependent_count;
+    if (is_moving(shard) && ++move_count <= kMaxListedMoveCount) moves.push_back(make_move_status(shard, observations));
+  }
+};
+
+ShardScan::ShardScan() = default;
+ShardScan::ShardScan(ShardScan&&) noexcept = default;
+ShardScan::~ShardScan() = default;
+
+bool ShardScan::add_shards(const ReplicatedState& state, const Observations* observations, size_t max_count) {
+  std::string encoded_target = state.get_target().SerializeAsString();
+  if (!totals_ || totals_->encoded_target != encoded_target || totals_->has_observations != (observations != nullptr)) {
+    totals_ = std::make_unique<Totals>(std::move(encoded_target), observations != nullptr);
+  }
+  for (; max_count > 0 && totals_->next_index < state.get_shards().size(); --max_count) {
+    const proto::ShardRecord& shard = state.get_shards()[totals_->next_index++];
+    totals_->add_grants(state, shard);
+    if (observations != nullptr) totals_->add_health(state, shard, *observations);
+  }
+  return totals_->next_index < state.get_shards().size();
+}
+
+proto::PoolStatus make_committed_status(const ReplicatedState& state, const ShardScan& scan) {
   proto::PoolStatus status;
   status.set_pool_id(state.get_header().pool_id());
   status.set_name(state.get_header().name());
@@ -231,23 +282,12 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state) {
     volume_status.set_size_bytes(volume.size_bytes());
     volume_status.set_volume_id(volume.volume_id());
   }
-  NameSet members;
-  NameSet standbys;
-  double granted_iops = 0;
-  for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (state.get_plan().capacity_bytes(shard.shard_index()) > 0) status.set_shard_count(status.shard_count() + 1);
-    const RecordList former_members = list_former_members(shard);
-    for (const proto::GrantRecord& record : shard.grants()) {
-      if (record.state() != proto::GrantRecord::ACTIVE || has_record(former_members, get_grant_id(record))) continue;
-      (record.grant().is_standby() ? standbys : members).insert(record.server().name());
-      if (record.grant().is_standby()) continue;
-      status.set_granted_bytes(status.granted_bytes() + record.grant().capacity_bytes());
-      granted_iops += record.grant().iops();
-    }
-  }
-  status.set_granted_iops(std::llround(granted_iops));
-  status.mutable_members()->Assign(members.begin(), members.end());
-  status.mutable_standbys()->Assign(standbys.begin(), standbys.end());
+  const ShardScan::Totals& totals = scan.get_totals();
+  status.set_shard_count(totals.shard_count);
+  status.set_granted_bytes(totals.granted_bytes);
+  status.set_granted_iops(std::llround(totals.granted_iops));
+  status.mutable_members()->Assign(totals.members.begin(), totals.members.end());
+  status.mutable_standbys()->Assign(totals.standbys.begin(), totals.standbys.end());
   *status.mutable_counters() = state.get_snapshot().counters();
   *status.mutable_slo() = state.get_snapshot().slo().totals();
 
@@ -265,24 +305,19 @@ void add_reason(proto::PoolStatus& status, proto::PoolState state, std::string r
   status.add_reasons(std::move(reason));
 }
 
-void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
-  Problems problems;
-  for (const proto::ShardRecord& shard : state.get_shards()) {
-    inspect_grants(state, shard, observations, problems);
-    if (!shard.has_config()) continue;
-    inspect_copies(state, shard, observations, problems);
-    status.set_used_bytes(status.used_bytes() + observations.estimate_used_bytes(shard));
-    if (!is_moving(shard)) continue;
-    status.set_move_count(status.move_count() + 1);
-    if (status.moves_size() < kMaxListedMoveCount) *status.add_moves() = make_move_status(shard, observations);
-  }
+void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations, const ShardScan& scan) {
+  const ShardScan::Totals& totals = scan.get_totals();
+  const Problems& problems = totals.problems;
+  status.set_used_bytes(totals.used_bytes);
+  status.set_move_count(totals.move_count);
+  status.mutable_moves()->Assign(totals.moves.begin(), totals.moves.end());
   status.set_min_copy_count(problems.by_copy_count.empty() ? state.get_target().copies()
                                                            : problems.by_copy_count.begin()->first);
   status.set_unwritable_shard_count(problems.lost.shard_count + problems.unconfirmed.shard_count +
                                     problems.unreadable.shard_count + problems.unwritable.shard_count);
   add_problems(status, problems);
   add_member_problems(status, state, observations);
-  add_standby_warnings(status, state, observations);
+  add_standby_warnings(status, totals.unprotected_count, totals.dependent_count);
 }
 
 void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {

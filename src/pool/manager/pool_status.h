@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "pool/manager/traffic_monitor.h"
@@ -8,14 +9,32 @@
 
 namespace fedpool::pool {
 
+// The sums over all shards that a status needs. A wide pool is scanned in several steps of the event loop.
+class ShardScan {
+ public:
+  struct Totals;
+
+  ShardScan();
+  ShardScan(ShardScan&&) noexcept;
+  ~ShardScan();
+
+  // Adds up to `max_count` further shards, and returns whether any remains. `observations` is null except on a manager.
+  // Starts over if that or the target has changed since the last call.
+  bool add_shards(const ReplicatedState& state, const Observations* observations, size_t max_count);
+  [[nodiscard]] const Totals& get_totals() const { return *totals_; }
+
+ private:
+  std::unique_ptr<Totals> totals_;
+};
+
 // Returns the fields that follow from the committed state alone. The state is healthy only if the pool is ACTIVE.
-proto::PoolStatus make_committed_status(const ReplicatedState& state);
+proto::PoolStatus make_committed_status(const ReplicatedState& state, const ShardScan& scan);
 
 // Adds `reason`, and lowers the state to `state` if it is better.
 void add_reason(proto::PoolStatus& status, proto::PoolState state, std::string reason);
 
 // Both add what only the manager knows.
-void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations);
+void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations, const ShardScan& scan);
 void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic);
 
 // Returns why the grants on a server cannot be moved off it now, or an empty string.

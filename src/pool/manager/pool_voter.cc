@@ -87,12 +87,17 @@ proto::PoolLayout PoolVoter::make_layout(const proto::LayoutSelection& selection
   return layout;
 }
 
-proto::PoolStatus PoolVoter::make_status() const {
-  proto::PoolStatus status = make_committed_status(state_);
+bool PoolVoter::advance_scan(ShardScan& scan, size_t max_count) const {
+  return scan.add_shards(state_, manager_ ? &manager_->get_observations() : nullptr, max_count);
+}
+
+proto::PoolStatus PoolVoter::make_status(ShardScan scan) const {
+  advance_scan(scan, SIZE_MAX);
+  proto::PoolStatus status = make_committed_status(state_, scan);
   for (proto::ServerRef& voter : group_.get_voters()) *status.add_voters() = std::move(voter);
   if (manager_) {
     status.set_manager(server_.get_local_server().name());
-    manager_->add_health(status);
+    manager_->add_health(status, scan);
   } else {
     add_reason(status, proto::POOL_STATE_DEGRADED,
                "no manager answers, so nothing is repaired; if this lasts, restart a majority of the voters "

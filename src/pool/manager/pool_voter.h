@@ -34,7 +34,10 @@ class PoolVoter final : public consensus::StateMachine {
   [[nodiscard]] bool needs_recovery() const {
     return state_.get_header().rebuild_count() != group_.get_rebuild_count();
   }
-  [[nodiscard]] proto::PoolStatus make_status() const;
+  // See ShardScan::add_shards.
+  bool advance_scan(ShardScan& scan, size_t max_count) const;
+  // Completes `scan`.
+  [[nodiscard]] proto::PoolStatus make_status(ShardScan scan = {}) const;
 
  private:
   Task<> check_leaderless_group();

@@ -57,16 +57,22 @@ def test_new_gateway_reads_without_manager_pool_quorum_or_directory(start_cluste
     assert wait_until(lambda: cluster.cli.get_pool("db"), "the status of the pool")["used_bytes"] is None
 
 
+@pytest.mark.parametrize("is_standby_lost", [False, True])
 def test_server_remove_recovers_shards_and_groups_without_a_majority(
-    start_cluster: Callable[..., LocalCluster],
+    start_cluster: Callable[..., LocalCluster], is_standby_lost: bool
 ) -> None:
     cluster = start_cluster(8, 8)
     uri, data = cluster.create_volume("db", "1MiB"), os.urandom(MIB)
     connect_volume(uri).pwrite(data, 0)
     pool = cluster.wait_for_healthy_pool("db")
-    lost_servers = [*pool["members"][:2], *set(pool["voters"]) - set(pool["members"])]
+    lost_servers = [*pool["members"][:2], *set(pool["voters"]) - {*pool["members"], *pool["standbys"]}]
+    lost_servers += pool["standbys"] if is_standby_lost else []
+    assert 2 * len(set(lost_servers) & set(pool["voters"])) >= len(pool["voters"])
     cluster.kill_processes(*lost_servers)
     cluster.cli.run("server", "remove", *lost_servers)
+    if is_standby_lost:
+        wait_until(lambda: "pool accept-loss" in "".join(cluster.cli.get_pool("db")["reasons"]), "a reported loss")
+        cluster.cli.run("pool", "accept-loss", "db")
     cluster.wait_for_healthy_pool("db", *lost_servers)
     connection = connect_volume(uri)
     assert connection.pread(MIB, 0) == data

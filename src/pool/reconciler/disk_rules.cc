@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "pool/reconciler/shard_availability.h"
 #include "pool/reconciler/shard_rules.h"
+#include "replication/write_history.h"
 
 namespace fedpool::pool {
 namespace {
@@ -70,6 +71,20 @@ void restore_dropped_members(ShardEditor& editor) {
   }
 }
 
+// A survivor of version 0.3.0 waits for every member that the config names. It may omit the removed ones once the others
+// are known to have every write.
+void maybe_unblock_outdated_survivors(ShardEditor& editor) {
+  if (!editor.get_config().has_lost_majority()) return;
+  const Observations& observations = editor.get_observations();
+  const ShardQuorum quorum(editor.get_config());
+  if (std::ranges::all_of(quorum.get_config().replicas(), &ShardMember::knows_former_role) ||
+      quorum.select_by_disk_state(ShardMember::REMOVED).none() ||
+      !replication::WriteHistory(quorum).is_recovery_quorum(observations.select_usable(quorum), observations.select_current(quorum))) {
+    return;
+  }
+  if (auto config = replication::accept_loss(editor.get_config())) editor.set_config(*std::move(config));
+}
+
 void apply_accepted_loss(ShardEditor& editor) {
   if (needs_operator(ShardQuorum(editor.get_config()), editor.get_observations())) {
     std::optional<proto::ShardConfig> config = replication::accept_loss(editor.get_config());
@@ -101,6 +116,7 @@ void record_disk_states(ShardEditor& editor) {
 
 void handle_losses(ShardEditor& editor) {
   maybe_drop_removed_replicas(editor);
+  maybe_unblock_outdated_survivors(editor);
   if (editor.get_shard().is_loss_accepted() || FEDPOOL_PLANTED_BUG("pool.removal_accepts_loss")) {
     apply_accepted_loss(editor);
   }

@@ -305,7 +305,8 @@ void add_reason(proto::PoolStatus& status, proto::PoolState state, std::string r
   status.add_reasons(std::move(reason));
 }
 
-void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations, const ShardScan& scan) {
+void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations,
+                      const ShardScan& scan) {
   const ShardScan::Totals& totals = scan.get_totals();
   const Problems& problems = totals.problems;
   status.set_used_bytes(totals.used_bytes);

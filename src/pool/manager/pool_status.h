@@ -34,7 +34,8 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
 void add_reason(proto::PoolStatus& status, proto::PoolState state, std::string reason);
 
 // Both add what only the manager knows.
-void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations, const ShardScan& scan);
+void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations,
+                      const ShardScan& scan);
 void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic);
 
 // Returns why the grants on a server cannot be moved off it now, or an empty string.

@@ -71,15 +71,16 @@ void restore_dropped_members(ShardEditor& editor) {
   }
 }
 
-// A survivor of version 0.3.0 waits for every member that the config names. It may omit the removed ones once the others
-// are known to have every write.
+// A survivor of version 0.3.0 waits for every member that the config names. It may omit the removed ones once the
+// others are known to have every write.
 void maybe_unblock_outdated_survivors(ShardEditor& editor) {
   if (!editor.get_config().has_lost_majority()) return;
   const Observations& observations = editor.get_observations();
   const ShardQuorum quorum(editor.get_config());
   if (std::ranges::all_of(quorum.get_config().replicas(), &ShardMember::knows_former_role) ||
       quorum.select_by_disk_state(ShardMember::REMOVED).none() ||
-      !replication::WriteHistory(quorum).is_recovery_quorum(observations.select_usable(quorum), observations.select_current(quorum))) {
+      !replication::WriteHistory(quorum).is_recovery_quorum(observations.select_usable(quorum),
+                                                            observations.select_current(quorum))) {
     return;
   }
   if (auto config = replication::accept_loss(editor.get_config())) editor.set_config(*std::move(config));

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/log.h"
-#include "pool/manager/pool_voter.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -93,9 +92,7 @@ size_t ControlPlaneMonitor::get_min_copy_count(PoolId pool_id, uint32_t shard_in
   size_t copy_count = replication::kMaxCopies;
   const auto end = configs_.upper_bound({pool_id, shard_index, UINT64_MAX});
   for (auto entry = configs_.lower_bound({pool_id, shard_index, first_number}); entry != end; ++entry) {
-    const proto::ShardConfig& config = entry->second.get_config();
-    copy_count = std::min(copy_count, get_copy_count(config));
-    if (config.has_lost_majority()) copy_count = std::min<size_t>(copy_count, config.replicas_size());
+    copy_count = std::min(copy_count, get_copy_count(entry->second.get_config()));
   }
   return copy_count;
 }
@@ -120,7 +117,6 @@ void ControlPlaneMonitor::check_server(SimulatedServer& server) {
     check_leadership(*group, server);
     const uint64_t applied_index = group->get_applied_index();
     if (std::exchange(view.applied_indices[pool_id], applied_index) == applied_index) continue;
-    record_failed_destinations(*group);
     if (std::optional<proto::PoolLayout> layout = instance.get_pool_layout(pool_id)) record_layout(*std::move(layout));
   }
 }
@@ -130,16 +126,6 @@ void ControlPlaneMonitor::check_leadership(const consensus::Group& group, const 
   const auto* leader = leader_by_term_.try_emplace({group.get_id(), group.get_term()}, &server).first->second;
   FEDPOOL_CHECK(leader == &server, "two leaders: {} and {} in term={}", leader->get_name(), server.get_name(),
                 group.get_term());
-}
-
-void ControlPlaneMonitor::record_failed_destinations(consensus::Group& group) {
-  const pool::ReplicatedState& state = static_cast<pool::PoolVoter&>(group.get_state_machine()).get_state();
-  for (const proto::ShardRecord& shard : state.get_shards()) {
-    for (const proto::GrantRecord& record : shard.grants()) {
-      const GrantId grant_id{record.grant().grant_id()};
-      if (record.is_abandoned() && !complete_replicas_.contains(grant_id)) failed_destinations_.insert(grant_id);
-    }
-  }
 }
 
 bool ControlPlaneMonitor::has_distinct_racks(const MemberField& members) const {
@@ -166,7 +152,6 @@ void ControlPlaneMonitor::record_config(const proto::ShardConfig& config) {
     for (const proto::ShardMember* member : position->second.get_members()) {
       shard_by_grant_[GrantId{member->grant_id()}] = {PoolId{config.pool_id()}, config.shard_index()};
     }
-    for (const proto::ShardMember& replica : config.replicas()) complete_replicas_.insert(GrantId{replica.grant_id()});
     config_committed_.notify_all();
   } else {
     const proto::ShardConfig& known = position->second.get_config();

@@ -37,13 +37,10 @@ class ControlPlaneMonitor {
   [[nodiscard]] bool has_changed_rack(const SimulatedServer& server) const {
     return moved_server_names_.contains(server.get_name());
   }
-  // Returns the lowest copy count among the configs from `first_number` on. After the loss of a majority, that is the
-  // number of surviving replicas.
+  // Returns the lowest copy count among the configs from `first_number` on.
   [[nodiscard]] size_t get_min_copy_count(PoolId pool_id, uint32_t shard_index, uint64_t first_number) const;
   // Returns the pool and the shard index of a grant that has been in a config.
   [[nodiscard]] std::optional<std::pair<PoolId, uint32_t>> find_shard(GrantId grant_id) const;
-  // Whether the grant was the destination of a move that was cancelled while its server was silent.
-  [[nodiscard]] bool is_failed_destination(GrantId grant_id) const { return failed_destinations_.contains(grant_id); }
   // Notified when a new config is committed.
   Condition& get_config_condition() { return config_committed_; }
 
@@ -56,7 +53,6 @@ class ControlPlaneMonitor {
 
   void check_server(SimulatedServer& server);
   void check_leadership(const consensus::Group& group, const SimulatedServer& server);
-  void record_failed_destinations(consensus::Group& group);
   [[nodiscard]] bool has_distinct_racks(const google::protobuf::RepeatedPtrField<proto::ShardMember>& members) const;
   void record_layout(proto::PoolLayout layout);
   void record_config(const proto::ShardConfig& config);
@@ -69,8 +65,6 @@ class ControlPlaneMonitor {
   std::map<std::tuple<PoolId, uint32_t, uint64_t>, replication::ShardQuorum> configs_;
   std::map<std::pair<consensus::GroupId, uint64_t>, const SimulatedServer*> leader_by_term_;
   std::map<GrantId, std::pair<PoolId, uint32_t>> shard_by_grant_;
-  std::set<GrantId> complete_replicas_;
-  std::set<GrantId> failed_destinations_;
   Condition config_committed_;
 };
 

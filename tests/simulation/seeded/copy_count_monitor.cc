@@ -8,8 +8,8 @@
 namespace fedpool::simulation {
 
 CopyCountMonitor::CopyCountMonitor(SimulatedCluster& cluster, const ControlPlaneMonitor& control_plane,
-                                   DurabilityMonitor& durability, bool is_strict)
-    : cluster_(cluster), control_plane_(control_plane), durability_(durability), is_strict_(is_strict) {
+                                   DurabilityMonitor& durability)
+    : cluster_(cluster), control_plane_(control_plane), durability_(durability) {
   durability.set_discard_observer(std::bind_front(&CopyCountMonitor::check_discard, this));
 }
 
@@ -22,7 +22,7 @@ void CopyCountMonitor::check_discard(const std::string& server_name, store::Obje
                                      const std::vector<StoredCopy>& copies) const {
   const auto [grant_id, volume_id] = object_id;
   const auto shard = control_plane_.find_shard(grant_id);
-  if (!shard || (!is_strict_ && control_plane_.is_failed_destination(grant_id))) return;
+  if (!shard) return;
   const auto [pool_id, shard_index] = *shard;
   std::map<BlockAddress, Version> discarded_versions;
   for (const StoredCopy& copy : copies) {
@@ -39,7 +39,7 @@ void CopyCountMonitor::check_discard(const std::string& server_name, store::Obje
       if (has_copy(lost.copies, address, version)) racks.insert(lost.rack);
     }
     const size_t copy_count = std::max(
-        is_strict_ ? requirements_.at(pool_id).get_count() : 0,
+        requirements_.at(pool_id).get_count(),
         control_plane_.get_min_copy_count(pool_id, shard_index, replication::get_config_number(version.epoch)));
     FEDPOOL_CHECK(racks.size() >= copy_count,
                   "discarded copy: {} leaves version {:x}.{} of block={} in {} of {} racks: grant_id={:016x} {}",

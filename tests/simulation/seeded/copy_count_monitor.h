@@ -20,8 +20,7 @@ class CopyCountMonitor {
     auto operator<=>(const BlockAddress&) const = default;
   };
 
-  CopyCountMonitor(SimulatedCluster& cluster, const ControlPlaneMonitor& control_plane, DurabilityMonitor& durability,
-                   bool is_strict);
+  CopyCountMonitor(SimulatedCluster& cluster, const ControlPlaneMonitor& control_plane, DurabilityMonitor& durability);
   ~CopyCountMonitor() { durability_.set_discard_observer({}); }
 
   void add_pool(PoolId pool_id, size_t copy_count) {
@@ -48,7 +47,6 @@ class CopyCountMonitor {
   SimulatedCluster& cluster_;
   const ControlPlaneMonitor& control_plane_;
   DurabilityMonitor& durability_;
-  bool is_strict_;
   std::map<PoolId, CopyRequirement> requirements_;
   std::map<BlockAddress, Version> acknowledged_versions_;
 };

@@ -68,7 +68,7 @@ std::vector<FaultKind> list_network_faults() {
          return partition_network(fault, {&fault.server.get_process()}, draw_processes(fault.context));
        }},
       {"resets", kOneServer, [](Fault fault) { return reset_connections(fault, fault.server.get_process()); }},
-      {"mtu_black_hole", kOneServer, lower_mtu, 1, true},
+      {"mtu_black_hole", kOneServer, lower_mtu},
       {"rack_isolation", kManyServers, isolate_rack},
       {"partition", kManyServers, [](Fault fault) { return partition_network(fault, draw_processes(fault.context)); }},
       {"gateway_partial_isolation", kManyServers,

@@ -162,8 +162,8 @@ std::vector<FaultKind> list_quorum_faults() {
        [](Fault fault) { return shift_quorum(fault, list_voters(fault), list_voters(fault).size() == 5 ? 2 : 1); }, 2},
       {"hidden_unacknowledged_writes", kOneServer, hide_unacknowledged_writes, 5},
       {"gateway_crash_while_writing", kGateway, leave_unacknowledged_writes},
-      {"long_tail", kManyServers, leave_long_tail, 1, true},
-      {"contending_readers", kOperator, read_through_all_gateways, 1, true},
+      {"long_tail", kManyServers, leave_long_tail},
+      {"contending_readers", kOperator, read_through_all_gateways},
   };
 }
 

@@ -37,7 +37,7 @@ struct RunContext {
   SimulatedCluster cluster;
   Simulation& simulation = cluster.get_simulation();
   ControlPlaneMonitor control_plane{cluster};
-  CopyCountMonitor copy_counts{cluster, control_plane, durability, scenario.is_strict};
+  CopyCountMonitor copy_counts{cluster, control_plane, durability};
 
   // The tested pools, each with the feasible target that it must reach in the end.
   std::map<PoolId, PoolOptions> pools;

@@ -118,8 +118,11 @@ class ReachableFleet {
   }
 
   [[nodiscard]] Presence get_presence_before_catch_up(const SimulatedServer& server) const {
-    if (context_.has_rebooted(server)) return Presence::kRebooted;
-    return &server == context_.damaged_server ? Presence::kAbsent : Presence::kPresent;
+    const bool has_old_disk = std::ranges::any_of(context_.rollbacks, [&](const Rollback& rollback) {
+      return rollback.server == &server && rollback.time >= context_.convergence_time;
+    });
+    if (has_old_disk && &server == context_.damaged_server) return Presence::kAbsent;
+    return context_.has_rebooted(server) ? Presence::kRebooted : Presence::kPresent;
   }
 
   [[nodiscard]] const SimulatedServer* find_running_server(const proto::ServerRef& identity) const {

@@ -71,6 +71,12 @@ class ReachableFleet {
     return is_majority(members, [&](const auto& member) { return get_presence(member) != Presence::kAbsent; });
   }
 
+  // A standby is no copy of most blocks, so its vote is required only beside members that need no recovery.
+  [[nodiscard]] bool has_majority_of_copies(const proto::ShardConfig& config) const {
+    return has_majority(config.replicas()) ||
+           is_majority(list_voters(config), [&](const auto& voter) { return get_presence(voter) == Presence::kPresent; });
+  }
+
   // Whether a write may have been acknowledged by absent members and at most one rebooted server alone.
   [[nodiscard]] bool may_hide_write(const proto::ShardConfig& config) const {
     const auto configs = context_.control_plane.list_unconverged_configs(config);
@@ -168,7 +174,7 @@ bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, Pool
                       std::vector<const SimulatedServer*> damaged_servers) {
   const ReachableFleet fleet(context, gateway.get_process(), std::move(damaged_servers));
   const replication::ShardQuorum& latest = context.control_plane.get_latest_config(pool_id, shard_index);
-  if (!fleet.has_majority(list_voters(latest.get_config()))) return false;
+  if (!fleet.has_majority_of_copies(latest.get_config())) return false;
   // The survivors of a removed majority are no majority of the copies until the repair ends.
   if (latest.get_config().has_lost_majority()) return false;
   if (fleet.may_hide_write(latest.get_config())) {
@@ -177,7 +183,7 @@ bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, Pool
   }
   if (fleet.find_step_for_election(consensus::GroupId{to_number(pool_id)}) == OperatorStep::kNone) return true;
   for (const proto::ShardConfig* config : {&latest.get_config(), &fleet.get_delivered_config(latest)}) {
-    if (!fleet.has_majority(list_voters(*config)) || fleet.may_hide_write(*config) ||
+    if (!fleet.has_majority_of_copies(*config) || fleet.may_hide_write(*config) ||
         (!fleet.has_majority(list_next_voters(*config)) && context.copy_counts.is_move_copied(*config))) {
       FEDPOOL_COVER("exception.unknown_end_of_move");
       return false;

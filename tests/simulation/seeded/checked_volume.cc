@@ -290,7 +290,7 @@ void CheckedVolume::split_history_by_block() {
 }
 
 // A write that was read without a write quorum may vanish when a disk that holds it is destroyed, or is rolled back on
-// a host that reboots. docs/guarantees.md proves this exception. Requires operations of one block each.
+// a host that reboots. docs/internals/failed-writes.md proves this exception. Requires operations of one block each.
 void CheckedVolume::forget_rolled_back_reads(TimePoint rollback_time, const SimulatedServer& server) {
   const int64_t time = to_history_time(rollback_time);
   for (const HistoryOperation& write : history_) {

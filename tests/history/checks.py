@@ -38,7 +38,7 @@ def _split_by_block(write: JsonObject) -> Iterator[tuple[int, JsonObject]]:
 
 
 def allow_late_writes(records: list[JsonObject], periods: list[range]) -> Iterator[JsonObject]:
-    """Apply a known limit of docs/guarantees.md to the writes that failed in `periods` of overlapping faults.
+    """Relax the bound on the writes that failed in `periods` with an old disk; see docs/internals/failed-writes.md.
 
     Such a write may take effect until the period ends, but not after a later acknowledged write to its block.
     """

@@ -60,6 +60,7 @@ class NetworkedFleet(Fleet):
         Cli(binary).run("secret", "create", directory / "secret")
         super().__init__(scenario, SINGLE_RUNNER, binary, directory / "secret", directory, BASE_PORT)
         cleanup.callback(self.kill_processes)
+        self.has_slowdown_files = True
         self.cli.environment["TEST_SWITCH_NAME"] = "random_offload"
         self.gateways = [
             Gateway(f"gateway-{index}", self.network.add_host(), self._run_directory / f"gateway-{index}.sock", count)

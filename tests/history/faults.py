@@ -6,7 +6,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from harness.waiting import wait_for_manager, wait_until
 from history.cluster import Gateway, NetworkedFleet
@@ -14,6 +14,8 @@ from scenario.actions import Actions
 from scenario.fleet import Server
 
 HANDOVER_TIMEOUT_S = 1
+# Exceeds the grace period, and the time to rebuild a group.
+REPAIR_START_TIMEOUT_S = 9
 
 Host = Server | Gateway
 
@@ -25,6 +27,7 @@ class Impact:
     gateways: Sequence[Gateway] = ()
     # False if the remaining servers may be unreachable or recovering too, so that only safety is promised.
     is_exact: bool = True
+    has_old_disk: bool = False
 
 
 Fault = AbstractContextManager[Impact]
@@ -65,6 +68,27 @@ class Faults:
     def kill_all_processes(self) -> Iterator[Impact]:
         with self._kill_servers(self._servers), self._end_gateways(self._fleet.gateways, signal.SIGKILL):
             yield Impact(self._servers, self._fleet.gateways)
+
+    @contextmanager
+    def restart_rack_while_rack_is_absent(self) -> Iterator[Impact]:
+        absent_servers = self._draw_racks(1)
+        with self._fail_servers(absent_servers) as impact:
+            self._sleep_up_to(4)
+            with self._kill_servers(self._draw_other_rack(absent_servers)):
+                self._sleep_up_to(2)
+            yield impact
+
+    @contextmanager
+    def restart_fleet_without_one_rack(self) -> Iterator[Impact]:
+        """Kill the servers one after another, so that the last ones react to the loss of the first ones."""
+        absent_servers = self._draw_racks(1)
+        for server in self._random.sample(self._servers, len(self._servers)):
+            self._actions.kill(server)
+            self._sleep_up_to(0.5)
+        with self._kill_servers(absent_servers) as impact:
+            for server in (server for server in self._servers if server not in absent_servers):
+                self._actions.restart(server)
+            yield impact
 
     # The network.
 
@@ -108,6 +132,16 @@ class Faults:
         return self._apply_actions([self._draw_member()], self._actions.kill, self._actions.restart_empty)
 
     @contextmanager
+    def restart_rack_during_disk_replacement(self) -> Iterator[Impact]:
+        server = self._draw_member()
+        with self._apply_actions(self._servers, self._slow_down_disk, self._actions.restore_disk_speed):
+            self._actions.restart_empty(server)
+            wait_until(lambda: any(pool["move_count"] for pool in self._fleet.cli.list_pools().values()), "a repair")
+            with self._kill_servers(self._draw_other_rack([server])):
+                time.sleep(REPAIR_START_TIMEOUT_S)
+        yield Impact()
+
+    @contextmanager
     def roll_back_disk(self) -> Iterator[Impact]:
         """Restore an old disk while a rack that has the newer writes is unreachable."""
         server = self._draw_member()
@@ -115,18 +149,24 @@ class Faults:
         self._sleep_up_to(4)
         with self._isolate_servers([peer for peer in self._draw_racks(1) if peer is not server]) as impact:
             self._actions.restart_old(server)
-            yield Impact(impact.servers, is_exact=False)
+            yield Impact(impact.servers, is_exact=False, has_old_disk=True)
 
     @contextmanager
     def destroy_all_but_one_copy(self) -> Iterator[Impact]:
         """Lose whole racks for good. A write survives only if it was stored in as many racks as promised."""
-        # The directory and the pool groups keep a majority of their voters.
-        rack_count = min(2, min(pool.copies for pool in self._scenario.pools.values()) - 1)
-        servers = self._draw_racks(rack_count)
+        servers = self._draw_racks(min(pool.copies for pool in self._scenario.pools.values()) - 1)
         with self._apply_actions(servers, self._actions.kill, self._actions.restart_empty) as impact:
             yield impact
-            names = [server.name for server in servers]
-            wait_until(lambda: self._fleet.cli.run("server", "remove", *names), f"the removal of {names}")
+            self._remove_servers(servers)
+
+    @contextmanager
+    def remove_all_but_one_copy(self) -> Iterator[Impact]:
+        """A removal must not lower the number of racks that a write needs."""
+        servers = self._draw_racks(min(pool.copies for pool in self._scenario.pools.values()) - 1)
+        with self._apply_actions(servers, self._actions.kill, self._actions.restart_empty) as impact:
+            self._remove_servers(servers)
+            time.sleep(REPAIR_START_TIMEOUT_S)
+            yield impact
 
     # Moves.
 
@@ -149,6 +189,36 @@ class Faults:
         with self._fail_servers([server]):
             yield Impact([server], is_exact=False)
         wait_until(lambda: self._fleet.cli.run("pool", "set", name, f"--copies={pool.copies}"), "pool set")
+
+    # Mistakes of the operator.
+
+    @contextmanager
+    def move_servers_to_other_rack(self) -> Iterator[Impact]:
+        """Merge one rack into another, and later separate them again."""
+        servers = self._draw_racks(1)
+        original_index = servers[0].rack_index
+        self._restart_in_rack(servers, self._draw_other_rack(servers)[0].rack_index)
+        yield Impact()
+        self._restart_in_rack(servers, original_index)
+
+    @contextmanager
+    def lower_declared_iops(self) -> Iterator[Impact]:
+        server = self._draw_member()
+        generation = server.generation
+        server.generation = replace(generation, iops=generation.iops // 10)
+        self._actions.restart(server)
+        yield Impact()
+        server.generation = generation
+        self._actions.restart(server)
+
+    @contextmanager
+    def remove_paused_server(self) -> Iterator[Impact]:
+        """The removed server resumes with its old configs, and perhaps as a manager."""
+        server = self._draw_manager()
+        with self._pause_servers([server]):
+            self._remove_servers([server])
+        yield Impact([server])
+        self._actions.restart_empty(server)
 
     # Gateways.
 
@@ -220,6 +290,24 @@ class Faults:
     def _draw_racks(self, rack_count: int) -> list[Server]:
         rack_indexes = self._random.sample(range(self._scenario.rack_count), rack_count)
         return [server for server in self._servers if server.rack_index in rack_indexes]
+
+    def _draw_other_rack(self, servers: list[Server]) -> list[Server]:
+        excluded_indexes = {server.rack_index for server in servers}
+        rack_index = self._random.choice(sorted(set(range(self._scenario.rack_count)) - excluded_indexes))
+        return [server for server in self._servers if server.rack_index == rack_index]
+
+    def _restart_in_rack(self, servers: list[Server], rack_index: int) -> None:
+        print(f"  move to rack-{rack_index}", *(server.name for server in servers))
+        for server in servers:
+            server.rack_index = rack_index
+            self._actions.restart(server)
+
+    def _remove_servers(self, servers: list[Server]) -> None:
+        names = [server.name for server in servers]
+        wait_until(lambda: self._fleet.cli.run("server", "remove", *names), f"the removal of {names}")
+
+    def _slow_down_disk(self, server: Server) -> None:
+        self._actions.slow_disk(server, factor=100)
 
     def _cancel_drain(self, server: Server) -> None:
         wait_until(lambda: self._fleet.cli.run("server", "drain", server.name, "--cancel"), "the end of the drain")

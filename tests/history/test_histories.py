@@ -62,10 +62,10 @@ class RecordedVolume:
         self._history = fleet.directory / f"{pool_name}.jsonl"
         # The periods with fewer racks than copies.
         self._rack_shortages: list[range] = []
-        # The periods from one recovery to the next in which faults overlapped.
-        self._overlaps: list[range] = []
+        # The periods from one recovery to the next in which a disk was rolled back.
+        self._rollbacks: list[range] = []
         self._recovery_time = 0
-        self._has_overlap = False
+        self._has_old_disk = False
 
     @contextmanager
     def record_load(self) -> Iterator[None]:
@@ -87,12 +87,14 @@ class RecordedVolume:
         usable_racks = {server.rack_index for server in self._fleet.servers.values() if server not in impact.servers}
         has_enough_racks = len(usable_racks) >= self._copy_count
         start_time = time.monotonic_ns()
-        self._track_overlap(impact)
+        self._track_rollback(impact)
         voter_count = self._copy_count + (self._copy_count % 2 == 0)
-        if impact.is_exact and 2 * len(failed_racks) < voter_count:
+        is_readable = impact.is_exact and 2 * len(failed_racks) < voter_count
+        if is_readable:
             self._probe_gateways(impact, expects_writes=has_enough_racks)
         if usable_racks and not has_enough_racks:
-            self._wait_until_degraded(impact)
+            states = {"degraded"} if is_readable else {"degraded", "unavailable"}
+            self._wait_for_state(impact, states if 2 * len(usable_racks) > voter_count else {"unavailable"})
             time.sleep(REFUSAL_DURATION_S)
             self._rack_shortages.append(range(start_time, time.monotonic_ns()))
 
@@ -104,7 +106,7 @@ class RecordedVolume:
         if result.returncode == VIOLATION_EXIT_CODE:
             print(f"checking whether a known limit explains this: {result.stdout.splitlines()[0]}")
             relaxed_history = self._history.with_suffix(".relaxed.jsonl")
-            write_records(relaxed_history, allow_late_writes(records, self._overlaps))
+            write_records(relaxed_history, allow_late_writes(records, self._rollbacks))
             result = run_checker(self._fleet.cli.binary, relaxed_history)
         assert result.returncode == 0, f"{self._history}: {result.stdout}"
         for write in (record for record in records if record["kind"] == "write"):
@@ -113,11 +115,11 @@ class RecordedVolume:
             ), f"{self._pool_name} acknowledged a write with fewer racks than copies: {write}"
         assert all(outcomes[f"{command} ok"] > 0 for command in COMMAND_WEIGHTS)
 
-    def _track_overlap(self, impact: Impact) -> None:
+    def _track_rollback(self, impact: Impact) -> None:
         now = time.monotonic_ns()
-        if self._has_overlap:
-            self._overlaps.append(range(self._recovery_time, now))
-        self._has_overlap = not impact.is_exact
+        if self._has_old_disk:
+            self._rollbacks.append(range(self._recovery_time, now))
+        self._has_old_disk = impact.has_old_disk
         if impact.is_exact:
             self._recovery_time = now
 
@@ -134,15 +136,15 @@ class RecordedVolume:
                 errors = client.read_volume(len(DENSE_SECTORS)) | client.complete_requests(writes)
                 assert not errors, f"{self._pool_name} is unavailable on {gateway.name}: {errors}"
 
-    def _wait_until_degraded(self, impact: Impact) -> None:
+    def _wait_for_state(self, impact: Impact, states: set[str]) -> None:
         servers = [server for server in self._fleet.servers.values() if server not in impact.servers]
         join = ",".join(f"{server.host}:{server.port}" for server in servers)
 
-        def is_degraded() -> bool:
+        def has_expected_state() -> bool:
             pools = self._fleet.cli.run_json("pool", "list", f"--join={join}")
-            return any(pool["name"] == self._pool_name and pool["state"] != "healthy" for pool in pools)
+            return any(pool["name"] == self._pool_name and pool["state"] in states for pool in pools)
 
-        wait_until(is_degraded, f"{self._pool_name} to be degraded or unavailable", timeout_s=60)
+        wait_until(has_expected_state, f"{self._pool_name} to be {' or '.join(states)}", timeout_s=60)
 
 
 def check_histories(fleet: NetworkedFleet, fault_names: list[str]) -> None:

@@ -42,6 +42,7 @@ class Fleet:
     ) -> None:
         self.directory = directory
         self.servers: dict[str, Server] = {}
+        self.has_slowdown_files = scenario.has_action("slow_disk")
         self._scenario = scenario
         self._hosts = hosts
         self._ports = {host: itertools.count(base_port) for host in hosts.addresses}
@@ -105,7 +106,7 @@ class Fleet:
             f"--latency={generation.latency_us}us",
             "--emulate-device",
         ]
-        if self._scenario.has_action("slow_disk"):
+        if self.has_slowdown_files:
             flags.append(f"--slowdown-file={self.get_slowdown_file(server)}")
         # The partition rules identify the sockets of a server by its group ID.
         group_id = server.port if self._scenario.has_action("partition") else None

@@ -87,6 +87,12 @@ class ReachableFleet {
     });
   }
 
+  // Whether a write may have been acknowledged by absent members alone.
+  [[nodiscard]] bool may_have_lost_write(const proto::ShardConfig& config) const {
+    return std::ranges::any_of(context_.control_plane.list_unconverged_configs(config),
+                               [&](const auto* earlier) { return may_have_acknowledged(*earlier, ServerId{}); });
+  }
+
   // Judges each voter list that a reachable replica of the group has.
   [[nodiscard]] OperatorStep find_step_for_election(consensus::GroupId group_id) const {
     std::optional<OperatorStep> step;
@@ -224,6 +230,7 @@ OperatorStep find_permitted_operator_step(RunContext& context) {
   for (const auto& [pool_id, pool] : context.pools) {
     for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
       if (fleet.may_hide_write(config)) step = std::max(step, OperatorStep::kConfirmation);
+      if (fleet.may_have_lost_write(config)) return OperatorStep::kLossAcceptance;
     }
   }
   return step;

@@ -19,6 +19,7 @@ enum class OperatorStep {
   kNone,
   kConfirmation,  // A rebooted server and the lost disks may have been a quorum.
   kRemoval,       // A Raft group has no majority without the erased disks.
+  kLossAcceptance,  // The lost disks alone may have been a write quorum.
 };
 
 // Returns the strongest step that the cluster may need while all its servers run.

@@ -141,7 +141,7 @@ Version CheckedVolume::find_highest_version(const SimulatedServer& server, uint6
 
 void CheckedVolume::check_history() {
   if (check_linearizability(history_).ok()) return;
-  if (!context_.scenario.is_single_failure()) {
+  if (context_.scenario.overlap != FaultOverlap::kNone) {
     split_history_by_block();
     if (std::ranges::any_of(context_.cluster.get_servers(), [&](const SimulatedServer& server) {
           return server.get_last_power_loss_time() != TimePoint::min() ||
@@ -149,6 +149,8 @@ void CheckedVolume::check_history() {
         })) {
       allow_late_writes(history_);
     }
+  }
+  if (context_.scenario.overlap == FaultOverlap::kAny) {
     for (const auto& [server, image_time, time] : context_.rollbacks) {
       if (server->get_last_power_loss_time() >= image_time) forget_rolled_back_reads(time, *server);
     }

@@ -121,6 +121,16 @@ class SeedRun {
     const OperatorStep step = find_permitted_operator_step(context_);
     if (step >= OperatorStep::kConfirmation) confirm_intact_disks();
     if (step >= OperatorStep::kRemoval) remove_erased_disks();
+    if (step >= OperatorStep::kLossAcceptance) accept_losses();
+  }
+
+  // No scenario destroys every copy of a write, so the histories must stay linearizable.
+  void accept_losses() {
+    FEDPOOL_COVER("exception.loss_accepted");
+    for (const auto& [pool_id, pool] : context_.pools) {
+      const auto result = cluster_.run_task(cluster_.get_admin().accept_loss(pool.name));
+      log_info("accept the loss in {}: ok={}", pool.name, result.ok());
+    }
   }
 
   void confirm_intact_disks() {

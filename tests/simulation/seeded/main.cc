@@ -31,13 +31,15 @@ bool simulate_seeds(const RunnerOptions& options) {
   return totals.failure_count == 0;
 }
 
-// Runs seeds until one violates safety and passes without the bug. Returns a description of the first such seed.
-std::optional<std::string> find_planted_bug(RunnerOptions options, bool& is_enabled) {
+// Runs seeds until one has the violation and passes without the bug. Returns a description of the first such seed.
+// An empty `violation` matches any violation of safety.
+std::optional<std::string> find_planted_bug(RunnerOptions options, std::string_view violation, bool& is_enabled) {
   while (options.seed_count > 0) {
     std::map<uint64_t, std::string> messages;
     is_enabled = true;
     const RunTotals totals = run_seeds(options, [&](uint64_t seed, std::string_view output) {
-      if (output.find("liveness: ") != std::string_view::npos) return true;
+      const auto has_text = [&](std::string_view text) { return output.find(text) != std::string_view::npos; };
+      if (violation.empty() ? has_text("liveness: ") : !has_text(violation)) return true;
       messages[seed] = output.substr(0, output.find('\n'));
       return false;
     });
@@ -53,10 +55,10 @@ std::optional<std::string> find_planted_bug(RunnerOptions options, bool& is_enab
   return std::nullopt;
 }
 
-bool find_planted_bugs(const RunnerOptions& options, const std::vector<std::string>& names) {
+bool find_planted_bugs(const RunnerOptions& options, const std::vector<std::string>& names, std::string_view violation) {
   size_t caught_count = 0;
   for (const std::string& name : names) {
-    const std::optional<std::string> description = find_planted_bug(options, test_hooks::get_planted_bugs().at(name));
+    const std::optional<std::string> description = find_planted_bug(options, violation, test_hooks::get_planted_bugs().at(name));
     fmt::print("{}: {}\n", name, description.value_or("not caught"));
     if (description) ++caught_count;
   }
@@ -73,6 +75,7 @@ int main(int argument_count, char** arguments) {
   std::optional<uint64_t> replay_seed;
   std::string planted_bug;
   std::vector<std::string> bugs_to_find;
+  std::string violation;
 
   CLI::App app("Runs fedpool clusters under seeded faults in simulated time. Exits with 1 if a check fails.");
   app.option_defaults()->always_capture_default();
@@ -117,6 +120,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--find-planted-bugs", bugs_to_find,
                  "Require that each of these bugs violates safety in one of the seeds")
       ->check(CLI::IsMember(test_hooks::get_planted_bugs()));
+  app.add_option("--violation", violation, "With --find-planted-bugs: require a failure with this text instead");
   CLI11_PARSE(app, argument_count, arguments);
 
   simulation::register_fault_counters();
@@ -127,6 +131,6 @@ int main(int argument_count, char** arguments) {
     return EXIT_SUCCESS;
   }
   const bool has_passed =
-      bugs_to_find.empty() ? simulation::simulate_seeds(options) : simulation::find_planted_bugs(options, bugs_to_find);
+      bugs_to_find.empty() ? simulation::simulate_seeds(options) : simulation::find_planted_bugs(options, bugs_to_find, violation);
   return has_passed ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -38,23 +38,41 @@ file(GLOB seeded_sources CONFIGURE_DEPENDS seeded/*.cc)
 add_executable(fedpool_simulate ${seeded_sources})
 target_link_libraries(fedpool_simulate PRIVATE fedpool_simulated_cluster fedpool_history)
 
-# Both tests run one seed per core at a time. A sanitized seed takes about ten times as long.
+# Requires each bug in the remaining arguments to fail a seed of `focus` with the text `violation`, or with any violation
+# of safety if that is empty. A few hundred seeds catch each; the search ends at the first failure.
+function(add_planted_bug_test focus violation)
+  string(STRIP "planted_bugs ${focus} ${violation}" name)
+  string(MAKE_C_IDENTIFIER "${name}" name)
+  add_test(NAME ${name} COMMAND fedpool_simulate --seed-count 20000 --focus ${focus} --violation "${violation}"
+                                --find-planted-bugs ${ARGN})
+endfunction()
+
+# These tests run one seed per core at a time. A sanitized seed takes about ten times as long.
 if(FEDPOOL_SANITIZERS)
   add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 200)
 else()
   add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 2000)
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
-                two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures)
+                two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
+                slow_repairs lost_blocks failed_writes many_gateways large_volumes)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
-  # The bugs that a few hundred seeds catch; the search for each ends at its first failure.
-  set(planted_bugs
-      acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery
-      consensus.skip_search count_leaving_replica discard_unconfirmed_hedges pool.ignore_digests forget_former_member
-      market.award_skips_admission no_restamp_on_read no_restart_merge no_seal pool.complete_before_sync
-      probe_only_read_quorum read_uncommitted_write restamp_after_fence restart_merge_from_one
-      single_reply_read unconditional_renewal unowned_read)
-  add_test(NAME planted_bugs COMMAND fedpool_simulate --seed-count 20000 --find-planted-bugs ${planted_bugs})
-  add_test(NAME planted_fence_bug COMMAND fedpool_simulate --seed-count 20000 --focus slow_takeovers
-                                          --find-planted-bugs fence_ignores_running_writes)
+  add_planted_bug_test(
+    none ""
+    acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery
+    consensus.skip_search count_leaving_replica discard_unconfirmed_hedges pool.ignore_digests forget_former_member
+    market.award_skips_admission no_restamp_on_read no_restart_merge no_seal pool.complete_before_sync
+    probe_only_read_quorum read_uncommitted_write restamp_after_fence restart_merge_from_one
+    single_reply_read unconditional_renewal unowned_read pool.trust_every_restart server.witness_ignores_position)
+  add_planted_bug_test(slow_takeovers "" fence_ignores_running_writes)
+  add_planted_bug_test(lost_racks "" pool.removal_lowers_copies pool.removal_accepts_loss pool.status_skips_inspection)
+  add_planted_bug_test(declarations "" consensus.ignore_changed_rack market.keep_grants_above_limit)
+  add_planted_bug_test(failed_writes "" accept_void_version copy_undecided_version)
+  add_planted_bug_test(lost_blocks "" skip_lost_block)
+  add_planted_bug_test(lost_blocks "unhealthy pool" pool.release_salvage_source)
+  add_planted_bug_test(late_volumes "lost volume" pool.write_before_layout)
+  add_planted_bug_test(absent_racks "unreadable with a majority" recovery_ignores_racks pool.ignore_disk_evidence)
+  add_planted_bug_test(slow_repairs "unreadable with a majority" pool.destination_votes_at_once)
+  add_planted_bug_test(many_gateways "unavailable despite a standby" fence_without_turn)
+  add_planted_bug_test(strict "liveness" ignore_black_hole)
 endif()

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "runtime/parallel.h"
 #include "simulation/seeded/fault.h"
 #include "simulation/seeded/lasting_faults.h"
 #include "simulation/seeded/random_choices.h"
@@ -56,6 +57,10 @@ class Outage {
         return silence_servers(list_rack(draw_server()));
       case kSilenceRackVoters:
         return silence_servers(select_voters(list_rack(draw_server())));
+      case kSilenceOtherVoters:
+        return silence_servers(select_voters(list_servers_without_replica()));
+      case kDestroyMembers:
+        return destroy_reachable_members();
       case kRestoreServers:
         return restore_absent_servers(0.5);
       case kRestartServer:
@@ -112,7 +117,19 @@ class Outage {
     check_required_reads(context_, gateway, workloads_);
     cluster_.advance_time(std::max<Duration>(report_time - context_.simulation.get_time(), 1us));
     check_required_reads(context_, gateway, workloads_);
+    read_hot_ranges(gateway);
     check_reported_state(context_, gateway, workloads_);
+  }
+
+  // A read that need not succeed must not return a wrong value either.
+  void read_hot_ranges(SimulatedGateway& gateway) {
+    for (const BlockRange range : workload_.get_hot_ranges()) {
+      cluster_.run_task(run_in_parallel(context_.simulation, range.size(), range.size(), [&](size_t index) -> Task<> {
+        const BlockRange blocks{range.begin + index, range.begin + index + 1};
+        const TenantRequest request = TenantRequest::cover_blocks(TenantRequest::Type::kRead, blocks);
+        (co_await workload_.get_volume().run_request(gateway, request)).IgnoreError();
+      }));
+    }
   }
 
   [[nodiscard]] const proto::ShardConfig& get_config() const {
@@ -128,6 +145,14 @@ class Outage {
   [[nodiscard]] ServerList list_rack(const SimulatedServer& server) const {
     ServerList servers = list_reachable_servers();
     std::erase_if(servers, [&](const SimulatedServer* other) { return other->get_rack() != server.get_rack(); });
+    return servers;
+  }
+
+  [[nodiscard]] ServerList list_servers_without_replica() const {
+    ServerList servers = list_reachable_servers();
+    for (const proto::ShardMember& replica : get_config().replicas()) {
+      std::erase(servers, &context_.control_plane.get_server(replica.server()));
+    }
     return servers;
   }
 
@@ -244,13 +269,24 @@ class Outage {
          --count) {
       SimulatedServer& replica = draw_member(get_config().replicas());
       for (SimulatedServer* server : context_.list_servers()) {
-        if (destroys_racks ? server->get_rack() != replica.get_rack() : server != &replica) continue;
-        destroy_server(context_, *server);
-        std::erase(absent_servers_, server);
-        destroyed_servers_.push_back(server);
+        if (destroys_racks ? server->get_rack() == replica.get_rack() : server == &replica) lose_server(*server);
       }
     }
-    unremoved_servers_ = destroyed_servers_;
+  }
+
+  void destroy_reachable_members() {
+    const replication::ShardQuorum placement(get_config());
+    for (const proto::ShardMember* member : placement.get_members()) {
+      SimulatedServer& server = context_.control_plane.get_server(member->server());
+      if (std::ranges::count(list_reachable_servers(), &server) > 0) lose_server(server);
+    }
+  }
+
+  void lose_server(SimulatedServer& server) {
+    destroy_server(context_, server);
+    std::erase(absent_servers_, &server);
+    destroyed_servers_.push_back(&server);
+    unremoved_servers_.push_back(&server);
   }
 
   // The command may fail while other servers are absent.

@@ -69,6 +69,11 @@ void plan_interrupted_repair(Scenario& scenario, Random& random) {
   shorten_fault_phase(scenario, random);
   slow_down_repairs(scenario, random);
   ++scenario.cluster.rack_count;
+  if (random.draw_bool(0.2)) {
+    scenario.max_outage_step_interval = 300ms;
+    scenario.outage_steps = {kDrainReplica, kSilenceOtherVoters, kSilenceSubstitute, kSilenceReplica};
+    return;
+  }
   add_step(scenario, random, {kEraseDisk, kEraseDisk, kDrainReplica, kSilenceReplica});
   for (const double probability : {1.0, 0.5, 0.3}) {
     add_step(scenario, random, {kRestartServer, kRestartRack, kRestartFleet, kSilenceSubstitute, kSilenceServer},
@@ -81,8 +86,12 @@ void plan_rack_loss(Scenario& scenario, Random& random) {
   shorten_fault_phase(scenario, random);
   if (random.draw_bool(0.5)) slow_down_repairs(scenario, random);
   scenario.cluster.rack_count += draw_value(random, {0, 0, 3});
-  add_step(scenario, random, {kSilenceReplica, kSilenceServer}, 0.8);
-  add_step(scenario, random, {kSilenceSubstitute, kCreateVolume}, 0.9);
+  if (random.draw_bool(0.15)) {
+    scenario.outage_steps = {kSilenceReplica, kDestroyMembers, kRestoreServers, kRemoveServers};
+    return;
+  }
+  add_step(scenario, random, {kSilenceReplica, kSilenceServer}, 0.6);
+  add_step(scenario, random, {kSilenceSubstitute, kCreateVolume}, 0.7);
   add_step(scenario, random, {kDestroyServers, kDestroyRacks});
   add_step(scenario, random, {kRestoreServers, kRestoreServers, kRestartFleet}, 0.8);
   add_step(scenario, random, {kRemoveServers});

@@ -50,6 +50,7 @@ enum class OutageStep {
   kSilenceSubstitute,  // A standby, or the destination of a move.
   kSilenceRack,
   kSilenceRackVoters,  // Only those of the pool.
+  kSilenceOtherVoters,  // Those that are no replicas of the shard.
   kRestoreServers,     // Ends the silence of some.
   kRestartServer,
   kRestartRack,
@@ -66,6 +67,7 @@ enum class OutageStep {
   kDestroyServers,
   kDestroyRacks,
   kRemoveServers,  // The destroyed ones, without replacements.
+  kDestroyMembers,  // Every reachable one. This exceeds the fault model, so the run ends with the outage.
 };
 
 // The parameters that a seed draws before its run starts.
@@ -104,6 +106,7 @@ struct Scenario {
   // If it names fault kinds of a scope, the run draws only these.
   std::set<std::string_view> focused_faults;
 
+  [[nodiscard]] bool loses_writes() const { return std::ranges::count(outage_steps, OutageStep::kDestroyMembers) > 0; }
   [[nodiscard]] bool is_single_failure() const { return overlap != FaultOverlap::kAny; }
 };
 

@@ -36,9 +36,30 @@ class SeedRun {
   }
 
   SeedResult run_phases() {
+    run_fault_phase();
+    wait_for_final_state();
+    if (!context_.scenario.outage_steps.empty()) {
+      run_outage(context_, workloads_);
+      check_histories();
+      if (context_.scenario.loses_writes()) return get_result();
+      wait_for_final_state();
+    }
+    run_permanent_losses();
+    for (Workload& workload : workloads_) check_final_contents(workload);
+    if (context_.random.draw_bool(0.2)) delete_pools();
+    return get_result();
+  }
+
+ private:
+  [[nodiscard]] SeedResult get_result() const {
+    const Simulation& simulation = context_.simulation;
+    return {simulation.get_trace_hash(), simulation.get_event_count(), simulation.get_time().time_since_epoch()};
+  }
+
+  void run_fault_phase() {
     cluster_.run_task(inject_faults(context_, workloads_));
     stop_tenants();
-    for (Workload& workload : workloads_) workload.get_volume().check_history();
+    check_histories();
     cluster_.refresh_join_addresses();
     log_info("the fault phase is over");
     if (context_.scenario.silences_during_move) {
@@ -48,32 +69,29 @@ class SeedRun {
       cluster_.advance_time(draw_log_uniform(context_.random, 10ms, 5s));
       check_majority_reads(context_, workloads_);
     }
-    wait_for_final_state();
-    if (!context_.scenario.outage_steps.empty()) {
-      run_outage(context_, workloads_);
-      for (Workload& workload : workloads_) workload.get_volume().check_history();
-      wait_for_final_state();
-    }
-    if (!context_.scenario.is_single_failure() && context_.random.draw_bool(context_.scenario.removal_probability)) {
-      if (context_.scenario.removes_all_voters) synchronize_replicas();
+  }
+
+  void run_permanent_losses() {
+    const Scenario& scenario = context_.scenario;
+    if (scenario.is_single_failure()) return;
+    if (context_.random.draw_bool(scenario.removal_probability)) {
+      if (scenario.removes_all_voters) synchronize_replicas();
       replace_servers(context_, choose_lost_servers(context_));
       wait_for_final_state();
     }
-    if (!context_.scenario.is_single_failure() &&
-        context_.random.draw_bool(context_.scenario.former_voter_probability)) {
+    if (context_.random.draw_bool(scenario.former_voter_probability)) {
       restore_former_voter(context_, [this] { wait_for_final_state(); });
     }
-    if (context_.scenario.loses_block) {
+    if (scenario.loses_block) {
       lose_block(context_, workloads_.front());
       wait_for_final_state();
     }
-    for (Workload& workload : workloads_) check_final_contents(workload);
-    if (context_.random.draw_bool(0.2)) delete_pools();
-    const Simulation& simulation = context_.simulation;
-    return {simulation.get_trace_hash(), simulation.get_event_count(), simulation.get_time().time_since_epoch()};
   }
 
- private:
+  void check_histories() {
+    for (Workload& workload : workloads_) workload.get_volume().check_history();
+  }
+
   void stop_tenants() {
     for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.get_tasks().cancel_all();
   }

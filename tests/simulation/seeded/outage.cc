@@ -245,7 +245,7 @@ class Outage {
     log_info("drain {}: {}", name, cluster_.run_task(cluster_.get_admin().set_drain(name, true)).ToString());
   }
 
-  // The writes depend on the commits of a creation and of a resize.
+  // Once a write is acknowledged, the creation and the resize that it depends on must be as durable as that write.
   void create_volume() {
     constexpr uint64_t kSizeBytes = 48 * kBlockBytes;
     const PoolId pool_id = workload_.get_volume().get_pool_id();
@@ -256,9 +256,13 @@ class Outage {
         !cluster_.run_task(admin.resize_volume(pool_name, name, kSizeBytes)).ok()) {
       return;
     }
+    Workload& workload = workloads_.emplace_back(context_, pool_id, name);
+    const BlockRange last_block{kSizeBytes / kBlockBytes - 1, kSizeBytes / kBlockBytes};
+    const TenantRequest write = TenantRequest::cover_blocks(TenantRequest::Type::kWrite, last_block);
+    if (!cluster_.run_task(workload.get_volume().run_request(gateway_, write)).ok()) return workloads_.pop_back();
     FEDPOOL_COVER("outage.volume_created");
-    log_info("created the volume {}", name);
-    workloads_.emplace_back(context_, pool_id, name).start_tenants(gateway_);
+    log_info("created and wrote the volume {}", name);
+    workload.start_tenants(gateway_);
   }
 
   // Destroys disks in fewer racks than any pool has copies, so each acknowledged write keeps a copy.

@@ -73,8 +73,9 @@ class ReachableFleet {
 
   // A standby is no copy of most blocks, so its vote is required only beside members that need no recovery.
   [[nodiscard]] bool has_majority_of_copies(const proto::ShardConfig& config) const {
-    return has_majority(config.replicas()) ||
-           is_majority(list_voters(config), [&](const auto& voter) { return get_presence(voter) == Presence::kPresent; });
+    return has_majority(config.replicas()) || is_majority(list_voters(config), [&](const auto& voter) {
+             return get_presence(voter) == Presence::kPresent;
+           });
   }
 
   // Whether a write may have been acknowledged by absent members and at most one rebooted server alone.
@@ -91,6 +92,23 @@ class ReachableFleet {
   [[nodiscard]] bool may_have_lost_write(const proto::ShardConfig& config) const {
     return std::ranges::any_of(context_.control_plane.list_unconverged_configs(config),
                                [&](const auto* earlier) { return may_have_acknowledged(*earlier, ServerId{}); });
+  }
+
+  // Whether absent servers and one rebooted replica may have moved the shard to servers that no other has heard of.
+  [[nodiscard]] bool may_hide_move(const proto::ShardConfig& config) const {
+    const auto& pool_voters = context_.control_plane.get_layouts().at(PoolId{config.pool_id()}).voters();
+    const MemberField shard_voters = list_voters(config);
+    return std::any_of(shard_voters.begin(), shard_voters.end(), [&](const proto::ShardMember& rebooted) {
+      const auto is_hidden = [&](const proto::ServerRef& server, Presence presence) {
+        return server.server_id() == rebooted.server().server_id() || presence == Presence::kAbsent;
+      };
+      return get_presence(rebooted) == Presence::kRebooted &&
+             is_majority(shard_voters,
+                         [&](const auto& member) { return is_hidden(member.server(), get_presence(member)); }) &&
+             is_majority(pool_voters, [&](const auto& voter) {
+               return is_hidden(voter, get_presence(voter, consensus::GroupId{config.pool_id()}));
+             });
+    });
   }
 
   // Judges each voter list that a reachable replica of the group has.
@@ -188,6 +206,10 @@ bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, Pool
     return false;
   }
   if (fleet.find_step_for_election(consensus::GroupId{to_number(pool_id)}) == OperatorStep::kNone) return true;
+  if (fleet.may_hide_move(latest.get_config())) {
+    FEDPOOL_COVER("exception.move_hidden_by_reboot");
+    return false;
+  }
   for (const proto::ShardConfig* config : {&latest.get_config(), &fleet.get_delivered_config(latest)}) {
     if (!fleet.has_majority_of_copies(*config) || fleet.may_hide_write(*config) ||
         (!fleet.has_majority(list_next_voters(*config)) && context.copy_counts.is_move_copied(*config))) {

@@ -316,7 +316,8 @@ void CheckedVolume::forget_rolled_back_reads(TimePoint rollback_time, const Simu
 CheckedVolume::Holders CheckedVolume::find_holders(const HistoryOperation& write, uint64_t sector,
                                                    TimePoint time) const {
   const auto [shard_index, blocks] = map_block(sector / kSectorsPerBlock);
-  const size_t required_count = context_.copy_counts.get_requirement(pool_id_).get_min_count_since(TimePoint(Duration(write.start_time)));
+  const size_t required_count =
+      context_.copy_counts.get_requirement(pool_id_).get_min_count_since(TimePoint(Duration(write.start_time)));
   Holders holders;
   std::map<Version, std::set<std::string_view>> racks_by_version;
   for (const SimulatedServer& server : context_.cluster.get_servers()) {

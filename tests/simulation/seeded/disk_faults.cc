@@ -211,8 +211,7 @@ bool DiskSnapshot::try_restore() {
   context_.rollbacks.push_back({&server_, time_, context_.simulation.get_time()});
   context_.has_latent_corruption = is_corrupt_;
   if (may_be_unformatted_) context_.erased_server_names.insert(server_.get_name());
-  server_.crash(context_.random.draw_bool(0.3) ? CrashKind::kKill
-                                                                              : CrashKind::kPowerLoss);
+  server_.crash(context_.random.draw_bool(0.3) ? CrashKind::kKill : CrashKind::kPowerLoss);
   server_.get_device().restore_image(std::move(image_));
   context_.durability.record_replacement(server_.get_name(),
                                          context_.corrupted_server_names.contains(server_.get_name()));

@@ -55,10 +55,12 @@ std::optional<std::string> find_planted_bug(RunnerOptions options, std::string_v
   return std::nullopt;
 }
 
-bool find_planted_bugs(const RunnerOptions& options, const std::vector<std::string>& names, std::string_view violation) {
+bool find_planted_bugs(const RunnerOptions& options, const std::vector<std::string>& names,
+                       std::string_view violation) {
   size_t caught_count = 0;
   for (const std::string& name : names) {
-    const std::optional<std::string> description = find_planted_bug(options, violation, test_hooks::get_planted_bugs().at(name));
+    const std::optional<std::string> description =
+        find_planted_bug(options, violation, test_hooks::get_planted_bugs().at(name));
     fmt::print("{}: {}\n", name, description.value_or("not caught"));
     if (description) ++caught_count;
   }
@@ -130,7 +132,7 @@ int main(int argument_count, char** arguments) {
     fmt::print("seed {} passed: trace_hash={:016x} events={}\n", *replay_seed, result.trace_hash, result.event_count);
     return EXIT_SUCCESS;
   }
-  const bool has_passed =
-      bugs_to_find.empty() ? simulation::simulate_seeds(options) : simulation::find_planted_bugs(options, bugs_to_find, violation);
+  const bool has_passed = bugs_to_find.empty() ? simulation::simulate_seeds(options)
+                                               : simulation::find_planted_bugs(options, bugs_to_find, violation);
   return has_passed ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -49,9 +49,9 @@ enum class OutageStep {
   kSilenceReplica,
   kSilenceSubstitute,  // A standby, or the destination of a move.
   kSilenceRack,
-  kSilenceRackVoters,  // Only those of the pool.
+  kSilenceRackVoters,   // Only those of the pool.
   kSilenceOtherVoters,  // Those that are no replicas of the shard.
-  kRestoreServers,     // Ends the silence of some.
+  kRestoreServers,      // Ends the silence of some.
   kRestartServer,
   kRestartRack,
   kRestartFleet,
@@ -66,7 +66,7 @@ enum class OutageStep {
   kLowerResources,
   kDestroyServers,
   kDestroyRacks,
-  kRemoveServers,  // The destroyed ones, without replacements.
+  kRemoveServers,   // The destroyed ones, without replacements.
   kDestroyMembers,  // Every reachable one. This exceeds the fault model, so the run ends with the outage.
 };
 

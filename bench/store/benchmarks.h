@@ -31,9 +31,9 @@ struct LargeStoreOptions {
   std::string path;
   uint64_t data_gb = 1500;
   uint64_t memory_mib = 0;
-  uint64_t write_count = 20'000'000;
+  uint64_t write_count = 12'000'000;
   uint64_t idle_seconds = 0;
-  double request_rate = 20'000;
+  double request_rate = 5000;
 };
 
 // Prints the restart time, memory, latency and event loop steps of a fully fragmented synthetic store, in real time.

@@ -91,6 +91,7 @@ class LargeStoreBenchmark {
     measure_latency("cold_requests");
     measure_phase("overwrites", options_.write_count,
                   run_in_parallel(*runtime_, options_.write_count, 64, [&](size_t) { return run_request(true); }));
+    store_.reset();
     measure_phase("restart", 1, reopen_store());
     measure_phase("idle", 1, wait_for(options_.idle_seconds * 1s));
     measure_latency("warm_requests");
@@ -106,7 +107,6 @@ class LargeStoreBenchmark {
   Task<> wait_for(Duration delay) { co_await sleep_for(*runtime_, delay); }
 
   Task<> reopen_store() {
-    store_.reset();
     StoreOptions options{.profile = kProfile, .memory_limit_bytes = options_.memory_mib * kMiB, .defragments = false};
     const TimePoint start_time = runtime_->get_time();
     store_ = (co_await open_store(*runtime_, device_, std::move(options))).value();

@@ -1,8 +1,10 @@
 #include "synthetic_store.h"
 
+#include <numbers>
 #include <numeric>
 
 #include "store/format/journal_page.h"
+#include "store/index/flush_builder.h"
 #include "store/migration.h"
 
 namespace fedpool::store {
@@ -15,7 +17,9 @@ class Permutation {
     while (std::gcd(stride_, count_) != 1) ++stride_;
   }
 
-  uint64_t take_number() { return std::exchange(number_, (number_ + stride_) % count_); }
+  uint64_t take_number() {
+    return std::exchange(number_, number_ + stride_ - (number_ + stride_ >= count_ ? count_ : 0));
+  }
 
  private:
   uint64_t count_;
@@ -38,23 +42,51 @@ class ObjectWriter {
     constexpr uint64_t kExtentsPerStep = 16 * ExtentPage::kMaxExtents;
     const BlockChecksums checksums(extent_blocks_, compute_crc32c(Buffer::allocate_zeroed(kBlockBytes)));
     Permutation sequences(extent_count_, extent_blocks_ > 1 ? 0 : std::numbers::sqrt2 - 1);
+    load_record(ObjectRecord{object.object_id, {object.epoch, extent_count_}, extent_count_ * extent_blocks_});
+    std::vector<StoredExtent> extents;
     for (uint64_t first = 0; first < extent_count_; first += kExtentsPerStep) {
-      LegacyExtentsRecord record{object.object_id, {object.epoch, extent_count_}};
+      extents.clear();
       for (uint64_t index = first; index < std::min(extent_count_, first + kExtentsPerStep); ++index) {
         const BlockAddress address = geometry_.data.address + slots_.take_number() * extent_blocks_;
-        record.extents.append_extent({{index * extent_blocks_, (index + 1) * extent_blocks_},
-                                      {object.epoch, sequences.take_number() + 1},
-                                      address,
-                                      get_object_bytes(checksums[0]).data()});
+        extents.push_back({{index * extent_blocks_, (index + 1) * extent_blocks_},
+                           {object.epoch, sequences.take_number() + 1},
+                           address,
+                           get_object_bytes(checksums[0]).data()});
       }
-      const BlockRange last_leaf = index_.get_object(object.object_id).leaves.get_last_leaf().blocks;
-      if (!index_.load_record(record)) co_return absl::InvalidArgumentError("an object is listed twice");
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await flush_leaves(device_, {object.object_id, last_leaf}, page_space_, index_));
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await append_leaves(extents));
     }
     co_return absl::OkStatus();
   }
 
+  // The extents fill the start of the data region.
+  void finish_index(uint64_t object_count) {
+    const auto block_count = static_cast<uint32_t>(object_count * extent_count_ * extent_blocks_);
+    used_blocks_.set_blocks({geometry_.data.address, block_count}, /*is_used=*/true);
+    for (uint64_t index = 0; index < used_blocks_.get_chunk_count(); ++index)
+      load_record(used_blocks_.get_chunk(index));
+  }
+
  private:
+  template <typename Record>
+  void load_record(Record record) {
+    FEDPOOL_CHECK(index_.load_record(record), "an object is listed twice");
+  }
+
+  Task<Status> append_leaves(std::span<const StoredExtent> extents) {
+    FlushRecord record{.blocks = extents.front().blocks};
+    std::vector<DeviceWrite> writes;
+    if (!build_pages(extents, page_space_, record, writes)) co_return absl::ResourceExhaustedError("the index is full");
+    for (const auto& [begin, summary, location, contents] : record.pages) {
+      load_record(LeafRecord{begin, summary, LeafRecord::Page{location, summary.version_bound}});
+      for (const BlockRun run : location.runs) used_blocks_.set_blocks(run, /*is_used=*/true);
+    }
+    coalesce_writes(writes);
+    for (DeviceWrite& write : writes) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device_, write.address, std::move(write.data)));
+    }
+    co_return absl::OkStatus();
+  }
+
   Device& device_;
   const Geometry& geometry_;
   BlockIndex& index_;
@@ -62,6 +94,7 @@ class ObjectWriter {
   const uint64_t extent_count_;
   Permutation slots_;
   FreeSpaceMap page_space_{geometry_.index_pages};
+  BlockBitmap used_blocks_{geometry_.data.get_end()};
 };
 
 }  // namespace
@@ -81,6 +114,7 @@ Task<Status> write_synthetic_store(Device& device, Superblock superblock, Synthe
   for (const SyntheticLayout::Object& object : layout.objects) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await writer.write_object(object));
   }
+  writer.finish_index(layout.objects.size());
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_initial_checkpoint(device, state, superblock));
   co_return co_await write_superblock(device, superblock);
 }

@@ -34,7 +34,9 @@ Result<Growth> admit_write(const WriteRecord& write, const BlockIndex& index, co
       write.blocks.size() <= kMaxTransferBlocks ? write.blocks.size() + 1 : write.previous.size() + 2;
   const Growth growth{.data_blocks = write.checksums.size(),
                       .index_bytes = bound_index_bytes(extent_count, write.checksums.size())};
-  return admit_index_growth(growth, !write.has_data() && !write.previous.empty(), index, pending, geometry);
+  return admit_index_growth(
+      growth, write.blocks.size() > kMaxTransferBlocks || (!write.has_data() && write.previous.size() > 1), index,
+      pending, geometry);
 }
 
 Result<Growth> admit_metadata(const JournalRecord& record, const MetadataMap& metadata, const Growth& pending,

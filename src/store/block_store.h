@@ -62,6 +62,7 @@ class BlockStore {
   // Stores each block whose present version is lower, and returns once every block of the range durably has at least
   // write.version. Concurrent writes may overlap. A crash leaves each block wholly old or wholly new.
   // Fails with kResourceExhausted if the device is full; zero writes and overwrites succeed on a full device.
+  // That code means that no block has changed. An index that fills up during a long write of zeros gives kAborted.
   virtual Task<Status> write_blocks(BlockWrite write) = 0;
   // Returns versions and the matching data, as of one instant during the call. Fails with kDataLoss on a bad checksum.
   virtual Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) = 0;

@@ -58,6 +58,20 @@ FreeSpaceMap find_unused_page_blocks(BlockRun page_region, const Superblock& old
   return page_space;
 }
 
+Task<Status> flush_leaves(Device& device, ObjectRange range, FreeSpaceMap& page_space, BlockIndex& index) {
+  FlushRecord record{range.object_id, range.blocks};
+  std::vector<DeviceWrite> writes;
+  if (!build_pages(index.list_extents(range), page_space, record, writes)) co_return make_no_space_error();
+  coalesce_writes(writes);
+  for (DeviceWrite& write : writes) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device, write.address, std::move(write.data)));
+  }
+  std::vector<BlockRun> freed_runs;
+  if (!index.apply_record(record, freed_runs)) co_return absl::DataLossError("the block index is corrupt");
+  for (const BlockRun run : freed_runs) page_space.mark_free(run);
+  co_return absl::OkStatus();
+}
+
 Task<Status> flush_object(Device& device, ObjectId object_id, FreeSpaceMap& page_space, BlockIndex& index) {
   for (BlockRange blocks; blocks.end < kAllBlocks.end; blocks.begin = blocks.end) {
     size_t extent_count = 0;
@@ -127,20 +141,6 @@ Task<Status> migrate_state(Device& device, Superblock& superblock, StoreState& s
   superblock.format_version = kFormatVersion;
   superblock.first_page_number = next_page_number;
   co_return co_await write_initial_checkpoint(device, state, superblock);
-}
-
-Task<Status> flush_leaves(Device& device, ObjectRange range, FreeSpaceMap& page_space, BlockIndex& index) {
-  FlushRecord record{range.object_id, range.blocks};
-  std::vector<DeviceWrite> writes;
-  if (!build_pages(index.list_extents(range), page_space, record, writes)) co_return make_no_space_error();
-  coalesce_writes(writes);
-  for (DeviceWrite& write : writes) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device, write.address, std::move(write.data)));
-  }
-  std::vector<BlockRun> freed_runs;
-  if (!index.apply_record(record, freed_runs)) co_return absl::DataLossError("the block index is corrupt");
-  for (const BlockRun run : freed_runs) page_space.mark_free(run);
-  co_return absl::OkStatus();
 }
 
 Task<Status> write_initial_checkpoint(Device& device, const StoreState& state, Superblock& superblock) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "store/allocator/free_space_map.h"
 #include "store/format/superblock.h"
 #include "store/store_state.h"
 
@@ -15,8 +14,6 @@ namespace fedpool::store {
 // are unused in the old format, so the device keeps that format, intact, until the caller writes `superblock`.
 Task<Status> migrate_state(Device& device, Superblock& superblock, StoreState& state, uint64_t next_page_number);
 
-// Writes the loaded leaves of `range` to new pages, without a journal record.
-Task<Status> flush_leaves(Device& device, ObjectRange range, FreeSpaceMap& page_space, BlockIndex& index);
 // Writes a checkpoint of `state` whose journal is empty, and updates `superblock` to refer to it.
 Task<Status> write_initial_checkpoint(Device& device, const StoreState& state, Superblock& superblock);
 

@@ -55,6 +55,7 @@ class BlockReclaimer {
   }
 
   void free_reusable_blocks() {
+    if (step_timer_.is_pending()) return;
     const uint64_t reusable_number = get_reusable_number();
     for (size_t run_count = 0; !deferred_frees_.empty() && deferred_frees_.front().commit_number <= reusable_number;
          deferred_frees_.pop_front()) {
@@ -72,8 +73,8 @@ class BlockReclaimer {
   [[nodiscard]] bool needs_confirmation() const { return confirmed_number_ < requested_number_; }
 
  private:
-  // A slow read can delay any number of runs.
-  static constexpr size_t kMaxRunsPerStep = 1024;
+  // Reclamation frees a thousand runs at once, and a slow read can delay any number.
+  static constexpr size_t kMaxRunsPerStep = 320;
   static constexpr Duration kStepPause = 20us;
 
   struct DeferredFree {

@@ -208,13 +208,11 @@ void FreeSpaceMap::classify_dirty_groups() {
 
 // Searches only the first group of the class that is not withheld.
 std::optional<BlockRun> FreeSpaceMap::find_run_in_class(size_t class_index, uint32_t min_blocks) const {
-  const absl::btree_set<uint32_t>& group_indices = groups_by_class_[class_index];
-  auto position = group_indices.begin();
-  if (position != group_indices.end() && is_withheld(*position)) {
-    position = group_indices.lower_bound(find_groups(withheld_zone_).second);
-  }
-  if (position == group_indices.end()) return std::nullopt;
-  const uint32_t group_index = *position;
+  const IndexSet& group_indices = groups_by_class_[class_index];
+  std::optional<uint32_t> first = group_indices.find_next(0);
+  if (first && is_withheld(*first)) first = group_indices.find_next(find_groups(withheld_zone_).second);
+  if (!first) return std::nullopt;
+  const uint32_t group_index = *first;
   const Group& group = groups_[group_index];
   for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
     if (run.block_count >= min_blocks && (class_index == kDenseClass || get_class(run.block_count) == class_index)) {

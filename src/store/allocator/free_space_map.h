@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <array>
 #include <deque>
 #include <optional>
 #include <vector>
 
+#include "store/allocator/index_set.h"
 #include "store/index/block_bitmap.h"
 
 namespace fedpool::store {
@@ -62,7 +61,7 @@ class FreeSpaceMap {
   static constexpr uint32_t kMaxDenseFreeBlocks = 48;
   static constexpr uint32_t kSectionGroups = 256;
   // Bounds the work that a search finds undone.
-  static constexpr size_t kMaxDirtyGroups = 256;
+  static constexpr size_t kMaxDirtyGroups = 64;
 
   struct Group {
     std::array<uint64_t, kGroupBlocks / 64> free_bits{};
@@ -110,7 +109,7 @@ class FreeSpaceMap {
   std::deque<Group> groups_;
   std::vector<Counts> section_counts_;  // For each kSectionGroups groups.
   std::vector<uint32_t> dirty_groups_;
-  std::array<absl::btree_set<uint32_t>, kDenseClass + 1> groups_by_class_;
+  std::array<IndexSet, kDenseClass + 1> groups_by_class_;
 };
 
 }  // namespace fedpool::store

@@ -6,14 +6,13 @@ namespace fedpool::store {
 namespace {
 
 ExtentBuffer read_extents(uint64_t origin, BlockRun data_region, Decoder& decoder) {
-  ExtentBuffer extents;
+  constexpr size_t kTypicalExtentCount = 160;
+  absl::InlinedVector<StoredExtent, kTypicalExtentCount> extents;
   for (ExtentCodec codec(origin); decoder.has_input();) {
-    StoredExtent extent = codec.read_extent(data_region, decoder);
+    StoredExtent& extent = extents.emplace_back(codec.read_extent(data_region, decoder));
     if (extent.has_data()) extent.checksum_bytes = decoder.skip_bytes(extent.blocks.size() * kEncodedChecksumBytes);
-    if (!decoder.has_failed()) extents.append_extent(extent);
   }
-  extents.shrink_to_fit();
-  return extents;
+  return decoder.has_failed() ? ExtentBuffer() : ExtentBuffer(extents);
 }
 
 ObjectRecord read_object_record(Decoder& decoder) {

@@ -1,5 +1,7 @@
 #include "store/format/extent_buffer.h"
 
+#include "store/prefetch.h"
+
 namespace fedpool::store {
 namespace {
 
@@ -31,6 +33,16 @@ ExtentBuffer::Entry ExtentBuffer::Entry::from_extent(const StoredExtent& extent)
 StoredExtent ExtentBuffer::Entry::to_extent(const uint8_t* checksum_bytes) const {
   if (data_block_count == 0) return {{begin, get_end()}, {epoch, sequence}};
   return {{begin, get_end()}, {epoch, sequence}, address_or_last, checksum_bytes};
+}
+
+ExtentBuffer::ExtentBuffer(std::span<const StoredExtent> extents) : entries_(extents.size()) {
+  std::ranges::transform(extents, entries_.begin(), Entry::from_extent);
+  size_t byte_count = 0;
+  for (const StoredExtent& extent : extents) byte_count += extent.get_checksum_bytes().size();
+  checksum_bytes_.resize(byte_count);
+  for (auto output = checksum_bytes_.begin(); const StoredExtent& extent : extents) {
+    output = std::ranges::copy(extent.get_checksum_bytes(), output).out;
+  }
 }
 
 ExtentBuffer::Position ExtentBuffer::find_entry(uint64_t block_index) const {
@@ -65,23 +77,9 @@ void ExtentBuffer::replace_range(BlockRange blocks, const StoredExtent* replacem
                  replacement != nullptr ? replacement->get_checksum_bytes() : ByteSpan());
 }
 
-void ExtentBuffer::append_extent(const StoredExtent& extent) {
-  entries_.push_back(Entry::from_extent(extent));
-  const ByteSpan checksums = extent.get_checksum_bytes();
-  checksum_bytes_.insert(checksum_bytes_.end(), checksums.begin(), checksums.end());
-}
-
-void ExtentBuffer::shrink_to_fit() {
-  entries_.shrink_to_fit();
-  checksum_bytes_.shrink_to_fit();
-}
-
 void ExtentBuffer::prefetch_entries() const {
-  constexpr size_t kMaxPrefetchedEntries = 24;
-  for (size_t index = 0; index < std::min(entries_.size(), kMaxPrefetchedEntries); index += 2) {
-    __builtin_prefetch(&entries_[index]);
-  }
-  __builtin_prefetch(checksum_bytes_.data());
+  prefetch_values(std::span(entries_));
+  prefetch_values(std::span(checksum_bytes_));
 }
 
 bool ExtentBuffer::visit_extents(BlockRange blocks, ExtentVisitor visitor) const {

@@ -9,12 +9,13 @@ namespace fedpool::store {
 // A short sorted array of extents and erasures, with their checksums. Each operation takes linear time.
 class ExtentBuffer {
  public:
+  ExtentBuffer() = default;
+  // `extents` must be sorted.
+  explicit ExtentBuffer(std::span<const StoredExtent> extents);
+
   // Replaces whatever is in extent.blocks. The checksums of `extent` must not belong to this buffer.
   void assign_extent(const StoredExtent& extent) { replace_range(extent.blocks, &extent); }
   void remove_range(BlockRange blocks) { replace_range(blocks, nullptr); }
-  // As assign_extent(), in constant time. No extent may end after extent.blocks.begin.
-  void append_extent(const StoredExtent& extent);
-  void shrink_to_fit();
 
   // Visits the extents and erasures in order, clipped to `blocks`. Returns false if `visitor` did.
   bool visit_extents(BlockRange blocks, ExtentVisitor visitor) const;

@@ -44,7 +44,10 @@ class ExtentPage::HeaderBuilder {
   }
 
   size_t find_epoch_index(uint64_t epoch) {
-    return index_by_epoch_.try_emplace(epoch, index_by_epoch_.size()).first->second;
+    if (index_by_epoch_.empty() || epoch != last_entry_.first) {
+      last_entry_ = *index_by_epoch_.try_emplace(epoch, index_by_epoch_.size()).first;
+    }
+    return last_entry_.second;
   }
   [[nodiscard]] const Header& get_header() const { return header_; }
 
@@ -56,6 +59,7 @@ class ExtentPage::HeaderBuilder {
   Header header_;
   uint64_t max_sequence_ = 0;
   absl::flat_hash_map<uint64_t, size_t> index_by_epoch_;
+  std::pair<uint64_t, size_t> last_entry_;
 };
 
 size_t ExtentPage::Header::get_row_bytes() const {
@@ -190,6 +194,7 @@ size_t ExtentPage::estimate_row(uint64_t block_index) const {
 size_t ExtentPage::count_rows_before(uint64_t block_index) const {
   const auto is_before = [&](size_t row_index) { return get_begin(row_index) < block_index; };
   const size_t estimate = estimate_row(block_index);
+  if (get_begin(estimate) + 1 == block_index) return estimate + 1;
   size_t low = estimate - std::min(estimate, kSearchMargin);
   size_t high = std::min<size_t>(estimate + kSearchMargin, header_.row_count - 1);
   if (!is_before(low)) {

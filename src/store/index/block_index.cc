@@ -16,12 +16,8 @@ bool should_split(const Leaf& leaf) { return !leaf.page && leaf.recent.get_size_
 
 // Returns a leaf without a page.
 Leaf make_leaf(std::span<const StoredExtent> extents) {
-  Leaf leaf;
-  for (const StoredExtent& extent : extents) {
-    leaf.summary += ExtentSummary::from_extent(extent);
-    if (!extent.is_erasure()) leaf.recent.append_extent(extent);
-  }
-  leaf.recent.shrink_to_fit();
+  Leaf leaf{.recent = ExtentBuffer(extents)};
+  for (const StoredExtent& extent : extents) leaf.summary += ExtentSummary::from_extent(extent);
   return leaf;
 }
 
@@ -112,10 +108,11 @@ void BlockIndex::apply_effect(ObjectId object_id, const RecordEffect& effect, Ve
       leaf.summary -= ExtentSummary::from_extent(extent.clip_to(leaf_blocks));
     });
   }
+  // In a loop of its own, so that the misses of the CPU cache overlap.
+  for (const StoredExtent& extent : effect.added) use_run(extent.get_run());
   // A split recomputes the summaries, so it must wait until they match the extents again.
   std::vector<uint64_t> large_leaf_begins;
   for (const StoredExtent& extent : effect.added) {
-    use_run(extent.get_run());
     object.end_block = std::max(object.end_block, extent.blocks.end);
     object.leaves.update_leaves(extent.blocks, [&](Leaf& leaf, BlockRange leaf_blocks) {
       const bool was_large = should_split(leaf);
@@ -183,7 +180,8 @@ bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& 
   Object& object = edit_object(record.object_id);
   if (!object.leaves.is_aligned(record.blocks)) return false;
   auto garbage = std::make_shared<Object>();
-  const LeafDirectory::SlotList slots{add_leaf(record.object_id, record.blocks.begin, make_leaf({&extent, 1}))};
+  const LeafDirectory::SlotList slots{
+      add_leaf(record.object_id, record.blocks.begin, extent.is_erasure() ? Leaf() : make_leaf({&extent, 1}))};
   for (LeafDirectory::Slot& slot : object.leaves.replace_leaves(record.blocks, slots)) {
     const bool uses_blocks = slot.leaf->page || slot.leaf->summary.data_block_count > 0;
     uses_blocks ? append_leaf(garbage->leaves, std::move(slot)) : release_leaf(*slot.leaf, freed_runs);
@@ -229,10 +227,18 @@ bool BlockIndex::apply_record(FlushRecord& record, std::vector<BlockRun>& freed_
          leaves.get_summary().data_block_count == old_summary.data_block_count;
 }
 
-void BlockIndex::prefetch_leaf(const WriteRecord& record) const {
-  for (const BlockRun run : record.runs) used_blocks_.prefetch_word(run.address);
-  for (const StoredExtent& extent : record.previous) used_blocks_.prefetch_word(extent.address);
-  get_object(record.object_id).leaves.find_leaf(record.blocks.begin).leaf->recent.prefetch_entries();
+void BlockIndex::prefetch_leaves(std::span<const WriteRecord* const> records) const {
+  absl::InlinedVector<const LeafDirectory*, kMaxTransferBlocks> directories;
+  for (const WriteRecord* record : records) {
+    directories.push_back(&get_object(record->object_id).leaves);
+    for (const BlockRun run : record->runs) used_blocks_.prefetch_word(run.address);
+    for (const StoredExtent& extent : record->previous) used_blocks_.prefetch_word(extent.address);
+  }
+  for (int depth = 0; depth < LeafDirectory::kPrefetchDepth; ++depth) {
+    for (size_t index = 0; index < records.size(); ++index) {
+      directories[index]->prefetch_leaf(records[index]->blocks.begin, depth);
+    }
+  }
 }
 
 bool BlockIndex::load_record(const ObjectRecord& record) {

@@ -54,8 +54,8 @@ class BlockIndex {
   // Moves the contents out of the pages.
   [[nodiscard]] bool apply_record(FlushRecord& record, std::vector<BlockRun>& freed_runs);
 
-  // Starts loading what applying `record` needs into the CPU cache.
-  void prefetch_leaf(const WriteRecord& record) const;
+  // Starts loading what applying `records` needs into the CPU cache, with overlapping misses.
+  void prefetch_leaves(std::span<const WriteRecord* const> records) const;
 
   // Each adds the next record of a checkpoint, and returns false if it is out of order.
   [[nodiscard]] bool load_record(const ObjectRecord& record);

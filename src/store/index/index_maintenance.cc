@@ -1,5 +1,6 @@
 #include "store/index/index_maintenance.h"
 
+#include "base/log.h"
 #include "base/test_hooks.h"
 #include "store/index/flush_builder.h"
 #include "store/memory_budget.h"
@@ -136,15 +137,18 @@ Task<> IndexMaintenance::run_reclaim() {
 
 Task<> IndexMaintenance::load_all_pages() {
   IndexCursor cursor;
+  uint64_t page_count = 0;
   while (const std::optional<ObjectRange> range = index_.find_next_leaf(cursor)) {
     if (!index_.get_page_cache().has_free_space()) break;
     if (!index_.is_loaded(*range)) {
       const BackgroundPermit permit = co_await pacing_.acquire_permit(kIoUnitBytes, BackgroundPriority::kOptional);
       (co_await loader_.load_range(*range)).IgnoreError();
+      ++page_count;
     }
     cursor = {range->object_id, range->blocks.end};
     co_await sleep_for(scheduler_, kLoadPause);
   }
+  if (page_count > 0) log_info("finished preloading the block index: page_count={}", page_count);
 }
 
 }  // namespace fedpool::store

@@ -1,5 +1,7 @@
 #include "store/index/leaf_directory.h"
 
+#include "store/prefetch.h"
+
 namespace fedpool::store {
 namespace {
 
@@ -8,7 +10,12 @@ constexpr size_t kMaxBranchLeaves = 32;
 // Returns the index of the last element that begins at or before `block_index`.
 template <typename Element>
 size_t find_element(const std::vector<Element>& elements, uint64_t block_index) {
-  return std::ranges::upper_bound(elements, block_index, {}, &Element::begin) - elements.begin() - 1;
+  // Unlike std::upper_bound, this compiles to code without unpredictable branches.
+  size_t index = 0;
+  for (size_t count = elements.size(); count > 1; count -= count / 2) {
+    index += count / 2 * size_t{elements[index + count / 2].begin <= block_index};
+  }
+  return index;
 }
 
 }  // namespace
@@ -64,6 +71,14 @@ LeafView LeafDirectory::get_view(Position position) const {
 }
 
 LeafView LeafDirectory::find_leaf(uint64_t block_index) const { return get_view(find_position(block_index)); }
+
+void LeafDirectory::prefetch_leaf(uint64_t block_index, int depth) const {
+  const SlotList& slots = *branches_[find_element(branches_, block_index)].slots;
+  if (depth == 0) return prefetch_values(std::span(&slots, 1));
+  if (depth == 1) return prefetch_values(std::span(slots));
+  const Leaf& leaf = *slots[find_element(slots, block_index)].leaf;
+  depth == 2 ? prefetch_values(std::span(&leaf, 1)) : leaf.recent.prefetch_entries();
+}
 
 bool LeafDirectory::is_aligned(BlockRange blocks) const {
   return find_leaf(blocks.begin).blocks.begin == blocks.begin && find_leaf(blocks.end - 1).blocks.end == blocks.end;

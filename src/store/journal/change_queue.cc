@@ -16,8 +16,10 @@ void ChangeQueue::push_change(Change change) {
     // Only a long write of zeros has leaves between these two, and it rarely needs their pages.
     const LeafDirectory& leaves = index_.get_object(object_id).leaves;
     for (const uint64_t block_index : {blocks.begin, blocks.end - 1}) {
-      const Leaf& leaf = *leaves.find_leaf(block_index).leaf;
-      leaf.lacks_page() ? change.pages.add_page(leaf.page) : leaf.prefetch_extent(block_index);
+      leaves.prefetch_leaf(block_index, /*depth=*/1);
+      const auto [leaf_blocks, leaf] = leaves.find_leaf(block_index);
+      leaf->lacks_page() ? change.pages.add_page(leaf->page) : leaf->prefetch_extent(block_index);
+      if (blocks.end <= leaf_blocks.end) break;
     }
     loader_.start_loads(change.pages);
   }

@@ -226,6 +226,7 @@ void CommitPipeline::add_change(Commit& commit, Change change, const Growth& gro
   if (const auto* reclaim = std::get_if<ReclaimRecord>(&change.record)) {
     commit.extent_count += reclaim->data_runs.size() / kBulkExtentDivisor;
   }
+  if (std::holds_alternative<ClearRecord>(change.record)) commit.extent_count += kMaxClearedLeaves;
   commit.growth += growth;
   journal_.reserve_bytes(get_max_encoded_bytes(change.record));
   resolver_.add_pending(change.record);

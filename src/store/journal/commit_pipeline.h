@@ -38,7 +38,7 @@ class CommitPipeline {
     std::vector<Change> changes;
     Growth growth;
     uint64_t relocated_block_count = 0;  // Part of growth.data_blocks.
-    uint64_t extent_count = 0;           // Of the extents that the records replace, flush or reclaim.
+    uint64_t extent_count = 0;           // The work of applying the records, in replaced extents.
     std::vector<DeviceWrite> page_writes;
     CommitLayout layout;
     size_t pending_write_count = 0;

@@ -123,9 +123,11 @@ class JournalReplay {
                            stream_end_position - splitter_.get_buffered_bytes());
       if (!records.back().record) break;
     }
+    absl::InlinedVector<const WriteRecord*, kTypicalPageRecords> writes;
     for (const auto& [record, end_position] : records) {
-      if (const auto* write = record ? std::get_if<WriteRecord>(&*record) : nullptr) state_.index.prefetch_leaf(*write);
+      if (const auto* write = record ? std::get_if<WriteRecord>(&*record) : nullptr) writes.push_back(write);
     }
+    state_.index.prefetch_leaves(writes);
     return records;
   }
 

@@ -5,9 +5,6 @@
 namespace fedpool::store {
 namespace {
 
-// Bounds the time for which applying a ClearRecord occupies the event loop.
-constexpr size_t kMaxClearedLeaves = 1024;
-
 StoredExtentList list_added_extents(const JournalRecord& record) {
   if (const auto* write = std::get_if<WriteRecord>(&record)) return compute_effect(*write).added;
   if (const auto* discard = std::get_if<DiscardRecord>(&record)) return compute_effect(*discard).added;

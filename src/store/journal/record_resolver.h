@@ -5,6 +5,9 @@
 
 namespace fedpool::store {
 
+// Bounds the time for which applying a ClearRecord occupies the event loop.
+inline constexpr size_t kMaxClearedLeaves = 512;
+
 // Returns the blocks that `record` concerns; none for a ReclaimRecord or a MetadataRecord.
 ObjectRange get_record_range(const JournalRecord& record);
 // Returns null unless `record` is a write or a discard.

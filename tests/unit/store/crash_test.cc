@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
@@ -169,11 +170,29 @@ class CrashTester : StoreHarness {
     return store->commit_metadata(std::get<std::vector<MetadataChange>>(change));
   }
 
+  // The objects of a paged run can have more extents than the index holds. A change without data may then end early.
+  void adopt_prefix(const Change& change) {
+    const auto* write = std::get_if<BlockWrite>(&change);
+    const ObjectId object_id = write != nullptr ? write->object_id : std::get<Discard>(change).object_id;
+    Model complete = model_;
+    complete.apply_change(change);
+    std::vector<BlockState>& blocks = model_.objects[object_id];
+    uint64_t digest = compute_model_digest(blocks, {0, blocks.size()});
+    for (uint64_t index = 0; digest != store->get_summary(object_id).digest; ++index) {
+      ASSERT_LT(index, blocks.size()) << "the store matches no prefix of the change";
+      digest -= compute_model_digest(blocks, {index, index + 1});
+      blocks[index] = complete.objects[object_id][index];
+      digest += compute_model_digest(blocks, {index, index + 1});
+    }
+  }
+
   Task<> run_change(Change new_change) {
     const Change& change = pending_changes_.emplace_back(std::move(new_change));
     const Status status = co_await submit_change(change);
     EXPECT_EQ(&change, &pending_changes_.front()) << "changes must complete in order";
-    EXPECT_TRUE(status.ok() || absl::IsResourceExhausted(status)) << status;
+    const bool is_partly_applied = absl::IsAborted(status) && absl::StrContains(status.message(), "index is full");
+    EXPECT_TRUE(status.ok() || absl::IsResourceExhausted(status) || (is_paged_ && is_partly_applied)) << status;
+    if (is_partly_applied) adopt_prefix(change);
     if (status.ok()) model_.apply_change(change);
     pending_changes_.pop_front();
   }
@@ -379,6 +398,12 @@ TEST(StoreCrashTest, MatchesModelWithIndexPages) {
   for (const std::string path : {"leaf_flushed", "leaf_reclaimed", "page_loaded", "torn_page_dropped"}) {
     EXPECT_GT(test_hooks::get_coverage_counts().at("store." + path), 0) << path;
   }
+}
+
+TEST(StoreCrashTest, MatchesModelWithAFullIndex) {
+  uint64_t& full_count = test_hooks::get_coverage_counts().at("store.page_region_full") = 0;
+  for (const uint64_t seed : {7000087, 7000161}) CrashTester(seed).run_paged();
+  EXPECT_GT(full_count, 0);
 }
 
 TEST(StoreCrashTest, DetectsPlantedBugs) {

@@ -78,6 +78,7 @@ def measure_silent_rack(pool: WidePool) -> list[Figure]:
     """The rack includes the manager, and stays silent until the repairs have started."""
     names = pool.list_rack_servers(pool.fleet.server_names.index(pool.get_manager_name()))
     with pool.tenant.run_load(REQUEST_RATE):
+        time.sleep(2)
         for signal_number, duration_s in ((signal.SIGSTOP, 15), (signal.SIGCONT, 5)):
             for name in names:
                 pool.fleet.processes[name].send_signal(signal_number)

@@ -235,10 +235,13 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
 }
 
 Task<Result<VolumeInfo>> AdminClient::get_volume(std::string pool_name, std::string volume_name) {
-  const Result<std::vector<VolumeInfo>> volumes = co_await list_volumes(pool_name);
-  if (!volumes.ok()) co_return volumes.status();
-  const auto volume = std::ranges::find(*volumes, volume_name, &VolumeInfo::volume_name);
-  if (volume != volumes->end()) co_return *volume;
+  proto::LayoutSelection selection;
+  selection.add_volume_names(volume_name);
+  selection.set_omits_shards(true);
+  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, selection);
+  if (!layout.ok()) co_return layout.status();
+  const auto volume = std::ranges::find(layout->volumes(), volume_name, &proto::VolumeLayout::name);
+  if (volume != layout->volumes().end()) co_return make_volume_info(*layout, *volume);
   co_return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool_name, volume_name));
 }
 
@@ -258,7 +261,10 @@ Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volum
 }
 
 Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool_name) {
-  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name);
+  proto::LayoutSelection selection;
+  selection.set_has_all_volumes(true);
+  selection.set_omits_shards(true);
+  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, selection);
   if (!layout.ok()) co_return layout.status();
   co_return make_volume_infos(*layout);
 }

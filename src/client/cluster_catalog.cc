@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/pool_finder.h"
 #include "client/volume/striped_volume.h"
 
 namespace fedpool::client {
@@ -12,11 +13,12 @@ constexpr Duration kEvictionInterval = 60s;
 // A revoked credential is accepted for up to this long.
 constexpr Duration kKeyLifetime = 1s;
 
-const proto::VolumeLayout* find_volume(const proto::PoolLayout& layout, const ExportName& name) {
-  const auto volume = std::ranges::find(layout.volumes(), name.volume_name, &proto::VolumeLayout::name);
-  if (volume == layout.volumes().end()) return nullptr;
-  const std::string unique_id = make_unique_volume_id(PoolId{layout.pool_id()}, VolumeId{volume->volume_id()});
-  return name.unique_id.empty() || name.unique_id == unique_id ? &*volume : nullptr;
+std::string get_unique_id(const PoolFinder::Lookup& lookup) {
+  return make_unique_volume_id(PoolId{lookup.pool->get_layout().pool_id()}, VolumeId{lookup.volume->volume_id()});
+}
+
+bool has_volume(const PoolFinder::Lookup& lookup, const ExportName& name) {
+  return lookup.volume && (name.unique_id.empty() || name.unique_id == get_unique_id(lookup));
 }
 
 const proto::PoolCredential* find_credential(const proto::PoolLayout& layout, const std::string& identity) {
@@ -33,18 +35,17 @@ class ClusterCatalog final : public VolumeCatalog {
   }
 
   Task<Result<std::shared_ptr<Volume>>> open_volume(ExportName name) override {
-    const Result<std::shared_ptr<PoolSession>> pool = co_await open_pool(
-        name.pool_name, [&](const proto::PoolLayout& layout) { return find_volume(layout, name) != nullptr; });
-    if (!pool.ok()) co_return pool.status();
-    const proto::VolumeLayout* layout = find_volume((*pool)->get_layout(), name);
-    if (layout == nullptr) co_return absl::NotFoundError(fmt::format("volume '{}' does not exist", name.to_string()));
-    const Result<VolumeMap> map = VolumeMap::create(*layout);
-    if (!map.ok()) co_return map.status();
-    const VolumeId volume_id{layout->volume_id()};
-    std::shared_ptr<StripedVolume>& volume = volumes_[{PoolId{(*pool)->get_layout().pool_id()}, volume_id}];
-    if (!volume) volume = std::make_shared<StripedVolume>(*pool, volume_id, *map, request_timeout_);
-    volume->grow_map(*map);
-    co_return volume;
+    return find_volume(std::move(name), nullptr);
+  }
+
+  Task<Result<std::shared_ptr<Volume>>> reopen_volume(ExportName name, uint64_t size_bytes) override {
+    const auto known = volumes_.find({name.pool_name, name.volume_name});
+    if (known != volumes_.end() && known->second->get_unique_id() == name.unique_id &&
+        known->second->get_size_bytes() >= size_bytes) {
+      co_return known->second;
+    }
+    co_return co_await find_volume(
+        name, [&](const auto& found) { return has_volume(found, name) && found.volume->size_bytes() >= size_bytes; });
   }
 
   Task<Result<std::vector<std::string>>> list_pools() override {
@@ -53,7 +54,10 @@ class ClusterCatalog final : public VolumeCatalog {
   }
 
   Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name) override {
-    const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(std::move(pool_name));
+    proto::LayoutSelection selection;
+    selection.set_has_all_volumes(true);
+    selection.set_omits_shards(true);
+    const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(std::move(pool_name), selection);
     if (!layout.ok()) co_return layout.status();
     std::vector<std::string> names;
     for (const proto::VolumeLayout& volume : layout->volumes()) names.push_back(volume.name());
@@ -65,12 +69,12 @@ class ClusterCatalog final : public VolumeCatalog {
     if (cached != keys_.end() && gateway_.runtime.get_time() < cached->second.expiry_time) co_return cached->second.key;
     // A layout without the credential proves its revocation only if it is newer than one with the credential.
     const uint64_t valid_revision = cached != keys_.end() ? cached->second.layout_revision : UINT64_MAX;
-    const Result<std::shared_ptr<PoolSession>> pool =
-        co_await open_pool(pool_name, [&](const proto::PoolLayout& layout) {
-          return find_credential(layout, identity) != nullptr || layout.revision() > valid_revision;
-        });
-    if (!pool.ok()) co_return pool.status();
-    const proto::PoolLayout& layout = (*pool)->get_layout();
+    const Result<PoolFinder::Lookup> lookup = co_await pools_.find_pool(pool_name, "", [&](const auto& found) {
+      const proto::PoolLayout& layout = found.pool->get_layout();
+      return find_credential(layout, identity) != nullptr || layout.revision() > valid_revision;
+    });
+    if (!lookup.ok()) co_return lookup.status();
+    const proto::PoolLayout& layout = lookup->pool->get_layout();
     const proto::PoolCredential* credential = find_credential(layout, identity);
     if (credential == nullptr) {
       co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, identity));
@@ -86,29 +90,42 @@ class ClusterCatalog final : public VolumeCatalog {
     TimePoint expiry_time;
   };
 
-  // Returns the pool's session, with the newer of its layout and that of DirectoryClient::fetch_current_layout().
-  Task<Result<std::shared_ptr<PoolSession>>> open_pool(std::string pool_name,
-                                                       directory::LayoutPredicate is_sufficient) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await directory_.wait_for_cluster(request_timeout_));
-    Result<proto::PoolLayout> layout =
-        co_await directory_.fetch_current_layout(pool_name, request_timeout_, std::move(is_sufficient));
-    if (!layout.ok()) co_return layout.status();
-    std::shared_ptr<PoolSession>& pool = pools_[PoolId{layout->pool_id()}];
-    if (pool) {
-      pool->apply_layout(*std::move(layout));
-    } else {
-      pool = std::make_shared<PoolSession>(gateway_, *std::move(layout),
-                                           [this, pool_name] { return directory_.fetch_layout(pool_name); });
+  Task<Result<std::shared_ptr<Volume>>> find_volume(ExportName name, PoolFinder::Predicate is_final) {
+    const auto is_found = [&](const PoolFinder::Lookup& found) {
+      return has_volume(found, name) && !is_outdated(found, name);
+    };
+    const Result<PoolFinder::Lookup> lookup =
+        co_await pools_.find_pool(name.pool_name, name.volume_name, is_found, std::move(is_final));
+    if (!lookup.ok()) co_return lookup.status();
+    if (!is_found(*lookup)) co_return absl::NotFoundError(fmt::format("volume '{}' does not exist", name.to_string()));
+    // One answer completes many lookups, and each map takes time in proportion to the shards. Requests run in between.
+    const Mutex::Guard lock = co_await map_mutex_.lock();
+    co_await sleep_for(gateway_.runtime, 1us);
+    const auto known = volumes_.find({name.pool_name, name.volume_name});
+    const bool is_open = known != volumes_.end() && known->second->get_unique_id() == get_unique_id(*lookup);
+    if (is_open && known->second->get_size_bytes() >= lookup->volume->size_bytes()) co_return known->second;
+    Result<VolumeMap> map = VolumeMap::create(*lookup->volume);
+    if (!map.ok()) co_return map.status();
+    if (is_open) {
+      known->second->grow_map(*std::move(map));
+      co_return known->second;
     }
-    co_return pool;
+    co_return volumes_[{name.pool_name, name.volume_name}] = std::make_shared<StripedVolume>(
+        lookup->pool, VolumeId{lookup->volume->volume_id()}, *std::move(map), request_timeout_);
+  }
+
+  // Whether a later volume of the same name is known. An answer without a manager can be older than an earlier one.
+  [[nodiscard]] bool is_outdated(const PoolFinder::Lookup& lookup, const ExportName& name) const {
+    const auto known = volumes_.find({name.pool_name, name.volume_name});
+    return known != volumes_.end() && known->second->is_later_than(*lookup.pool, VolumeId{lookup.volume->volume_id()});
   }
 
   Task<> evict_unused_sessions() {
-    const auto is_unused = [](const auto& entry) { return entry.second.use_count() == 1; };
+    const auto is_unused = [](const auto& entry) { return entry.second.use_count() <= 1; };
     while (true) {
       co_await sleep_for(gateway_.runtime, kEvictionInterval);
       std::erase_if(volumes_, is_unused);
-      std::erase_if(pools_, is_unused);
+      pools_.evict_unused_pools();
       const TimePoint now = gateway_.runtime.get_time();
       std::erase_if(keys_, [&](const auto& entry) { return entry.second.expiry_time + kEvictionInterval < now; });
     }
@@ -117,9 +134,10 @@ class ClusterCatalog final : public VolumeCatalog {
   GatewayContext gateway_;
   directory::DirectoryClient& directory_;
   Duration request_timeout_;
-  std::map<PoolId, std::shared_ptr<PoolSession>> pools_;
-  std::map<std::pair<PoolId, VolumeId>, std::shared_ptr<StripedVolume>> volumes_;
-  std::map<std::pair<std::string, std::string>, CachedKey> keys_;  // By pool name and identity.
+  PoolFinder pools_{gateway_, directory_, request_timeout_};
+  std::map<std::pair<std::string, std::string>, std::shared_ptr<StripedVolume>> volumes_;  // By pool and volume name.
+  std::map<std::pair<std::string, std::string>, CachedKey> keys_;                          // By pool name and identity.
+  Mutex map_mutex_{gateway_.runtime};
   TaskScope tasks_;
 };
 

@@ -80,6 +80,10 @@ class VolumeCatalog {
 
   // Waits during a cold start or an election. Fails with kNotFound only if the pool or the volume does not exist.
   virtual Task<Result<std::shared_ptr<Volume>>> open_volume(ExportName name) = 0;
+  // As open_volume(), for a volume that another catalog has just opened with `size_bytes`. Waits for no election.
+  virtual Task<Result<std::shared_ptr<Volume>>> reopen_volume(ExportName name, uint64_t /*size_bytes*/) {
+    return open_volume(std::move(name));
+  }
   virtual Task<Result<std::vector<std::string>>> list_pools() = 0;
   virtual Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name) = 0;
   // Returns the pre-shared key of a credential of the pool, or kNotFound if there is none or it is revoked.

@@ -6,7 +6,6 @@
 #include "consensus/leader_client.h"
 #include "directory/cluster_record.h"
 #include "directory/directory.pb.h"
-#include "directory/layout_finder.h"
 #include "membership/membership.h"
 #include "rpc/hedged_call.h"
 #include "rpc/retry_policy.h"
@@ -14,8 +13,6 @@
 
 namespace fedpool::directory {
 namespace {
-
-using LayoutResult = Result<proto::GetPoolLayoutRequest::Response>;
 
 // Covers the detection of a failed manager and one election.
 constexpr Duration kFailoverTimeout = 2s;
@@ -35,19 +32,20 @@ class DirectoryClient::Implementation {
         join_addresses_(std::move(join_addresses)),
         finder_(runtime, endpoint) {}
 
-  Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, Duration timeout,
-                                                       LayoutPredicate is_sufficient) {
+  Task<LayoutResult> wait_for_current_layout(std::string pool_name, Duration timeout,
+                                             std::function<Task<LayoutResult>()> find,
+                                             std::function<bool()> is_sufficient) {
     const TimePoint start_time = runtime_.get_time();
     rpc::RetryPolicy search_retry(runtime_, endpoint_, rpc::Priority::kBackground);
     for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kForeground);;) {
-      LayoutResult answer = co_await find_layout(pool_name, Confirmation::kRequired);
+      LayoutResult answer = co_await find();
       if (!answer.ok() && (!absl::IsUnavailable(answer.status()) || !leader_client_)) co_return answer.status();
       const Duration elapsed_time = runtime_.get_time() - start_time;
       const bool has_answer = answer.ok();
       if (has_answer) {
-        const bool is_usable = elapsed_time >= kFailoverTimeout && !answer->is_from_restarted_server() &&
-                               (!is_sufficient || is_sufficient(answer->layout()));
-        if (answer->is_from_manager() || is_usable) co_return std::move(*answer->mutable_layout());
+        const bool is_usable =
+            elapsed_time >= kFailoverTimeout && !answer->is_from_restarted_server() && is_sufficient();
+        if (answer->is_from_manager() || is_usable) co_return answer;
         answer = absl::UnavailableError(
             fmt::format("pool '{}' has no manager; a majority of its voters must be running", pool_name));
       }
@@ -56,24 +54,24 @@ class DirectoryClient::Implementation {
     }
   }
 
-  Task<LayoutResult> find_layout(std::string pool_name, Confirmation confirmation) {
+  Task<LayoutResult> find_layout(std::string pool_name, LayoutQuery query) {
     const TimePoint start_time = runtime_.get_time();
     for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kBackground);; co_await retry.wait()) {
-      if (auto layout = co_await run_lookup(pool_name, confirmation, start_time)) co_return *std::move(layout);
+      if (auto layout = co_await run_lookup(pool_name, query, start_time)) co_return *std::move(layout);
     }
   }
 
   // Asks the known servers, then those that the directory lists, then the fleet. Returns nullopt if the last is not
   // due: voters that are only starting or overloaded look like lost ones.
-  Task<std::optional<LayoutResult>> run_lookup(std::string pool_name, Confirmation confirmation, TimePoint start_time) {
-    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, confirmation);
-    if (!answer) answer = co_await finder_.query_located_servers(make_fleet_client(), pool_name, confirmation);
+  Task<std::optional<LayoutResult>> run_lookup(std::string pool_name, LayoutQuery query, TimePoint start_time) {
+    LayoutAnswer answer = co_await finder_.query_known_servers(pool_name, query);
+    if (!answer) answer = co_await finder_.query_located_servers(make_fleet_client(), pool_name, query);
     if (answer && answer->is_from_manager()) co_return *std::move(answer);
 
     // Only a pool that nothing else finds is worth waiting for an election of the directory.
     Status error;
     for (const Duration timeout : {Duration(0), kLeaderTimeout}) {
-      const Result<proto::PoolRef> pool = co_await query_listed_voters(pool_name, timeout, confirmation, answer);
+      const Result<proto::PoolRef> pool = co_await query_listed_voters(pool_name, timeout, query, answer);
       error = pool.status();
       if (!error.ok() && !absl::IsUnavailable(error)) co_return error;
       if (!answer) {
@@ -82,10 +80,10 @@ class DirectoryClient::Implementation {
         proto::PoolRef name_only;
         name_only.set_name(pool_name);
         if (server_count.ok())
-          answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only), confirmation);
+          answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only), query);
       }
       if (answer && answer->lacks_majority()) {
-        LayoutAnswer other = co_await search_moved_pool(answer->layout(), confirmation);
+        LayoutAnswer other = co_await search_moved_pool(answer->layout(), query);
         if (other) answer = std::move(other);
       }
       if (answer) co_return *std::move(answer);
@@ -95,13 +93,13 @@ class DirectoryClient::Implementation {
   }
 
   // Returns the result of find_pool(). The answer of its voters replaces `answer`, unless it is older.
-  Task<Result<proto::PoolRef>> query_listed_voters(std::string pool_name, Duration timeout, Confirmation confirmation,
+  Task<Result<proto::PoolRef>> query_listed_voters(std::string pool_name, Duration timeout, LayoutQuery query,
                                                    LayoutAnswer& answer) {
     Result<proto::PoolRef> pool = co_await find_pool(pool_name, timeout);
     if (absl::IsNotFound(pool.status())) finder_.forget_pool(pool_name);
     if (!pool.ok()) co_return pool;
     if (answer && answer->layout().pool_id() != pool->pool_id()) answer.reset();
-    LayoutAnswer other = co_await finder_.query_voters(*pool, confirmation);
+    LayoutAnswer other = co_await finder_.query_voters(*pool, query);
     answer = merge_answers(std::move(other), std::move(answer));
     co_return pool;
   }
@@ -170,7 +168,7 @@ class DirectoryClient::Implementation {
   }
 
   // A server with an old disk may know only servers that have left the pool or are silent.
-  Task<LayoutAnswer> search_moved_pool(const proto::PoolLayout& layout, Confirmation confirmation) {
+  Task<LayoutAnswer> search_moved_pool(const proto::PoolLayout& layout, LayoutQuery query) {
     const TimePoint now = runtime_.get_time();
     std::erase_if(moved_pool_search_times_,
                   [&](const auto& entry) { return now > entry.second + kMovedPoolSearchInterval; });
@@ -188,7 +186,7 @@ class DirectoryClient::Implementation {
     proto::PoolRef pool;
     pool.set_pool_id(layout.pool_id());
     pool.set_name(layout.name());
-    co_return co_await finder_.search_fleet(make_fleet_client(), std::move(pool), confirmation, true);
+    co_return co_await finder_.search_fleet(make_fleet_client(), std::move(pool), query, true);
   }
 
   // Succeeds if any location is known afterwards.
@@ -238,15 +236,34 @@ DirectoryClient::~DirectoryClient() = default;
 
 Task<Status> DirectoryClient::wait_for_cluster(Duration timeout) { return implementation_->wait_for_cluster(timeout); }
 
-Task<Result<proto::PoolLayout>> DirectoryClient::fetch_layout(std::string pool_name) {
-  auto answer = co_await implementation_->find_layout(std::move(pool_name), Confirmation::kOptional);
+Task<LayoutResult> DirectoryClient::find_layout(std::string pool_name, LayoutQuery query) {
+  return implementation_->find_layout(std::move(pool_name), std::move(query));
+}
+
+Task<Result<proto::PoolLayout>> DirectoryClient::fetch_layout(std::string pool_name, proto::LayoutSelection selection) {
+  LayoutQuery query;
+  *query.mutable_selection() = std::move(selection);
+  LayoutResult answer = co_await find_layout(std::move(pool_name), std::move(query));
   FEDPOOL_CO_RETURN_IF_ERROR(answer.status());
   co_return std::move(*answer->mutable_layout());
 }
 
-Task<Result<proto::PoolLayout>> DirectoryClient::fetch_current_layout(std::string pool_name, Duration timeout,
-                                                                      LayoutPredicate is_sufficient) {
-  return implementation_->fetch_current_layout(std::move(pool_name), timeout, std::move(is_sufficient));
+Task<LayoutResult> DirectoryClient::wait_for_current_layout(std::string pool_name, Duration timeout,
+                                                            std::function<Task<LayoutResult>()> find,
+                                                            std::function<bool()> is_sufficient) {
+  return implementation_->wait_for_current_layout(std::move(pool_name), timeout, std::move(find),
+                                                  std::move(is_sufficient));
+}
+
+Task<Result<proto::PoolLayout>> DirectoryClient::fetch_current_layout(std::string pool_name,
+                                                                      proto::LayoutSelection selection) {
+  LayoutQuery query;
+  query.set_requires_confirmation(true);
+  *query.mutable_selection() = std::move(selection);
+  LayoutResult answer = co_await wait_for_current_layout(
+      pool_name, kLeaderTimeout, [&] { return find_layout(pool_name, query); }, [] { return true; });
+  FEDPOOL_CO_RETURN_IF_ERROR(answer.status());
+  co_return std::move(*answer->mutable_layout());
 }
 
 Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accepts_partial_list) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "directory/layout_finder.h"
 #include "membership/membership.pb.h"
 #include "pool/pool.pb.h"
 #include "rpc/endpoint.h"
@@ -15,7 +16,7 @@ namespace fedpool::directory {
 // Covers several elections.
 inline constexpr Duration kLeaderTimeout = 8s;
 
-using LayoutPredicate = std::function<bool(const proto::PoolLayout&)>;
+using LayoutResult = Result<proto::GetPoolLayoutRequest::Response>;
 
 // Access to the directory for tools, gateways and servers. Calls may run concurrently; the client must outlive them.
 // All methods are idempotent. They fail with kFailedPrecondition if the cluster is not initialized, and with
@@ -33,12 +34,17 @@ class DirectoryClient {
   // Returns the manager's layout if it answers promptly, otherwise the newest from a voter or member, which may lack
   // committed changes. Needs no manager, pool quorum or directory. Fails with kNotFound only if the directory's leader
   // confirms that there is no such pool.
-  Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name);
-  // Returns a layout with every change that was committed before the call, and waits up to `timeout` for it. If the
-  // pool has no manager after the time of an election, returns the last known layout instead, provided that it
-  // satisfies `is_sufficient`.
-  Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, Duration timeout = kLeaderTimeout,
-                                                       LayoutPredicate is_sufficient = nullptr);
+  Task<LayoutResult> find_layout(std::string pool_name, LayoutQuery query);
+  // As find_layout(), without confirmation. By default the layout has all shards and no volumes.
+  Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name, proto::LayoutSelection selection = {});
+  // Repeats `find`, a call of find_layout() with confirmation, for up to `timeout`, until the answer has every change
+  // that was committed before the call. If the pool has no manager after the time of an election, accepts the last
+  // known layout instead, provided that `is_sufficient()`.
+  Task<LayoutResult> wait_for_current_layout(std::string pool_name, Duration timeout,
+                                             std::function<Task<LayoutResult>()> find,
+                                             std::function<bool()> is_sufficient);
+  // As wait_for_current_layout(), with any layout sufficient.
+  Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection = {});
 
   // The next three prefer the leader's answer. If there is none within 0.3 s, they use that of a voter that has caught
   // up since its start. Sorted by name. With `accepts_partial_list`, any voter's answer is used.

@@ -22,13 +22,6 @@ auto get_rank(const proto::GetPoolLayoutRequest::Response& response) {
   return std::tuple(response.is_from_manager(), response.layout().revision(), !response.is_from_restarted_server());
 }
 
-proto::GetPoolLayoutRequest make_request(uint64_t pool_id, Confirmation confirmation) {
-  proto::GetPoolLayoutRequest request;
-  request.set_pool_id(pool_id);
-  request.set_requires_confirmation(confirmation == Confirmation::kRequired);
-  return request;
-}
-
 }  // namespace
 
 LayoutAnswer merge_answers(LayoutAnswer first, LayoutAnswer second) {
@@ -46,60 +39,61 @@ LayoutAnswer merge_answers(LayoutAnswer first, LayoutAnswer second) {
   return first;
 }
 
-Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name, Confirmation confirmation) {
+Task<LayoutAnswer> LayoutFinder::query_known_servers(std::string pool_name, LayoutQuery query) {
   const auto entry = locations_by_name_.find(pool_name);
   if (entry == locations_by_name_.end()) co_return std::nullopt;
-  co_return co_await query_servers(pool_name, {entry->second.pool_id, entry->second.addresses}, confirmation);
+  co_return co_await query_servers(pool_name, {entry->second.pool_id, entry->second.addresses}, query);
 }
 
 Task<LayoutAnswer> LayoutFinder::query_located_servers(membership::FleetClient fleet, std::string pool_name,
-                                                       Confirmation confirmation) {
+                                                       LayoutQuery query) {
   const auto entry = locations_by_name_.find(pool_name);
   if (entry == locations_by_name_.end()) co_return std::nullopt;
-  const Location known = entry->second;
-  std::vector<Address> addresses = co_await fleet.locate_servers(known.servers);
+  Location known = entry->second;
+  std::ranges::copy(known.members, std::back_inserter(known.voters));
+  std::vector<Address> addresses = co_await fleet.locate_servers(known.voters);
   for (const Address& address : known.addresses) std::erase(addresses, address);
-  co_return co_await query_servers(pool_name, {known.pool_id, std::move(addresses)}, confirmation);
+  co_return co_await query_servers(pool_name, {known.pool_id, std::move(addresses)}, query);
 }
 
-Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool, Confirmation confirmation) {
+Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool, LayoutQuery query) {
   Location location{.pool_id = pool.pool_id()};
   for (const proto::ServerRef& voter : pool.voters()) location.addresses.push_back(voter.address());
-  return query_servers(pool.name(), std::move(location), confirmation);
+  return query_servers(pool.name(), std::move(location), query);
 }
 
-Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, proto::PoolRef pool,
-                                              Confirmation confirmation, bool requires_majority) {
+Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, proto::PoolRef pool, LayoutQuery query,
+                                              bool requires_majority) {
   FEDPOOL_COVER("directory.fleet_searched");
   auto servers = (co_await fleet.list_servers()).value_or(std::vector<proto::ServerRecord>());
   std::ranges::sort(servers, {}, [](const proto::ServerRecord& record) { return record.liveness(); });
   // A search opens hundreds of connections at once, which the next one can use again.
   Mutex::Guard lock;
   if (servers.size() > kSearchBatchSize) lock = co_await search_mutex_.lock();
-  proto::GetPoolLayoutRequest request = make_request(pool.pool_id(), confirmation);
+  proto::GetPoolLayoutRequest request = query;
+  request.set_pool_id(pool.pool_id());
   request.set_name(pool.name());
   request.set_requires_majority(requires_majority);
   for (size_t index = 0; index < servers.size();) {
     std::vector<Address> batch;
     if (index > 0) {
-      if (LayoutAnswer answer = co_await query_voters(pool, confirmation)) co_return answer;
+      if (LayoutAnswer answer = co_await query_voters(pool, query)) co_return answer;
     }
     while (index < servers.size() && batch.size() < kSearchBatchSize)
       batch.push_back(servers[index++].server().address());
     auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions);
     if (!response.ok() || !response->has_layout()) continue;
     cache_location(pool.name(), response->layout(), {});
-    LayoutAnswer answer = co_await query_known_servers(pool.name(), confirmation);
+    LayoutAnswer answer = co_await query_known_servers(pool.name(), query);
     co_return merge_answers(std::move(answer), *std::move(response));
   }
   co_return std::nullopt;
 }
 
-Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location location, Confirmation confirmation) {
-  const proto::GetPoolLayoutRequest request = make_request(location.pool_id, confirmation);
-  auto result =
-      co_await rpc::gather_responses(runtime_, endpoint_, std::move(location.addresses), request, kQueryOptions,
-                                     [](const auto& response) { return response.is_from_manager(); });
+Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location location, LayoutQuery query) {
+  query.set_pool_id(location.pool_id);
+  auto result = co_await rpc::gather_responses(runtime_, endpoint_, std::move(location.addresses), query, kQueryOptions,
+                                               [](const auto& response) { return response.is_from_manager(); });
   const auto best =
       std::ranges::max_element(result.responses, {}, [](const auto& entry) { return get_rank(entry.second); });
   if (best == result.responses.end() || !best->second.has_layout()) co_return std::nullopt;
@@ -111,7 +105,9 @@ Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location l
 
 void LayoutFinder::cache_location(const std::string& pool_name, const proto::PoolLayout& layout,
                                   const Address& source_address) {
-  Location& location = locations_by_name_[pool_name] = {layout.pool_id()};
+  Location& location = locations_by_name_[pool_name];
+  if (location.pool_id != layout.pool_id()) location.members.clear();
+  location = {.pool_id = layout.pool_id(), .members = std::move(location.members)};
   std::map<uint64_t, const proto::ServerRef*> members;
   for (const proto::ShardConfig& shard : layout.shards()) {
     for (const proto::ShardMember& replica : shard.replicas())
@@ -120,12 +116,16 @@ void LayoutFinder::cache_location(const std::string& pool_name, const proto::Poo
   if (!source_address.empty()) location.addresses.push_back(source_address);
   for (const proto::ServerRef& voter : layout.voters()) {
     if (voter.address() != source_address) location.addresses.push_back(voter.address());
-    location.servers.push_back(voter);
+    location.voters.push_back(voter);
     members.erase(voter.server_id());
   }
   std::vector<std::pair<uint64_t, const proto::ServerRef*>> sample;
   std::ranges::sample(members, std::back_inserter(sample), kMaxKnownMemberCount, runtime_.get_random());
-  for (const auto& [server_id, member] : sample) location.servers.push_back(*member);
+  for (const auto& [server_id, member] : sample) {
+    std::erase_if(location.members, [&](const proto::ServerRef& known) { return known.server_id() == server_id; });
+    location.members.insert(location.members.begin(), *member);
+  }
+  location.members.resize(std::min(location.members.size(), kMaxKnownMemberCount));
 }
 
 }  // namespace fedpool::directory

@@ -13,8 +13,8 @@ namespace fedpool::directory {
 
 using LayoutAnswer = std::optional<proto::GetPoolLayoutRequest::Response>;
 
-// Whether an answer counts as the manager's only after a majority of the voters has confirmed it.
-enum class Confirmation { kOptional, kRequired };
+// A request in which only requires_confirmation and selection are set.
+using LayoutQuery = proto::GetPoolLayoutRequest;
 
 // Merges two answers about one pool. The manager's answer, or else the higher revision, supplies all but the configs.
 // A revision does not order these, because a member reports only that of its catalog.
@@ -27,24 +27,24 @@ class LayoutFinder {
   LayoutFinder(Runtime& runtime, rpc::Endpoint& endpoint) : runtime_(runtime), endpoint_(endpoint) {}
 
   // Asks the source and the voters of the last layout found under this name.
-  Task<LayoutAnswer> query_known_servers(std::string pool_name, Confirmation confirmation);
+  Task<LayoutAnswer> query_known_servers(std::string pool_name, LayoutQuery query);
   // Asks some members of that layout, and the voters for which their racks report a new address.
-  Task<LayoutAnswer> query_located_servers(membership::FleetClient fleet, std::string pool_name,
-                                           Confirmation confirmation);
-  Task<LayoutAnswer> query_voters(proto::PoolRef pool, Confirmation confirmation);
+  Task<LayoutAnswer> query_located_servers(membership::FleetClient fleet, std::string pool_name, LayoutQuery query);
+  Task<LayoutAnswer> query_voters(proto::PoolRef pool, LayoutQuery query);
   // Asks every server until one knows the pool. pool.pool_id() may be 0.
-  Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool, Confirmation confirmation,
+  Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool, LayoutQuery query,
                                   bool requires_majority = false);
   void forget_pool(const std::string& pool_name) { locations_by_name_.erase(pool_name); }
 
  private:
   struct Location {
     uint64_t pool_id = 0;
-    std::vector<Address> addresses;         // The source of the layout, then the other voters.
-    std::vector<proto::ServerRef> servers;  // The voters and some members.
+    std::vector<Address> addresses;  // The source of the layout, then the other voters.
+    std::vector<proto::ServerRef> voters;
+    std::vector<proto::ServerRef> members;  // A sample, from the latest configs received.
   };
 
-  Task<LayoutAnswer> query_servers(std::string pool_name, Location location, Confirmation confirmation);
+  Task<LayoutAnswer> query_servers(std::string pool_name, Location location, LayoutQuery query);
   void cache_location(const std::string& pool_name, const proto::PoolLayout& layout, const Address& source_address);
 
   Runtime& runtime_;

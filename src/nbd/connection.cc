@@ -62,7 +62,7 @@ Task<> Connection::run_adopted_connection(Attachment attachment) {
   const size_t connection_count = pool_.emplace(context_, attachment.name.pool_name).get_usage().connection_count;
   Result<std::shared_ptr<client::Volume>> volume = absl::ResourceExhaustedError("the pool has too many connections");
   if (!credential_ || connection_count <= context_.options.max_connections_per_pool) {
-    volume = co_await context_.catalog.open_volume(attachment.name);
+    volume = co_await context_.catalog.reopen_volume(attachment.name, attachment.size_bytes);
   }
   if (volume.ok()) {
     attachment.volume = *std::move(volume);

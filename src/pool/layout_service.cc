@@ -63,6 +63,7 @@ proto::PoolLayout LayoutService::select_parts(const Collection& collection,
                                               const proto::LayoutSelection& selection) const {
   proto::PoolLayout layout = collection.header;
   add_selected_volumes(layout, collection.lists.volumes(), selection);
+  if (selection.omits_shards()) return layout;
   const PoolVoter* voter = find_voter_(PoolId{layout.pool_id()});
   for (const proto::ShardConfig& config : collection.lists.shards()) {
     if (voter == nullptr || !is_config_known(config, voter->get_state().get_snapshot(), selection)) {

@@ -32,13 +32,19 @@ PoolSession::PoolSession(GatewayContext& gateway, proto::PoolLayout layout, Layo
 }
 
 void PoolSession::apply_layout(proto::PoolLayout layout) {
-  for (const proto::ShardConfig& config : layout.shards()) {
-    if (!replication::validate_config(config).ok()) continue;
-    locators_.try_emplace(config.shard_index(), context_, config).first->second.apply_config(config);
+  for (proto::ShardConfig& config : *layout.mutable_shards()) {
+    if (const auto locator = locators_.find(config.shard_index()); locator != locators_.end()) {
+      locator->second.apply_config(config);
+    } else if (replication::validate_config(config).ok()) {
+      proto::ShardConfig& known = unused_configs_[config.shard_index()];
+      if (config.number() > known.number()) known = std::move(config);
+    }
   }
+  shard_revision_ = std::max(shard_revision_, layout.shard_revision());
   layout_changed_.notify_all();
   if (layout.revision() < layout_.revision()) return;
   layout.clear_shards();
+  layout.clear_volumes();
   layout_ = layout;  // A copy, because a cleared message keeps its memory.
   budget_.set_target(layout_.target());
   reporter_.set_target_p99(std::chrono::microseconds(layout_.target().p99_us()));
@@ -46,14 +52,23 @@ void PoolSession::apply_layout(proto::PoolLayout layout) {
   context_.hedge_policy.set_target_latency(std::chrono::microseconds(layout_.target().p99_us()));
 }
 
+proto::LayoutSelection PoolSession::select_changed_shards() const {
+  proto::LayoutSelection selection;
+  selection.set_base_pool_id(layout_.pool_id());
+  selection.set_base_revision(shard_revision_);
+  return selection;
+}
+
 Task<Result<ShardLocator*>> PoolSession::wait_for_locator(uint32_t shard_index, TimePoint deadline) {
-  while (!locators_.contains(shard_index)) {
+  while (!locators_.contains(shard_index) && !unused_configs_.contains(shard_index)) {
     if (get_runtime().get_time() >= deadline) {
       co_return absl::DeadlineExceededError(fmt::format("no reachable server has the config of shard {}", shard_index));
     }
     context_.request_layout();
     co_await layout_changed_.wait_for(kMinRefreshInterval);
   }
+  if (const auto config = unused_configs_.extract(shard_index))
+    locators_.try_emplace(shard_index, context_, config.mapped());
   co_return &locators_.at(shard_index);
 }
 
@@ -67,7 +82,7 @@ void PoolSession::record_request(bool is_write, double io_units, TimePoint start
 }
 
 Task<> PoolSession::refresh_layout() {
-  Result<proto::PoolLayout> layout = co_await fetch_layout_();
+  Result<proto::PoolLayout> layout = co_await fetch_layout_(select_changed_shards());
   if (layout.ok() && layout->pool_id() == layout_.pool_id()) {
     context_.is_unlisted = false;
     apply_layout(*std::move(layout));

@@ -12,13 +12,15 @@ namespace fedpool::client {
 // A gateway's state for one pool: its layout, its budget, and the reports to its manager.
 class PoolSession {
  public:
-  using LayoutFetcher = std::function<Task<Result<proto::PoolLayout>>()>;
+  using LayoutFetcher = std::function<Task<Result<proto::PoolLayout>>(proto::LayoutSelection)>;
 
   PoolSession(GatewayContext& gateway, proto::PoolLayout layout, LayoutFetcher fetch_layout);
 
   // Ignores the parts of `layout` that are older than the known ones.
   void apply_layout(proto::PoolLayout layout);
-  // Returns the layout without its shards.
+  // Selects the configs that the session may lack.
+  [[nodiscard]] proto::LayoutSelection select_changed_shards() const;
+  // Returns the layout without its shards and volumes.
   [[nodiscard]] const proto::PoolLayout& get_layout() const { return layout_; }
   [[nodiscard]] Runtime& get_runtime() const { return context_.gateway.runtime; }
   // A layout from the members lacks the shards of which none was reachable.
@@ -39,6 +41,9 @@ class PoolSession {
   SessionContext context_;
   proto::PoolLayout layout_;
   LayoutFetcher fetch_layout_;
+  uint64_t shard_revision_ = 0;
+  std::map<uint32_t, proto::ShardConfig>
+      unused_configs_;  // Each becomes a locator with the first request to its shard.
   std::map<uint32_t, ShardLocator> locators_;
   PoolBudget budget_;
   BulkWindow bulk_window_{get_runtime()};

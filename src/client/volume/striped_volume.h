@@ -18,6 +18,9 @@ class StripedVolume final : public Volume {
   StripedVolume(std::shared_ptr<PoolSession> pool, VolumeId volume_id, VolumeMap map, Duration request_timeout)
       : pool_(std::move(pool)), volume_id_(volume_id), map_(std::move(map)), request_timeout_(request_timeout) {}
 
+  [[nodiscard]] bool is_later_than(const PoolSession& pool, VolumeId volume_id) const {
+    return pool_.get() == &pool && volume_id_ > volume_id;
+  }
   // Ignores a map that is not larger.
   void grow_map(VolumeMap map);
 

@@ -26,7 +26,6 @@ void add_selected_volumes(proto::PoolLayout& layout,
 
 bool is_config_known(const proto::ShardConfig& config, const proto::PoolSnapshot& snapshot,
                      const proto::LayoutSelection& selection) {
-  if (selection.omits_shards()) return true;
   if (selection.base_pool_id() != config.pool_id() ||
       std::cmp_greater_equal(config.shard_index(), snapshot.shards_size()))
     return false;

@@ -190,6 +190,8 @@ proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& se
 proto::PoolLayout ReplicatedState::make_layout(const proto::LayoutSelection& selection) const {
   proto::PoolLayout layout = make_catalog(selection);
   layout.set_revision(snapshot_.layout_revision());
+  if (selection.omits_shards()) return layout;
+  layout.set_shard_revision(layout.revision());
   for (const proto::ShardRecord& shard : snapshot_.shards()) {
     if (shard.has_config() && !is_config_known(shard.config(), snapshot_, selection))
       *layout.add_shards() = shard.config();

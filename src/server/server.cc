@@ -117,6 +117,7 @@ class StorageServer final : public Server {
     if (voter == nullptr || voter->needs_recovery()) return std::nullopt;
     proto::PoolLayout layout = voter->make_layout();
     replication::expand_volumes(*layout.mutable_volumes());
+    layout.clear_shard_revision();
     return layout;
   }
 

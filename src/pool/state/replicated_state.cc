@@ -46,10 +46,10 @@ ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot)
 
 // Concatenated messages merge when they are parsed, so only one volume at a time is expanded.
 std::string ReplicatedState::serialize_snapshot() const {
-  proto::PoolSnapshot part = snapshot_;
-  part.clear_volumes();
-  std::string bytes = part.SerializeAsString();
-  part = {};
+  auto volumes = std::exchange(*snapshot_.mutable_volumes(), {});
+  std::string bytes = snapshot_.SerializeAsString();
+  *snapshot_.mutable_volumes() = std::move(volumes);
+  proto::PoolSnapshot part;
   for (const proto::VolumeLayout& volume : snapshot_.volumes()) {
     part.clear_volumes();
     *part.add_volumes() = volume;

@@ -60,7 +60,7 @@ class ReplicatedState {
   void record_volume_change(uint32_t volume_id);
   void subtract_allocated_bytes(const proto::VolumeLayout& volume);
 
-  proto::PoolSnapshot snapshot_;
+  mutable proto::PoolSnapshot snapshot_;  // serialize_snapshot() takes the volumes out and puts them back.
   std::vector<uint64_t> allocated_bytes_;
   // Every change of a volume after volume_change_base_, with its revision, oldest first.
   std::deque<std::pair<uint64_t, VolumeId>> volume_changes_;

@@ -141,7 +141,7 @@ Task<Status> AdminClient::remove_servers(std::vector<std::string> server_names) 
     if (identities.ok()) server_ids.insert(server_ids.end(), identities->begin(), identities->end());
   });
   FEDPOOL_CO_RETURN_IF_ERROR(status);
-  co_return co_await fleet_.forget_servers(server_ids);
+  co_return co_await fleet_.remove_servers(server_ids);
 }
 
 }  // namespace fedpool::admin

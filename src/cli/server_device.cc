@@ -119,11 +119,15 @@ Status validate_device_capacity(const Arguments& arguments) {
                                                 format_size(store::kMaxDeviceBytes)));
 }
 
+Path get_device_path(const Arguments& arguments) {
+  return arguments.contains("--device") ? Path(arguments.get_text("--device"))
+                                        : Path(arguments.get_text("--data-dir")) / "device";
+}
+
 Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const Arguments& arguments) {
   FEDPOOL_RETURN_IF_ERROR(validate_device_capacity(arguments));
   const Path directory = arguments.get_text("--data-dir");
-  FileDeviceOptions options{.path = directory / "device", .size_bytes = arguments.get_number("--capacity")};
-  if (arguments.contains("--device")) options.path = arguments.get_text("--device");
+  FileDeviceOptions options{.path = get_device_path(arguments), .size_bytes = arguments.get_number("--capacity")};
   if (std::error_code error; !std::filesystem::exists(options.path, error) && !error) {
     if (arguments.contains("--device")) return absl::NotFoundError("--device: " + options.path + " does not exist");
     if (options.size_bytes == 0) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "cli/command.h"
 #include "runtime/linux_runtime.h"
 
@@ -12,7 +14,10 @@ std::vector<Parameter> make_device_parameters(const std::string& profile_default
 // Fails with a usage error if --capacity is present and outside the limits of the store.
 Status validate_device_capacity(const Arguments& arguments);
 
-// Opens --device, or else the data file in --data-dir, which is created with the size --capacity if it is absent.
+// Returns --device, or else the data file in --data-dir.
+std::filesystem::path get_device_path(const Arguments& arguments);
+
+// Opens that device. A data file is created with the size --capacity if it is absent.
 // A device with foreign data is refused before any write.
 Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const Arguments& arguments);
 

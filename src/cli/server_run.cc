@@ -37,7 +37,7 @@ Task<> follow_slowdown_file(Runtime& runtime, EmulatedDevice& device, DeviceProf
 }
 
 Task<> wait_until_removed(Runtime& runtime, server::Server& server) {
-  const auto is_removed = [&] { return server.get_membership().is_forgotten(ServerId{server.get_ref().server_id()}); };
+  const auto is_removed = [&] { return server.get_membership().is_removed(ServerId{server.get_ref().server_id()}); };
   if (is_removed()) co_return;
   while (!is_removed()) co_await sleep_until(runtime, runtime.get_next_tick(kRemovalPollInterval));
   // This server may be the only one that knows of the removal so far.
@@ -122,15 +122,18 @@ Status run_server(const Arguments& given_arguments) {
   if (arguments.contains("--slowdown-file")) {
     scope.spawn(follow_slowdown_file(runtime, emulated_device, *profile, arguments.get_text("--slowdown-file")));
   }
-  const server::ServerOptions options{.name = get_server_name(arguments),
-                                      .rack = arguments.get_text("--rack"),
-                                      .listen_address = arguments.get_text("--listen"),
-                                      .advertised_address = *advertised_address,
-                                      .join_addresses = arguments.get_items("--join"),
-                                      .secret = endpoint_options->secret,
-                                      .profile = *profile,
-                                      .encrypts_local_links = endpoint_options->encrypts_local_links,
-                                      .uses_unix_links = endpoint_options->uses_unix_links};
+  std::error_code path_error;
+  const server::ServerOptions options{
+      .name = get_server_name(arguments),
+      .rack = arguments.get_text("--rack"),
+      .listen_address = arguments.get_text("--listen"),
+      .advertised_address = *advertised_address,
+      .join_addresses = arguments.get_items("--join"),
+      .secret = endpoint_options->secret,
+      .profile = *profile,
+      .encrypts_local_links = endpoint_options->encrypts_local_links,
+      .uses_unix_links = endpoint_options->uses_unix_links,
+      .device_path = std::filesystem::canonical(get_device_path(arguments), path_error)};
   return runtime.run(
       serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, std::move(termination)));
 }

@@ -14,7 +14,6 @@ namespace {
 using Tombstone = proto::GroupTombstones::Tombstone;
 using DeliverRequest = proto::DeliverRaftMessageRequest;
 
-constexpr Duration kDeliveryTimeout = 2s;
 constexpr Duration kStorageRetryDelay = 2s;
 constexpr Duration kTransferTimeout = 500ms;
 constexpr Duration kTransferPollInterval = 5ms;
@@ -154,7 +153,7 @@ class Host final : public GroupHost, private ReplicaOwner {
   }
 
   void send_message(const GroupReplica& replica, OutgoingMessage message) override {
-    if (context_.membership.is_forgotten(get_server_id(message.recipient))) return;
+    if (context_.membership.is_removed(get_server_id(message.recipient))) return;
     DeliverRequest request;
     request.set_recipient_id(message.recipient.server_id());
     request.set_sender_incarnation(to_number(context_.monitor.get_local_state().incarnation));
@@ -162,7 +161,7 @@ class Host final : public GroupHost, private ReplicaOwner {
     request.set_group_kind(to_number(replica.get_kind()));
     *request.mutable_message() = std::move(message.message);
     tasks_.spawn(await_delivery(replica.get_id(), get_server_id(message.recipient),
-                                context_.endpoint.call(message.recipient.address(), request, kDeliveryTimeout)));
+                                context_.endpoint.call(message.recipient.address(), request)));
   }
 
   Task<> await_delivery(GroupId group_id, ServerId recipient_id, Task<Result<DeliverRequest::Response>> call) {
@@ -178,7 +177,7 @@ class Host final : public GroupHost, private ReplicaOwner {
     const GroupId group_id{request.group_id()};
     const GroupKind kind{request.group_kind()};
     if (request.recipient_id() != context_.monitor.get_local_state().server.server_id() ||
-        context_.membership.is_forgotten(get_server_id(sender)) || !factories_.contains(kind) ||
+        context_.membership.is_removed(get_server_id(sender)) || !factories_.contains(kind) ||
         stopping_groups_.contains(group_id)) {
       co_return absl::FailedPreconditionError("this server does not accept the Raft message");
     }

@@ -25,7 +25,7 @@ class GroupPeers final : public PeerView {
   // True for a server that is not watched.
   [[nodiscard]] bool is_responsive(ServerId server_id) const override;
   void update_address(proto::ServerRef& server) const override { server = get_current_reference(server); }
-  [[nodiscard]] bool is_removed(ServerId server_id) const override { return membership_.is_forgotten(server_id); }
+  [[nodiscard]] bool is_removed(ServerId server_id) const override { return membership_.is_removed(server_id); }
 
  private:
   health::PeerMonitor& monitor_;

@@ -17,7 +17,6 @@ namespace {
 constexpr Duration kLeaderCheckDelay = 500ms;
 // Finding the leader again also refreshes the voters.
 constexpr Duration kLeaderCacheDuration = 5s;
-constexpr Duration kCollectionTimeout = 1s;
 constexpr size_t kMaxKnownVoterCount = 12;
 
 }  // namespace
@@ -129,7 +128,7 @@ Task<std::vector<proto::ServerRef>> collect_voters(Runtime& runtime, rpc::Endpoi
     if (addresses.empty()) break;
     const auto result = co_await rpc::gather_responses(
         runtime, endpoint, std::move(addresses), request,
-        {.hedge_delay = rpc::kHedgeDelay, .grace_period = kCollectionTimeout, .timeout = kCollectionTimeout},
+        {.hedge_delay = rpc::kHedgeDelay, .grace_period = rpc::kCallTimeout / 2, .timeout = rpc::kCallTimeout / 2},
         is_leader);
     for (const auto& [address, response] : result.responses) {
       has_leader |= response.is_leader();

@@ -6,8 +6,6 @@
 namespace fedpool::consensus {
 namespace {
 
-constexpr Duration kCallTimeout = 2s;
-
 // One answer from every server.
 class SearchPass {
  public:
@@ -33,7 +31,7 @@ class SearchPass {
  private:
   // A new disk answers for the former identities of its server.
   Task<bool> query_server(proto::ServerRef server) {
-    const auto callee = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest(), kCallTimeout);
+    const auto callee = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest());
     if (!callee.ok()) co_return false;
     if (callee->server().server_id() != server.server_id() && callee->server().name() != server.name()) co_return false;
     // A server of another cluster has no replica.
@@ -41,7 +39,7 @@ class SearchPass {
     proto::FindLeaderRequest request;
     request.set_group_id(to_number(query_.group_id));
     request.set_accepts_former_replica(true);
-    const auto replica = co_await endpoint_.call(server.address(), request, kCallTimeout);
+    const auto replica = co_await endpoint_.call(server.address(), request);
     if (!replica.ok()) co_return absl::IsNotFound(replica.status());
     const LogPosition position = to_position(replica->position());
     highest_position_ = std::max(highest_position_, position);
@@ -73,7 +71,7 @@ Task<std::vector<proto::ServerRef>> find_newer_replicas(Runtime& runtime, rpc::E
     }
     previous_position = pass.get_highest_position();
     // A disk that knows no other server learns of the fleet only if the fleet calls it.
-    co_await sleep_for(runtime, kCallTimeout);
+    co_await sleep_for(runtime, rpc::kCallTimeout);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "directory/directory.pb.h"
 #include "rpc/call_errors.h"
 #include "rpc/gathered_call.h"
+#include "rpc/retry_policy.h"
 
 namespace fedpool::directory {
 namespace {
@@ -16,7 +17,6 @@ constexpr rpc::GatherOptions kCallOptions = {.grace_period = 200ms, .timeout = 5
 constexpr Duration kCreationTimeout = 20s;
 // Longer than the reservations of an initialization that has crashed.
 constexpr Duration kConflictTimeout = 15s;
-constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxReservedServerCount = 128;
 
 bool has_cluster(const proto::ReserveInitRequest::Response& response) {
@@ -97,11 +97,10 @@ class InitAttempt {
 Task<Result<InitResult>> initialize_cluster(Runtime& runtime, rpc::Endpoint& endpoint,
                                             std::vector<Address> join_addresses) {
   const TimePoint deadline = runtime.get_time() + kConflictTimeout;
-  for (Duration delay = kRetryDelay;; delay += kRetryDelay) {
+  for (rpc::RetryPolicy retry(runtime, endpoint, rpc::Priority::kBackground);; co_await retry.wait()) {
     Result<InitResult> result = co_await InitAttempt(runtime, endpoint).run_attempt(join_addresses);
     if (!absl::IsAborted(result.status()) || runtime.get_time() >= deadline) co_return result;
     FEDPOOL_COVER("directory.init_conflict");
-    co_await sleep_for(runtime, runtime.get_random().add_jitter(delay));
   }
 }
 

@@ -182,7 +182,7 @@ class Service final : public DirectoryService {
   // True before the initialization too.
   [[nodiscard]] bool needs_directory() const {
     return std::ranges::all_of(membership_.get_cluster_record().directory_voters(), [&](const proto::ServerRef& voter) {
-      return membership_.is_forgotten(ServerId{voter.server_id()});
+      return membership_.is_removed(ServerId{voter.server_id()});
     });
   }
 

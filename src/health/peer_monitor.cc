@@ -22,6 +22,9 @@ constexpr uint32_t kLongSilenceTickCount = 25;
 constexpr uint32_t kSlowHeartbeatTickCount = 8;
 constexpr size_t kRoutineHeartbeatsPerTick = 8;
 constexpr uint64_t kMaxRoutineTickCount = 4;
+// The part of a silence that is blamed on an overload if most other peers are late too. A real loss of most racks is
+// still repaired, 20 times later.
+constexpr double kWidespreadDiscount = 0.95;
 constexpr size_t kMaxReportedSilenceCount = 8;
 // A silence that another server noticed longer before this one has a different cause, such as a partition.
 constexpr Duration kMaxDetectionSkew = 3s;
@@ -57,12 +60,37 @@ struct Peer {
   bool is_silent = false;
   bool is_disk_stalled = false;
   bool is_call_pending = false;
-  bool is_reachable = false;   // The latest heartbeat to the peer has succeeded.
-  bool is_answer_due = false;  // A heartbeat has failed or is pending.
+  bool is_reachable = false;     // The latest heartbeat to the peer has succeeded.
+  bool is_answer_due = false;    // A heartbeat has failed or is pending.
+  bool was_answer_late = false;  // The latest heartbeat took longer than a tick.
   TaskScope locator;
   TaskScope calls;
 
   [[nodiscard]] bool is_urgent() const { return std::ranges::any_of(watches, &Watch::is_urgent); }
+};
+
+// Counts the peers that owe an answer. Unlike the round trips, this shows an overload before any late answer arrives.
+class OverduePeers {
+ public:
+  explicit OverduePeers(const std::map<ServerId, Peer>& peers) {
+    if (std::ranges::none_of(peers, [](const auto& entry) { return entry.second.is_answer_due; })) return;
+    for (const auto& [server_id, peer] : peers) {
+      if (peer.state.is_removed || peer.state.is_replaced) continue;
+      const int vote = peer.is_answer_due || peer.was_answer_late ? 1 : -1;
+      balance_ += vote;
+      balances_by_rack_[peer.state.server.rack()] += vote;
+    }
+  }
+
+  // Whether most peers outside `rack` are late, by a margin that two single failures do not reach.
+  [[nodiscard]] bool is_widespread(const std::string& rack) const {
+    const auto entry = balances_by_rack_.find(rack);
+    return balance_ - (entry == balances_by_rack_.end() ? 0 : entry->second) > 1;
+  }
+
+ private:
+  int balance_ = 0;
+  std::map<std::string, int> balances_by_rack_;
 };
 
 class HeartbeatMonitor final : public PeerMonitor {
@@ -142,12 +170,13 @@ class HeartbeatMonitor final : public PeerMonitor {
     std::erase_if(peers_, [](const auto& entry) { return entry.second.watches.empty(); });
     ++tick_count_;
     recently_silent_ids_.clear();
+    const OverduePeers overdue_peers(peers_);
     const uint64_t routine_tick_count = get_routine_tick_count();
     // A burst of heartbeats delays block I/O. The limit spreads the peers over the ticks.
     size_t remaining_count = std::max(2 * kRoutineHeartbeatsPerTick, 2 * peers_.size() / routine_tick_count);
     for (auto& [server_id, peer] : peers_) {
       if (peer.is_answer_due) {
-        count_missed_tick(peer);
+        count_missed_tick(peer, overdue_peers.is_widespread(peer.state.server.rack()));
       } else if (peer.is_urgent()) {
         start_heartbeat(peer, peer.state.server.address());
       } else if (remaining_count > 0 && is_heartbeat_due(peer, routine_tick_count)) {
@@ -165,20 +194,21 @@ class HeartbeatMonitor final : public PeerMonitor {
 
   // Of two servers that watch each other, the one that was called last waits a tick longer, and so keeps being called.
   [[nodiscard]] bool is_heartbeat_due(const Peer& peer, uint64_t period) const {
-    if (peer.call_tick > peer.heartbeat_tick) return tick_count_ >= peer.call_tick + period;
+    if (peer.call_tick > peer.heartbeat_tick || peer.was_answer_late) return tick_count_ >= peer.call_tick + period;
     return tick_count_ > peer.heartbeat_tick + period ||
            tick_count_ >= peer.call_tick + kSlowHeartbeatTickCount * period;
   }
 
-  void count_missed_tick(Peer& peer) {
+  void count_missed_tick(Peer& peer, bool is_widespread) {
     // In an overload, false alarms add to the load, so the limit grows with the round trips.
     const int64_t limit =
         kMaxMissedTickCount + 2 * rpc::kTimeoutRoundTripCount * endpoint_.get_round_trip().get_median() / kTickInterval;
     peer.is_silent |= ++peer.missed_tick_count >= limit;
     if (peer.missed_tick_count == 1) notify_subscribers(peer);
-    peer.state.unobserved_time += runtime_.get_time() - tick_time_ +
-                                  from_seconds(to_seconds(kTickInterval) * endpoint_.get_round_trip().get_saturation());
-    const bool is_recent = peer.missed_tick_count <= kLongSilenceTickCount;
+    const double overload =
+        std::max(endpoint_.get_round_trip().get_saturation(), is_widespread ? kWidespreadDiscount : 0);
+    peer.state.unobserved_time += runtime_.get_time() - tick_time_ + from_seconds(to_seconds(kTickInterval) * overload);
+    const bool is_recent = peer.missed_tick_count <= kLongSilenceTickCount + peer.state.unobserved_time / kTickInterval;
     if (peer.is_silent && is_recent && recently_silent_ids_.size() < kMaxReportedSilenceCount) {
       recently_silent_ids_.push_back(get_server_id(peer.state.server));
     }
@@ -256,6 +286,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.is_call_pending = false;
     peer.is_reachable = is_answered;
     if (!response.ok()) co_return;
+    peer.was_answer_late = runtime_.get_time() > start_time + kTickInterval;
     endpoint_.get_round_trip().add_sample(address, runtime_.get_time() - start_time);
     if (is_answered || is_successor) update_field(peer, peer.state.is_replaced, is_successor);
     if (is_answered) accept_heartbeat(peer, response->state());
@@ -303,7 +334,7 @@ class HeartbeatMonitor final : public PeerMonitor {
 
   void update_liveness(Peer& peer) {
     PeerState& state = peer.state;
-    if (membership_.is_forgotten(get_server_id(state.server))) update_field(peer, state.is_removed, true);
+    if (membership_.is_removed(get_server_id(state.server))) update_field(peer, state.is_removed, true);
     if (state.is_responsive && peer.missed_tick_count == 0) state.silent_since = runtime_.get_time();
     update_field(peer, state.is_responsive, !state.is_removed && !peer.is_disk_stalled && !peer.is_silent);
   }

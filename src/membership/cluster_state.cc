@@ -21,7 +21,7 @@ Status ClusterState::check_cluster_id(uint64_t cluster_id) const {
 
 bool ClusterState::is_behind(const proto::GossipState& peer) const {
   return is_newer(peer.cluster_id(), peer.cluster_version()) ||
-         (peer.forgotten_checksum() != 0 && peer.forgotten_checksum() != removed_.get_checksum()) ||
+         (peer.removed_checksum() != 0 && peer.removed_checksum() != removed_.get_checksum()) ||
          (peer.gateway_checksum() != 0 && peer.gateway_checksum() != gateway_checksum_) ||
          (peer.maintenance_checksum() != 0 && peer.maintenance_checksum() != maintenance_.get_checksum());
 }
@@ -48,7 +48,7 @@ bool ClusterState::raise_gateway_generation(const std::string& name, uint32_t ge
 void ClusterState::write_header(proto::GossipState& state) const {
   state.set_cluster_id(record_.cluster_id());
   state.set_cluster_version(record_.version());
-  state.set_forgotten_checksum(removed_.get_checksum());
+  state.set_removed_checksum(removed_.get_checksum());
   state.set_gateway_checksum(gateway_checksum_);
   state.set_maintenance_checksum(maintenance_.get_checksum());
 }

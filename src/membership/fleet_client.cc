@@ -243,7 +243,7 @@ Task<Result<uint64_t>> FleetClient::estimate_server_count() {
   co_return count_fleet_servers(*fleet);
 }
 
-Task<Status> FleetClient::forget_servers(std::vector<ServerId> server_ids) {
+Task<Status> FleetClient::remove_servers(std::vector<ServerId> server_ids) {
   proto::ForgetServersRequest request;
   for (const ServerId server_id : server_ids) request.add_server_ids(to_number(server_id));
   FEDPOOL_CO_RETURN_IF_ERROR((co_await call_join_address(runtime_, endpoint_, join_addresses_, request)).status());

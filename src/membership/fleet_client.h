@@ -34,9 +34,9 @@ class FleetClient {
   Task<std::vector<Address>> locate_servers(std::vector<proto::ServerRef> servers);
   // Returns the number of servers that a join address knows of. Calls no other server.
   Task<Result<uint64_t>> estimate_server_count();
-  // See Membership::forget_server. Returns once a server of each rack that answers has stored the removal. Fails if
+  // See Membership::remove_server. Returns once a server of each rack that answers has stored the removal. Fails if
   // only one server has, although others are believed to run.
-  Task<Status> forget_servers(std::vector<ServerId> server_ids);
+  Task<Status> remove_servers(std::vector<ServerId> server_ids);
 
  private:
   Runtime& runtime_;

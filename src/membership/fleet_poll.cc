@@ -9,7 +9,7 @@ namespace fedpool::membership {
 Task<std::set<std::string>> FleetPoll::ask_servers(std::vector<proto::ServerRef> servers) {
   constexpr size_t kWindowSize = 64;
   const auto is_settled = [&](const proto::ServerRef& server) {
-    return answered_ids_.contains(get_server_id(server)) || membership_.is_forgotten(get_server_id(server));
+    return answered_ids_.contains(get_server_id(server)) || membership_.is_removed(get_server_id(server));
   };
   co_await run_in_parallel(runtime_, servers.size(), kWindowSize, [&](size_t index) -> Task<> {
     const proto::ServerRef& server = servers[index];

@@ -94,7 +94,7 @@ auto FleetService::handle_request(ListRackRequest request) -> rpc::ResponseTask<
 }
 
 auto FleetService::handle_request(ForgetServersRequest request) -> rpc::ResponseTask<ForgetServersRequest> {
-  for (const uint64_t server_id : request.server_ids()) view_.forget_server(ServerId{server_id});
+  for (const uint64_t server_id : request.server_ids()) view_.remove_server(ServerId{server_id});
   FEDPOOL_CO_RETURN_IF_ERROR(co_await storage_.wait_for_cluster_save());
   co_return ForgetServersRequest::Response();
 }

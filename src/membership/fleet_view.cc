@@ -120,7 +120,7 @@ void FleetView::set_liveness(ServerId server_id, ServerRecord::Liveness liveness
 
 void FleetView::reissue_own_record(uint64_t superseded_version, bool is_urgent) {
   own_record_.set_version(std::max(superseded_version + 1, get_time()));
-  if (cluster_.is_forgotten(get_own_id())) return;
+  if (cluster_.is_removed(get_own_id())) return;
   store_record(own_rack_, own_record_);
   if (is_urgent) observer_.handle_record_change(own_record_, true);
 }
@@ -156,7 +156,7 @@ void FleetView::merge_record(const ServerRecord& record, Rotation rotation) {
     }
   }
   if (known != nullptr && is_newer_record(*known, record)) return;
-  if (!is_valid_record(record) || cluster_.is_forgotten(server_id)) return;
+  if (!is_valid_record(record) || cluster_.is_removed(server_id)) return;
   if (server_id == get_own_id()) return refute_record(record);
   if (known != nullptr && known->server().rack() != record.server().rack()) {
     if (record.version() == known->version()) return;
@@ -251,7 +251,7 @@ void FleetView::merge_heartbeats(const proto::GossipState& state) {
     const auto index =
         static_cast<int>(std::find(checksums.begin(), checksums.end(), rack.name_checksum) - checksums.begin());
     uint64_t age = index < checksums.size() ? std::min(state.heartbeat_ages(index), state.time()) : state.time();
-    if (&rack == sender_rack && !cluster_.is_forgotten(get_server_id(state.sender()))) age = 0;
+    if (&rack == sender_rack && !cluster_.is_removed(get_server_id(state.sender()))) age = 0;
     rack.heartbeat_time = std::max(rack.heartbeat_time, state.time() - age);
     if (rack.heartbeat_time + kRecentHeartbeatMs > now) rack.missed_check_count = 0;
   }
@@ -291,8 +291,8 @@ void FleetView::merge_cluster_record(const proto::ClusterRecord& record) {
   if (cluster_.merge_record(record)) observer_.handle_cluster_change();
 }
 
-void FleetView::forget_server(ServerId server_id) {
-  if (!cluster_.add_forgotten(server_id)) return;
+void FleetView::remove_server(ServerId server_id) {
+  if (!cluster_.add_removed(server_id)) return;
   if (server_id == get_own_id())
     log_error("this server was removed from the cluster; it can rejoin with an empty disk");
   erase_record(server_id);
@@ -320,7 +320,7 @@ Status FleetView::merge_state(const proto::GossipState& state, Rotation rotation
   // A version from before the jump would make this server look older than a former identity with its name.
   if (clock_.advance_to(state.time()) > kLargeClockJumpMs) reissue_own_record(own_record_.version(), false);
   merge_cluster_record(state.cluster());
-  for (const auto& entry : state.forgotten()) forget_server(ServerId{entry.server_id()});
+  for (const auto& entry : state.removed_servers()) remove_server(ServerId{entry.server_id()});
   for (const auto& entry : state.gateways()) raise_gateway_generation(entry.name(), entry.generation());
   for (const proto::MaintenanceWindow& window : state.maintenance_windows()) merge_maintenance(window);
   for (const proto::RackSummary& summary : state.summaries()) merge_summary(summary);

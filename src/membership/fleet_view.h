@@ -66,7 +66,7 @@ class FleetView {
   [[nodiscard]] const proto::ServerRecord& get_own_record() const { return own_record_; }
   [[nodiscard]] ServerId get_own_id() const { return get_server_id(own_record_); }
   [[nodiscard]] const std::string& get_own_rack_name() const { return own_record_.server().rack(); }
-  // Includes this server, unless it is forgotten.
+  // Includes this server, unless it is removed.
   [[nodiscard]] const Rack& get_own_rack() const { return own_rack_; }
   [[nodiscard]] uint64_t get_rack_checksum() const;
   // Includes the own rack.
@@ -87,7 +87,7 @@ class FleetView {
   void set_liveness(ServerId server_id, proto::ServerRecord::Liveness liveness);
   void merge_record(const proto::ServerRecord& record, Rotation rotation = Rotation::kKeepSample);
   void merge_cluster_record(const proto::ClusterRecord& record);
-  void forget_server(ServerId server_id);
+  void remove_server(ServerId server_id);
   void raise_gateway_generation(const std::string& name, uint32_t generation);
   void merge_maintenance(const proto::MaintenanceWindow& window);
   [[nodiscard]] uint64_t get_maintenance_ms(const proto::ServerRef& server) const {

@@ -92,8 +92,8 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     co_return absl::NotFoundError(fmt::format("server={} is not known in rack={}", server.name(), server.rack()));
   }
 
-  void forget_server(ServerId server_id) override { view_.forget_server(server_id); }
-  bool is_forgotten(ServerId server_id) const override { return view_.get_cluster().is_forgotten(server_id); }
+  void remove_server(ServerId server_id) override { view_.remove_server(server_id); }
+  bool is_removed(ServerId server_id) const override { return view_.get_cluster().is_removed(server_id); }
   const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
 
   bool is_in_maintenance(const proto::ServerRef& server) const override { return view_.get_maintenance_ms(server) > 0; }

@@ -51,9 +51,9 @@ class Membership {
   virtual Task<Result<proto::ServerRecord>> locate_server(proto::ServerRef server) = 0;
 
   // Drops a server from the view of every server, and keeps it out even if it still runs.
-  virtual void forget_server(ServerId server_id) = 0;
-  // True only if forget_server() was called for it on some server.
-  [[nodiscard]] virtual bool is_forgotten(ServerId server_id) const = 0;
+  virtual void remove_server(ServerId server_id) = 0;
+  // True only if remove_server() was called for it on some server.
+  [[nodiscard]] virtual bool is_removed(ServerId server_id) const = 0;
 
   // Whether the operator has announced that `server` may be stopped now.
   [[nodiscard]] virtual bool is_in_maintenance(const proto::ServerRef& server) const = 0;
@@ -69,7 +69,7 @@ class Membership {
   // Spreads `record` if its version is higher than the present one's. Fails with kFailedPrecondition if this server
   // already has another cluster_id. Servers with different nonzero identifiers ignore each other.
   virtual Status publish_cluster_record(const proto::ClusterRecord& record) = 0;
-  // Returns once the present cluster record and forgotten servers are durable on this server.
+  // Returns once the present cluster record and removed servers are durable on this server.
   virtual Task<Status> wait_for_cluster_save() = 0;
   // Makes the known servers durable now, which otherwise takes seconds.
   virtual Task<Status> save_known_servers() = 0;

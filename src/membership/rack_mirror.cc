@@ -4,7 +4,6 @@ namespace fedpool::membership {
 namespace {
 
 constexpr size_t kMirrorServerCount = 2;
-constexpr Duration kCallTimeout = 2s;
 
 bool has_same_totals(proto::RackSummary left, const proto::RackSummary& right) {
   left.set_time(right.time());
@@ -23,7 +22,7 @@ RecordPointers RackMirror::list_mirrored_records(const std::string& rack) const 
   const auto mirror = mirrors_.find(rack);
   if (mirror == mirrors_.end()) return records;
   for (const proto::ServerRecord& record : mirror->second.records()) {
-    if (!view_.get_cluster().is_forgotten(get_server_id(record))) records.push_back(&record);
+    if (!view_.get_cluster().is_removed(get_server_id(record))) records.push_back(&record);
   }
   return records;
 }
@@ -69,7 +68,7 @@ Task<> RackMirror::refresh_mirror(std::string name) {
   const Rack* rack = view_.find_rack(name);
   if (rack == nullptr) co_return;
   if (rack->is_silent()) {
-    // Replaces forgotten servers in the sample, so that the rack stays known until its last server is forgotten.
+    // Replaces removed servers in the sample, so that the rack stays known until its last server is removed.
     for (const proto::ServerRecord* record : list_mirrored_records(name)) view_.merge_record(*record);
     co_return;
   }
@@ -78,7 +77,7 @@ Task<> RackMirror::refresh_mirror(std::string name) {
   proto::ListRackRequest request;
   request.set_cluster_id(view_.get_cluster().get_record().cluster_id());
   request.set_rack(name);
-  auto response = co_await endpoint_.call(source->server().address(), request, kCallTimeout);
+  auto response = co_await endpoint_.call(source->server().address(), request);
   if (response.ok()) mirrors_[name] = *std::move(response);
 }
 

@@ -19,7 +19,7 @@ class RackMirror {
 
   // Fetches a rack again if its summary has changed.
   void run_period();
-  // Returns the mirrored records of `rack`, without forgotten servers.
+  // Returns the mirrored records of `rack`, without removed servers.
   [[nodiscard]] RecordPointers list_mirrored_records(const std::string& rack) const;
   // Returns the servers of the own rack that hold mirrors, and the next two, which may have held them before.
   [[nodiscard]] RecordPointers list_mirror_servers() const;

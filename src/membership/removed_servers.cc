@@ -26,7 +26,8 @@ void RemovedServers::write_response(const proto::GossipState& request, proto::Go
   const auto& checksums = request.removed_bucket_checksums();
   for (const auto& [index, bucket] : buckets_) {
     if (checksums.size() == kBucketCount && checksums[index] == bucket.checksum) continue;
-    for (const ServerId server_id : bucket.server_ids) response.add_forgotten()->set_server_id(to_number(server_id));
+    for (const ServerId server_id : bucket.server_ids)
+      response.add_removed_servers()->set_server_id(to_number(server_id));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "membership/view_storage.h"
 
 #include "base/log.h"
+#include "rpc/endpoint.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::membership {
@@ -9,7 +10,6 @@ namespace {
 constexpr size_t kSavedSampleSize = 256;  // Over all other racks.
 constexpr std::string_view kRemovedPrefix = "membership/removed/";
 constexpr int kMaxDelayCount = 10;
-constexpr Duration kSaveTimeout = 3s;
 constexpr Duration kRetryInterval = 30s;
 
 }  // namespace
@@ -18,7 +18,7 @@ Status ViewStorage::load_view() {
   for (const auto& [key, value] : metadata_.list_metadata(kRemovedPrefix)) {
     proto::RemovedBucket bucket;
     if (!bucket.ParseFromString(value)) return absl::DataLossError(fmt::format("metadata key={} is malformed", key));
-    for (const uint64_t server_id : bucket.server_ids()) view_.forget_server(ServerId{server_id});
+    for (const uint64_t server_id : bucket.server_ids()) view_.remove_server(ServerId{server_id});
   }
   for (const auto& [index, bucket] : view_.get_cluster().get_removed_servers().get_buckets()) {
     saved_bucket_sizes_[index] = bucket.server_ids.size();
@@ -61,7 +61,7 @@ Task<> ViewStorage::save_entry(Entry& entry) {
 }
 
 Task<Status> ViewStorage::wait_for_cluster_save() {
-  const TimePoint deadline = runtime_.get_time() + kSaveTimeout;
+  const TimePoint deadline = runtime_.get_time() + rpc::kCallTimeout;
   while (!cluster_.writer.is_empty()) {
     if (!co_await saved_.wait_until(deadline))
       co_return absl::DeadlineExceededError("the server cannot save the cluster state");

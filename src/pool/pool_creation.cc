@@ -18,7 +18,6 @@ namespace {
 using CreationResult = Result<proto::CreatePoolRequest::Response>;
 
 constexpr Duration kCreationTimeout = 28s;
-constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kDelegateSampleSize = 64;  // More than gossip holds of one among many racks.
 
 Task<CreationResult> wait_for_creation(const ServerContext& server, PoolId pool_id,
@@ -104,6 +103,7 @@ ResponseTask<proto::CreatePoolRequest> create_pool(const ServerContext& server, 
   FEDPOOL_CO_RETURN_IF_ERROR(validate_target(request.target()));
   if (request.request_id() == 0) request.set_request_id(server.runtime.get_random()());
   const TimePoint deadline = server.runtime.get_time() + kCreationTimeout;
+  rpc::RetryPolicy retry = server.make_retry_policy(rpc::Priority::kForeground);
   while (true) {
     // A pool with this name may come from an earlier attempt of this request, or may be about to disappear.
     const Result<proto::PoolRef> existing = co_await server.directory.find_pool(request.name());
@@ -118,7 +118,7 @@ ResponseTask<proto::CreatePoolRequest> create_pool(const ServerContext& server, 
     const bool should_retry =
         absl::IsUnavailable(status) || absl::IsNotFound(status) || (absl::IsAlreadyExists(status) && !existing.ok());
     if (!should_retry || server.runtime.get_time() >= deadline) co_return result;
-    co_await sleep_for(server.runtime, kRetryDelay);
+    co_await retry.wait();
   }
 }
 

@@ -6,8 +6,9 @@
 
 namespace fedpool::replication {
 
-FenceMemory::FenceMemory(Runtime& runtime, proto::ServerRef server, const proto::DiskEvidence& evidence)
-    : runtime_(runtime), server_(std::move(server)), evidence_(evidence) {
+FenceMemory::FenceMemory(Runtime& runtime, uint64_t first_key, proto::ServerRef server,
+                         const proto::DiskEvidence& evidence)
+    : runtime_(runtime), first_key_(first_key), server_(std::move(server)), evidence_(evidence) {
   while (open_page()) {
   }
 }
@@ -40,8 +41,7 @@ bool FenceMemory::may_resume(const proto::ShardMember& member) const {
 }
 
 bool FenceMemory::open_page() {
-  // The server's identifier itself is the key of the disk witness.
-  const HostMemoryPtr page = runtime_.open_host_memory(server_.server_id() + 1 + pages_.size());
+  const HostMemoryPtr page = runtime_.open_host_memory(first_key_ + pages_.size());
   is_exhausted_ = !page;
   if (is_exhausted_) return false;
   pages_.push_back(page);

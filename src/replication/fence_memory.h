@@ -15,8 +15,8 @@ namespace fedpool::replication {
 // member must remember of them to resume after a restart of its process without a manager.
 class FenceMemory {
  public:
-  // `runtime` and `evidence` must outlive the object.
-  FenceMemory(Runtime& runtime, proto::ServerRef server, const proto::DiskEvidence& evidence);
+  // Uses the pages from `first_key` on. `runtime` and `evidence` must outlive the object.
+  FenceMemory(Runtime& runtime, uint64_t first_key, proto::ServerRef server, const proto::DiskEvidence& evidence);
 
   // Records that the member has granted or followed `epoch`, or has applied the config that starts with it.
   void raise_epoch(GrantId grant_id, uint64_t epoch);
@@ -31,6 +31,7 @@ class FenceMemory {
   bool open_page();
 
   Runtime& runtime_;
+  uint64_t first_key_;
   proto::ServerRef server_;
   const proto::DiskEvidence& evidence_;
   std::vector<HostMemoryPtr> pages_;

@@ -40,7 +40,8 @@ void Scheduler::sample_scheduling_delay(TimePoint time) {
   const TimePoint deadline = scheduled_timers_.empty() ? TimePoint::max() : scheduled_timers_.begin()->deadline_;
   if (deadline <= previous_time || deadline > time) return;
   const Duration limit = std::max(kMinSampleLimit, kSampleLimitFactor * scheduling_delay_);
-  scheduling_delay_ += (std::min(get_time() - deadline, limit) - scheduling_delay_) / kAveragedSampleCount;
+  latest_lateness_ = get_time() - deadline;
+  scheduling_delay_ += (std::min(latest_lateness_, limit) - scheduling_delay_) / kAveragedSampleCount;
 }
 
 void Scheduler::run_timers_due_by(TimePoint time) {

@@ -61,6 +61,8 @@ class Scheduler {
   // Returns how late the recent timers have run on average, which shows how long this thread waits for a processor.
   // A single pause hardly raises it.
   [[nodiscard]] Duration get_scheduling_delay() const { return scheduling_delay_; }
+  // The latest sample of it. A starved thread takes too few samples for the average to follow.
+  [[nodiscard]] Duration get_latest_lateness() const { return latest_lateness_; }
 
  protected:
   // Runs posted and expired timers until none remains.
@@ -77,6 +79,7 @@ class Scheduler {
   void sample_scheduling_delay(TimePoint time);
 
   Duration scheduling_delay_{};
+  Duration latest_lateness_{};
   TimePoint last_run_time_;
   IntrusiveList<Timer> posted_timers_;
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> scheduled_timers_;

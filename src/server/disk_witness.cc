@@ -36,9 +36,8 @@ bool has_mirrored_commit(const HostMemory& memory, const proto::DiskHistory& his
 
 }  // namespace
 
-Task<> DiskWitness::start(Runtime& runtime, store::Store& store, Incarnation incarnation) {
-  memory_ = runtime.open_host_memory(to_number(store.get_server_id()));
-  if (!memory_) memory_ = std::make_shared<HostMemory>();
+Task<> DiskWitness::start(HostMemoryPtr host_memory, store::Store& store, Incarnation incarnation) {
+  memory_ = host_memory ? std::move(host_memory) : std::make_shared<HostMemory>();
   HostMemory& memory = *memory_;
   const proto::DiskHistory previous = load_history(store);
   const bool is_continued = has_mirrored_commit(memory, previous, store.get_recovered_position());

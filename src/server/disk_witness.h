@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/disk_evidence.h"
-#include "runtime/runtime.h"
+#include "runtime/host_memory.h"
 #include "server/disk_witness.pb.h"
 #include "store/store.h"
 
@@ -13,7 +13,7 @@ namespace fedpool::server {
 class DiskWitness {
  public:
   // Call before any other change of `store`, which must not commit after this object is destroyed.
-  Task<> start(Runtime& runtime, store::Store& store, Incarnation incarnation);
+  Task<> start(HostMemoryPtr host_memory, store::Store& store, Incarnation incarnation);
 
   // Extends the evidence to every incarnation that has run on the disk, on the operator's word. Fails with
   // kFailedPrecondition if start() found that the disk lacks a commit.

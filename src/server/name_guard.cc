@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kFirstCheckDelay = 50ms;
 constexpr Duration kMaxCheckDelay = 1min;
-constexpr Duration kClaimTimeout = 1s;
 
 }  // namespace
 
@@ -37,7 +36,7 @@ Task<> NameGuard::watch_for_conflict() {
       proto::ClaimNameRequest request;
       *request.mutable_caller() = local;
       request.set_uptime_ms(get_uptime_ms());
-      const auto response = co_await endpoint_.call(other.address(), request, kClaimTimeout);
+      const auto response = co_await endpoint_.call(other.address(), request);
       if (!response.ok() || !response->is_refused() || !options_.is_empty()) continue;
       conflict_ = absl::InvalidArgumentError(
           fmt::format("the running server at {} in rack {} already has the name '{}': choose another --name",

@@ -121,7 +121,8 @@ void MeteredDevice::record_latency(Duration latency, Duration service_time, Dura
   period_min_slowdown_ =
       std::min(period_min_slowdown_, to_seconds(latency) / to_seconds(declared_latency + kLatencyTolerance));
   ++period_operation_count_;
-  if (latency > kSlowRatio * (declared_latency + kLatencyTolerance + scheduler_.get_scheduling_delay())) {
+  const Duration scheduling_delay = std::max(scheduler_.get_scheduling_delay(), scheduler_.get_latest_lateness());
+  if (latency > kSlowRatio * (declared_latency + kLatencyTolerance + scheduling_delay)) {
     ++period_late_count_;
   }
 }

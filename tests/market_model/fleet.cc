@@ -139,8 +139,8 @@ class Fleet::OfferSnapshot final : public membership::Membership {
   [[nodiscard]] Address get_clone_address() const override { return {}; }
   [[nodiscard]] uint32_t get_gateway_generation(const std::string& /*name*/) const override { return 0; }
   void raise_gateway_generation(const std::string& /*name*/, uint32_t /*generation*/) override {}
-  void forget_server(ServerId /*server_id*/) override {}
-  [[nodiscard]] bool is_forgotten(ServerId /*server_id*/) const override { return false; }
+  void remove_server(ServerId /*server_id*/) override {}
+  [[nodiscard]] bool is_removed(ServerId /*server_id*/) const override { return false; }
   [[nodiscard]] const proto::ClusterRecord& get_cluster_record() const override {
     return proto::ClusterRecord::default_instance();
   }

@@ -61,7 +61,7 @@ class LayoutCollector {
   [[nodiscard]] std::vector<proto::ServerRef> list_silent_members() const {
     std::vector<proto::ServerRef> members;
     for (const auto& [server_id, member] : named_servers_) {
-      if (!answered_ids_.contains(server_id) && !server_.membership.is_forgotten(server_id)) members.push_back(member);
+      if (!answered_ids_.contains(server_id) && !server_.membership.is_removed(server_id)) members.push_back(member);
     }
     return members;
   }
@@ -103,7 +103,7 @@ class LayoutCollector {
 
   void add_server(const proto::ServerRef& member) {
     const ServerId server_id = get_server_id(member);
-    if (!named_servers_.try_emplace(server_id, member).second || server_.membership.is_forgotten(server_id)) return;
+    if (!named_servers_.try_emplace(server_id, member).second || server_.membership.is_removed(server_id)) return;
     if (server_.runtime.get_time() < deadline_) calls_.spawn(ask_member(member));
   }
 

@@ -23,7 +23,6 @@ using proto::PoolHeader;
 constexpr size_t kMaxRegistrationBytes = 7 * kKiB;
 // Of all pools, if there is one pool per server.
 constexpr uint64_t kMaxRegisteredMemberCount = 16384;
-constexpr Duration kRetryDelay = 1s;
 constexpr Duration kVoterTimeout = 3s;
 constexpr int kMaxRegistrationAttemptCount = 3;
 constexpr double kMaxFleetRegistrationsPerSecond = 1000;
@@ -33,7 +32,6 @@ constexpr Duration kRegistrationCheckInterval = 5s;
 constexpr Duration kPlacementTimeout = 20s;
 // Concurrent creations can make one auction miss, so a creation fails only after several.
 constexpr uint32_t kMaxCreationMissCount = 4;
-constexpr Duration kRecoveryCallTimeout = 2s;
 constexpr Duration kReleaseTimeout = 5s;
 // The group outlives the deletion by this, so that a retried request still gets the outcome.
 constexpr Duration kGroupRetentionTime = 1s;
@@ -51,7 +49,7 @@ Task<> Lifecycle::start_managing() {
     Status status = absl::UnavailableError("no second server has joined the pool's group");
     if (is_replicated) status = co_await claim_name();
     for (int count = 1; is_replicated && count < kMaxRegistrationAttemptCount && absl::IsUnavailable(status); ++count) {
-      co_await sleep_for(context_.server.runtime, kRetryDelay);
+      co_await retry_.wait();
       status = co_await claim_name();
     }
     if (!status.ok()) co_await finish_creation(status);
@@ -68,8 +66,8 @@ Task<> Lifecycle::recover_state() {
   };
   Task<CollectedLayout> collection =
       is_in_phase(PoolHeader::DELETING)
-          ? collect_layout(context_.server, make_trusted_layout(state), context_.roster, kRecoveryCallTimeout)
-          : collect_complete_layout(context_.server, make_trusted_layout(state), context_.roster, kRecoveryCallTimeout,
+          ? collect_layout(context_.server, make_trusted_layout(state), context_.roster, rpc::kCallTimeout)
+          : collect_complete_layout(context_.server, make_trusted_layout(state), context_.roster, rpc::kCallTimeout,
                                     handle_silence);
   const CollectedLayout collected = co_await collection;
   FEDPOOL_COVER("pool.recover_state");
@@ -94,7 +92,7 @@ Task<> Lifecycle::recover_state() {
 
 Task<> Lifecycle::delay_recovery(std::string blocked_reason) {
   recovery_blocked_reason_ = ": " + blocked_reason;
-  co_await sleep_for(context_.server.runtime, kRetryDelay);
+  co_await retry_.wait();
 }
 
 Task<> Lifecycle::run_phases() {
@@ -143,7 +141,7 @@ Task<> Lifecycle::finish_creation(Status outcome) {
 
 Task<> Lifecycle::commit_until_applied(PoolLog::CommandFactory make_command) {
   while (!(co_await context_.log.commit_command(make_command)).ok()) {
-    co_await sleep_for(context_.server.runtime, kRetryDelay);
+    co_await retry_.wait();
   }
 }
 
@@ -229,7 +227,7 @@ Task<> Lifecycle::finish_deletion() {
   Runtime& runtime = context_.server.runtime;
   const TimePoint deadline = context_.get_time() + kReleaseTimeout;
   while (!(co_await free_name()).ok()) {
-    co_await sleep_for(runtime, runtime.get_random().add_jitter(kRetryDelay));
+    co_await retry_.wait();
   }
   check_stop_point("name_freed");
   // Any other member releases its grants when the directory tells it that the pool is deleted.

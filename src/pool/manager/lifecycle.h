@@ -49,6 +49,7 @@ class Lifecycle {
   Status registration_status_;
   Registration registered_;
   bool is_deleted_ = false;
+  rpc::RetryPolicy retry_ = context_.server.make_retry_policy(rpc::Priority::kBackground);
   TaskScope tasks_;
 };
 

@@ -44,6 +44,7 @@ void record_late_servers(ManagerContext& context, const proto::ReportTrafficRequ
     if (member->second.is_silent()) silent_ids.insert(member->first);
   }
   const TimePoint now = context.get_time();
+  if (context.is_overloaded()) late_ids.clear();
   observations.late_servers.add_report(report.gateway_id(), late_ids, silent_ids, now);
   for (const ServerId server_id : late_ids) {
     if (observations.late_servers.is_late(server_id, now)) context.notify_server_change(server_id);

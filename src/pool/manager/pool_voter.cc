@@ -9,7 +9,6 @@
 namespace fedpool::pool {
 namespace {
 
-constexpr Duration kDirectoryRetryDelay = 1s;
 constexpr Duration kOrphanCheckInterval = 60s;
 constexpr double kFleetOrphanChecksPerSecond = 20;
 
@@ -49,12 +48,11 @@ void PoolVoter::handle_voter_change() {
 }
 
 Task<std::vector<proto::ServerRef>> PoolVoter::find_published_voters() {
-  while (true) {
+  for (rpc::RetryPolicy retry = server_.make_retry_policy(rpc::Priority::kBackground);; co_await retry.wait()) {
     const Result<proto::PoolRef> pool = co_await server_.directory.find_pool_by_id(pool_id_);
     if (pool.ok()) co_return std::vector(pool->voters().begin(), pool->voters().end());
     discard_if_orphaned(pool.status());
     if (!absl::IsUnavailable(pool.status())) co_return std::vector<proto::ServerRef>();
-    co_await sleep_for(server_.runtime, kDirectoryRetryDelay);
   }
 }
 

@@ -23,7 +23,6 @@ constexpr uint64_t kSkippedRevisionCount = 1 << 20;
 constexpr uint64_t kSkippedTermCount = uint64_t{1} << 32;
 constexpr uint64_t kSkippedConfigCount = 1 << 10;
 constexpr uint32_t kSkippedVolumeIdCount = 1 << 10;
-constexpr Duration kCollectionTimeout = 2s;
 
 // The grants of the lost commits are not known. The members report them, and release those that are not listed here.
 proto::ShardRecord make_shard_record(const proto::ShardConfig& config, const proto::Grant& replica_grant) {
@@ -63,7 +62,7 @@ using ServerField = google::protobuf::RepeatedPtrField<proto::ServerRef>;
 
 int64_t count_removed(const ServerContext& server, const ServerField& voters) {
   return std::ranges::count_if(
-      voters, [&](const proto::ServerRef& voter) { return server.membership.is_forgotten(get_server_id(voter)); });
+      voters, [&](const proto::ServerRef& voter) { return server.membership.is_removed(get_server_id(voter)); });
 }
 
 bool is_quorum_lost(const ServerContext& server, const ServerField& voters) {
@@ -79,7 +78,7 @@ bool are_all_removed(const ServerContext& server, const ServerField& voters) {
 void add_lost_shards(const ServerContext& server, const ServerField& voters, CollectedLayout& collected) {
   proto::ShardMember replica;
   *replica.mutable_server() = *std::ranges::find_if(
-      voters, [&](const proto::ServerRef& voter) { return server.membership.is_forgotten(get_server_id(voter)); });
+      voters, [&](const proto::ServerRef& voter) { return server.membership.is_removed(get_server_id(voter)); });
   auto& shards = *collected.layout.mutable_shards();
   for (const proto::ShardConfig& config : shards) collected.unlocated_shards.erase(config.shard_index());
   for (const uint32_t shard_index : collected.unlocated_shards) {
@@ -145,7 +144,7 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
   } else if (!absl::IsFailedPrecondition(registered.status())) {
     co_return;
   }
-  CollectedLayout collected = co_await collect_layout(server, part.catalog(), part.roster(), kCollectionTimeout);
+  CollectedLayout collected = co_await collect_layout(server, part.catalog(), part.roster(), rpc::kCallTimeout);
   const auto is_founder = [&] {
     return collected.silent_servers.empty() && !collected.has_voter && !collected.members.empty() &&
            (registered.ok() || is_quorum_lost(server, collected.layout.voters())) &&
@@ -167,7 +166,7 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
            .empty())
     co_return;
   collected =
-      co_await collect_complete_layout(server, part.catalog(), part.roster(), kCollectionTimeout, handle_silence);
+      co_await collect_complete_layout(server, part.catalog(), part.roster(), rpc::kCallTimeout, handle_silence);
   if (!is_founder()) co_return;
   FEDPOOL_COVER("pool.recreate_group");
   add_lost_shards(server, voters, collected);

@@ -64,7 +64,7 @@ void LogMonitor::check_commit(SimulatedServer& server, const consensus::Group& g
 bool LogMonitor::check_majority_lost(CommittedLog& log) const {
   const auto is_retained = [&](ServerId server_id) {
     return std::ranges::none_of(servers_, [&](const SimulatedServer* server) {
-      return server->get_instance() != nullptr && server->get_instance()->get_membership().is_forgotten(server_id);
+      return server->get_instance() != nullptr && server->get_instance()->get_membership().is_removed(server_id);
     });
   };
   log.has_lost_majority = log.has_lost_majority || !consensus::includes_majority(log.config, is_retained);

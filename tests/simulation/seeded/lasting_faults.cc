@@ -186,7 +186,7 @@ void restore_former_voter(RunContext& context, absl::FunctionRef<void()> wait_fo
   restart_server(server);
   if (cluster.wait_until([&] { return server.is_serving(); }, 10s)) {
     // As if the operator had repeated the removals through this server.
-    for (const auto& voter : lost_voters) server.get_instance()->get_membership().forget_server(get_server_id(voter));
+    for (const auto& voter : lost_voters) server.get_instance()->get_membership().remove_server(get_server_id(voter));
   }
   cluster.advance_time(draw_log_uniform(context.random, 1s, 30s));
   cluster.get_network().heal(partition_id);

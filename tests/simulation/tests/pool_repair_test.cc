@@ -167,7 +167,7 @@ TEST(Return, EmptyDiskIsRepairedWithoutAGracePeriod) {
   EXPECT_GT(cluster.get_counters(pool_id).completed_move_count(), 0);
 }
 
-TEST(Return, ServerReleasesItsGrantsAfterTheManagerHasForgottenThem) {
+TEST(Return, ServerReleasesItsGrantsAfterTheManagerHasRemovedThem) {
   LoadedCluster cluster;
   const PoolId pool_id = cluster.create_loaded_pool();
   SimulatedServer& server = cluster.get_plain_member(pool_id);

@@ -148,8 +148,8 @@ TEST_F(DuplicateNameWithData, RemovalOfTheDrainedOneSparesTheSilentOne) {
   ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_server(format_server_id(first))));
   second_.resume();
   cluster_.advance_time(10s);
-  EXPECT_TRUE(second_.get_instance()->get_membership().is_forgotten(get_server_id(first)));
-  EXPECT_FALSE(second_.get_instance()->get_membership().is_forgotten(get_server_id(second)));
+  EXPECT_TRUE(second_.get_instance()->get_membership().is_removed(get_server_id(first)));
+  EXPECT_FALSE(second_.get_instance()->get_membership().is_removed(get_server_id(second)));
 }
 
 }  // namespace

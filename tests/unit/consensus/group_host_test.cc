@@ -305,7 +305,7 @@ TEST_F(GroupHostTest, RebuildsOnlyAfterLostMajorityIsRemoved) {
   for (size_t index = 0; index < 3; ++index) {
     simulation.advance_time(30s);
     EXPECT_EQ(find_group(survivor)->get_leader(), std::nullopt);
-    survivor.membership->forget_server(get_server_id(voters[index]));
+    survivor.membership->remove_server(get_server_id(voters[index]));
   }
   append_text("b");
   EXPECT_EQ(get_group().get_rebuild_count(), 1);
@@ -342,7 +342,7 @@ TEST_F(GroupHostTest, FormerVoterRecreatesTheGroupOnlyAboveItsOldTerms) {
   former_voter.monitor->set_draining(false);
   for (const proto::ServerRef& voter : get_group().get_voters()) {
     get_server(voter).crash_process();
-    former_voter.membership->forget_server(get_server_id(voter));
+    former_voter.membership->remove_server(get_server_id(voter));
   }
   const auto recreate_group = [&](uint64_t first_position) {
     return simulation.run_task(

@@ -164,7 +164,7 @@ TEST_F(DirectoryTest, InitRecreatesDirectoryAfterAllVotersAreRemoved) {
   EXPECT_THAT(simulation.run_task(survivor_client.list_pools()), has_error(StatusCode::kUnavailable));
   EXPECT_FALSE(simulation.run_task(start_init({survivor.reference.address()})).value().is_new);
 
-  for (const auto& voter : cluster.directory_voters()) survivor.membership->forget_server(ServerId{voter.server_id()});
+  for (const auto& voter : cluster.directory_voters()) survivor.membership->remove_server(ServerId{voter.server_id()});
   simulation.advance_time(10s);
   const InitResult result = simulation.run_task(start_init({survivor.reference.address()})).value();
   EXPECT_TRUE(result.is_new);

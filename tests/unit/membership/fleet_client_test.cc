@@ -71,10 +71,10 @@ TEST_F(FleetClientTest, NewestIdentityOfNameWins) {
   EXPECT_EQ(get_server_id(identities[0]), servers[5].get_id());
 }
 
-TEST_F(FleetClientTest, ForgottenServerStaysUnlistedAfterItRestarts) {
+TEST_F(FleetClientTest, RemovedServerStaysUnlistedAfterItRestarts) {
   start_fleet(9, 3);
   servers[5].power_off();
-  ASSERT_OK(simulation.run_task(client.forget_servers({servers[5].get_id()})));
+  ASSERT_OK(simulation.run_task(client.remove_servers({servers[5].get_id()})));
   simulation.advance_time(2s);
   servers[5].start_process();
   simulation.advance_time(2s);
@@ -86,10 +86,10 @@ TEST_F(FleetClientTest, ConfirmedRemovalsSurviveOnAnyOneRack) {
   start_fleet(6, 3);
   std::vector<ServerId> server_ids(10'000);
   for (ServerId& server_id : server_ids) server_id = simulation.get_random().draw_id<ServerId>();
-  ASSERT_OK(simulation.run_task(client.forget_servers(server_ids)));
+  ASSERT_OK(simulation.run_task(client.remove_servers(server_ids)));
   for (auto& server : servers) server.power_off();
   servers[5].start_process();
-  for (const ServerId server_id : server_ids) ASSERT_TRUE(servers[5].membership->is_forgotten(server_id));
+  for (const ServerId server_id : server_ids) ASSERT_TRUE(servers[5].membership->is_removed(server_id));
 }
 
 TEST_F(FleetClientTest, RackLargerThanItsSampleIsLocatedListedAndRemoved) {
@@ -113,7 +113,7 @@ TEST_F(FleetClientTest, RackLargerThanItsSampleIsLocatedListedAndRemoved) {
     server_ids.push_back(server->get_id());
   }
   EXPECT_EQ(count_states(), (StateCounts{{"up", 88}, {"down", 90}}));
-  ASSERT_OK(simulation.run_task(client.forget_servers(server_ids)));
+  ASSERT_OK(simulation.run_task(client.remove_servers(server_ids)));
   simulation.advance_time(2s);
   EXPECT_EQ(count_states(), (StateCounts{{"up", 88}}));
 }

@@ -151,15 +151,15 @@ TEST_P(MembershipTest, ServersOfAnotherClusterOrSecretLearnNothing) {
   EXPECT_EQ(servers[7].count_visible_servers(), 1);
 }
 
-TEST_P(MembershipTest, ForgottenServersFromBothSidesOfPartitionAreMerged) {
+TEST_P(MembershipTest, RemovedServersFromBothSidesOfPartitionAreMerged) {
   start_fleet(12, 3);
   simulation.get_network().isolate({&servers[0].process});
-  servers[0].membership->forget_server(servers[7].get_id());
-  servers[1].membership->forget_server(servers[8].get_id());
+  servers[0].membership->remove_server(servers[7].get_id());
+  servers[1].membership->remove_server(servers[8].get_id());
   simulation.advance_time(30s);
   simulation.get_network().heal_all();
   EXPECT_TRUE(wait_for_all([&](const auto& server) {
-    return server.membership->is_forgotten(servers[7].get_id()) && server.membership->is_forgotten(servers[8].get_id());
+    return server.membership->is_removed(servers[7].get_id()) && server.membership->is_removed(servers[8].get_id());
   }));
   EXPECT_TRUE(wait_for_server_count(10));
 }
@@ -231,8 +231,8 @@ TEST(RemovedServersTest, KeepsEveryServerAndTransfersOnlyADifferingBucket) {
   proto::GossipState response;
   lagging.write_request(request);
   complete.write_response(request, response);
-  EXPECT_EQ(response.forgotten_size(), 100);
-  for (const auto& entry : response.forgotten()) lagging.insert(ServerId{entry.server_id()});
+  EXPECT_EQ(response.removed_servers_size(), 100);
+  for (const auto& entry : response.removed_servers()) lagging.insert(ServerId{entry.server_id()});
   EXPECT_TRUE(lagging.contains(ServerId{1}));
   EXPECT_EQ(lagging.get_checksum(), complete.get_checksum());
 }

@@ -90,6 +90,15 @@ Status check_file_capacity(const Arguments& arguments, const std::string& path, 
                   arguments.get_text("--capacity"), file_bytes, path));
 }
 
+Status check_memory_limit(const Arguments& arguments, uint64_t device_bytes) {
+  const uint64_t min_bytes = store::get_min_memory_bytes(device_bytes);
+  if (!arguments.contains("--memory-limit") || arguments.get_number("--memory-limit") >= min_bytes)
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("--memory-limit: '{}' is below the {} MiB that a disk of {} needs",
+                                                arguments.get_text("--memory-limit"),
+                                                divide_rounding_up(min_bytes, kMiB), format_size(device_bytes)));
+}
+
 }  // namespace
 
 std::vector<Parameter> make_device_parameters(const std::string& profile_default,
@@ -145,6 +154,7 @@ Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const 
   FEDPOOL_RETURN_IF_ERROR(label.status());
   FEDPOOL_RETURN_IF_ERROR(
       check_file_capacity(arguments, options.path, (*device)->get_size_bytes(), *label ? (*label)->size_bytes : 0));
+  FEDPOOL_RETURN_IF_ERROR(check_memory_limit(arguments, *label ? (*label)->size_bytes : (*device)->get_size_bytes()));
   if (!*label) FEDPOOL_RETURN_IF_ERROR(prepare_new_device(options.path, arguments));
   return device;
 }

@@ -131,6 +131,7 @@ Status run_server(const Arguments& given_arguments) {
       .join_addresses = arguments.get_items("--join"),
       .secret = endpoint_options->secret,
       .profile = *profile,
+      .memory_limit_bytes = arguments.get_number("--memory-limit"),
       .encrypts_local_links = endpoint_options->encrypts_local_links,
       .uses_unix_links = endpoint_options->uses_unix_links,
       .device_path = std::filesystem::canonical(get_device_path(arguments), path_error)};
@@ -167,7 +168,11 @@ Command make_server_run_command() {
       {.name = "--wait-for-device", .help = "Wait until --device exists and is accessible, instead of failing"},
       {.name = "--capacity",
        .type = ValueType::kSize,
-       .help = "Size of a new data file, or how much of --device to use"}};
+       .help = "Size of a new data file, or how much of --device to use"},
+      {.name = "--memory-limit",
+       .type = ValueType::kSize,
+       .help = "Memory for the disk's index and caches; below the default, requests may need a second disk access "
+               "[default: 1/256 of the disk, at least 1GiB]"}};
   std::ranges::move(make_device_parameters("measured once", "reserved, or sparse with --emulate-device"),
                     std::back_inserter(parameters));
   parameters.insert(

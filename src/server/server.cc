@@ -68,7 +68,8 @@ class StorageServer final : public Server {
     auto store = co_await options_.factories.open_store(runtime_, shaper_->get_metered_device(),
                                                         {.handle_fatal_error = options_.handle_fatal_error,
                                                          .pacing = shaper::make_store_pacing(*shaper_),
-                                                         .profile = options_.profile});
+                                                         .profile = options_.profile,
+                                                         .memory_limit_bytes = options_.memory_limit_bytes});
     FEDPOOL_CO_RETURN_IF_ERROR(store.status());
     store_ = *std::move(store);
     co_await witness_.start(runtime_.open_host_memory(get_host_memory_key()), *store_, incarnation_);

@@ -35,6 +35,7 @@ struct ServerOptions {
   std::vector<Address> join_addresses;
   rpc::ClusterSecret secret;
   DeviceProfile profile;                     // The declared performance of the device.
+  uint64_t memory_limit_bytes = 0;           // See store::StoreOptions.
   bool encrypts_local_links = false;         // See rpc::EndpointOptions.
   bool uses_unix_links = false;              // See rpc::EndpointOptions.
   uint64_t index_memory_bytes = UINT64_MAX;  // See market::LedgerOptions.

@@ -125,6 +125,14 @@ def test_data_file_is_exclusive_and_keeps_its_size(server: SingleServer) -> None
         server.cli.run(*server.command, "--capacity=16MiB")
 
 
+def test_memory_limit_must_suit_the_disk(server: SingleServer) -> None:
+    flags = ("--capacity=64GiB", "--allocation=sparse", *PROFILE_FLAGS)
+    with pytest.raises(CommandError, match=r"exited 2.*--memory-limit: '31MiB' is below the 32 MiB"):
+        server.cli.run(*server.command, *flags, "--memory-limit=31MiB")
+    with server.run_process(*flags, "--memory-limit=32MiB") as entry:
+        assert entry["state"] == "up"
+
+
 def test_restarts_on_an_enlarged_data_file(server: SingleServer, tmp_path: Path) -> None:
     flags = ("--capacity=32MiB", *PROFILE_FLAGS)
     with server.run_process(*flags) as first_run:

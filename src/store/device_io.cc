@@ -85,6 +85,13 @@ Buffer repeat_block(const Buffer& block, uint32_t copy_count) {
   return copies;
 }
 
+void append_writes(std::span<const BlockRun> runs, Buffer data, std::vector<DeviceWrite>& writes) {
+  for (const BlockRun run : runs) {
+    writes.push_back({run.address, slice_blocks(data, 0, run.block_count)});
+    data.remove_prefix(to_byte_count(run.block_count));
+  }
+}
+
 void coalesce_writes(std::vector<DeviceWrite>& writes) {
   std::ranges::sort(writes, {}, &DeviceWrite::address);
   size_t output_count = 0;

@@ -41,6 +41,9 @@ Task<Result<Buffer>> read_joined_runs(Scheduler& scheduler, Device& device, std:
 // Returns `copy_count` copies of `block`.
 Buffer repeat_block(const Buffer& block, uint32_t copy_count);
 
+// Appends the writes that store `data` in `runs`.
+void append_writes(std::span<const BlockRun> runs, Buffer data, std::vector<DeviceWrite>& writes);
+
 // Joins the writes that are adjacent on the device, and aligns every buffer.
 void coalesce_writes(std::vector<DeviceWrite>& writes);
 

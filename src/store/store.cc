@@ -85,15 +85,21 @@ class DeviceStore final : public Store {
 
   [[nodiscard]] std::vector<GrantId> list_grants() const override {
     std::vector<GrantId> grant_ids;
-    for (const auto& [object_id, object] : state_->index.get_objects()) {
-      if (grant_ids.empty() || grant_ids.back() != object_id.grant_id) grant_ids.push_back(object_id.grant_id);
+    const BlockIndex::ObjectMap& objects = state_->index.get_objects();
+    for (auto object = objects.begin(); object != objects.end();
+         object = objects.upper_bound({grant_ids.back(), VolumeId{UINT32_MAX}})) {
+      grant_ids.push_back(object->first.grant_id);
     }
     return grant_ids;
   }
 
   [[nodiscard]] std::vector<VolumeId> list_volumes(GrantId grant_id) const override {
     std::vector<VolumeId> volume_ids;
-    visit_objects(grant_id, [&](VolumeId volume_id, const auto& /*object*/) { volume_ids.push_back(volume_id); });
+    const BlockIndex::ObjectMap& objects = state_->index.get_objects();
+    for (auto object = objects.lower_bound(ObjectId{grant_id});
+         object != objects.end() && object->first.grant_id == grant_id; ++object) {
+      volume_ids.push_back(object->first.volume_id);
+    }
     return volume_ids;
   }
 
@@ -101,11 +107,7 @@ class DeviceStore final : public Store {
   [[nodiscard]] uint64_t get_used_bytes() const override { return to_byte_count(state_->index.get_data_block_count()); }
 
   [[nodiscard]] uint64_t get_used_bytes(GrantId grant_id) const override {
-    uint64_t block_count = 0;
-    visit_objects(grant_id, [&](VolumeId /*volume_id*/, const auto& object) {
-      block_count += object.leaves.get_summary().data_block_count;
-    });
-    return to_byte_count(block_count);
+    return to_byte_count(state_->index.get_data_block_count(grant_id));
   }
 
   Task<Status> commit_metadata(std::vector<MetadataChange> changes) override {
@@ -130,14 +132,6 @@ class DeviceStore final : public Store {
   [[nodiscard]] uint64_t get_metadata_used_bytes() const override { return state_->metadata.get_encoded_bytes(); }
 
  private:
-  void visit_objects(GrantId grant_id, absl::FunctionRef<void(VolumeId, const BlockIndex::Object&)> visitor) const {
-    const BlockIndex::ObjectMap& objects = state_->index.get_objects();
-    for (auto object = objects.lower_bound(ObjectId{grant_id});
-         object != objects.end() && object->first.grant_id == grant_id; ++object) {
-      visitor(object->first.volume_id, *object->second);
-    }
-  }
-
   const Geometry geometry_;
   const ServerId server_id_;
   const bool is_newly_formatted_;

@@ -19,10 +19,10 @@ uint64_t extend_checkpoint_checksum(uint64_t checksum, ByteSpan blocks) {
 }
 
 CheckpointEncoder::CheckpointEncoder(const StoreState& state)
-    : state_(state), chunk_count_(state.index.get_used_blocks().get_chunk_count()) {
-  for (const auto& [object_id, object] : state.index.get_objects()) objects_.push_back({object_id, object});
-  for (const auto& garbage : state.index.get_garbage()) objects_.push_back({std::nullopt, garbage});
-}
+    : state_(state),
+      objects_(state.index),
+      garbage_(state.index.get_garbage()),
+      chunk_count_(state.index.get_used_blocks().get_chunk_count()) {}
 
 Buffer CheckpointEncoder::encode_piece(size_t max_bytes) {
   while (pending_.size() < max_bytes && !is_finished_) {
@@ -38,16 +38,23 @@ Buffer CheckpointEncoder::encode_piece(size_t max_bytes) {
   return piece;
 }
 
-bool CheckpointEncoder::encode_next_leaves() {
-  if (branches_.empty()) {
-    if (objects_.empty()) return false;
-    const auto& [object_id, object] = objects_.front();
-    encode_record(ObjectRecord{object_id.value_or(ObjectId{}), object->watermark, object->end_block, !object_id},
-                  pending_);
-    branches_ = object->leaves.list_branches();
-    std::ranges::reverse(branches_);
-    objects_.pop_front();
+bool CheckpointEncoder::encode_next_object() {
+  std::optional<ObjectSnapshot::Entry> entry = objects_.take_next_object();
+  const bool is_garbage = !entry;
+  if (is_garbage) {
+    if (garbage_.empty()) return false;
+    entry.emplace(ObjectId{}, std::move(garbage_.front()));
+    garbage_.pop_front();
   }
+  const auto& [object_id, object] = *entry;
+  encode_record(ObjectRecord{object_id, object->watermark, object->end_block, is_garbage}, pending_);
+  branches_ = object->leaves.list_branches();
+  std::ranges::reverse(branches_);
+  return true;
+}
+
+bool CheckpointEncoder::encode_next_leaves() {
+  if (branches_.empty() && !encode_next_object()) return false;
   for (const auto& [begin, leaf] : *branches_.back()) {
     LeafRecord record{.begin = begin, .summary = leaf->summary, .recent = leaf->recent};
     if (leaf->page) record.page = {leaf->page->get_location(), leaf->page->get_version_bound()};

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "store/index/object_snapshot.h"
 #include "store/store_state.h"
 
 namespace fedpool::store {
@@ -25,19 +26,16 @@ class CheckpointEncoder {
   [[nodiscard]] uint64_t get_checksum() const { return checksum_; }
 
  private:
-  struct SavedObject {
-    std::optional<ObjectId> object_id;  // nullopt for garbage.
-    std::shared_ptr<const BlockIndex::Object> object;
-  };
-
   // Each returns false if its part is complete.
+  bool encode_next_object();
   bool encode_next_leaves();
   bool encode_next_bitmap_chunk();
   bool encode_next_metadata();
 
   const StoreState& state_;
   // What is encoded is released at once, so that freeing replaced leaves takes many short steps.
-  std::deque<SavedObject> objects_;
+  ObjectSnapshot objects_;
+  std::deque<std::shared_ptr<BlockIndex::Object>> garbage_;
   std::vector<std::shared_ptr<const LeafDirectory::SlotList>> branches_;  // Of the current object, in reverse order.
   uint64_t next_chunk_index_ = 0;
   const uint64_t chunk_count_;

@@ -17,12 +17,6 @@ std::array<uint8_t, kBlockBytes> compute_xor(ByteSpan blocks) {
 
 }  // namespace
 
-BlockAddress PageLocation::get_address(uint32_t block_index) const {
-  const BlockRun* run = runs.data();
-  for (; block_index >= run->block_count; ++run) block_index -= run->block_count;
-  return run->address + block_index;
-}
-
 Buffer encode_page_blocks(const ExtentPage& page, PageLocation& location) {
   location.byte_count = page.get_bytes().size();
   Buffer blocks = Buffer::allocate_zeroed(to_byte_count(location.get_block_count()));
@@ -36,14 +30,13 @@ bool are_page_blocks_intact(ByteSpan blocks, const PageLocation& location) {
   return compute_checksum(blocks) == location.checksum;
 }
 
-std::optional<uint32_t> repair_page_blocks(Buffer& blocks, const PageLocation& location) {
+void repair_page_blocks(Buffer& blocks, const PageLocation& location) {
   const std::array<uint8_t, kBlockBytes> difference = compute_xor(blocks);
   for (uint32_t index = 0; index < location.get_block_count(); ++index) {
     apply_xor(difference, blocks.data() + to_byte_count(index));
-    if (are_page_blocks_intact(blocks, location)) return index;
+    if (are_page_blocks_intact(blocks, location)) return;
     apply_xor(difference, blocks.data() + to_byte_count(index));
   }
-  return std::nullopt;
 }
 
 }  // namespace fedpool::store

@@ -12,13 +12,12 @@ struct PageLocation {
   uint32_t byte_count = 0;
 
   [[nodiscard]] uint32_t get_block_count() const { return divide_rounding_up(byte_count, kBlockBytes) + 1; }
-  [[nodiscard]] BlockAddress get_address(uint32_t block_index) const;
 };
 
 // Returns the blocks of `page`, and sets the checksum and the byte count of `location`.
 Buffer encode_page_blocks(const ExtentPage& page, PageLocation& location);
 bool are_page_blocks_intact(ByteSpan blocks, const PageLocation& location);
-// If exactly one of `blocks` is corrupt, restores it and returns its index.
-std::optional<uint32_t> repair_page_blocks(Buffer& blocks, const PageLocation& location);
+// If exactly one of `blocks` is corrupt, restores it.
+void repair_page_blocks(Buffer& blocks, const PageLocation& location);
 
 }  // namespace fedpool::store

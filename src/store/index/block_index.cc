@@ -1,6 +1,7 @@
 #include "store/index/block_index.h"
 
 #include "base/test_hooks.h"
+#include "store/index/object_snapshot.h"
 
 namespace fedpool::store {
 namespace {
@@ -39,6 +40,7 @@ const BlockIndex::Object& BlockIndex::get_object(ObjectId object_id) const {
 }
 
 BlockIndex::Object& BlockIndex::edit_object(ObjectId object_id) {
+  if (snapshot_ != nullptr) snapshot_->preserve_object(object_id);
   std::shared_ptr<Object>& object = objects_[object_id];
   if (!object) {
     object = std::make_shared<Object>();
@@ -101,7 +103,7 @@ void BlockIndex::assign_extent(Leaf& leaf, const StoredExtent& extent) {
 void BlockIndex::apply_effect(ObjectId object_id, const RecordEffect& effect, Version watermark,
                               std::vector<BlockRun>& freed_runs) {
   Object& object = edit_object(object_id);
-  data_block_count_ -= object.leaves.get_summary().data_block_count;
+  const uint64_t old_block_count = object.leaves.get_summary().data_block_count;
   for (const StoredExtent& extent : effect.removed) {
     free_run(extent.get_run(), freed_runs);
     object.leaves.update_leaves(extent.blocks, [&](Leaf& leaf, BlockRange leaf_blocks) {
@@ -121,7 +123,7 @@ void BlockIndex::apply_effect(ObjectId object_id, const RecordEffect& effect, Ve
     });
   }
   for (const uint64_t begin : large_leaf_begins) maybe_split_leaf(object_id, object, begin);
-  data_block_count_ += object.leaves.get_summary().data_block_count;
+  add_data_blocks(object_id, static_cast<int64_t>(object.leaves.get_summary().data_block_count - old_block_count));
   object.watermark = std::max(object.watermark, watermark);
   update_cache_capacity();
 }
@@ -163,9 +165,20 @@ bool BlockIndex::apply_record(const DiscardRecord& record, std::vector<BlockRun>
   return true;
 }
 
-void BlockIndex::add_garbage(std::shared_ptr<Object> garbage) {
+uint64_t BlockIndex::get_data_block_count(GrantId grant_id) const {
+  const auto position = data_blocks_by_grant_.find(grant_id);
+  return position == data_blocks_by_grant_.end() ? 0 : position->second;
+}
+
+void BlockIndex::add_data_blocks(ObjectId object_id, int64_t block_count) {
+  if (block_count == 0) return;
+  data_block_count_ += block_count;
+  if ((data_blocks_by_grant_[object_id.grant_id] += block_count) == 0) data_blocks_by_grant_.erase(object_id.grant_id);
+}
+
+void BlockIndex::add_garbage(ObjectId object_id, std::shared_ptr<Object> garbage) {
   const uint64_t block_count = garbage->leaves.get_summary().data_block_count;
-  data_block_count_ -= block_count;
+  add_data_blocks(object_id, -static_cast<int64_t>(block_count));
   garbage_block_count_ += block_count;
   if (!garbage->leaves.empty()) garbage_.push_back(std::move(garbage));
 }
@@ -174,7 +187,8 @@ bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& 
   const StoredExtent extent{record.blocks, record.version};
   if (!objects_.contains(record.object_id) && (extent.is_erasure() || record.deletes_object)) return true;
   if (record.deletes_object) {
-    add_garbage(std::move(objects_.extract(record.object_id).mapped()));
+    if (snapshot_ != nullptr) snapshot_->preserve_object(record.object_id);
+    add_garbage(record.object_id, std::move(objects_.extract(record.object_id).mapped()));
     return true;
   }
   Object& object = edit_object(record.object_id);
@@ -186,7 +200,7 @@ bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& 
     const bool uses_blocks = slot.leaf->page || slot.leaf->summary.data_block_count > 0;
     uses_blocks ? append_leaf(garbage->leaves, std::move(slot)) : release_leaf(*slot.leaf, freed_runs);
   }
-  add_garbage(std::move(garbage));
+  add_garbage(record.object_id, std::move(garbage));
   if (!extent.is_erasure()) object.end_block = std::max(object.end_block, record.blocks.end);
   object.watermark = std::max(object.watermark, record.watermark);
   return true;
@@ -260,7 +274,11 @@ bool BlockIndex::load_record(LeafRecord& record) {
   if (record.page) {
     leaf.page = std::make_shared<IndexPage>(page_cache_, record.page->location, record.page->version_bound);
   }
-  (is_garbage ? garbage_block_count_ : data_block_count_) += record.summary.data_block_count;
+  if (is_garbage) {
+    garbage_block_count_ += record.summary.data_block_count;
+  } else {
+    add_data_blocks(object_id, static_cast<int64_t>(record.summary.data_block_count));
+  }
   return loading_object_->leaves.append_leaf(add_leaf(object_id, record.begin, std::move(leaf)));
 }
 

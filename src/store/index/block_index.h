@@ -21,6 +21,8 @@ struct ObjectRange {
   bool operator==(const ObjectRange&) const = default;
 };
 
+class ObjectSnapshot;
+
 // A position in a scan of all objects.
 struct IndexCursor {
   ObjectId object_id;
@@ -90,6 +92,7 @@ class BlockIndex {
   // replay, because a checkpoint has a later state of the bitmap than of the leaves.
   bool take_block_conflict() { return std::exchange(has_block_conflict_, false); }
   [[nodiscard]] uint64_t get_data_block_count() const { return data_block_count_; }
+  [[nodiscard]] uint64_t get_data_block_count(GrantId grant_id) const;
   // These are not part of get_data_block_count().
   [[nodiscard]] uint64_t get_garbage_block_count() const { return garbage_block_count_; }
   // Returns the total size of Leaf::recent.
@@ -101,6 +104,8 @@ class BlockIndex {
   [[nodiscard]] const PageCache& get_page_cache() const { return page_cache_; }
 
  private:
+  friend ObjectSnapshot;
+
   // Leaves are ranked for a flush in steps of this size. One with fewer recent bytes is never worth a flush.
   static constexpr uint64_t kRecentBytesPerRank = 256;
   static constexpr size_t kRankCount = 65;
@@ -120,7 +125,8 @@ class BlockIndex {
   void assign_extent(Leaf& leaf, const StoredExtent& extent);
   // Divides the leaf at `block_index` if it has no page and many extents.
   void maybe_split_leaf(ObjectId object_id, Object& object, uint64_t block_index);
-  void add_garbage(std::shared_ptr<Object> garbage);
+  void add_data_blocks(ObjectId object_id, int64_t block_count);
+  void add_garbage(ObjectId object_id, std::shared_ptr<Object> garbage);
 
   const uint64_t address_count_;
   const uint64_t memory_limit_bytes_;
@@ -130,6 +136,7 @@ class BlockIndex {
   ObjectMap objects_;
   std::deque<std::shared_ptr<Object>> garbage_;
   Object empty_object_;
+  mutable ObjectSnapshot* snapshot_ = nullptr;
   // The latest ObjectRecord of the checkpoint, and its object once it has a leaf.
   std::optional<ObjectRecord> loading_record_;
   Object* loading_object_ = nullptr;
@@ -138,6 +145,7 @@ class BlockIndex {
   uint64_t leaf_count_ = 0;
   uint64_t recent_bytes_ = 0;
   uint64_t data_block_count_ = 0;
+  absl::btree_map<GrantId, uint64_t> data_blocks_by_grant_;  // Without zeros.
   uint64_t garbage_block_count_ = 0;
 };
 

@@ -72,10 +72,7 @@ bool build_pages(std::span<const StoredExtent> extents, FreeSpaceMap& free_space
   for (size_t index = 0; index < contents.size(); ++index) {
     PageLocation& location = record.pages[index].location;
     free_space.take_fewest_runs(location.get_block_count(), location.runs);
-    for (const BlockRun run : location.runs) {
-      writes.push_back({run.address, slice_blocks(contents[index], 0, run.block_count)});
-      contents[index].remove_prefix(to_byte_count(run.block_count));
-    }
+    append_writes(location.runs, contents[index], writes);
   }
   return true;
 }

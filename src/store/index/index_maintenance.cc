@@ -15,6 +15,9 @@ constexpr size_t kMaxRunningFlushes = 16;
 // Limits the share of the processor that reclamation and loading take, however fast the device is.
 constexpr Duration kReclaimPause = 1ms;
 constexpr Duration kLoadPause = 50us;
+// A pass over the pages of 1.5 TB takes about an hour.
+constexpr Duration kScrubPause = 10ms;
+constexpr Duration kScrubInterval = 24h;
 // After a failed read, for example.
 constexpr Duration kRetryDelay = 100ms;
 
@@ -43,6 +46,7 @@ IndexMaintenance::IndexMaintenance(Scheduler& scheduler, const Geometry& geometr
       commit_record_(std::move(commit_record)),
       progress_timer_(progress_timer) {
   tasks_.spawn(load_all_pages());
+  tasks_.spawn(run_scrubs());
 }
 
 void IndexMaintenance::start_steps() {
@@ -149,6 +153,19 @@ Task<> IndexMaintenance::load_all_pages() {
     co_await sleep_for(scheduler_, kLoadPause);
   }
   if (page_count > 0) log_info("finished preloading the block index: page_count={}", page_count);
+}
+
+Task<> IndexMaintenance::run_scrubs() {
+  while (true) {
+    co_await sleep_for(scheduler_, kScrubInterval);
+    for (IndexCursor cursor;; co_await sleep_for(scheduler_, kScrubPause)) {
+      const BackgroundPermit permit = co_await pacing_.acquire_permit(kIoUnitBytes, BackgroundPriority::kOptional);
+      const std::optional<ObjectRange> range = index_.find_next_leaf(cursor);
+      if (!range) break;
+      cursor = {range->object_id, range->blocks.end};
+      for (const auto& page : index_.pin_pages(*range)) (co_await loader_.scrub_page(page)).IgnoreError();
+    }
+  }
 }
 
 }  // namespace fedpool::store

@@ -8,6 +8,7 @@ namespace fedpool::store {
 //  - It flushes the leaves with the most recent changes to new pages, which bounds the resident part of the index.
 //  - It reclaims the garbage, one leaf at a time.
 //  - After a start, it loads pages until the cache is full.
+//  - It scrubs the pages on the device, so that their damage does not accumulate while they are cached.
 // Each step waits for a permit, unless tenants' writes would soon have to wait for the step.
 class IndexMaintenance {
  public:
@@ -39,6 +40,7 @@ class IndexMaintenance {
   Task<> run_paced_reclaims();
   Task<> run_reclaim();
   Task<> load_all_pages();
+  Task<> run_scrubs();
 
   Scheduler& scheduler_;
   const Geometry& geometry_;

@@ -51,7 +51,7 @@ Task<Status> PageLoader::load_range(ObjectRange range) {
 
 Task<> PageLoader::run_load(std::shared_ptr<IndexPage> page) {
   FEDPOOL_COVER("store.page_loaded");
-  Result<ExtentPage> contents = co_await read_page(page->get_location());
+  Result<ExtentPage> contents = co_await read_page(*page);
   page->is_loading_ = false;
   page->load_status_ = contents.status();
   if (contents.ok()) page->set_contents(*std::move(contents));
@@ -59,23 +59,35 @@ Task<> PageLoader::run_load(std::shared_ptr<IndexPage> page) {
   handle_result_(absl::OkStatus());
 }
 
-Task<Result<ExtentPage>> PageLoader::read_page(const PageLocation& location) {
+Task<Status> PageLoader::scrub_page(std::shared_ptr<IndexPage> page) { co_return (co_await read_page(*page)).status(); }
+
+Task<Result<ExtentPage>> PageLoader::read_page(IndexPage& page) {
+  const PageLocation& location = page.get_location();
   const BlockReclaimer::ReadGuard guard(reclaimer_);
   RecoveryDevice device(device_);
   Result<Buffer> blocks = co_await read_joined_runs(scheduler_, device, location.runs);
   FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
-  if (!are_page_blocks_intact(*blocks, location)) FEDPOOL_CO_RETURN_IF_ERROR(co_await repair_page(location, *blocks));
-  std::optional<ExtentPage> page = ExtentPage::decode(ByteSpan(*blocks).first(location.byte_count), geometry_.data);
-  if (!page) co_return report_lost_page(location);
-  co_return *std::move(page);
+  if (!are_page_blocks_intact(*blocks, location)) FEDPOOL_CO_RETURN_IF_ERROR(co_await repair_page(page, *blocks));
+  std::optional<ExtentPage> contents = ExtentPage::decode(ByteSpan(*blocks).first(location.byte_count), geometry_.data);
+  if (!contents) co_return report_lost_page(location);
+  co_return *std::move(contents);
 }
 
-Task<Status> PageLoader::repair_page(const PageLocation& location, Buffer& blocks) {
-  const std::optional<uint32_t> index = repair_page_blocks(blocks, location);
-  if (!index) co_return report_lost_page(location);
+Task<Status> PageLoader::repair_page(IndexPage& page, Buffer& blocks) {
+  PageLocation location = page.get_location();
+  if (page.is_loaded()) {
+    blocks = encode_page_blocks(*page.find_contents(), location);
+  } else {
+    repair_page_blocks(blocks, location);
+  }
+  if (!are_page_blocks_intact(blocks, page.get_location())) co_return report_lost_page(location);
   FEDPOOL_COVER("store.page_repaired");
-  log_warning("restored block_address={} of the block index from parity", location.get_address(*index));
-  const Status status = co_await write_durably(device_, location.get_address(*index), slice_blocks(blocks, *index, 1));
+  log_warning("restored the index page at block_address={}", location.runs.front().address);
+  // The intact sectors get the same contents again, so a torn write cannot harm them.
+  std::vector<DeviceWrite> writes;
+  append_writes(location.runs, blocks, writes);
+  Status status;
+  for (const DeviceWrite& write : writes) status.Update(co_await write_durably(device_, write.address, write.data));
   handle_result_(status);
   co_return status;
 }
@@ -83,7 +95,7 @@ Task<Status> PageLoader::repair_page(const PageLocation& location, Buffer& block
 Status PageLoader::report_lost_page(const PageLocation& location) {
   Status status = absl::DataLossError(
       fmt::format("the index page at block_address={} is corrupt; erase the device, and its pools restore the data",
-                  location.get_address(0)));
+                  location.runs.front().address));
   handle_result_(status);
   return status;
 }

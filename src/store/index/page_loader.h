@@ -24,11 +24,13 @@ class PageLoader {
   Task<Status> load_pages(const PinnedPages& pages);
   // On success, `range` stays loaded until the caller next suspends.
   Task<Status> load_range(ObjectRange range);
+  // Checks `page` on the device, and repairs it, if necessary from memory. The index must refer to it.
+  Task<Status> scrub_page(std::shared_ptr<IndexPage> page);
 
  private:
   Task<> run_load(std::shared_ptr<IndexPage> page);
-  Task<Result<ExtentPage>> read_page(const PageLocation& location);
-  Task<Status> repair_page(const PageLocation& location, Buffer& blocks);
+  Task<Result<ExtentPage>> read_page(IndexPage& page);
+  Task<Status> repair_page(IndexPage& page, Buffer& blocks);
   Status report_lost_page(const PageLocation& location);
 
   Scheduler& scheduler_;

@@ -126,6 +126,16 @@ TEST_F(IndexPageTest, RestoresAndRewritesAnyOneBlockOfAPage) {
   EXPECT_OK(fatal_error);
 }
 
+TEST_F(IndexPageTest, ScrubRestoresADestroyedPageFromMemory) {
+  const uint64_t address = find_page_address();
+  ASSERT_OK(restart());
+  simulation.advance_time(1min);
+  faults.unreadable_addresses = {address, address + 1};
+  simulation.advance_time(25h);
+  ASSERT_OK(reopen());
+  EXPECT_EQ(list_extents().size(), kBlockCount);
+}
+
 TEST_F(IndexPageTest, LostPageStopsTheStore) {
   const uint64_t address = find_page_address();
   for (const uint64_t offset : {0, 1}) device.corrupt_bytes(to_byte_count(address + offset), kBlockBytes);

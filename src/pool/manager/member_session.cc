@@ -197,7 +197,7 @@ Task<> MemberSession::run_calls() {
     // The bid of a repair grows stale with each round trip.
     const bool is_award_urgent = ledger_steps_ && ledger_steps_->releases.empty();
     if (!is_award_urgent && (is_report_due_ || update.has_changes())) {
-      is_successful = co_await send_update(update, std::move(delivery));
+      is_successful = co_await send_update(update, delivery);
     } else if (ledger_steps_) {
       is_successful = co_await run_ledger_steps(*std::exchange(ledger_steps_, std::nullopt));
       is_report_due_ = true;
@@ -288,7 +288,7 @@ Task<bool> MemberSession::send_update(const proto::UpdateMemberRequest& request,
   if (is_delivered) {
     delivery.report_sequence = delivery_.report_sequence;
     delivery.reported_catalog_revision = delivery_.reported_catalog_revision;
-    delivery_ = std::move(delivery);
+    delivery_ = delivery;
     is_abandoned_ &= !request.is_abandoned();
     set_busy(ledger_steps_.has_value());
   }

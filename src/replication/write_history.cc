@@ -50,8 +50,17 @@ bool WriteHistory::may_be_only_holders(MemberSet members) const {
   return quorum_.get_config().has_dropped_member() || std::ranges::any_of(rules_, [&](const WriteRule& rule) {
            const MemberSet holders = members & rule.copy_holders;
            if (FEDPOOL_PLANTED_BUG("recovery_ignores_racks")) return holders.count() >= rule.copies;
-           return quorum_.count_racks(holders & ~relocated_) + (holders & relocated_).count() >= rule.copies;
+           return count_possible_racks(holders) >= rule.copies;
          });
+}
+
+// A server that has changed its rack may have been in any.
+size_t WriteHistory::count_possible_racks(MemberSet members) const {
+  size_t relocated_count = 0;
+  for (; (members & relocated_).any(); ++relocated_count) {
+    members &= ~select_server_members(*MemberIndices(members & relocated_));
+  }
+  return relocated_count + quorum_.count_racks(members);
 }
 
 MemberSet WriteHistory::select_server_members(size_t member_index) const {

@@ -32,6 +32,7 @@ class WriteHistory {
   };
 
   [[nodiscard]] bool may_be_majority(MemberSet members) const;
+  [[nodiscard]] size_t count_possible_racks(MemberSet members) const;
   [[nodiscard]] MemberSet select_server_members(size_t member_index) const;
 
   const ShardQuorum& quorum_;

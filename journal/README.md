@@ -22,6 +22,7 @@ are in [docs/](../docs).
 | | [nbd-server](nbd-server.md) | The NBD front end |
 | Control plane | [market](market.md) | Bids, prices and packing |
 | | [pool-manager](pool-manager.md) | Repair, moves and bidding storms |
+| | [incremental-manager](incremental-manager.md) | Passes that cost what changed |
 | | [full-fleet-repair](full-fleet-repair.md) | Making room at 90% sold |
 | | [read-shares](read-shares.md) | Freeing IOPS and capacity for a repair without moving data |
 | | [repair-time](repair-time.md) | Slow-disk detection, the choice of sources and destinations, the order of bidders, and the optimum |

@@ -70,5 +70,19 @@ three racks, one of them the manager's.
 | Replace a displaced standby at once, not after the move | 3 of 36 |
 | Also plan it in the replica's auction, so that both join in one config | 0 of 36 |
 
+387 further cases, a third of them with a kill, had no write above 100 ms either. On real processes, one run of the
+18-server scenario with a paused manager had a longest request of 89 ms. Its attainment was 0.86, on a shared host with a
+load of about 100 on 32 cores; we did not separate the host's share of those misses.
+
 Without a further rack the planner adds no standby. A destination on the very server of its rack's standby then still
 leaves a gap of one auction.
+
+## Open: rebooted replicas without a voter quorum
+
+They wait for a manager, even where they are a recovery quorum, and no proof covers all such cases. Two designs exist on
+paper. Both need a member to store a config before it answers a synchronization under it.
+
+| Design | Cost |
+|---|---|
+| Reads without an owner from members that are not admitted, and so cannot change | A second read path. A block whose highest version is unsettled and on no majority still fails. |
+| A durable boot count in the epoch, so that a member resumes above all that it may have granted | An old disk rolls the count back, so two fences must share two members. |

@@ -12,7 +12,11 @@ namespace fedpool::store {
 namespace {
 
 // Many pages per step, so that nearly all of them are full.
-constexpr size_t kExtentsPerStep = 32 * ExtentPage::kMaxExtents;
+constexpr uint64_t kFlushStepBytes = 32 * ExtentPage::kMaxBytes;
+constexpr uint64_t kLoadStepBytes = 4 * ExtentPage::kMaxBytes;
+// The extents of further blocks go to no page while they load, so that they can stay in the checkpoint if the blocks
+// for the pages run out.
+constexpr double kMaxPagedFillFraction = 0.7;
 
 Status make_no_space_error() {
   return absl::ResourceExhaustedError(
@@ -72,20 +76,26 @@ Task<Status> flush_leaves(Device& device, ObjectRange range, FreeSpaceMap& page_
   co_return absl::OkStatus();
 }
 
-Task<Status> flush_object(Device& device, ObjectId object_id, FreeSpaceMap& page_space, BlockIndex& index) {
+// Flushes either the leaves that have pages or the others.
+Task<Status> flush_object(Device& device, ObjectId object_id, bool selects_pages, FreeSpaceMap& page_space,
+                          BlockIndex& index) {
   for (BlockRange blocks; blocks.end < kAllBlocks.end; blocks.begin = blocks.end) {
-    size_t extent_count = 0;
-    index.get_object(object_id).leaves.visit_leaves({blocks.begin, kAllBlocks.end}, [&](LeafView view) {
+    const LeafDirectory& leaves = index.get_object(object_id).leaves;
+    const bool has_pages = leaves.find_leaf(blocks.begin).leaf->page != nullptr;
+    uint64_t byte_count = 0;
+    leaves.visit_leaves({blocks.begin, kAllBlocks.end}, [&](LeafView view) {
+      if ((view.leaf->page != nullptr) != has_pages) return false;
       blocks.end = view.blocks.end;
-      extent_count += view.leaf->recent.get_extent_count();
-      return extent_count < kExtentsPerStep;
+      byte_count += estimate_page_bytes(*view.leaf);
+      return byte_count < kFlushStepBytes;
     });
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await flush_leaves(device, {object_id, blocks}, page_space, index));
+    if (has_pages == selects_pages)
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await flush_leaves(device, {object_id, blocks}, page_space, index));
   }
   co_return absl::OkStatus();
 }
 
-// Returns the objects with the sizes of their extents, the largest first.
+// Returns the objects with the sizes of their extents outside pages, the largest first.
 std::vector<std::pair<uint64_t, ObjectId>> list_object_sizes(const BlockIndex& index) {
   std::vector<std::pair<uint64_t, ObjectId>> sizes;
   for (const auto& [object_id, object] : index.get_objects()) {
@@ -100,6 +110,25 @@ std::vector<std::pair<uint64_t, ObjectId>> list_object_sizes(const BlockIndex& i
 }
 
 }  // namespace
+
+bool load_legacy_extents(const LegacyExtentsRecord& record, const Geometry& geometry, BlockIndex& index) {
+  if (!index.load_record(record)) return false;
+  if (index.get_data_block_count() > kMaxPagedFillFraction * geometry.data.block_count) return true;
+  const LeafDirectory& leaves = index.get_object(record.object_id).leaves;
+  FlushRecord flush{record.object_id, {kAllBlocks.end, kAllBlocks.end}};
+  for (uint64_t byte_count = 0; byte_count < kLoadStepBytes;) {
+    if (flush.blocks.begin == 0) return true;
+    const LeafView view = leaves.find_leaf(flush.blocks.begin - 1);
+    if (view.leaf->page) return true;
+    byte_count += estimate_page_bytes(*view.leaf);
+    flush.blocks.begin = view.blocks.begin;
+  }
+  // The last leaf takes the next extents.
+  flush.blocks.end = leaves.get_last_leaf().blocks.begin;
+  encode_pages(index.list_extents({flush.object_id, flush.blocks}), flush);
+  std::vector<BlockRun> freed_runs;
+  return index.apply_record(flush, freed_runs);
+}
 
 bool apply_legacy_record(JournalRecord& record, StoreState& state) {
   const ObjectRange range = get_record_range(record);
@@ -131,9 +160,13 @@ Task<Status> migrate_state(Device& device, Superblock& superblock, StoreState& s
   }
   const Geometry geometry = compute_geometry(superblock.device_bytes);
   FreeSpaceMap page_space = find_unused_page_blocks(geometry.index_pages, superblock);
-  for (const auto& [byte_count, object_id] : list_object_sizes(index)) {
+  const auto sizes = list_object_sizes(index);
+  for (const auto& [byte_count, object_id] : sizes) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await flush_object(device, object_id, /*selects_pages=*/true, page_space, index));
+  }
+  for (const auto& [byte_count, object_id] : sizes) {
     if (byte_count < 2 * kBlockBytes && index.get_encoded_bytes() <= geometry.index_capacity_bytes) break;
-    const Status status = co_await flush_object(device, object_id, page_space, index);
+    const Status status = co_await flush_object(device, object_id, /*selects_pages=*/false, page_space, index);
     if (absl::IsResourceExhausted(status)) break;
     FEDPOOL_CO_RETURN_IF_ERROR(status);
   }

@@ -7,7 +7,10 @@
 
 namespace fedpool::store {
 
-// Applies a record of such a journal to `state`, which has no pages. Returns false if the record is of a later version.
+// Adds a record of such a checkpoint to `index`, and returns false if it is out of order. To save memory, most extents
+// go to pages that have no blocks yet, so `index` must have no memory limit.
+[[nodiscard]] bool load_legacy_extents(const LegacyExtentsRecord& record, const Geometry& geometry, BlockIndex& index);
+// Applies a record of such a journal. Returns false if the record is of a later version.
 [[nodiscard]] bool apply_legacy_record(JournalRecord& record, StoreState& state);
 
 // Writes the recovered `state` in the present format, and updates `superblock` to refer to it. Uses only blocks that

@@ -1,5 +1,7 @@
 #include "store/state_recovery.h"
 
+#include <malloc.h>
+
 #include "base/log.h"
 #include "store/index/checkpoint_loader.h"
 #include "store/journal/journal_recovery.h"
@@ -7,26 +9,41 @@
 #include "store/recovery_device.h"
 
 namespace fedpool::store {
+namespace {
+
+Task<Status> convert_format(Scheduler& scheduler, Device& device, Superblock& superblock) {
+  log_info("converting the device from disk format {} to {}", superblock.format_version, kFormatVersion);
+  const Geometry geometry = compute_geometry(superblock.device_bytes, superblock.format_version);
+  const Result<LoadedCheckpoint> checkpoint =
+      co_await load_checkpoint(device, geometry, superblock.checkpoint, UINT64_MAX);
+  FEDPOOL_CO_RETURN_IF_ERROR(checkpoint.status());
+  const Result<JournalEnd> end = co_await replay_journal(scheduler, device, geometry, superblock, *checkpoint->state);
+  FEDPOOL_CO_RETURN_IF_ERROR(end.status());
+  co_return co_await migrate_state(device, superblock, *checkpoint->state, end->next_page_number);
+}
+
+}  // namespace
 
 Task<Result<std::unique_ptr<StoreState>>> recover_state(Scheduler& scheduler, Device& backing_device,
                                                         Superblock& superblock, uint64_t memory_limit_bytes) {
   RecoveryDevice device(backing_device);
   // A killed process may have left writes in the device's volatile cache.
   FEDPOOL_CO_RETURN_IF_ERROR(co_await device.sync());
-  const Geometry geometry = compute_geometry(superblock.device_bytes, superblock.format_version);
-  if (geometry.is_legacy()) {
-    log_info("converting the device from disk format {} to {}", superblock.format_version, kFormatVersion);
+  const bool is_converted = superblock.format_version < kFormatVersion;
+  if (is_converted) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await convert_format(scheduler, device, superblock));
+    malloc_trim(0);  // The conversion ignores `memory_limit_bytes`.
   }
+  const Geometry geometry = compute_geometry(superblock.device_bytes);
   Result<LoadedCheckpoint> checkpoint =
       co_await load_checkpoint(device, geometry, superblock.checkpoint, memory_limit_bytes);
   FEDPOOL_CO_RETURN_IF_ERROR(checkpoint.status());
   auto& [state, writes] = *checkpoint;
+  // The journal may still have torn records of the old format with the present key.
+  if (is_converted) co_return std::move(state);
+
   const Result<JournalEnd> end = co_await replay_journal(scheduler, device, geometry, superblock, *state);
   FEDPOOL_CO_RETURN_IF_ERROR(end.status());
-  if (geometry.is_legacy()) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await migrate_state(device, superblock, *state, end->next_page_number));
-    co_return std::move(state);
-  }
   superblock.first_page_number = end->next_page_number;
   state->index.take_block_conflict();
   std::ranges::copy(end->pages, std::back_inserter(writes));

@@ -110,8 +110,6 @@ void BlockIndex::apply_effect(ObjectId object_id, const RecordEffect& effect, Ve
       leaf.summary -= ExtentSummary::from_extent(extent.clip_to(leaf_blocks));
     });
   }
-  // In a loop of its own, so that the misses of the CPU cache overlap.
-  for (const StoredExtent& extent : effect.added) use_run(extent.get_run());
   // A split recomputes the summaries, so it must wait until they match the extents again.
   std::vector<uint64_t> large_leaf_begins;
   for (const StoredExtent& extent : effect.added) {
@@ -155,6 +153,7 @@ void BlockIndex::maybe_split_leaf(ObjectId object_id, Object& object, uint64_t b
 bool BlockIndex::apply_record(const WriteRecord& record, std::vector<BlockRun>& freed_runs) {
   const RecordEffect effect = compute_effect(record);
   if (!effect.added.empty()) apply_effect(record.object_id, effect, record.watermark, freed_runs);
+  for (const StoredExtent& extent : effect.added) use_run(extent.get_run());
   freed_runs.insert(freed_runs.end(), effect.unused_runs.begin(), effect.unused_runs.end());
   return true;
 }
@@ -302,11 +301,12 @@ bool BlockIndex::load_record(const LegacyExtentsRecord& record) {
 bool BlockIndex::rebuild_used_blocks() {
   used_blocks_ = BlockBitmap(address_count_);
   has_block_conflict_ = false;
-  for (const auto& [object_id, object] : objects_) {
-    visit_extents({object_id, kAllBlocks}, [&](const StoredExtent& extent) {
-      use_run(extent.get_run());
-      return true;
-    });
+  IndexCursor cursor;
+  while (const std::optional<ObjectRange> range = find_next_leaf(cursor)) {
+    const StoredExtentList extents = list_extents(*range);
+    for (const StoredExtent& extent : extents) used_blocks_.prefetch_word(extent.address);
+    for (const StoredExtent& extent : extents) use_run(extent.get_run());
+    cursor = {range->object_id, range->blocks.end};
   }
   return !take_block_conflict();
 }

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "store/format/checkpoint.h"
 #include "store/format/parity_group.h"
+#include "store/migration.h"
 
 namespace fedpool::store {
 namespace {
@@ -16,8 +17,10 @@ bool load_record(ByteSpan bytes, const Geometry& geometry, StoreState& state) {
     if constexpr (std::is_same_v<Record, MetadataRecord>) {
       state.metadata.apply_changes(std::move(record));
       return true;
+    } else if constexpr (std::is_same_v<Record, LegacyExtentsRecord>) {
+      return geometry.is_legacy() && load_legacy_extents(record, geometry, state.index);
     } else {
-      return std::is_same_v<Record, LegacyExtentsRecord> == geometry.is_legacy() && state.index.load_record(record);
+      return !geometry.is_legacy() && state.index.load_record(record);
     }
   };
   std::optional<CheckpointRecord> record = decode_checkpoint_record(bytes, geometry);
@@ -67,6 +70,7 @@ Task<Result<LoadedCheckpoint>> load_checkpoint(Device& device, const Geometry& g
     FEDPOOL_CO_RETURN_IF_ERROR(is_intact.status());
     if (!*is_intact) continue;
     if (uses_parity) log_warning("restored block_count={} of the checkpoint from parity", checkpoint.repairs.size());
+    checkpoint.state->recovered_position = std::min(location.start_position, location.end_position);
     co_return checkpoint;
   }
   co_return absl::DataLossError(fmt::format("the checkpoint with region_index={} byte_count={} is corrupt",

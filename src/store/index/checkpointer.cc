@@ -10,7 +10,7 @@ namespace {
 
 constexpr uint64_t kMinThresholdBytes = 512 * kKiB;
 // Trades the checkpoint bytes per journal byte against the replay time.
-constexpr uint64_t kStateBytesPerJournalByte = 6;
+constexpr uint64_t kStateBytesPerJournalByte = 12;
 constexpr uint64_t kMaxPieceBytes = 128 * kKiB;
 constexpr uint64_t kTargetPieceCount = 1024;
 // As a multiple of the duration of the previous request.

@@ -8,12 +8,6 @@ constexpr uint64_t kMaxMergedBytes = ExtentPage::kMaxBytes * 7 / 8;
 // Bounds the reads for one flush.
 constexpr int kMaxMergedLeaves = 16;
 
-// An extent in a page takes about half of its size in a buffer; its checksums take the same.
-uint64_t estimate_page_bytes(const Leaf& leaf) {
-  return (leaf.page ? leaf.page->get_location().byte_count : 0) + leaf.recent.get_size_bytes() -
-         leaf.recent.get_extent_count() * kEncodedExtentBytes / 2;
-}
-
 // Returns how many of `extents` the next page gets. It is full, unless that would leave less than a block for the last.
 size_t count_page_extents(std::span<const StoredExtent> extents) {
   const size_t extent_count = ExtentPage::count_fitting_extents(extents, ExtentPage::kMaxBytes);
@@ -25,6 +19,12 @@ size_t count_page_extents(std::span<const StoredExtent> extents) {
 }
 
 }  // namespace
+
+// An extent in a page takes about half of its size in a buffer; its checksums take the same.
+uint64_t estimate_page_bytes(const Leaf& leaf) {
+  return (leaf.page ? leaf.page->get_location().byte_count : 0) + leaf.recent.get_size_bytes() -
+         leaf.recent.get_extent_count() * kEncodedExtentBytes / 2;
+}
 
 BlockRange plan_flush(const LeafDirectory& leaves, BlockRange leaf_blocks,
                       absl::FunctionRef<bool(BlockRange)> is_eligible) {
@@ -53,26 +53,26 @@ size_t bound_page_count(std::span<const StoredExtent> extents) {
   return divide_rounding_up(byte_count, kBlockBytes);
 }
 
-bool build_pages(std::span<const StoredExtent> extents, FreeSpaceMap& free_space, FlushRecord& record,
-                 std::vector<DeviceWrite>& writes) {
-  record.pages.clear();
-  std::vector<Buffer> contents;
-  uint64_t block_count = 0;
+void encode_pages(std::span<const StoredExtent> extents, FlushRecord& record) {
   while (!extents.empty()) {
     const std::span part = extents.first(count_page_extents(extents));
     extents = extents.subspan(part.size());
     const uint64_t begin = record.pages.empty() ? record.blocks.begin : part.front().blocks.begin;
     FlushRecord::Page& page = record.pages.emplace_back(begin);
     for (const StoredExtent& extent : part) page.summary += ExtentSummary::from_extent(extent);
-    contents.push_back(encode_page_blocks(page.contents.emplace(ExtentPage::encode(part)), page.location));
-    block_count += page.location.get_block_count();
+    page.location.byte_count = page.contents.emplace(ExtentPage::encode(part)).get_bytes().size();
   }
-  if (block_count > free_space.get_free_block_count()) return false;
+}
 
-  for (size_t index = 0; index < contents.size(); ++index) {
-    PageLocation& location = record.pages[index].location;
-    free_space.take_fewest_runs(location.get_block_count(), location.runs);
-    append_writes(location.runs, contents[index], writes);
+bool build_pages(std::span<const StoredExtent> extents, FreeSpaceMap& free_space, FlushRecord& record,
+                 std::vector<DeviceWrite>& writes) {
+  encode_pages(extents, record);
+  uint64_t block_count = 0;
+  for (const FlushRecord::Page& page : record.pages) block_count += page.location.get_block_count();
+  if (block_count > free_space.get_free_block_count()) return false;
+  for (FlushRecord::Page& page : record.pages) {
+    free_space.take_fewest_runs(page.location.get_block_count(), page.location.runs);
+    append_writes(page.location.runs, encode_page_blocks(page.contents.value(), page.location), writes);
   }
   return true;
 }

@@ -56,7 +56,6 @@ class JournalReplay {
 
  private:
   Task<Status> apply_pages() {
-    state_.recovered_position = std::min(applied_position_, superblock_.checkpoint.end_position);
     end_page_number_ = superblock_.first_page_number;
     if (!tail_by_page_number_.empty()) end_page_number_ = tail_by_page_number_.rbegin()->first;
     size_t skipped_bytes = applied_position_ % kPagePayloadBytes;

@@ -44,14 +44,18 @@ class MigrationTest : public testing::TestWithParam<uint64_t>, public StoreHarne
  private:
   // Each block is an extent of its own, of one of many epochs, with gaps and zeros in between.
   void encode_extents(Encoder& encoder) {
-    const RecordFrame frame(encoder, RecordType::kLegacyExtents);
-    put_object_id(kObject, encoder);
-    put_version({}, encoder);
+    std::optional<RecordFrame> frame;
     ExtentCodec codec(0);
     Random random(1);
     const uint32_t checksum = compute_crc32c(Buffer::allocate_zeroed(kBlockBytes));
     BlockRun unused{geometry_.data.address, geometry_.capacity_blocks};
     for (uint64_t index = 0; unused.block_count > 0; index += 1 + random.draw_below(2)) {
+      if (extents_.size() % 300 == 0) {
+        frame.emplace(encoder, RecordType::kLegacyExtents);
+        put_object_id(kObject, encoder);
+        put_version({}, encoder);
+        codec = ExtentCodec(0);
+      }
       const bool is_zero = index > 0 && random.draw_bool(0.14);
       const Version version{1 + random.draw_below(250), random.draw_below(uint64_t{1} << 32)};
       extents_.push_back({{index, index + 1}, version, is_zero});

@@ -58,6 +58,12 @@ enum class CreateOutcome {
   kWouldFit,       // A dry run found room.
 };
 
+struct PoolCreation {
+  CreateOutcome outcome{};
+  std::string warning;                    // Empty if there is none.
+  std::optional<uint64_t> fitting_count;  // After a dry run, an estimate of how many such pools fit.
+};
+
 struct GatewayCredential {
   std::string text;  // The contents of the gateway's secret file.
 };
@@ -117,6 +123,7 @@ class AdminClient {
   // Returns once the grants are held. Holds nothing on failure: kResourceExhausted names the shortfall, and
   // kAlreadyExists means that the pool exists with another target.
   Task<Result<CreateOutcome>> create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run = false);
+  Task<Result<PoolCreation>> create_and_assess_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run);
   // Returns the new target once it is committed.
   Task<Result<proto::PoolTarget>> set_pool_target(std::string pool_name, TargetChange change);
   // See proto::AcceptLossRequest.
@@ -168,6 +175,7 @@ class AdminClient {
   Task<Result<uint32_t>> get_gateway_generation(std::string gateway_name);
   // Calls every server. Raises `generation` to the highest one that any of them has.
   Task<Result<GatewayRevocation>> broadcast_gateway_generation(std::string gateway_name, uint32_t& generation);
+  Task<Result<uint64_t>> count_fitting_pools(proto::PoolTarget target);
   Task<Status> send_pool_creation(proto::CreatePoolRequest request);
 
   Runtime& runtime_;

@@ -46,13 +46,11 @@ Result<HttpResponse> make_metrics_response(const Result<Document>& result) {
   return HttpResponse{.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = format_metrics(*result)};
 }
 
-Result<HttpResponse> make_creation_response(const Result<CreateOutcome>& outcome) {
+Result<HttpResponse> make_creation_response(const Result<CreateOutcome>& outcome, Json document = Json::object()) {
   if (!outcome.ok()) return outcome.status();
   const bool is_created = *outcome == CreateOutcome::kCreated;
-  return make_json_response({{"outcome", is_created                             ? "created"
-                                         : *outcome == CreateOutcome::kWouldFit ? "would_fit"
-                                                                                : "already_exists"}},
-                            is_created);
+  document["outcome"] = is_created ? "created" : *outcome == CreateOutcome::kWouldFit ? "would_fit" : "already_exists";
+  return make_json_response(document, is_created);
 }
 
 TargetChange get_target_change(const ApiCall& call) {
@@ -140,8 +138,13 @@ Reply list_pools(const ApiCall& call) {
 Reply get_pool(const ApiCall& call) { co_return make_response(co_await call.admin.get_pool(call.names[0])); }
 
 Reply create_pool(const ApiCall& call) {
-  co_return make_creation_response(
-      co_await call.admin.create_pool(call.names[0], make_target(get_target_change(call)), call.is_dry_run));
+  const Result<PoolCreation> creation =
+      co_await call.admin.create_and_assess_pool(call.names[0], make_target(get_target_change(call)), call.is_dry_run);
+  if (!creation.ok()) co_return creation.status();
+  Json document = Json::object();
+  if (const auto& count = creation->fitting_count) document["fitting_count"] = *count;
+  if (!creation->warning.empty()) document["warning"] = creation->warning;
+  co_return make_creation_response(creation->outcome, std::move(document));
 }
 
 Reply set_pool_target(const ApiCall& call) {

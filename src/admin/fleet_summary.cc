@@ -95,7 +95,7 @@ RackLossAssessment assess_rack_loss(const ClusterStatus& status) {
   for (const proto::PoolStatus& pool : status.pools) {
     const proto::PoolTarget& target = pool.target();
     target_bytes += target.capacity_bytes() * target.copies();
-    target_iops += target.iops() * (100 - target.write_percent() + target.write_percent() * target.copies()) / 100;
+    target_iops += get_device_iops(target);
   }
   const uint64_t missing_bytes =
       compute_shortfall(std::max(target_bytes, fleet.granted_capacity_bytes()),

@@ -32,6 +32,10 @@ struct RackLossAssessment {
   std::vector<std::string> shortfalls;
 };
 
+inline uint64_t get_device_iops(const proto::PoolTarget& target) {
+  return target.iops() * (100 - target.write_percent() + target.write_percent() * target.copies()) / 100;
+}
+
 // Estimates from the sums per rack; it does not consider latency targets.
 RackLossAssessment assess_rack_loss(const ClusterStatus& status);
 

@@ -18,10 +18,12 @@ admin::TargetChange get_target_change(const Arguments& arguments) {
 Task<Status> create_pool(Session session) {
   const std::string name = session.arguments.get_text("NAME");
   const proto::PoolTarget target = admin::make_target(get_target_change(session.arguments));
-  const Result<admin::CreateOutcome> outcome =
-      co_await session.admin.create_pool(name, target, session.arguments.is_enabled("--dry-run"));
-  if (!outcome.ok()) co_return outcome.status();
-  print_text(fmt::format("Pool {} {}: {}", name, describe_outcome(*outcome), format_text(target)));
+  const Result<admin::PoolCreation> creation =
+      co_await session.admin.create_and_assess_pool(name, target, session.arguments.is_enabled("--dry-run"));
+  if (!creation.ok()) co_return creation.status();
+  print_text(fmt::format("Pool {} {}: {}", name, describe_outcome(creation->outcome), format_text(target)));
+  if (const auto& count = creation->fitting_count) print_line("Pools with this target that fit: about {}", *count);
+  if (!creation->warning.empty()) print_line("Warning: {}", creation->warning);
   co_return absl::OkStatus();
 }
 
@@ -93,7 +95,7 @@ std::vector<Parameter> make_target_parameters(const Parameter& name, bool is_new
 CommandGroup make_pool_commands() {
   const Parameter name{.name = "NAME", .type = ValueType::kName, .help = "Name of the pool", .is_required = true};
   std::vector<Parameter> create_parameters = make_target_parameters(name, true);
-  create_parameters.push_back({.name = "--dry-run", .help = "Only report whether the target fits, and what is short"});
+  create_parameters.push_back({.name = "--dry-run", .help = "Only report how many such pools fit, or what is short"});
   return {"pool",
           "Create, inspect and change pools",
           {{.name = "create",

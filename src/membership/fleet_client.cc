@@ -203,6 +203,14 @@ Task<Result<std::vector<proto::RackSummary>>> FleetClient::list_racks() {
   co_return summaries;
 }
 
+Task<Result<std::vector<proto::RackSummary>>> FleetClient::list_gossiped_racks() {
+  const auto fleet = co_await call_join_address(runtime_, endpoint_, join_addresses_, GetRacksRequest());
+  FEDPOOL_CO_RETURN_IF_ERROR(fleet.status());
+  std::vector<proto::RackSummary> summaries;
+  std::ranges::transform(fleet->racks(), std::back_inserter(summaries), &GetRacksRequest::Rack::summary);
+  co_return summaries;
+}
+
 Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::string name) {
   const auto listings = co_await RackCollector(runtime_, endpoint_, join_addresses_, false).collect_listings();
   FEDPOOL_CO_RETURN_IF_ERROR(listings.status());

@@ -28,6 +28,8 @@ class FleetClient {
   Task<Result<std::vector<proto::ServerRecord>>> list_servers();
   // Returns a summary of each rack, sorted by rack, without transferring the servers' records.
   Task<Result<std::vector<proto::RackSummary>>> list_racks();
+  // As list_racks(), but some seconds old: calls only a join address.
+  Task<Result<std::vector<proto::RackSummary>>> list_gossiped_racks();
   // Returns every known identity with this name or format_server_id(), the newest first, or kNotFound.
   Task<Result<std::vector<proto::ServerRecord>>> find_servers_by_name(std::string name);
   // Returns the address of each of `servers` that its rack knows, or else the given one. Calls only these racks.

@@ -5,7 +5,7 @@ import shlex
 import shutil
 import socket
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -18,17 +18,28 @@ KERNEL_DIRECTORY = REPOSITORY / "build/guest-kernel"
 MODULES = ["virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci", "virtio_blk"]
 
 
-def build_initramfs(directory: Path) -> Path:
+def build_initramfs(
+    directory: Path,
+    init_name: str = "init.sh",
+    programs: Sequence[Path] = (Path("/usr/bin/sqlite3"),),
+    modules: Sequence[str] = MODULES,
+) -> Path:
     root = directory / "initramfs"
-    host_paths = ["/bin/busybox", "/usr/bin/sqlite3", *re.findall(r"/\S+", run_client("ldd", "/usr/bin/sqlite3"))]
-    sources = {path[1:]: Path(path) for path in host_paths} | {"init": SOURCE_DIRECTORY / "init.sh"}
-    for index, name in enumerate(MODULES):
+    sources = {"init": SOURCE_DIRECTORY / init_name, "bin/busybox": Path("/bin/busybox")}
+    for program in programs:
+        sources[f"usr/bin/{program.name}"] = program
+        sources |= {path[1:]: Path(path) for path in re.findall(r"/\S+", run_client("ldd", program))}
+    for index, name in enumerate(modules):
         sources[f"modules/{index}.ko"] = next(KERNEL_DIRECTORY.rglob(f"{name}.ko"))
     for name, source in sources.items():
         (root / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(source, root / name)
     subprocess.run("find . | cpio --create --quiet --format=newc >../initramfs.cpio", shell=True, cwd=root, check=True)
     return directory / "initramfs.cpio"
+
+
+def find_kernel() -> Path:
+    return next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))
 
 
 def find_documented_option(prefix: str) -> str:
@@ -79,7 +90,7 @@ def run_guest(initramfs: Path, console_log: Path, *disk_options: str) -> Iterato
     descriptor = qemu_monitor.fileno()
     command = [
         *shlex.split("qemu-system-x86_64 -accel tcg -m 256 -nodefaults -no-reboot -display none -serial stdio"),
-        *("-kernel", str(next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))), "-initrd", str(initramfs)),
+        *("-kernel", str(find_kernel()), "-initrd", str(initramfs)),
         *("-chardev", f"socket,id=monitor,fd={descriptor}", "-mon", "monitor"),
         *("-append", "console=ttyS0 panic=-1 no_timer_check"),
         *(*disk_options, "-device", find_documented_option("virtio-blk-pci,")),

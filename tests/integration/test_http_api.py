@@ -80,7 +80,10 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     api.send_request("PUT", "racks/rack-1/drain", expected_status=204)
     assert api.send_request("GET", "servers/server-5/drain")["draining"]
     api.send_request("DELETE", "racks/rack-1/drain", expected_status=204)
-    assert api.send_request("PUT", "pools/db?dry_run=true", TARGET) == {"outcome": "would_fit"}
+    assert api.send_request("PUT", "pools/db?dry_run=true", TARGET) == {
+        "outcome": "would_fit",
+        "fitting_count": pytest.approx(19, abs=2),
+    }
     assert api.send_request("PUT", "pools/db", TARGET, expected_status=201) == {"outcome": "created"}
     assert api.send_request("PUT", "pools/db", TARGET) == {"outcome": "already_exists"}
     api.send_request("POST", "pools/db/accept-loss", expected_status=409)

@@ -590,6 +590,8 @@ components:
       required: [outcome]
       properties:
         outcome: {type: string, enum: [created, already_exists, would_fit]}
+        fitting_count: {type: integer, description: "After a dry run, an estimate of how many such pools fit."}
+        warning: {type: string, description: "Present if the pool leaves no headroom for the loss of a rack."}
     ErrorDetails:
       type: object
       required: [code, message]

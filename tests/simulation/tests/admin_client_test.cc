@@ -55,6 +55,28 @@ TEST(AdminClient, RelayedListingIsCompleteWithinTwoSimulatedSecondsOfARackFailur
   }
 }
 
+class PoolCountEstimate : public testing::TestWithParam<PoolOptions> {};
+
+TEST_P(PoolCountEstimate, AgreesWithTheCreationsAndTheLastOnesWarnOfTheHeadroom) {
+  SimulatedCluster cluster({.rack_count = 5, .servers_per_rack = 2});
+  const auto create_pool = [&](size_t index, bool is_dry_run) {
+    return cluster.run_task(
+        cluster.get_admin().create_and_assess_pool(fmt::format("pool-{}", index), GetParam().to_target(), is_dry_run));
+  };
+  const double estimated_count = create_pool(0, true).value().fitting_count.value();
+  std::vector<std::string> warnings;
+  for (Result<PoolCreation> creation; (creation = create_pool(warnings.size(), false)).ok();)
+    warnings.push_back(creation->warning);
+  EXPECT_NEAR(warnings.size(), estimated_count, 0.1 * estimated_count);
+  EXPECT_EQ(warnings.front(), "");
+  EXPECT_THAT(warnings.back(), testing::HasSubstr("no headroom"));
+}
+
+INSTANTIATE_TEST_SUITE_P(LimitedByCapacityIopsOrLatency, PoolCountEstimate,
+                         testing::Values(PoolOptions{.capacity_bytes = 48 * kMiB, .iops = 10},
+                                         PoolOptions{.capacity_bytes = 16 * kMiB, .iops = 5000, .p99 = 1s},
+                                         PoolOptions{.capacity_bytes = 16 * kMiB, .iops = 5000, .p99 = 2ms}));
+
 class SilentVoters : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(SilentVoters, PoolIsListedWithItsTargetAndMembersWithinTwoSimulatedSeconds) {

@@ -42,6 +42,10 @@ are in [docs/](../docs).
 | Operation | [command-line](command-line.md) | Command line, configuration and HTTP |
 | | [cold-start](cold-start.md) | Clients that arrive before the first election |
 | | [pool-listing](pool-listing.md) | Listing thousands of pools |
+| | [server-identity](server-identity.md) | Changed racks, duplicate names, and the state of a pool without a manager |
+| | [maintenance](maintenance.md) | Maintenance windows and faulty disks |
+| | [slo-evidence](slo-evidence.md) | SLO windows, gateway stalls, attachments and the pool count estimate |
+| | [least-privilege](least-privilege.md) | Gateway credentials, secret rotation, and clients that survive a gateway restart |
 | Verification | [simulation](simulation.md) | The seeded simulator and the bugs that it found |
 | | [history-check](history-check.md) | Recorded client histories on real processes |
 | | [independent-scenarios](independent-scenarios.md) | Scenarios written after the tuning |

@@ -218,7 +218,10 @@ bool VoterMaintainer::is_eligible(const proto::ServerRef& server) const {
   const ServerId server_id = get_server_id(server);
   // A new disk replaces the server's former identity. Beside it, the next failure of that server would cost two votes.
   for (const proto::ServerRef& voter : node_.get_log().get_config().voters()) {
-    if (voter.name() == server.name() && !excluded_until_.contains(get_server_id(voter))) return false;
+    // A healthy voter at another address is another host that was given the same name.
+    const bool is_other_host = voter.address() != server.address() && node_.is_follower_healthy(get_server_id(voter));
+    if (voter.name() == server.name() && !is_other_host && !excluded_until_.contains(get_server_id(voter)))
+      return false;
   }
   return !is_voter(node_.get_log().get_config(), server_id) && !excluded_until_.contains(server_id) &&
          !is_leaving(server_id) && node_.is_follower_healthy(server_id);

@@ -95,7 +95,7 @@ Result<SecretFile> rotate_secret_file(const std::string& path, const SecretFile&
   FEDPOOL_RETURN_IF_ERROR(write_new_file(temporary_path, successor));
   const FileDescriptor directory(open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   if (rename(temporary_path.c_str(), path.c_str()) == 0 && fsync(directory.get()) == 0) return successor;
-  const Status status = absl::ErrnoToStatus(errno, "cannot replace secret file " + path);
+  Status status = absl::ErrnoToStatus(errno, "cannot replace secret file " + path);
   unlink(temporary_path.c_str());
   return status;
 }

@@ -124,7 +124,7 @@ def test_trim_and_delete_work_on_a_full_fleet(start_cluster: Callable[..., Local
         assert connection.pread(4096, 0) == bytes(4096)
     assert connections
     for pool_name in cluster.cli.list_pools():
-        cluster.cli.run("pool", "delete", pool_name)
+        cluster.cli.run("pool", "delete", pool_name, "--force")
     wait_until(lambda: sum_granted_bytes(cluster) == 0, "every grant to be released")
 
 

@@ -112,6 +112,10 @@ Task<bool> PoolSession::send_report(proto::ReportTrafficRequest report) {
         address, report, round_trip.extend_delay(kReportTimeout, rpc::kTimeoutRoundTripCount));
     const TimePoint now = get_runtime().get_time();
     if (response.ok()) round_trip.add_sample(address, now - start_time);
+    if (absl::IsPermissionDenied(response.status()) && now >= next_error_log_time_) {
+      next_error_log_time_ = now + kErrorLogInterval;
+      log_warning("a server refuses this gateway: {}", get_message(response.status()));
+    }
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
     if (manager_address_ == address) co_return true;

@@ -65,6 +65,19 @@ class FullCluster:
 
         wait_until(lambda: all(map(is_redundant, self.list_managed_pools())), "every pool to have all its copies")
 
+    def wait_for_loaded_indexes(self) -> None:
+        """A server reads its index in the background after a start."""
+
+        def sum_memory_bytes() -> int:
+            return sum(map(self.fleet.read_peak_memory_bytes, self.fleet.server_names))
+
+        def is_memory_stable() -> bool:
+            start_bytes = sum_memory_bytes()
+            time.sleep(1)
+            return sum_memory_bytes() - start_bytes < MIB
+
+        wait_until(is_memory_stable, "the servers to load their indexes", timeout_s=300)
+
     def write_random_blocks(self, export_name: str, *fio_flags: str) -> None:
         """Write zeros to distinct blocks in random order; by default to all blocks."""
         subprocess.run(

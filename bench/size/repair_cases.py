@@ -9,7 +9,7 @@ from size.fleet import NVME_FLAGS, SSD_FLAGS
 from size.full_cluster import run_full_cluster
 from size.suite import GB, Figure, Options, Suite
 
-SHARD_COUNTS = {"main": 16}
+SHARD_COUNTS = {"main": 13}
 SEQUENTIAL_EXTENT_BLOCKS = 256
 MEASURED_BYTES = 2 * GB
 TIMEOUT_S = 120

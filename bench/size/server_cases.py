@@ -23,11 +23,9 @@ MAX_MEMORY_MIB = 7.1 * 1024
 def measure_steady_load(cluster: FullCluster) -> list[Figure]:
     with cluster.run_loads():
         time.sleep(5)
-    memory_bytes = max(map(cluster.fleet.read_peak_memory_bytes, cluster.fleet.server_names))
     return [
         Figure("p99_ms", cluster.tenant.p99_ms, P99_MS),
         Figure("longest_request_ms", cluster.tenant.longest_request_ms),
-        Figure("server_memory_mib", memory_bytes / MIB, MAX_MEMORY_MIB),
     ]
 
 
@@ -76,6 +74,12 @@ def measure_pause(cluster: FullCluster) -> list[Figure]:
     ]
 
 
+def measure_memory(cluster: FullCluster) -> list[Figure]:
+    cluster.wait_for_loaded_indexes()
+    memory_bytes = max(map(cluster.fleet.read_peak_memory_bytes, cluster.fleet.server_names))
+    return [Figure("server_memory_mib", memory_bytes / MIB, MAX_MEMORY_MIB)]
+
+
 def measure_catch_up(cluster: FullCluster) -> list[Figure]:
     """Count the CPU time of all servers, above their idle use, in the seconds after a pause."""
     fleet = cluster.fleet
@@ -86,6 +90,7 @@ def measure_catch_up(cluster: FullCluster) -> list[Figure]:
         time.sleep(CATCH_UP_S)
         return fleet.read_cpu_seconds(*fleet.server_names) - start_seconds
 
+    cluster.wait_for_loaded_indexes()
     idle_seconds = measure_cpu_seconds()
     fleet.processes["server-1"].send_signal(signal.SIGSTOP)
     with cluster.tenant.run_load(MISSED_WRITE_RATE, read_percent=0):
@@ -105,6 +110,7 @@ def measure_scrub(cluster: FullCluster) -> list[Figure]:
         time.sleep(duration_s)
         return (int(path.read_text().split()[1]) - start_bytes) / duration_s
 
+    cluster.wait_for_loaded_indexes()
     wait_until(lambda: measure_read_rate(0.5) > 100_000, "the scrub to start")
     return [Figure("pass_days", cluster.options.stored_bytes / measure_read_rate(3) / 86400, 7)]
 
@@ -169,6 +175,7 @@ SUITE = Suite(
         "gateway_restart": measure_gateway_restart,
         "takeover": measure_takeover,
         "pause": measure_pause,
+        "memory": measure_memory,
         "scrub": measure_scrub,
         "catch_up": measure_catch_up,
         "rolling_restart": measure_rolling_restart,

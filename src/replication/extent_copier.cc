@@ -12,6 +12,8 @@ namespace {
 // The first limit applies to batches of the maximum size. More of the smaller ones share a message and a commit.
 constexpr uint64_t kMinConcurrentBatches = 8;
 constexpr uint64_t kMaxConcurrentBatches = 32;
+// Each extent may take one request of the source's device, and takes one write at the replica.
+constexpr size_t kMaxBatchExtents = 64;
 // A fetch includes the blocks between the extents of its batch.
 constexpr uint64_t kMaxGapBlocks = kIoUnitBytes / kBlockBytes - 1;
 
@@ -31,17 +33,19 @@ uint64_t count_data_blocks(const MergedExtents& extents) {
   return block_count;
 }
 
-// Groups extents into batches: one of all zero extents, and others that one read from one source can supply.
+// Groups extents into batches: some of zero extents, and others that one read from one source can supply.
 std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t max_batch_blocks) {
   std::vector<MergedExtents> batches;
-  MergedExtents zero_extents;
+  std::vector<MergedExtents> zero_batches;
   for (MergedExtent extent : extents) {
     if (extent.is_zero) {
-      zero_extents.push_back(extent);
+      if (zero_batches.empty() || zero_batches.back().size() == kMaxBatchExtents) zero_batches.emplace_back();
+      zero_batches.back().push_back(extent);
       continue;
     }
     for (BlockRange rest = extent.blocks; !rest.empty(); rest.begin = extent.blocks.end) {
-      if (batches.empty() || rest.begin >= get_batch_blocks(batches.back()).begin + max_batch_blocks ||
+      if (batches.empty() || batches.back().size() == kMaxBatchExtents ||
+          rest.begin >= get_batch_blocks(batches.back()).begin + max_batch_blocks ||
           rest.begin > get_batch_blocks(batches.back()).end + kMaxGapBlocks ||
           (get_common_holders(batches.back()) & extent.holders).none()) {
         batches.emplace_back();
@@ -51,7 +55,7 @@ std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t m
       batches.back().push_back(extent);
     }
   }
-  if (!zero_extents.empty()) batches.push_back(std::move(zero_extents));
+  std::ranges::move(zero_batches, std::back_inserter(batches));
   return batches;
 }
 
@@ -118,6 +122,11 @@ std::vector<size_t> ExtentCopier::rank_holders(MemberSet holders) const {
 }
 
 Task<Status> ExtentCopier::store_batch(const MergedExtents& batch, const store::BlockData& data) {
+  step_extent_count_ += batch.size();
+  if (step_extent_count_ >= kMaxBatchExtents) {
+    step_extent_count_ = 0;
+    co_await member_.get_context().sync_steps.wait_for_step();
+  }
   const uint64_t byte_count = count_data_blocks(batch) * kBlockBytes;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_shaped_store().run_with_permit(shaper::IoClass::kRepair, true,
                                                                                  byte_count, write_batch(batch, data)));

@@ -16,6 +16,7 @@
 #include "rpc/endpoint.h"
 #include "runtime/condition.h"
 #include "runtime/runtime.h"
+#include "runtime/step_queue.h"
 #include "store/metadata_store.h"
 
 namespace fedpool::replication {
@@ -33,6 +34,7 @@ struct MemberContext {
   HotBlockCache hot_blocks;
   LayoutRecorder record_layout;
   std::unique_ptr<FenceMemory> fences;
+  StepQueue sync_steps{runtime};
 };
 
 // A member's state for one volume. Only the seals and, with each write, the watermark are durable.

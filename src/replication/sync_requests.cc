@@ -71,6 +71,7 @@ Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& mem
   if (!digest.ok()) co_return digest.status();
   response.set_is_equal(*digest == request.digest());
   if (!response.is_equal()) {
+    co_await member.get_context().sync_steps.wait_for_step();
     const Result<ExtentList> extents = co_await member.read_extents(volume_id, blocks);
     if (!extents.ok()) co_return extents.status();
     response.set_has_too_many_extents(extents->size() == kMaxListedExtents && blocks.size() > kMaxListedExtents);
@@ -88,7 +89,10 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Membe
   if (!extents) co_return absl::InvalidArgumentError("malformed extent list");
   proto::ConfirmExtentsRequest::Response response;
   bool is_confirmed = true;
-  for (const Extent& extent : *extents) is_confirmed = is_confirmed && co_await has_extent(member, volume_id, extent);
+  for (size_t index = 0; index < extents->size() && is_confirmed; ++index) {
+    if (index % kLookupsPerStep == 0) co_await member.get_context().sync_steps.wait_for_step();
+    is_confirmed = co_await has_extent(member, volume_id, (*extents)[index]);
+  }
   response.set_is_confirmed(is_confirmed);
   const Version watermark = member.get_volume_state(volume_id).commit_state.get_watermark();
   *response.mutable_watermark() = to_text(get_object_bytes(watermark));

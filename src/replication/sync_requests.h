@@ -7,6 +7,9 @@
 
 namespace fedpool::replication {
 
+// A loop over extents waits for MemberContext::sync_steps after this many index lookups.
+inline constexpr size_t kLookupsPerStep = 128;
+
 Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member, proto::StartSyncRequest request);
 Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& member, proto::ListExtentsRequest request);
 Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Member& member,

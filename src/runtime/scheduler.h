@@ -58,6 +58,8 @@ class Scheduler {
   virtual void record_polled_request() {}
   // Zero in simulated time.
   [[nodiscard]] virtual LongestStep get_longest_step() const { return {}; }
+  // Forgets all steps up to the present one.
+  virtual void reset_longest_step() {}
   // Returns how late the recent timers have run on average, which shows how long this thread waits for a processor.
   // A single pause hardly raises it.
   [[nodiscard]] Duration get_scheduling_delay() const { return scheduling_delay_; }

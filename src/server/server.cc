@@ -155,6 +155,7 @@ class StorageServer final : public Server {
   }
 
   Status start_control_plane() {
+    runtime_.reset_longest_step();  // No request has waited for the recovery of the store.
     auto membership = membership::start_membership(runtime_, *endpoint_, *store_, options_.secret,
                                                    {.server = ref_,
                                                     .incarnation = incarnation_,

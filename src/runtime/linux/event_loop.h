@@ -67,6 +67,7 @@ class EventLoop : public LinuxRuntime {
   [[nodiscard]] bool is_polling_requested() const final { return polling_policy_.is_requested(get_time()); }
   void record_polled_request() final { polling_policy_.record_polled_request(get_time()); }
   [[nodiscard]] LongestStep get_longest_step() const final { return step_meter_.get_longest_step(); }
+  void reset_longest_step() final { step_meter_ = StepMeter(); }
   void run(Task<> task) final;
   Task<> wait_until_readable(int descriptor) final { return wait_until_ready(descriptor, EPOLLIN); }
   Task<> wait_until_ready(int descriptor, uint32_t events);

@@ -20,6 +20,10 @@ Duration read_thread_cpu_time() {
 }  // namespace
 
 void StepMeter::record_step(TimePoint start_time, TimePoint end_time) {
+  if (!sampled_cpu_time_) {
+    sampled_cpu_time_ = read_thread_cpu_time();
+    return;
+  }
   if (end_time >= window_end_time_) {
     previous_window_ = std::exchange(window_, {});
     window_end_time_ = end_time + kWindow;
@@ -29,8 +33,7 @@ void StepMeter::record_step(TimePoint start_time, TimePoint end_time) {
   if (end_time < next_sample_time_) return;
   next_sample_time_ = end_time + kSampleInterval;
   const Duration cpu_time = read_thread_cpu_time();
-  window_.cpu_time =
-      std::max(window_.cpu_time, std::min(elapsed_time, cpu_time - sampled_cpu_time_.value_or(cpu_time)));
+  window_.cpu_time = std::max(window_.cpu_time, std::min(elapsed_time, cpu_time - *sampled_cpu_time_));
   sampled_cpu_time_ = cpu_time;
 }
 

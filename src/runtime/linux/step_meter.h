@@ -7,7 +7,7 @@ namespace fedpool {
 // Finds the longest recent steps of one event loop. A step is the work between two waits for input.
 class StepMeter {
  public:
-  // Call on the loop's thread, at the end of each step.
+  // Call on the loop's thread, at the end of each step. Ignores the step during which the meter was created.
   void record_step(TimePoint start_time, TimePoint end_time);
   [[nodiscard]] LongestStep get_longest_step() const;
 

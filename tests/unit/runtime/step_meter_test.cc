@@ -10,6 +10,7 @@ namespace {
 TEST(StepMeter, ReportsAStepForOneToTwoMinutes) {
   StepMeter meter;
   const TimePoint start_time;
+  meter.record_step(start_time - 1s, start_time);
   meter.record_step(start_time, start_time + 7ms);
   meter.record_step(start_time + 61s, start_time + 61s + 2ms);
   EXPECT_EQ(meter.get_longest_step().elapsed_time, 7ms);

@@ -17,6 +17,7 @@ MAX_FENCED_REQUEST_MS = 20
 PAUSE_S = 4.5
 MISSED_WRITE_RATE = 5000
 CATCH_UP_S = 4
+LONG_OUTAGE_S = 600
 MAX_MEMORY_MIB = 7.1 * 1024
 
 
@@ -101,6 +102,28 @@ def measure_catch_up(cluster: FullCluster) -> list[Figure]:
     return [Figure("cpu_us_per_missed_write", 1e6 * (catch_up_seconds - idle_seconds) / missed_count, 50)]
 
 
+def measure_long_outage(cluster: FullCluster) -> list[Figure]:
+    """The standbys take the writes of ten minutes, sent faster, while a server is stopped for maintenance."""
+    fleet, name = cluster.fleet, "server-2"
+    move_count = cluster.count_started_moves()
+    cluster.cli.run("server", "maintenance", name, "--duration=15min")
+    fleet.stop_processes(name, signal_number=signal.SIGTERM)
+    cluster.write_random_blocks("main/disk", f"--number_ios={LONG_OUTAGE_S * TENANT_REQUEST_RATE // 2}")
+    with cluster.run_loads():
+        start_time = time.monotonic()
+        fleet.start_server(name)
+        fleet.wait_for_server(name)
+        cluster.wait_for_redundancy()
+        duration_s = time.monotonic() - start_time
+        time.sleep(max(0, 9 - duration_s))  # Completes one window.
+    cluster.cli.run("server", "maintenance", name, "--cancel")
+    return [
+        Figure("healthy_after_s", duration_s),
+        Figure("missed_window_count", cluster.tenant.missed_window_count + cluster.bystander.missed_window_count, 0),
+        Figure("started_move_count", cluster.count_started_moves() - move_count, 0),
+    ]
+
+
 def measure_scrub(cluster: FullCluster) -> list[Figure]:
     """Extrapolate from what an idle server reads in a few seconds."""
     path = Path(f"/proc/{cluster.fleet.processes['server-0'].pid}/io")
@@ -178,6 +201,7 @@ SUITE = Suite(
         "memory": measure_memory,
         "scrub": measure_scrub,
         "catch_up": measure_catch_up,
+        "long_outage": measure_long_outage,
         "rolling_restart": measure_rolling_restart,
         "trim": measure_trim,
         "volume_deletion": measure_volume_deletion,

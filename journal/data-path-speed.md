@@ -216,3 +216,16 @@ So `--allocation zeroed` is an option. Block devices are not affected.
 
 A first comparison with Vitastor, on a machine at a load average above 100, gave total IOPS factors of 1.0, 0.6 and 0.8 for
 writes, reads and the mix on tmpfs. On the idle machine they are 2.7, 1.5 and 3.0. Interleaving does not cancel an overload.
+
+## Vector state after a checksum
+
+The paged index and the per-server latency histograms made 4 KiB writes dearer. In a profile on an Intel host, adding one sample to
+a histogram took about 270 ns, and so did `log2f`. ISA-L's CRC returns without `vzeroupper`, and the SSE code after it paid for that.
+
+| Profile samples for 524,288 writes; real processes on a shared host, one run each | Gateway | One server |
+|---|---|---|
+| 0.3.0 | 15,071 | 8,409 |
+| With the new index and histograms | 18,373 | 11,820 |
+| **And `vzeroupper` after each checksum** | 14,462 | 9,889 |
+
+What remains in the server is spread over a dozen functions of the index.

@@ -1,6 +1,6 @@
 """Run fio against fedpool, its peers and the roofline in turn. Exit with 1 if a target is missed.
 
-journal/figures-0.3.0/benchmarks.md describes the method. tools/ must be on PYTHONPATH.
+docs/figures.md describes the method. tools/ must be on PYTHONPATH.
 """
 
 import argparse

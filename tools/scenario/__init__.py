@@ -1,1 +1,1 @@
-"""Runs a scenario file against real server processes and scores it. docs/internals/scenarios.md describes the format."""
+"""Runs a scenario file against real server processes and scores it. See docs/internals/scenarios.md."""

@@ -47,5 +47,6 @@ are in [docs/](../docs).
 | | [slo-evidence](slo-evidence.md) | SLO windows, gateway stalls, attachments and the pool count estimate |
 | | [least-privilege](least-privilege.md) | Gateway credentials, secret rotation, and clients that survive a gateway restart |
 | Verification | [simulation](simulation.md) | The seeded simulator and the bugs that it found |
+| | [judging-by-promises](judging-by-promises.md) | Checks without the product's quorum rules, and verdicts on the proofs |
 | | [history-check](history-check.md) | Recorded client histories on real processes |
 | | [independent-scenarios](independent-scenarios.md) | Scenarios written after the tuning |

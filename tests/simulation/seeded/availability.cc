@@ -102,9 +102,11 @@ class ReachableFleet {
       const auto is_hidden = [&](const proto::ServerRef& server, Presence presence) {
         return server.server_id() == rebooted.server().server_id() || presence == Presence::kAbsent;
       };
-      return get_presence(rebooted) == Presence::kRebooted &&
-             is_majority(shard_voters,
-                         [&](const auto& member) { return is_hidden(member.server(), get_presence(member)); }) &&
+      const auto hidden_count = std::count_if(shard_voters.begin(), shard_voters.end(), [&](const auto& member) {
+        return is_hidden(member.server(), get_presence(member));
+      });
+      // Half of the voters meet every majority, and so can be the source of a repair.
+      return get_presence(rebooted) == Presence::kRebooted && 2 * hidden_count >= shard_voters.size() &&
              is_majority(pool_voters, [&](const auto& voter) {
                return is_hidden(voter, get_presence(voter, consensus::GroupId{config.pool_id()}));
              });

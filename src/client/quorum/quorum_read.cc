@@ -72,7 +72,8 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (timer.is_past_deadline()) {
       co_return absl::DeadlineExceededError(
-          fmt::format("shard {} has no read quorum", route_.get_config().shard_index()));
+          fmt::format("shard {} has no read quorum{}", route_.get_config().shard_index(),
+                      needs_all_versions_ ? " for a block that a failed write hides" : ""));
     }
     retry_members(timer);
   }

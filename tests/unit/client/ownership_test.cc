@@ -149,6 +149,18 @@ TEST_F(Takeover, BlockWithUnreachablePreviousContentsWaitsAndOtherBlocksDoNot) {
   EXPECT_EQ(read_block(third, 0), 1);
 }
 
+TEST_F(Takeover, LowerCopyCountWaitsUntilTheRemainingReplicaHasThePreviousContents) {
+  hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
+  servers[2].process.resume();
+  commit_config(replication::begin_move(config, make_members({2})));
+  simulation.advance_time(10s);
+  EXPECT_LT(servers[2].get_status().synced_number, config.number());
+  Gateway& gateway = add_gateway();
+  EXPECT_EQ(read_block(gateway, 1), 1);
+  converge_shard();
+  EXPECT_EQ(read_block(gateway, 0), 1);
+}
+
 TEST_F(Takeover, CompetingGatewaysAreServedInTurn) {
   constexpr size_t kGatewayCount = 16;
   create_shard(3, 1);

@@ -159,6 +159,14 @@ proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerR
   return config;
 }
 
+proto::ShardConfig record_replacement(proto::ShardConfig config, GrantId grant_id, bool is_replaced) {
+  config = renew_config(std::move(config));
+  update_members(config, [&](ShardMember& member) {
+    if (GrantId{member.grant_id()} == grant_id) member.set_is_replaced(is_replaced);
+  });
+  return config;
+}
+
 proto::ShardConfig record_disk_state(proto::ShardConfig config, GrantId grant_id, ShardMember::DiskState state) {
   config = renew_config(std::move(config));
   const bool was_complete = !config.has_lost_majority() &&

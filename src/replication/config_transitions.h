@@ -36,6 +36,8 @@ proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerR
 
 // Records what has become known about the disk of the incarnation that `config` names.
 proto::ShardConfig record_disk_state(proto::ShardConfig config, GrantId grant_id, proto::ShardMember::DiskState state);
+// Sets ShardMember.is_replaced.
+proto::ShardConfig record_replacement(proto::ShardConfig config, GrantId grant_id, bool is_replaced);
 
 // Sets ShardMember.knows_former_role. Does not change the number, so `config` must not be committed yet.
 void record_upgraded_members(proto::ShardConfig& config,

@@ -76,6 +76,7 @@ void Member::apply_config(const proto::ShardConfig& config) {
                                   (quorum_->get_replicas() & quorum_->get_next_replicas()).count() <= 1);
   status_.needs_sync = config.converged_number() < required_converged_number_;
   if (is_active() && !is_standby() && !is_sync_pending(config)) status_.synced_number = config.number();
+  status_.hidden_range.reset();
   status_.block_digest = status_.seal_digest = 0;
   if (is_active() && is_comparing(config) && running_writes_.empty()) compute_digests(*this, status_);
   released_.notify_all();
@@ -98,7 +99,14 @@ void Member::mark_recovered() {
   notify_change();
 }
 
+void Member::report_hidden_blocks(VolumeId volume_id, BlockRange blocks) {
+  if (status_.hidden_range) return;
+  status_.hidden_range = {volume_id, blocks};
+  notify_change();
+}
+
 void Member::mark_synced() {
+  status_.hidden_range.reset();
   (has_learners(get_config()) ? status_.learned_number : status_.synced_number) = get_config().number();
   mark_recovered();
 }

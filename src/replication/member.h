@@ -94,6 +94,8 @@ class Member {
   void mark_recovered();
   // Records that the replica has merged a sync quorum under the present config.
   void mark_synced();
+  // Keeps the first range until the next config or mark_synced().
+  void report_hidden_blocks(VolumeId volume_id, BlockRange blocks);
 
   // The reference stays valid as long as the member.
   VolumeState& get_volume_state(VolumeId volume_id);

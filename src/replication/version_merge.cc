@@ -68,7 +68,8 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
     FEDPOOL_COVER("replication.void_version_reported");
     if (has_previous_contents(version, others, current, commit_state, quorum)) return VoidVerdict::kIgnore;
     const MemberSet absent = quorum.get_all() & ~reports.get_members() & ~unreadable &
-                             ~quorum.select_by_disk_state(proto::ShardMember::REMOVED);
+                             ~quorum.select_by_disk_state(proto::ShardMember::REMOVED) &
+                             ~quorum.select_members(&proto::ShardMember::is_replaced);
     // A restarted replica catches up by itself, but other members only with the convergence that this verdict delays.
     const MemberSet later_current = current | absent | quorum.get_replicas();
     const bool can_decide_later = has_previous_contents(version, others | absent, later_current, commit_state, quorum);

@@ -138,6 +138,7 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
     const bool is_missing = find_extent(*local_extents, extent.blocks.begin).version < extent.version;
     if (((is_missing && extent.is_undecided) || is_only_on_leaving_members) && can_wait &&
         !FEDPOOL_PLANTED_BUG("copy_undecided_version")) {
+      member_.report_hidden_blocks(volume_id_, extent.blocks);
       postponed_status_ = absl::UnavailableError(
           fmt::format("a failed write hides block {} of volume_id={}", extent.blocks.begin, to_number(volume_id_)));
     } else if (is_missing) {

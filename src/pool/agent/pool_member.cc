@@ -26,6 +26,15 @@ void add_addresses(std::vector<Address>& addresses,
   for (const proto::ServerRef& server : servers) addresses.push_back(server.address());
 }
 
+proto::CorruptRange to_message(const replication::CorruptRange& range) {
+  proto::CorruptRange message;
+  message.set_volume_id(to_number(range.volume_id));
+  message.set_begin_block(range.blocks.begin);
+  message.set_end_block(range.blocks.end);
+  message.set_is_lost(range.is_lost);
+  return message;
+}
+
 void set_replica_status(proto::GrantReport& report, const replication::ReplicaStatus& status) {
   report.set_config_number(status.config_number);
   report.set_synced_number(status.synced_number);
@@ -38,13 +47,8 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
   report.set_copied_bytes(status.copied_bytes);
   report.set_corrupt_block_count(status.corrupt_block_count);
   for (const GrantId grant_id : status.searched_grant_ids) report.add_searched_grant_ids(to_number(grant_id));
-  for (const replication::CorruptRange& range : status.corrupt_ranges) {
-    proto::CorruptRange& message = *report.add_corrupt_ranges();
-    message.set_volume_id(to_number(range.volume_id));
-    message.set_begin_block(range.blocks.begin);
-    message.set_end_block(range.blocks.end);
-    message.set_is_lost(range.is_lost);
-  }
+  for (const replication::CorruptRange& range : status.corrupt_ranges) *report.add_corrupt_ranges() = to_message(range);
+  if (status.hidden_range) *report.mutable_hidden_range() = to_message(*status.hidden_range);
 }
 
 }  // namespace

@@ -66,11 +66,14 @@ bool has_searched_usable_replicas(const ReplicatedState& state, const Observatio
 std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& state, const Observations& observations) {
   std::vector<CorruptionReason> reasons;
   VolumeBlocks lost_blocks;
+  VolumeBlocks hidden_blocks;
   for (const auto& [server_id, member] : observations.members) {
     if (!member.is_reachable()) continue;
     uint64_t corrupt_count = 0;
     VolumeBlocks repairable_blocks;
     for (const auto& [grant_id, report] : member.grants) {
+      if (report.has_hidden_range())
+        hidden_blocks.add_range(state, report.grant().shard_index(), report.hidden_range());
       corrupt_count += report.corrupt_block_count();
       for (const proto::CorruptRange& range : report.corrupt_ranges()) {
         const bool is_lost = range.is_lost() && has_searched_usable_replicas(state, observations, report);
@@ -87,6 +90,12 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
     reasons.push_back(
         {proto::POOL_STATE_UNAVAILABLE,
          "blocks with no intact copy fail reads until they are overwritten: " + lost_blocks.format_ranges()});
+  }
+  if (!hidden_blocks.is_empty()) {
+    reasons.push_back({proto::POOL_STATE_DEGRADED,
+                       fmt::format("a repair or move waits because a failed write hides {}; restart or `fedpool server "
+                                   "remove` the absent servers, or read or overwrite that range",
+                                   hidden_blocks.format_ranges())});
   }
   return reasons;
 }

@@ -102,16 +102,23 @@ void apply_accepted_loss(ShardEditor& editor) {
 
 void record_disk_states(ShardEditor& editor) {
   std::map<GrantId, ShardMember::DiskState> changes;
+  std::map<GrantId, bool> replacements;
   const proto::ShardConfig& config = editor.get_config();
   for (const MemberField* members : {&config.replicas(), &config.next_replicas(), &config.standbys()}) {
     for (const ShardMember& member : *members) {
       const ShardMember::DiskState recorded = replication::get_disk_state(config, member);
       const ShardMember::DiskState observed = observe_disk(editor.get_observations(), member, recorded);
       if (observed != recorded) changes[GrantId{member.grant_id()}] = observed;
+      const MemberView& view = editor.get_observations().members.at(get_server_id(member.server()));
+      const bool is_replaced = view.peer.is_replaced || (member.is_replaced() && !view.is_reachable());
+      if (is_replaced != member.is_replaced()) replacements[GrantId{member.grant_id()}] = is_replaced;
     }
   }
   for (const auto& [grant_id, state] : changes) {
     editor.set_config(replication::record_disk_state(editor.get_config(), grant_id, state));
+  }
+  for (const auto& [grant_id, is_replaced] : replacements) {
+    editor.set_config(replication::record_replacement(editor.get_config(), grant_id, is_replaced));
   }
 }
 

@@ -7,6 +7,9 @@ are in [docs/](../docs).
 |---|---|---|
 | Data path | [data-path](data-path.md) | Replication without failover; unacknowledged writes of a former owner |
 | | [holders](holders.md) | Former members, the recovery rule, removals and learners |
+| | [failed-writes](failed-writes.md) | Void versions without a timer; fair turns for gateways; export names |
+| | [shared-gateway](shared-gateway.md) | Memory and pacing of large requests |
+| | [wide-pools](wide-pools.md) | Catalog deltas, shard bitmaps and shared lookups |
 | | [store-layout](store-layout.md) | Four disk layouts and their device cost |
 | | [store-background-work](store-background-work.md) | Pacing, caching, backfill on full disks, defragmentation |
 | | [store-write-cost](store-write-cost.md) | Where the extra units go; packed blocks; the overload by mixed writes |

@@ -33,8 +33,8 @@ void MemoryAccount::set_held_bytes(uint64_t byte_count) {
 }
 
 bool MemoryAccount::can_add_bytes(uint64_t byte_count) const {
-  return held_bytes_ + byte_count <= get_guaranteed_bytes() ||
-         (gateway_.in_flight_bytes + byte_count) + (pool_.in_flight_bytes + byte_count) <= limit_bytes_ / 2;
+  return (gateway_.in_flight_bytes + byte_count) + (pool_.in_flight_bytes + byte_count) <= limit_bytes_ / 2 ||
+         held_bytes_ + byte_count <= get_guaranteed_bytes();
 }
 
 uint64_t MemoryAccount::get_guaranteed_bytes() const {

@@ -58,6 +58,15 @@ TEST_F(ManyVolumes, AttachmentFetchesOnlyItsVolumeAndConcurrentOnesShareRequests
   EXPECT_LT(measure_traffic([&] { attach_volumes(cluster_.add_gateway(), 2000); }), single_bytes + 200 * kVolumeCount);
 }
 
+TEST_F(ManyVolumes, NegotiatedVolumeIsReopenedWithoutAnElection) {
+  create_volumes(1);
+  const auto name = ExportName::parse(cluster_.run_task(cluster_.get_admin().get_volume("db", "0"))->export_name);
+  cluster_.find_manager(pool_id_)->get_process().pause();
+  const TimePoint start_time = cluster_.get_simulation().get_time();
+  EXPECT_OK(cluster_.run_task(cluster_.add_gateway().get_catalog().reopen_volume(*name, 256 * kKiB)));
+  EXPECT_LT((cluster_.get_simulation().get_time() - start_time) / 1ms, 600);
+}
+
 TEST(WidePool, SilentRackWithTheManagerCostsOnlyAHedge) {
   SimulatedCluster cluster({.rack_count = 6, .servers_per_rack = 4});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = 1 * kGiB, .iops = 40'000});

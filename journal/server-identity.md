@@ -22,6 +22,9 @@ had been the third rack of a write, and freed it once three replicas in two rack
 nor a hedge hand-off happens while replicas share a rack, and a move replaces such a replica before it completes. Then 0
 of 200 seeds discarded a copy.
 
+700 further seeds found two more stale copies of a rack. A manager's list of preferred voters kept it, which cost a voter
+in 6 seeds. In 1 seed, the former rack still listed the server, so a listing now keeps one record per ID.
+
 ## Duplicate names
 
 A replaced disk keeps its server's name, so a name never identified one disk. A registry of names would make each start

@@ -111,7 +111,7 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
     }
   }
   for (const proto::ServerRef& server : preferred_servers_) {
-    if (is_eligible(server)) candidates.push_back(server);
+    if (is_eligible(server)) candidates.push_back(peers_.get_current_reference(server));
   }
   absl::flat_hash_set<ServerId> preferred_ids;
   for (const proto::ServerRef& server : preferred_servers_) preferred_ids.insert(get_server_id(server));

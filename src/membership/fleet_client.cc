@@ -136,6 +136,14 @@ RecordPointers list_all_records(const RackListings& listings) {
   for (const ListRackRequest::Response& listing : listings) {
     for (const ServerRecord& record : listing.records()) records.push_back(&record);
   }
+  // The former rack of a server may still list it.
+  std::ranges::sort(records, [](const ServerRecord* left, const ServerRecord* right) {
+    return get_server_id(*left) != get_server_id(*right) ? get_server_id(*left) < get_server_id(*right)
+                                                         : is_newer_identity(*left, *right);
+  });
+  const auto duplicates =
+      std::ranges::unique(records, {}, [](const ServerRecord* record) { return get_server_id(*record); });
+  records.erase(duplicates.begin(), duplicates.end());
   return records;
 }
 

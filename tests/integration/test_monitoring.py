@@ -102,5 +102,7 @@ def test_alerts_fire_when_a_rack_fails_and_resolve_when_it_returns(
             "FedpoolNoRackHeadroom", "FedpoolPoolDegraded", "FedpoolPoolRefusesWrites", "FedpoolServersDown"
         )
         assert query_label(address, 'ALERTS{alertname="FedpoolServersDown"}', "rack") == {"rack-2"}
+        cluster.kill_processes("server-1")
+        wait_until(lambda: "FedpoolPoolUnavailable" in query_label(address, "ALERTS", "alertname"), "the outage alert")
         cluster.start_processes()
         wait_for_alerts("FedpoolNoRackHeadroom")

@@ -42,4 +42,8 @@ and newest configs, and applies the manager's own availability rule. Only one vo
 listing asks all six after a rack failure. That call takes up to 0.4 s. Wrong reports with `--focus lost_racks` fell from
 about 30% of the seeds to 0 of 300.
 
+Once restarted members could resume without a manager, 5 of 2,000 seeds showed the opposite error: the rule counted only
+the incarnation that a config names. Counting each member that reports an active config was not enough, because a member
+gets one only from a gateway's first request. An inspected member now first applies the configs that it has stored.
+
 A pool of which no voter answers is still reported as unavailable without a check of its members.

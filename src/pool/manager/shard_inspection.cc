@@ -24,12 +24,23 @@ void add_member_views(Observations& observations, const replication::ShardQuorum
   for (const proto::ShardMember* member : quorum.get_members()) {
     const auto [entry, is_new] = observations.members.try_emplace(get_server_id(member->server()));
     const auto report = collected.reports.find(entry->first);
-    if (!is_new || report == collected.reports.end()) continue;
+    if (report == collected.reports.end()) continue;
     MemberView& view = entry->second;
     view.peer.incarnation = Incarnation{report->second.incarnation()};
+    if (!is_new) continue;
     view.has_report = true;
     for (const proto::GrantReport& grant : report->second.grants())
       view.grants[GrantId{grant.grant().grant_id()}] = grant;
+  }
+}
+
+// Without a manager, a restarted member may resume under a config that names its earlier incarnation.
+void admit_resumed_members(Observations& observations, const replication::ShardQuorum& quorum) {
+  for (const proto::ShardMember* member : quorum.get_members()) {
+    MemberView& view = observations.members.at(get_server_id(member->server()));
+    const auto report = view.grants.find(GrantId{member->grant_id()});
+    if (report != view.grants.end() && report->second.config_number() > 0)
+      view.peer.incarnation = Incarnation{member->incarnation()};
   }
 }
 
@@ -58,6 +69,7 @@ Task<> inspect_shards(const ServerContext& server, proto::PoolLayout layout, pro
   for (const proto::ShardConfig& config : collected.layout.shards()) {
     const replication::ShardQuorum quorum(config);
     add_member_views(observations, quorum, collected);
+    admit_resumed_members(observations, quorum);
     const ShardAvailability availability = get_shard_availability(quorum, observations);
     if (availability == ShardAvailability::kWritable) continue;
     Outage& outage = availability == ShardAvailability::kReadOnly ? unwritable : unreadable;

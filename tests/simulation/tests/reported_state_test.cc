@@ -46,6 +46,14 @@ TEST_F(StateWithoutManager, ReadOnlyPoolReportsItsUnwritableShards) {
   expect_report(proto::POOL_STATE_DEGRADED, false);
 }
 
+TEST_F(StateWithoutManager, PoolWhoseRestartedReplicasHaveResumedIsDegraded) {
+  get_server(config_.standbys(0)).crash();
+  cluster_.advance_time(5s);
+  restart_server(get_server(config_.replicas(0)));
+  restart_server(get_server(config_.replicas(1)));
+  expect_report(proto::POOL_STATE_DEGRADED, true);
+}
+
 TEST_F(StateWithoutManager, UnreadablePoolIsUnavailable) {
   get_server(config_.replicas(0)).crash();
   get_server(config_.replicas(1)).pause();

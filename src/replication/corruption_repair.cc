@@ -43,7 +43,7 @@ class BlockRepair {
     for (size_t index = 0; index < copies_.size(); ++index) {
       const GrantId grant_id{peers_.get_peer(index).grant_id()};
       if (index == own_index_ || answers.unreachable_grant_ids.contains(grant_id)) continue;
-      Result<store::BlockData> copy = co_await peers_.fetch_blocks(index, volume_id_, blocks_);
+      Result<store::BlockData> copy = co_await peers_.fetch_blocks(member_, index, volume_id_, blocks_);
       if (!copy.ok() && !absl::IsDataLoss(copy.status())) {
         answers.unreachable_grant_ids.insert(grant_id);
         continue;

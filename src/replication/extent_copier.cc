@@ -68,7 +68,7 @@ ExtentCopier::ExtentCopier(Member& member, const SyncSources& sources, VolumeId 
       object_id_(member.get_object_id(volume_id)) {}
 
 Task<Result<MergedExtents>> ExtentCopier::copy_extents(MergedExtents extents) {
-  const uint64_t max_batch_blocks = member_.get_shaped_store().get_max_piece_blocks(shaper::IoClass::kRepair);
+  const uint64_t max_batch_blocks = member_.get_shaped_store().get_max_fetch_blocks();
   const std::vector<MergedExtents> batches = make_batches(extents, max_batch_blocks);
   const uint64_t concurrency =
       kMinConcurrentBatches * max_batch_blocks * batches.size() / (count_data_blocks(extents) + 1);
@@ -98,7 +98,7 @@ Task<Status> ExtentCopier::copy_batch(const MergedExtents& batch) {
   for (const size_t index : rank_holders(get_common_holders(batch))) {
     ++pending_fetch_counts_[index];
     const Result<store::BlockData> data =
-        co_await peers_.fetch_blocks(index, object_id_.volume_id, get_batch_blocks(batch));
+        co_await peers_.fetch_blocks(member_, index, object_id_.volume_id, get_batch_blocks(batch));
     --pending_fetch_counts_[index];
     if (data.ok()) co_return co_await store_batch(batch, *data);
     if (!absl::IsDataLoss(data.status())) co_return data.status();

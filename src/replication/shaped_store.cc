@@ -22,6 +22,11 @@ void insert_piece(store::BlockData& whole, BlockRange blocks, const store::Block
 
 }  // namespace
 
+uint64_t ShapedStore::get_max_fetch_blocks() const {
+  return std::min(get_max_piece_blocks(shaper::IoClass::kRepair),
+                  shaper_.get_receive_pacer().get_max_transfer_bytes() / kBlockBytes);
+}
+
 uint64_t ShapedStore::get_max_piece_blocks(shaper::IoClass io_class) const {
   return shaper_.get_max_request_bytes(io_class) / kBlockBytes;
 }

@@ -15,6 +15,9 @@ class ShapedStore {
       : scheduler_(scheduler), store_(store), shaper_(shaper), cache_(cache), pool_id_(pool_id) {}
 
   void set_repair_urgent(bool is_urgent) { is_repair_urgent_ = is_urgent; }
+  [[nodiscard]] bool is_repair_urgent() const { return is_repair_urgent_; }
+  // Returns the size of a repair piece that suits both the device and the network.
+  [[nodiscard]] uint64_t get_max_fetch_blocks() const;
   [[nodiscard]] uint64_t get_max_piece_blocks(shaper::IoClass io_class) const;
 
   // As BlockStore::read_blocks, but each piece is read at its own instant. Fails with kUnavailable on a full queue.

@@ -100,12 +100,15 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Membe
 }
 
 Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_fetch_blocks(
-    Member& member, proto::FetchBlocksRequest request) {
+    Member& member, proto::FetchBlocksRequest request, rpc::LinkPtr link) {
+  const TimePoint send_deadline = member.get_context().runtime.get_time() + kFetchTimeout / 2;
   const proto::SyncRange& range = request.range();
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks, range.config_number() != 0));
   const Result<store::BlockData> data = co_await member.read_blocks(
       shaper::IoClass::kRepair, VolumeId{range.volume_id()}, {range.begin_block(), range.end_block()});
   if (!data.ok()) co_return data.status();
+  co_await member.get_context().shaper.get_send_pacer().wait_for_turn(
+      {std::move(link), data->data.size(), member.get_shaped_store().is_repair_urgent(), send_deadline});
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks, range.config_number() != 0));
   proto::FetchBlocksRequest::Response response;
   response.set_extents(encode_extents(data->extents));
@@ -162,9 +165,13 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> PeerMembers::confirm_extent
   return endpoint_.call(get_address(member_index), request, kListTimeout);
 }
 
-Task<Result<store::BlockData>> PeerMembers::fetch_blocks(size_t member_index, VolumeId volume_id, BlockRange blocks) {
+Task<Result<store::BlockData>> PeerMembers::fetch_blocks(Member& receiver, size_t member_index, VolumeId volume_id,
+                                                         BlockRange blocks) {
   proto::FetchBlocksRequest request;
   *request.mutable_range() = make_range(member_index, volume_id, blocks);
+  co_await receiver.get_context().shaper.get_receive_pacer().wait_for_turn(
+      {endpoint_.get_link(get_address(member_index)), blocks.size() * kBlockBytes,
+       receiver.get_shaped_store().is_repair_urgent()});
   const auto response = co_await endpoint_.call_for_data(get_address(member_index), request, kFetchTimeout);
   if (!response.ok()) co_return response.status();
   const std::optional<ExtentList> extents = decode_extents(to_bytes(response->message.extents()));

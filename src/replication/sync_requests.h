@@ -15,7 +15,7 @@ Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& mem
 Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Member& member,
                                                                            proto::ConfirmExtentsRequest request);
 Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_fetch_blocks(
-    Member& member, proto::FetchBlocksRequest request);
+    Member& member, proto::FetchBlocksRequest request, rpc::LinkPtr link);
 
 struct ExtentListing {
   bool is_equal = false;
@@ -34,8 +34,9 @@ class PeerMembers {
   Task<Result<ExtentListing>> list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks, uint64_t digest);
   Task<Result<proto::ConfirmExtentsRequest::Response>> confirm_extents(size_t member_index, VolumeId volume_id,
                                                                        const ExtentList& extents);
-  // Verifies the checksums.
-  Task<Result<store::BlockData>> fetch_blocks(size_t member_index, VolumeId volume_id, BlockRange blocks);
+  // Waits for the pacer of `receiver`, and verifies the checksums.
+  Task<Result<store::BlockData>> fetch_blocks(Member& receiver, size_t member_index, VolumeId volume_id,
+                                              BlockRange blocks);
 
  private:
   [[nodiscard]] const Address& get_address(size_t member_index) const;

@@ -23,6 +23,11 @@ void BlackHoleDetector::record_timeout(const Address& address, TimePoint now) {
               address, kSmallSegmentBytes);
 }
 
+void BlackHoleDetector::record_other_failure(const Address& address) {
+  const auto entry = paths_.find(address);
+  if (entry != paths_.end() && entry->second.segment_size == SegmentSize::kPathMtu) paths_.erase(entry);
+}
+
 SegmentSize BlackHoleDetector::get_segment_size(const Address& address, TimePoint now) const {
   const auto entry = paths_.find(address);
   return entry != paths_.end() && now < entry->second.expiry_time ? entry->second.segment_size : SegmentSize::kPathMtu;

@@ -13,6 +13,8 @@ class BlackHoleDetector {
  public:
   // Records that an established link to `address` has timed out.
   void record_timeout(const Address& address, TimePoint now);
+  // Records that a link to `address` has failed in another way, which shows another cause of its earlier timeout.
+  void record_other_failure(const Address& address);
   // Returns the segment size for a new link to `address`.
   [[nodiscard]] SegmentSize get_segment_size(const Address& address, TimePoint now) const;
 

@@ -54,6 +54,9 @@ class Link {
   // False while connecting.
   [[nodiscard]] virtual bool is_closed() const = 0;
   [[nodiscard]] virtual size_t get_pending_write_bytes() const = 0;
+  // Sends a ping, and returns by how much its round trip exceeds the lowest recent one, at most `limit`. That is its
+  // wait for links and processors. The caller must hold a reference to the link until the task ends.
+  virtual Task<Duration> measure_queueing_delay(Duration /*limit*/) { co_return 0s; }
   [[nodiscard]] virtual const Address& get_peer_address() const = 0;
   [[nodiscard]] virtual const PeerIdentity& get_peer_identity() const = 0;
 };
@@ -87,6 +90,8 @@ class Endpoint {
   // Returns the outgoing link to `address`, and connects in the background if there is none.
   // An idle link is closed only while no caller holds a reference to it.
   virtual LinkPtr get_link(const Address& address) = 0;
+  // As get_link(), but always connects anew, and no call uses that link.
+  virtual LinkPtr open_extra_link(const Address& address) { return get_link(address); }
   // Sets the receiver of all data frames; nullptr discards them.
   virtual void set_frame_handler(FrameHandler* handler) = 0;
   // Closes the links whose key or peer is no longer accepted, and some outgoing ones that do not use the primary key.

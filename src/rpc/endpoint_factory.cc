@@ -39,6 +39,9 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   }
 
   LinkPtr get_link(const Address& address) override { return get_outgoing_link(address); }
+  LinkPtr open_extra_link(const Address& address) override {
+    return start_outgoing_link(address, 0s).shared_from_this();
+  }
   void set_frame_handler(FrameHandler* handler) override { frame_handler_ = handler; }
 
   LinkReview review_links() override {
@@ -103,6 +106,14 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
                  std::make_shared<PeerLink>(runtime_, owner, get_round_trip(), role, peer_address, link_id));
   }
 
+  PeerLink& start_outgoing_link(const Address& address, Duration delay) {
+    PeerLink& link = add_link(HandshakeRole::kClient, address);
+    const bool is_own_address = address == options_.listen_address || address == options_.advertised_address;
+    link.start(delay, is_own_address ? connect_to_self() : connect_to_peer(address));
+    declare_identity(link);
+    return link;
+  }
+
   PeerLinkPtr get_outgoing_link(const Address& address) {
     Destination& destination = destinations_[address];
     if (destination.link == nullptr || destination.link->is_closed()) {
@@ -112,10 +123,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
           attempt_time + get_round_trip().extend_delay(destination.reconnect_interval, kHedgeRoundTripCount);
       destination.reconnect_interval = std::min(2 * destination.reconnect_interval, kMaxReconnectInterval);
       destination.expiry_timer.reset();
-      destination.link = &add_link(HandshakeRole::kClient, address);
-      const bool is_own_address = address == options_.listen_address || address == options_.advertised_address;
-      destination.link->start(attempt_time - now, is_own_address ? connect_to_self() : connect_to_peer(address));
-      declare_identity(*destination.link);
+      destination.link = &start_outgoing_link(address, attempt_time - now);
     }
     return destination.link->shared_from_this();
   }
@@ -188,7 +196,6 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   void handle_link_close(const PeerLinkPtr& link) override {
     links_.erase(link->get_link_id());
     log_link_close(link->get_close_error());
-    if (link->has_timed_out()) black_holes_.record_timeout(link->get_peer_address(), runtime_.get_time());
     release_destination(*link);
     if (frame_handler_ != nullptr) frame_handler_->handle_link_close(link);
   }
@@ -198,6 +205,11 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     if (position == destinations_.end() || position->second.link != &link) return;
     Destination& destination = position->second;
     destination.link = nullptr;
+    if (link.has_timed_out()) {
+      black_holes_.record_timeout(link.get_peer_address(), runtime_.get_time());
+    } else {
+      black_holes_.record_other_failure(link.get_peer_address());
+    }
     if (link.has_received_input()) destination.reconnect_interval = kMinReconnectInterval;
     destination.expiry_timer.emplace(
         runtime_, [this, address = &position->first] { destinations_.erase(destinations_.find(*address)); });

@@ -158,7 +158,7 @@ void PeerLink::dispatch_frame(const LinkPtr& self, Frame frame) {
     case FrameType::kPing:
       return write_frame(FrameType::kPong);
     case FrameType::kPong:
-      return;
+      return handle_pong();
   }
 }
 
@@ -173,6 +173,28 @@ void PeerLink::complete_call(Frame frame) {
     call.response = Status(static_cast<absl::StatusCode>(header.status_code), std::string(to_text(frame.payload)));
   }
   call.completed.notify_all();
+}
+
+Task<Duration> PeerLink::measure_queueing_delay(Duration limit) {
+  if (!stream_ || is_closed()) co_return 0s;
+  maybe_send_ping();
+  const TimePoint start_time = *ping_time_;
+  co_await pong_received_.wait_until(start_time + std::min(round_trips_.get_minimum(), kPingInterval) + limit);
+  const Duration round_trip = scheduler_.get_time() - start_time;
+  co_return std::min(round_trip - std::min(round_trip, round_trips_.get_minimum()), limit);
+}
+
+// A further ping cannot be answered sooner than the first.
+void PeerLink::maybe_send_ping() {
+  if (ping_time_) return;
+  ping_time_ = scheduler_.get_time();
+  write_frame(FrameType::kPing);
+}
+
+void PeerLink::handle_pong() {
+  if (!ping_time_) return;
+  round_trips_.add_sample(last_input_time_ - *std::exchange(ping_time_, std::nullopt), last_input_time_);
+  pong_received_.notify_all();
 }
 
 // On a slow network the client's pings wait behind its large frames, so the server answers before they arrive.
@@ -202,8 +224,7 @@ void PeerLink::check_liveness() {
       FEDPOOL_COVER("rpc.silent_link_closed");
       return close(absl::StatusCode::kUnavailable, "the peer does not respond");
     }
-    // A further ping cannot be answered sooner than the first.
-    if (silent_check_count_ == 1) write_frame(FrameType::kPing);
+    maybe_send_ping();
   }
   schedule_liveness_check();
 }

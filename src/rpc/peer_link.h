@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/task_scope.h"
+#include "base/windowed_minimum.h"
 #include "rpc/endpoint.h"
 #include "rpc/frame.h"
 #include "rpc/handshake.h"
@@ -45,6 +46,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   void send_frame(ByteSpan header, Buffer payload) override;
   [[nodiscard]] bool is_closed() const override { return !close_error_.ok(); }
   [[nodiscard]] size_t get_pending_write_bytes() const override;
+  Task<Duration> measure_queueing_delay(Duration limit) override;
 
   // The caller must hold a reference to the link until the task ends.
   Task<Result<Buffer>> call(uint32_t method_id, std::string body, Duration timeout);
@@ -81,6 +83,8 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   void handle_close(Status status) override;
   void dispatch_frame(const LinkPtr& self, Frame frame);
   void complete_call(Frame frame);
+  void maybe_send_ping();
+  void handle_pong();
   void report_progress();
   void schedule_liveness_check();
   void check_liveness();
@@ -103,6 +107,10 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
 
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, PendingCall*> pending_calls_;
+
+  std::optional<TimePoint> ping_time_;  // Of the unanswered ping.
+  Condition pong_received_{scheduler_};
+  WindowedMinimum round_trips_{30s};
 
   TimePoint last_input_time_ = TimePoint::min();
   TimePoint next_progress_report_time_ = TimePoint::min();

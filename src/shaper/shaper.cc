@@ -195,6 +195,8 @@ class DeadlineShaper final : public Shaper {
     for (const auto& [other_id, other] : pools_) {
       if (other->share.iops > 0) lowest_p99_ = std::min(lowest_p99_, other->share.p99);
     }
+    send_pacer_.set_lowest_p99(lowest_p99_);
+    receive_pacer_.set_lowest_p99(lowest_p99_);
     pool->grant_bucket = make_grant_bucket(share.iops);
     spare_bucket_ = make_grant_bucket(std::max(0.0, profile_.iops - granted_iops_));
   }
@@ -204,6 +206,8 @@ class DeadlineShaper final : public Shaper {
     pools_.erase(pool_id);
   }
 
+  TransferPacer& get_send_pacer() override { return send_pacer_; }
+  TransferPacer& get_receive_pacer() override { return receive_pacer_; }
   Device& get_metered_device() override { return meter_; }
   [[nodiscard]] PoolCounters get_pool_counters(PoolId pool_id) const override {
     return pools_.contains(pool_id) ? get_pool(pool_id)->counters : PoolCounters{};
@@ -387,6 +391,8 @@ class DeadlineShaper final : public Shaper {
   Scheduler& scheduler_;
   DeviceProfile profile_;
   MeteredDevice meter_;
+  TransferPacer send_pacer_{scheduler_};
+  TransferPacer receive_pacer_{scheduler_};
   TimePoint next_repair_time_ = TimePoint::min();
   // Queued requests share ownership, because a share may be removed while they wait.
   absl::flat_hash_map<PoolId, std::shared_ptr<Pool>> pools_;

@@ -9,6 +9,7 @@
 #include "runtime/device.h"
 #include "runtime/scheduler.h"
 #include "shaper/metered_device.h"
+#include "shaper/transfer_pacer.h"
 
 namespace fedpool::shaper {
 
@@ -67,6 +68,10 @@ class Shaper {
 
   // Returns the size, a multiple of kIoUnitBytes, into which to split an operation: a device cannot be preempted.
   [[nodiscard]] virtual uint64_t get_max_request_bytes(IoClass io_class) const = 0;
+
+  // For the repair data that this server sends, and for that which it receives.
+  virtual TransferPacer& get_send_pacer() = 0;
+  virtual TransferPacer& get_receive_pacer() = 0;
 
   virtual void set_share(PoolId pool_id, PoolShare share) = 0;
   virtual void remove_share(PoolId pool_id) = 0;

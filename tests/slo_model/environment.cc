@@ -7,6 +7,8 @@ Environment::Environment(SimulatedCluster& cluster, const EnvironmentOptions& op
   NetworkConditions& conditions = cluster.get_network().get_conditions();
   conditions.delay_probability = options.jitter_fraction;
   conditions.max_extra_delay = from_seconds(options.jitter_ms / 1000);
+  // In place of a congestion window, so that a backlog stays with its sender.
+  if (options.link_mbit_s > 0) conditions.window_bytes = 128 * kKiB;
   for (const SimulatedServer& server : cluster.get_servers()) attach_process(server.get_process(), server.get_rack());
   for (size_t index = 0; index < cluster.get_gateways().size(); ++index) {
     attach_process(cluster.get_gateways()[index].get_process(), fmt::format("rack-{}", index));
@@ -39,6 +41,18 @@ ResourceUsage Environment::get_usage() const {
   for (const auto& [rack, processors] : processors_by_rack_)
     usage.processor_us += to_seconds(processors.get_busy_time()) * 1e6;
   return usage;
+}
+
+std::string Environment::describe_links() {
+  const auto take_busy_seconds = [this](const LinkQueue& queue) {
+    const uint64_t previous_count = std::exchange(described_byte_counts_[&queue], queue.get_byte_count());
+    return static_cast<double>(queue.get_byte_count() - previous_count) / queue.get_bytes_per_second();
+  };
+  std::string text;
+  for (const auto& [rack, link] : link_by_rack_) {
+    text += fmt::format("{}={:.1f}/{:.1f} ", rack, take_busy_seconds(link.outgoing), take_busy_seconds(link.incoming));
+  }
+  return text;
 }
 
 }  // namespace fedpool::simulation

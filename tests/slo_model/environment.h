@@ -37,11 +37,14 @@ class Environment {
   // For a process that is added later.
   void attach_process(SimulatedProcess& process, const std::string& rack);
   [[nodiscard]] ResourceUsage get_usage() const;
+  // Returns the seconds for which each rack's link has been sending and receiving since the previous call.
+  std::string describe_links();
 
  private:
   SimulatedCluster& cluster_;
   EnvironmentOptions options_;
   std::map<std::string, SharedLink> link_by_rack_;
+  std::map<const LinkQueue*, uint64_t> described_byte_counts_;
   std::map<std::string, SharedProcessors> processors_by_rack_;
 };
 

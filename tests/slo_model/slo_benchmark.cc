@@ -283,7 +283,7 @@ class ScenarioRun {
     std::string description;
     for (const auto& [name, values] : utilizations)
       description += fmt::format("{}={:.2f} ", name, std::reduce(values.begin(), values.end()) / values.size());
-    return description + last_reason_;
+    return description + environment_.describe_links() + last_reason_;
   }
 
   Duration predict_p99(const PoolGroup& group) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/tune.h"
+
 namespace fedpool::client {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr Duration kMaxRetryInterval = 250ms;
 // It is below the time after which another gateway deposes an owner that has unfinished requests.
 constexpr Duration kUnconditionalHedgeTime = 500ms;
 constexpr Duration kCertainSilence = 100ms;
-constexpr double kHedgesPerRequest = 0.05;
+#define kHedgesPerRequest TUNE("BUDGET", 0.15)
 constexpr double kMaxHedgeCredit = 100;
 // A request above the budget may wait in a queue, so it is hedged later.
 constexpr int kAboveBudgetDelayFactor = 8;
@@ -24,6 +26,22 @@ constexpr int kSaturationDivisor = 8;
 
 void HedgePolicy::set_target_latency(Duration p99) {
   hedge_delay_ = std::clamp(from_seconds(to_seconds(p99) * kHedgeDelayShare), kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestOptions& options, TimePoint now) const {
+  if (options.is_above_rate) return hedge_delay_;
+  Duration delay{};
+  absl::InlinedVector<Duration, 8> tails;
+  for (const size_t index : MemberIndices(route.get_replicas())) {
+    const RecentLatencies& latencies = route.get_channel(index).get_latencies();
+    tails.push_back(latencies.get_tail(now));
+    delay = std::max(delay, std::min(tails.back(), int(TUNE("MED", 3)) * latencies.get_median()));
+  }
+  std::ranges::sort(tails);
+  if (TUNE("COMMON", 1) > 0) delay = std::max(delay, tails[(tails.size() - 1) / 2]);
+  return std::min(from_seconds(to_seconds(hedge_delay_) * 2 * TUNE("MAXDELAY", 0.5)),
+                  from_seconds(std::max(to_seconds(delay) * options.io_units,
+                                        to_seconds(hedge_delay_) * 2 * TUNE("MINDELAY", 0.2))));
 }
 
 MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet members,
@@ -67,10 +85,17 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       policy_(policy),
       route_(route),
       options_(options),
+      delay_(policy.choose_hedge_delay(route, options, scheduler.get_time())),
       start_time_(scheduler.get_time()),
-      next_time_(start_time_ + policy.get_hedge_delay()),
+      next_time_(start_time_ + delay_),
       late_members_(policy.find_late_members(route, route.get_all(), options)) {
   if (!options.is_above_budget) policy.record_request();
+  if (TUNE("ERRATIC", 0) > 0 && !options.is_above_rate) {
+    MemberSet erratic;
+    for (const size_t index : MemberIndices(route.get_all()))
+      erratic[index] = route.get_channel(index).get_latencies().get_tail(start_time_) > 2 * policy.get_hedge_delay();
+    if ((erratic | late_members_).count() == 1) late_members_ |= erratic;
+  }
 }
 
 MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
@@ -84,13 +109,19 @@ MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
 
 void HedgeTimer::advance(MemberSet pending) {
   const Duration elapsed_time = get_elapsed_time();
-  next_time_ = scheduler_.get_time() + std::clamp(elapsed_time, policy_.get_hedge_delay(), kMaxRetryInterval);
-  for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
+  next_time_ = scheduler_.get_time() + std::clamp(elapsed_time, delay_, kMaxRetryInterval);
+  if (elapsed_time >= policy_.get_hedge_delay()) {
+    for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
+  }
   late_members_ = (late_members_ & pending) | policy_.find_late_members(route_, route_.get_all(), options_);
-  if ((pending & ~late_members_).none()) return;
-  if (elapsed_time >= kUnconditionalHedgeTime || (!options_.is_above_budget && policy_.try_spend_hedge())) {
+  if ((pending & ~late_members_).any() &&
+      (elapsed_time >= kUnconditionalHedgeTime || (!options_.is_above_budget && policy_.try_spend_hedge()))) {
     late_members_ |= pending;
   }
+  if (options_.is_above_rate || TUNE("DUP", 1) == 0) return;
+  const MemberSet interrupted = pending & route_.find_unresponsive(delay_ / 2) &
+                                ~route_.find_unresponsive(kCertainSilence) & ~find_saturated_members(pending);
+  if ((interrupted & ~interrupted_members_).any() && policy_.try_spend_hedge()) interrupted_members_ |= interrupted;
 }
 
 }  // namespace fedpool::client

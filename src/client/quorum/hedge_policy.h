@@ -11,6 +11,7 @@ struct RequestOptions {
   bool is_above_budget = false;
   // The pool is above its promised rate, within its burst or not, so its own requests may delay this one.
   bool is_above_rate = false;
+  double io_units = 1;
 };
 
 // Decides, for one pool, which replica serves a read and when a request is also sent to another member.
@@ -20,6 +21,8 @@ class HedgePolicy {
   // Returns how long a request waits for a member before it is hedged.
   [[nodiscard]] Duration get_hedge_delay() const { return hedge_delay_; }
 
+  [[nodiscard]] Duration choose_hedge_delay(const ShardRoute& route, const RequestOptions& options,
+                                            TimePoint now) const;
   // Returns the members among `members` that are not expected to answer a new request in time.
   [[nodiscard]] MemberSet find_late_members(const ShardRoute& route, MemberSet members,
                                             const RequestOptions& options) const;
@@ -45,6 +48,8 @@ class HedgeTimer {
   [[nodiscard]] bool is_past_deadline() const { return scheduler_.get_time() >= options_.deadline; }
   // The members on which the request should not count.
   [[nodiscard]] MemberSet get_late_members() const { return late_members_; }
+  // Those of them whose links have just fallen silent, which a lost or delayed packet would explain.
+  [[nodiscard]] MemberSet get_interrupted_members() const { return interrupted_members_; }
   // Returns the members that should get no hedge for `pending`, because it would only lengthen their queues.
   [[nodiscard]] MemberSet find_saturated_members(MemberSet pending) const;
   // Call at get_next_time(), with the members that have not answered.
@@ -55,9 +60,11 @@ class HedgeTimer {
   HedgePolicy& policy_;
   const ShardRoute& route_;
   RequestOptions options_;
+  Duration delay_;
   TimePoint start_time_;
   TimePoint next_time_;
   MemberSet late_members_;
+  MemberSet interrupted_members_;
 };
 
 }  // namespace fedpool::client

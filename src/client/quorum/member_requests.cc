@@ -37,6 +37,20 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
       (header_.flags & replication::RequestHeader::kAboveBudget) != 0) {
     ownership_.get_state().gateway.router.get_delay_prober().maybe_send_probe(link);
   }
+  send_frame(link, member_index, checksums, data);
+}
+
+void MemberRequests::duplicate_requests(MemberSet members, const BlockChecksums& checksums, const Buffer& data) {
+  for (const size_t index : MemberIndices(members & pending_ & ~duplicated_)) {
+    duplicated_.set(index);
+    if (const rpc::LinkPtr link = ownership_.get_route().get_channel(index).get_backup_link()) {
+      send_frame(*link, index, checksums, data);
+    }
+  }
+}
+
+void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const BlockChecksums& checksums,
+                                const Buffer& data) {
   header_.request_id = first_request_id_ + member_index;
   if (is_timed_ && ownership_.get_state().gateway.router.get_receiver_age(first_request_id_) < kMaxTimedSendDelay) {
     header_.request_id |= kTimedFlag;

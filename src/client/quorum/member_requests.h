@@ -25,6 +25,9 @@ class MemberRequests : private ReplyReceiver {
   replication::RequestHeader& get_header() { return header_; }
   // The member must not be pending. It fails at once if its channel is closed or blocked.
   void send_request(size_t member_index, const BlockChecksums& checksums = {}, const Buffer& data = {});
+  // Repeats the requests to the pending ones of `members` on their backup links, each at most once. The first reply
+  // counts.
+  void duplicate_requests(MemberSet members, const BlockChecksums& checksums = {}, const Buffer& data = {});
 
   [[nodiscard]] MemberSet get_pending() const { return pending_; }
   [[nodiscard]] MemberSet get_succeeded() const { return succeeded_; }
@@ -42,6 +45,7 @@ class MemberRequests : private ReplyReceiver {
  private:
   void handle_reply(size_t member_index, replication::Reply reply) override;
   void handle_channel_close(const PeerChannel& channel) override;
+  void send_frame(rpc::Link& link, size_t member_index, const BlockChecksums& checksums, const Buffer& data);
   void finish_request(size_t member_index, bool is_success);
 
   Ownership& ownership_;
@@ -53,6 +57,7 @@ class MemberRequests : private ReplyReceiver {
   MemberSet pending_;
   MemberSet succeeded_;
   MemberSet failed_;
+  MemberSet duplicated_;
   MemberSet without_space_;
   size_t unrefused_count_ = 0;
 };

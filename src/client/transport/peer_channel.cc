@@ -33,6 +33,13 @@ rpc::Link& PeerChannel::start_request() {
   return link;
 }
 
+rpc::LinkPtr PeerChannel::get_backup_link() {
+  if (backup_link_.expired() && backup_connection_throttle_.try_acquire(scheduler_.get_time())) {
+    backup_link_ = endpoint_.open_extra_link(address_);
+  }
+  return backup_link_.lock();
+}
+
 void PeerChannel::record_reply() {
   has_failed_ = false;
   unanswered_since_.reset();
@@ -64,7 +71,8 @@ bool PeerChannel::has_unsent_frames() const {
 }
 
 bool PeerChannel::is_saturated(Duration limit) const {
-  return expected_latency_ > limit && scheduler_.get_time() < report_time_ + kReportLifetime;
+  return std::max(expected_latency_, latencies_.get_median() / 2) > limit &&
+         scheduler_.get_time() < report_time_ + kReportLifetime;
 }
 
 void PeerChannel::maybe_ping() {

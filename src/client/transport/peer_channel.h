@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/throttle.h"
 #include "client/transport/recent_latencies.h"
 #include "rpc/endpoint.h"
 #include "runtime/scheduler.h"
@@ -26,6 +27,9 @@ class PeerChannel {
   rpc::Link& get_link();
   // As get_link(), for a request that expects a reply.
   rpc::Link& start_request();
+  // Returns a second connection, which a lost or delayed packet of the first does not block, or null if it has just
+  // failed. It is opened on first use, and closes when it is idle.
+  rpc::LinkPtr get_backup_link();
   void record_reply();
   void record_close();
   void set_expected_latency(Duration latency) {
@@ -56,6 +60,8 @@ class PeerChannel {
   LinkIndex& link_index_;
   Address address_;
   rpc::LinkPtr link_;
+  std::weak_ptr<rpc::Link> backup_link_;
+  Throttle backup_connection_throttle_{10s};
   bool has_failed_ = false;
   bool is_ping_unanswered_ = false;
   std::optional<TimePoint> unanswered_since_;

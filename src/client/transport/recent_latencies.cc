@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/tune.h"
+
 namespace fedpool::client {
 namespace {
 
@@ -29,6 +31,17 @@ void RecentLatencies::add_sample(Duration latency, TimePoint now) {
   }
   ++weights_[find_bucket(latency)];
   ++total_weight_;
+  if (sample_count_++ % 16 != 0) return;
+  median_ = compute_quantile(0.5);
+  tail_ = compute_quantile(TUNE("TAIL", 0.95));
+}
+
+Duration RecentLatencies::compute_quantile(double fraction) const {
+  size_t bucket_count = 0;
+  for (double weight = 0; weight < fraction * total_weight_ && bucket_count < weights_.size(); ++bucket_count) {
+    weight += weights_[bucket_count];
+  }
+  return from_seconds(to_seconds(kResolution) * std::exp2(static_cast<double>(bucket_count) / kBucketsPerOctave));
 }
 
 double RecentLatencies::get_fraction_above(Duration limit, TimePoint now) const {

@@ -74,7 +74,7 @@ Task<Status> StripedVolume::run_requests(size_t count, bool is_write, bool is_la
       permit = co_await pool_->get_bulk_window().acquire_permit(io_units * copy_count * kIoUnitBytes);
     }
     co_return co_await operation(index, RequestOptions{runtime.get_time() + request_timeout_, ticket.is_above_budget,
-                                                       pool_->get_budget().was_exceeded_since(start_time)});
+                                                       pool_->get_budget().was_exceeded_since(start_time), io_units});
   });
   pool_->record_request(is_write, total_units, start_time, status);
   co_return status;

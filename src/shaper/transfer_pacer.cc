@@ -1,0 +1,105 @@
+#include "shaper/transfer_pacer.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <utility>
+
+#include "base/log.h"
+#include "base/tune.h"
+
+namespace fedpool::shaper {
+namespace {
+
+#define kTargetFraction TUNE("TARGET", 0.05)
+constexpr Duration kMaxAssumedP99 = 10ms;
+#define kInitialRate (TUNE("INIT", 2) * kMiB)
+#define kMinRate (TUNE("MINRATE", 128) * kKiB)
+constexpr double kMinUrgentRate = 1 * kMiB;
+constexpr Duration kIdleTime = 2s;
+constexpr Duration kMinProbeInterval = 10ms;
+constexpr Duration kMaxMeasuredDelay = 100ms;
+#define kMaxDecrease TUNE("BETA", 0.5)
+#define kFastGrowthSeconds TUNE("FAST", 0.2)
+#define kSlowGrowthSeconds TUNE("SLOW", 1)
+#define kSlowGrowthDuration from_seconds(TUNE("HOLD", 1))
+#define kBurstTime from_seconds(TUNE("BURST", 0.002))
+constexpr Duration kMaxTransferTime = 4ms;
+#define kMinTransferBytes uint64_t(TUNE("PIECE", 32) * kKiB)
+#define kMaxTargetScale TUNE("SCALE", 128)
+#define kScaleDoublingSeconds TUNE("DOUBLE", 1)
+#define kScaleHalvingSeconds TUNE("HALVE", 30)
+
+}  // namespace
+
+TransferPacer::TransferPacer(Scheduler& scheduler)
+    : scheduler_(scheduler), bytes_per_second_(kInitialRate), timer_(scheduler, [this] { start_transfers(); }) {}
+
+Task<> TransferPacer::wait_for_turn(Transfer transfer) {
+  WaitingTransfer waiting{{}, transfer.byte_count, Condition(scheduler_)};
+  (transfer.is_urgent ? urgent_transfers_ : other_transfers_).push_back(waiting);
+  timer_.post();
+  co_await waiting.started.wait_until(transfer.deadline);
+  if (probe_.is_empty() && scheduler_.get_time() >= probe_time_ + kMinProbeInterval) {
+    probe_.spawn(probe_link(std::move(transfer.link)));
+  }
+}
+
+uint64_t TransferPacer::get_max_transfer_bytes() const {
+  return std::max(kMinTransferBytes,
+                  round_up(static_cast<uint64_t>(bytes_per_second_ * to_seconds(kMaxTransferTime)), kIoUnitBytes));
+}
+
+void TransferPacer::start_transfers() {
+  const TimePoint now = scheduler_.get_time();
+  if (now > last_start_time_ + kIdleTime) {
+    bytes_per_second_ = kInitialRate;
+    last_start_time_ = now - kIdleTime;
+    probe_time_ = now - kMinProbeInterval;
+  }
+  if (TUNE("FIXED", 0) > 0) bytes_per_second_ = TUNE("FIXED", 0) * kMiB;
+  while (!urgent_transfers_.empty() || !other_transfers_.empty()) {
+    const bool is_urgent = !urgent_transfers_.empty();
+    const double rate = is_urgent ? std::max(bytes_per_second_, kMinUrgentRate) : bytes_per_second_;
+    const TimePoint start_time = last_start_time_ + from_seconds(static_cast<double>(last_byte_count_) / rate);
+    if (start_time > now) {
+      has_limited_ = true;
+      return timer_.start_at(start_time);
+    }
+    WaitingTransfer& transfer = (is_urgent ? urgent_transfers_ : other_transfers_).front();
+    last_start_time_ = std::max(start_time, now - kBurstTime);
+    last_byte_count_ = transfer.byte_count;
+    transfer.unlink();
+    transfer.started.notify_one();
+  }
+}
+
+Task<> TransferPacer::probe_link(rpc::LinkPtr link) {
+  const TimePoint previous_time = std::exchange(probe_time_, scheduler_.get_time());
+  adjust_rate(co_await link->measure_queueing_delay(kMaxMeasuredDelay), probe_time_ - previous_time);
+}
+
+void TransferPacer::adjust_rate(Duration queueing_delay, Duration elapsed_time) {
+  const double seconds = std::min(to_seconds(elapsed_time), kFastGrowthSeconds);
+  double delay = to_seconds(std::min(queueing_delay, std::exchange(previous_delay_, queueing_delay)));
+  delay = std::max(delay, TUNE("RAW", 0) * to_seconds(queueing_delay));
+  const double target = kTargetFraction * target_scale_ * to_seconds(std::min(lowest_p99_, kMaxAssumedP99));
+  if (delay > target) {
+    bytes_per_second_ *= 1 - kMaxDecrease * (1 - target / delay);
+    decrease_time_ = probe_time_;
+  } else if (has_limited_) {
+    const bool is_near_limit = probe_time_ < decrease_time_ + kSlowGrowthDuration;
+    bytes_per_second_ *= 1 + seconds / (is_near_limit ? kSlowGrowthSeconds : kFastGrowthSeconds);
+    bytes_per_second_ += TUNE("ADD", 0) * kMiB * seconds;
+  }
+  if (TUNE("TRACE", 0) > 0)
+    log_info("PACE {} {:.0f} {:.2f} {:.2f} {}", fmt::ptr(this), bytes_per_second_ / 1024,
+             to_seconds(queueing_delay) * 1e3, target_scale_, int(has_limited_));
+  has_limited_ = false;
+  const double exponent =
+      bytes_per_second_ < kMinRate ? seconds / kScaleDoublingSeconds : -seconds / kScaleHalvingSeconds;
+  target_scale_ = std::clamp(target_scale_ * std::exp2(exponent), 1.0, kMaxTargetScale);
+  bytes_per_second_ = std::max(bytes_per_second_, kMinRate);
+}
+
+}  // namespace fedpool::shaper

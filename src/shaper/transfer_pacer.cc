@@ -1,34 +1,37 @@
 #include "shaper/transfer_pacer.h"
 
-#include <fmt/format.h>
-
 #include <cmath>
 #include <utility>
-
-#include "base/log.h"
-#include "base/tune.h"
 
 namespace fedpool::shaper {
 namespace {
 
-#define kTargetFraction TUNE("TARGET", 0.05)
+constexpr double kTargetFraction = 0.05;  // Of the lowest p99.
+// The other servers behind the same link may have stricter pools than this one.
 constexpr Duration kMaxAssumedP99 = 10ms;
-#define kInitialRate (TUNE("INIT", 2) * kMiB)
-#define kMinRate (TUNE("MINRATE", 128) * kKiB)
+
+// In bytes per second.
+constexpr double kInitialRate = 2 * kMiB;
+constexpr double kMinRate = 128 * kKiB;
 constexpr double kMinUrgentRate = 1 * kMiB;
+
+// After this time without a transfer, the rate says nothing about the links.
 constexpr Duration kIdleTime = 2s;
 constexpr Duration kMinProbeInterval = 10ms;
 constexpr Duration kMaxMeasuredDelay = 100ms;
-#define kMaxDecrease TUNE("BETA", 0.5)
-#define kFastGrowthSeconds TUNE("FAST", 0.2)
-#define kSlowGrowthSeconds TUNE("SLOW", 1)
-#define kSlowGrowthDuration from_seconds(TUNE("HOLD", 1))
-#define kBurstTime from_seconds(TUNE("BURST", 0.002))
-constexpr Duration kMaxTransferTime = 4ms;
-#define kMinTransferBytes uint64_t(TUNE("PIECE", 32) * kKiB)
-#define kMaxTargetScale TUNE("SCALE", 128)
-#define kScaleDoublingSeconds TUNE("DOUBLE", 1)
-#define kScaleHalvingSeconds TUNE("HALVE", 30)
+constexpr double kMaxDecrease = 0.5;  // Per probe.
+// The time constants of the rate's growth. The slow one applies for kSlowGrowthDuration after a decrease.
+constexpr double kFastGrowthSeconds = 0.2;
+constexpr double kSlowGrowthSeconds = 1.5;
+constexpr Duration kSlowGrowthDuration = 2s;
+constexpr Duration kBurstTime = 2ms;
+
+constexpr Duration kMaxTransferTime = 2ms;
+constexpr uint64_t kMinTransferBytes = 32 * kKiB;
+
+constexpr double kMaxTargetScale = 128;
+constexpr double kScaleDoublingSeconds = 0.5;
+constexpr double kScaleHalvingSeconds = 10;
 
 }  // namespace
 
@@ -57,7 +60,6 @@ void TransferPacer::start_transfers() {
     last_start_time_ = now - kIdleTime;
     probe_time_ = now - kMinProbeInterval;
   }
-  if (TUNE("FIXED", 0) > 0) bytes_per_second_ = TUNE("FIXED", 0) * kMiB;
   while (!urgent_transfers_.empty() || !other_transfers_.empty()) {
     const bool is_urgent = !urgent_transfers_.empty();
     const double rate = is_urgent ? std::max(bytes_per_second_, kMinUrgentRate) : bytes_per_second_;
@@ -81,8 +83,8 @@ Task<> TransferPacer::probe_link(rpc::LinkPtr link) {
 
 void TransferPacer::adjust_rate(Duration queueing_delay, Duration elapsed_time) {
   const double seconds = std::min(to_seconds(elapsed_time), kFastGrowthSeconds);
-  double delay = to_seconds(std::min(queueing_delay, std::exchange(previous_delay_, queueing_delay)));
-  delay = std::max(delay, TUNE("RAW", 0) * to_seconds(queueing_delay));
+  // A queue delays consecutive probes, unlike jitter.
+  const double delay = to_seconds(std::min(queueing_delay, std::exchange(previous_delay_, queueing_delay)));
   const double target = kTargetFraction * target_scale_ * to_seconds(std::min(lowest_p99_, kMaxAssumedP99));
   if (delay > target) {
     bytes_per_second_ *= 1 - kMaxDecrease * (1 - target / delay);
@@ -90,14 +92,11 @@ void TransferPacer::adjust_rate(Duration queueing_delay, Duration elapsed_time) 
   } else if (has_limited_) {
     const bool is_near_limit = probe_time_ < decrease_time_ + kSlowGrowthDuration;
     bytes_per_second_ *= 1 + seconds / (is_near_limit ? kSlowGrowthSeconds : kFastGrowthSeconds);
-    bytes_per_second_ += TUNE("ADD", 0) * kMiB * seconds;
   }
-  if (TUNE("TRACE", 0) > 0)
-    log_info("PACE {} {:.0f} {:.2f} {:.2f} {}", fmt::ptr(this), bytes_per_second_ / 1024,
-             to_seconds(queueing_delay) * 1e3, target_scale_, int(has_limited_));
   has_limited_ = false;
-  const double exponent =
-      bytes_per_second_ < kMinRate ? seconds / kScaleDoublingSeconds : -seconds / kScaleHalvingSeconds;
+  double exponent = 0;
+  if (bytes_per_second_ < kMinRate) exponent = seconds / kScaleDoublingSeconds;
+  if (delay < target / 2) exponent = -seconds / kScaleHalvingSeconds;
   target_scale_ = std::clamp(target_scale_ * std::exp2(exponent), 1.0, kMaxTargetScale);
   bytes_per_second_ = std::max(bytes_per_second_, kMinRate);
 }

@@ -2,20 +2,21 @@
 
 #include <algorithm>
 
-#include "base/tune.h"
-
 namespace fedpool::client {
 namespace {
 
 constexpr double kHedgeDelayShare = 0.5;  // Of the target p99.
 constexpr Duration kMinHedgeDelay = 1ms;
 constexpr Duration kMaxHedgeDelay = 50ms;
+// Of the hedge delay. An earlier hedge would cost a request, although the first one has time to spare.
+constexpr double kMinDelayFraction = 0.4;
+constexpr int kMaxTailRatio = 3;  // To the median.
 constexpr Duration kMaxRetryInterval = 250ms;
 // Hedges need no credit from here on, since a stalled disk would otherwise block the request.
 // It is below the time after which another gateway deposes an owner that has unfinished requests.
 constexpr Duration kUnconditionalHedgeTime = 500ms;
 constexpr Duration kCertainSilence = 100ms;
-#define kHedgesPerRequest TUNE("BUDGET", 0.15)
+constexpr double kHedgesPerRequest = 0.15;
 constexpr double kMaxHedgeCredit = 100;
 // A request above the budget may wait in a queue, so it is hedged later.
 constexpr int kAboveBudgetDelayFactor = 8;
@@ -28,20 +29,19 @@ void HedgePolicy::set_target_latency(Duration p99) {
   hedge_delay_ = std::clamp(from_seconds(to_seconds(p99) * kHedgeDelayShare), kMinHedgeDelay, kMaxHedgeDelay);
 }
 
-Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestOptions& options, TimePoint now) const {
+Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestOptions& options) const {
   if (options.is_above_rate) return hedge_delay_;
-  Duration delay{};
-  absl::InlinedVector<Duration, 8> tails;
+  Duration latency{};
+  Duration highest_p95{};
   for (const size_t index : MemberIndices(route.get_replicas())) {
     const RecentLatencies& latencies = route.get_channel(index).get_latencies();
-    tails.push_back(latencies.get_tail(now));
-    delay = std::max(delay, std::min(tails.back(), int(TUNE("MED", 3)) * latencies.get_median()));
+    // Hedges are for the long tail of one replica. A tail that two have is probably that of every member.
+    latency =
+        std::max(latency, std::min(latencies.get_p95(), std::max(highest_p95, kMaxTailRatio * latencies.get_median())));
+    highest_p95 = std::max(highest_p95, latencies.get_p95());
   }
-  std::ranges::sort(tails);
-  if (TUNE("COMMON", 1) > 0) delay = std::max(delay, tails[(tails.size() - 1) / 2]);
-  return std::min(from_seconds(to_seconds(hedge_delay_) * 2 * TUNE("MAXDELAY", 0.5)),
-                  from_seconds(std::max(to_seconds(delay) * options.io_units,
-                                        to_seconds(hedge_delay_) * 2 * TUNE("MINDELAY", 0.2))));
+  return from_seconds(std::clamp(to_seconds(latency) * options.io_units, kMinDelayFraction * to_seconds(hedge_delay_),
+                                 to_seconds(hedge_delay_)));
 }
 
 MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet members,
@@ -85,17 +85,11 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       policy_(policy),
       route_(route),
       options_(options),
-      delay_(policy.choose_hedge_delay(route, options, scheduler.get_time())),
+      delay_(policy.choose_hedge_delay(route, options)),
       start_time_(scheduler.get_time()),
       next_time_(start_time_ + delay_),
       late_members_(policy.find_late_members(route, route.get_all(), options)) {
   if (!options.is_above_budget) policy.record_request();
-  if (TUNE("ERRATIC", 0) > 0 && !options.is_above_rate) {
-    MemberSet erratic;
-    for (const size_t index : MemberIndices(route.get_all()))
-      erratic[index] = route.get_channel(index).get_latencies().get_tail(start_time_) > 2 * policy.get_hedge_delay();
-    if ((erratic | late_members_).count() == 1) late_members_ |= erratic;
-  }
 }
 
 MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
@@ -114,14 +108,19 @@ void HedgeTimer::advance(MemberSet pending) {
     for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
   }
   late_members_ = (late_members_ & pending) | policy_.find_late_members(route_, route_.get_all(), options_);
-  if ((pending & ~late_members_).any() &&
-      (elapsed_time >= kUnconditionalHedgeTime || (!options_.is_above_budget && policy_.try_spend_hedge()))) {
+  if ((pending & ~late_members_).none()) return;
+  if (elapsed_time >= kUnconditionalHedgeTime || (!options_.is_above_budget && policy_.try_spend_hedge())) {
     late_members_ |= pending;
   }
-  if (options_.is_above_rate || TUNE("DUP", 1) == 0) return;
-  const MemberSet interrupted = pending & route_.find_unresponsive(delay_ / 2) &
-                                ~route_.find_unresponsive(kCertainSilence) & ~find_saturated_members(pending);
-  if ((interrupted & ~interrupted_members_).any() && policy_.try_spend_hedge()) interrupted_members_ |= interrupted;
+}
+
+MemberSet HedgeTimer::select_members_for_duplicate(MemberSet pending) {
+  if (options_.is_above_rate) return {};
+  const MemberSet members = pending & ~duplicated_members_ & route_.find_unresponsive(delay_ / 2) &
+                            ~route_.find_unresponsive(kCertainSilence) & ~find_saturated_members(pending);
+  if (members.none() || !policy_.try_spend_hedge()) return {};
+  duplicated_members_ |= members;
+  return members;
 }
 
 }  // namespace fedpool::client

@@ -18,11 +18,11 @@ struct RequestOptions {
 class HedgePolicy {
  public:
   void set_target_latency(Duration p99);
-  // Returns how long a request waits for a member before it is hedged.
+  // Returns how long a request waits at most for a member before it is hedged.
   [[nodiscard]] Duration get_hedge_delay() const { return hedge_delay_; }
+  // Returns that time for one request. It is shorter if the replicas nearly always answer sooner.
+  [[nodiscard]] Duration choose_hedge_delay(const ShardRoute& route, const RequestOptions& options) const;
 
-  [[nodiscard]] Duration choose_hedge_delay(const ShardRoute& route, const RequestOptions& options,
-                                            TimePoint now) const;
   // Returns the members among `members` that are not expected to answer a new request in time.
   [[nodiscard]] MemberSet find_late_members(const ShardRoute& route, MemberSet members,
                                             const RequestOptions& options) const;
@@ -48,12 +48,13 @@ class HedgeTimer {
   [[nodiscard]] bool is_past_deadline() const { return scheduler_.get_time() >= options_.deadline; }
   // The members on which the request should not count.
   [[nodiscard]] MemberSet get_late_members() const { return late_members_; }
-  // Those of them whose links have just fallen silent, which a lost or delayed packet would explain.
-  [[nodiscard]] MemberSet get_interrupted_members() const { return interrupted_members_; }
   // Returns the members that should get no hedge for `pending`, because it would only lengthen their queues.
   [[nodiscard]] MemberSet find_saturated_members(MemberSet pending) const;
   // Call at get_next_time(), with the members that have not answered.
   void advance(MemberSet pending);
+  // For a request that no other member can complete. Returns those of `pending` whose links have just fallen silent,
+  // which a lost or delayed packet would explain. Returns each member once, and spends a hedge.
+  MemberSet select_members_for_duplicate(MemberSet pending);
 
  private:
   Scheduler& scheduler_;
@@ -64,7 +65,7 @@ class HedgeTimer {
   TimePoint start_time_;
   TimePoint next_time_;
   MemberSet late_members_;
-  MemberSet interrupted_members_;
+  MemberSet duplicated_members_;
 };
 
 }  // namespace fedpool::client

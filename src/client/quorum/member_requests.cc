@@ -41,8 +41,7 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
 }
 
 void MemberRequests::duplicate_requests(MemberSet members, const BlockChecksums& checksums, const Buffer& data) {
-  for (const size_t index : MemberIndices(members & pending_ & ~duplicated_)) {
-    duplicated_.set(index);
+  for (const size_t index : MemberIndices(members & pending_)) {
     if (const rpc::LinkPtr link = ownership_.get_route().get_channel(index).get_backup_link()) {
       send_frame(*link, index, checksums, data);
     }

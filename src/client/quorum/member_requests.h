@@ -25,8 +25,7 @@ class MemberRequests : private ReplyReceiver {
   replication::RequestHeader& get_header() { return header_; }
   // The member must not be pending. It fails at once if its channel is closed or blocked.
   void send_request(size_t member_index, const BlockChecksums& checksums = {}, const Buffer& data = {});
-  // Repeats the requests to the pending ones of `members` on their backup links, each at most once. The first reply
-  // counts.
+  // Repeats the requests to the pending ones of `members` on their backup links. The first reply counts.
   void duplicate_requests(MemberSet members, const BlockChecksums& checksums = {}, const Buffer& data = {});
 
   [[nodiscard]] MemberSet get_pending() const { return pending_; }
@@ -57,7 +56,6 @@ class MemberRequests : private ReplyReceiver {
   MemberSet pending_;
   MemberSet succeeded_;
   MemberSet failed_;
-  MemberSet duplicated_;
   MemberSet without_space_;
   size_t unrefused_count_ = 0;
 };

@@ -221,8 +221,9 @@ bool QuorumRead::should_exclude_corrupt_holders(MemberSet late) const {
 void QuorumRead::retry_members(HedgeTimer& timer) {
   timer.advance(get_pending());
   if (!route_.is_read_quorum(~timer.get_late_members(), ownership_.get_current_members())) {
-    data_requests_.duplicate_requests(timer.get_interrupted_members());
-    probes_.duplicate_requests(timer.get_interrupted_members());
+    const MemberSet members = timer.select_members_for_duplicate(get_pending());
+    data_requests_.duplicate_requests(members);
+    probes_.duplicate_requests(members);
   }
   const MemberSet failed = data_requests_.get_failed() | probes_.get_failed();
   if (timer.get_elapsed_time() < kStallTime || (failed | timer.get_late_members()).none()) {

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/test_hooks.h"
-#include "base/tune.h"
 
 namespace fedpool::client {
 namespace {
@@ -43,12 +42,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (timer.is_past_deadline()) co_return make_timeout_error();
     timer.advance(requests_.get_pending());
-    if (!route_.is_write_quorum(requests_.get_succeeded() |
-                                ~(timer.get_late_members() | requests_.get_failed() |
-                                  (requests_.get_unsent() & timer.find_saturated_members(requests_.get_pending())))) ||
-        TUNE("DUP", 0) == 2) {
-      requests_.duplicate_requests(timer.get_interrupted_members(), checksums_, data_);
-    }
+    maybe_duplicate_requests(timer);
     if (ownership_->get_state().locator.is_stalled(timer.get_elapsed_time()) && is_write_quorum_delayed(timer)) {
       ownership_->get_state().locator.handle_stalled_write(requests_.get_failed());
     }
@@ -76,7 +70,6 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   for (const size_t index : MemberIndices(requests_.get_unsent() & ~route_.get_standbys())) {
     requests_.send_request(index, checksums_, data_);
   }
-  if (TUNE("ATONCE", 0) > 0 && !options_.is_above_rate && late.none()) late.set(0);
   MemberSet standbys = requests_.get_unsent() & ~route_.get_former_members();
   const MemberSet expected = requests_.get_succeeded() | (requests_.get_pending() & ~late);
   if (standbys.none() || route_.is_write_quorum(expected)) return;
@@ -93,6 +86,14 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
     flags |= replication::RequestHeader::kFailover;
   FEDPOOL_COVER("client.standby_write");
   for (const size_t index : MemberIndices(standbys)) requests_.send_request(index, checksums_, data_);
+}
+
+void QuorumWrite::maybe_duplicate_requests(HedgeTimer& timer) {
+  const MemberSet pending = requests_.get_pending();
+  const MemberSet unavailable = timer.get_late_members() | requests_.get_failed() |
+                                (requests_.get_unsent() & timer.find_saturated_members(pending));
+  if (route_.is_write_quorum(requests_.get_succeeded() | ~unavailable)) return;
+  requests_.duplicate_requests(timer.select_members_for_duplicate(pending), checksums_, data_);
 }
 
 bool QuorumWrite::is_write_quorum_delayed(const HedgeTimer& timer) const {

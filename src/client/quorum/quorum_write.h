@@ -28,6 +28,7 @@ class QuorumWrite {
  private:
   void report_missed_quorum();
   void send_requests(const HedgeTimer& timer, MemberSet late);
+  void maybe_duplicate_requests(HedgeTimer& timer);
   [[nodiscard]] bool is_write_quorum_delayed(const HedgeTimer& timer) const;
   [[nodiscard]] Status make_timeout_error() const;
 

@@ -47,7 +47,7 @@ class PeerChannel {
   // Sends a ping unless one was sent recently. A server answers it even if its device is busy.
   void maybe_ping();
   [[nodiscard]] Duration get_expected_latency() const { return expected_latency_; }
-  // Whether the server has recently reported a latency above `limit`.
+  // Whether the server has recently reported a latency above `limit`, or most requests take twice that.
   [[nodiscard]] bool is_saturated(Duration limit) const;
   // Of the reads and writes of one I/O unit that have a latency target, as this gateway measures them.
   RecentLatencies& get_latencies() { return latencies_; }

@@ -3,13 +3,12 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/tune.h"
-
 namespace fedpool::client {
 namespace {
 
 // The weight of the presumed samples of zero latency.
 constexpr float kPriorWeight = 8;
+constexpr uint32_t kSamplesPerUpdate = 16;
 
 float compute_decay_factor(Duration elapsed_time) {
   return std::exp2(-static_cast<float>(elapsed_time / RecentLatencies::kHalfLife));
@@ -28,12 +27,13 @@ void RecentLatencies::add_sample(Duration latency, TimePoint now) {
     for (float& weight : weights_) weight *= factor;
     total_weight_ *= factor;
     decay_time_ = now;
+    sample_count_ = 0;
   }
   ++weights_[find_bucket(latency)];
   ++total_weight_;
-  if (sample_count_++ % 16 != 0) return;
+  if (sample_count_++ % kSamplesPerUpdate != 0) return;
   median_ = compute_quantile(0.5);
-  tail_ = compute_quantile(TUNE("TAIL", 0.95));
+  p95_ = compute_quantile(0.95);
 }
 
 Duration RecentLatencies::compute_quantile(double fraction) const {

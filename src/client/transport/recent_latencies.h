@@ -14,9 +14,9 @@ class RecentLatencies {
   void add_sample(Duration latency, TimePoint now);
   // Returns the fraction of the samples above `limit`. It is biased toward zero while there are few recent samples.
   [[nodiscard]] double get_fraction_above(Duration limit, TimePoint now) const;
-  // Upper bounds of two quantiles, as of a few samples ago. Zero if there are no recent samples.
+  // Upper bounds of two quantiles, as of a few samples ago. Zero before the first sample.
   [[nodiscard]] Duration get_median() const { return median_; }
-  [[nodiscard]] Duration get_tail(TimePoint now) const { return now < decay_time_ + 3 * kHalfLife ? tail_ : 0s; }
+  [[nodiscard]] Duration get_p95() const { return p95_; }
 
  private:
   static constexpr int kBucketsPerOctave = 4;
@@ -29,7 +29,7 @@ class RecentLatencies {
   float total_weight_ = 0;
   uint32_t sample_count_ = 0;
   Duration median_{};
-  Duration tail_{};
+  Duration p95_{};
   TimePoint decay_time_;  // When the weights were last halved.
 };
 

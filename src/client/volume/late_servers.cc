@@ -2,8 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include "base/tune.h"
-
 namespace fedpool::client {
 namespace {
 
@@ -14,7 +12,6 @@ constexpr Duration kUnreachableSilence = 1s;
 }  // namespace
 
 std::vector<ServerId> find_late_servers(const std::map<uint32_t, ShardLocator>& locators, Duration p99, TimePoint now) {
-  if (TUNE("LATE", 1) == 0) return {};
   absl::btree_map<ServerId, double> fraction_by_server;
   std::vector<double> fractions;
   for (const auto& [shard_index, locator] : locators) {

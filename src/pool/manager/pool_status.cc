@@ -160,7 +160,8 @@ proto::MoveStatus make_move_status(const proto::ShardRecord& shard, const Observ
   const uint64_t total_bytes = observations.estimate_used_bytes(shard) * move.destinations_size();
   move.set_remaining_bytes(total_bytes - std::min(total_bytes, move.copied_bytes()));
   const std::optional<MoveSample>& first = observations.shards[shard.shard_index()].first_move_sample;
-  if (first && move.copied_bytes() > first->copied_bytes) {
+  // The pacer starts slowly, so the first reports understate the rate.
+  if (first && move.copied_bytes() > first->copied_bytes && observations.now >= first->time + 1s) {
     const TimePoint report_time = observations.get_member(*list_new_replicas(shard).front()).report_time;
     const double seconds_per_byte = to_seconds(std::max(report_time, first->time) - first->time) /
                                     static_cast<double>(move.copied_bytes() - first->copied_bytes);

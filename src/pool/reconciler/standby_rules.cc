@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
-#include "base/tune.h"
 #include "pool/reconciler/shard_rules.h"
 
 namespace fedpool::pool {
@@ -11,13 +10,6 @@ namespace {
 RecordList select_standbys(const RecordList& candidates, const RecordList& replicas) {
   RecordList selected;
   if (replicas.size() < 2) return selected;
-  if (TUNE("SECOND", 0) > 0 && replicas.size() > 2) {
-    for (const proto::GrantRecord* candidate : candidates) {
-      if (selected.size() < 2 && !has_rack(replicas, candidate->server()) && !has_rack(selected, candidate->server()))
-        selected.push_back(candidate);
-    }
-    if (!selected.empty()) return selected;
-  }
   for (const proto::GrantRecord* candidate : candidates) {
     if (!has_rack(replicas, candidate->server())) return {candidate};
     if (!has_server(replicas, candidate->server()) && !has_rack(selected, candidate->server())) {

@@ -181,6 +181,26 @@ TEST_F(DataPath, AnyPausedMemberCostsOnlyAHedge) {
   }
 }
 
+struct JitteryNetwork : DataPath, testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(StandbyCount, JitteryNetwork, testing::Values(0, 1));
+
+// Without hedges, 3% of these writes would be late. Without a standby, only the backup links can complete them.
+TEST_P(JitteryNetwork, DelayedPacketsRarelyDelayAWrite) {
+  create_shard(3, GetParam());
+  Gateway& gateway = add_gateway();
+  simulation.get_network().get_conditions().delay_probability = 0.005;
+  simulation.get_network().get_conditions().max_extra_delay = 90ms;
+  int late_count = 0;
+  for (int index = 0; index < 2000; ++index) {
+    simulation.advance_time(50ms);
+    const TimePoint start_time = simulation.get_time();
+    ASSERT_OK(write_blocks(gateway, 0, index % 200));
+    late_count += simulation.get_time() - start_time > 4500us;
+    ASSERT_EQ(read_block(gateway, 0), index % 200);
+  }
+  EXPECT_LT(late_count, 15);
+}
+
 TEST_F(DataPath, WriteWithoutWriteQuorumFailsAndDoesNotBlockReads) {
   create_shard(3, 0);
   Gateway& gateway = add_gateway();

@@ -224,6 +224,18 @@ TEST_P(EndpointTest, UsesSmallSegmentsOnAPathThatDropsLargePackets) {
   EXPECT_OK(call_server(text).status());
 }
 
+TEST_P(EndpointTest, QueueingDelayExcludesTheLowestRoundTrip) {
+  ASSERT_OK(call_server().status());
+  const LinkPtr link = client->get_link(kServerAddress);
+  const auto measure_delay = [&](Duration latency) {
+    network.get_conditions().min_latency = network.get_conditions().max_latency = latency;
+    return simulation.run_task(link->measure_queueing_delay(20ms));
+  };
+  EXPECT_EQ(measure_delay(30ms), 0ms);
+  EXPECT_EQ(measure_delay(33ms), 6ms);
+  EXPECT_EQ(measure_delay(90ms), 20ms);
+}
+
 TEST_P(EndpointTest, SilenceTimeoutGrowsDuringAnOverloadOnly) {
   const auto call_during_pause = [&](Duration duration) {
     server_process.pause();

@@ -1,0 +1,89 @@
+#include "shaper/transfer_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/runtime/simulation.h"
+
+namespace fedpool::shaper {
+namespace {
+
+constexpr double kLinkRate = 60 * kMiB;
+
+// One queue that all transfers pass.
+struct Bottleneck final : rpc::Link {
+  explicit Bottleneck(Scheduler& scheduler) : scheduler(scheduler) {}
+
+  void send_frame(ByteSpan /*header*/, Buffer /*payload*/) override {}
+  [[nodiscard]] bool is_closed() const override { return false; }
+  [[nodiscard]] size_t get_pending_write_bytes() const override { return 0; }
+  [[nodiscard]] const Address& get_peer_address() const override { return address; }
+  [[nodiscard]] const rpc::PeerIdentity& get_peer_identity() const override { return identity; }
+  Task<Duration> measure_queueing_delay(Duration limit) override {
+    const Duration delay = std::min(limit, transmit_bytes(0) + extra_delay);
+    co_await sleep_for(scheduler, delay);
+    co_return delay;
+  }
+
+  Duration transmit_bytes(size_t byte_count) {
+    return queue.transmit_bytes(byte_count, scheduler.get_time()) - scheduler.get_time();
+  }
+
+  Scheduler& scheduler;
+  Address address;
+  rpc::PeerIdentity identity;
+  simulation::LinkQueue queue{kLinkRate};
+  Duration extra_delay{};
+};
+
+struct TransferPacerTest : testing::Test {
+  Task<> run_transfers(TransferPacer& pacer) {
+    while (true) {
+      const uint64_t byte_count = pacer.get_max_transfer_bytes();
+      co_await pacer.wait_for_turn({link, byte_count});
+      delays.push_back(link->transmit_bytes(byte_count));
+    }
+  }
+
+  double measure_utilization(Duration duration) {
+    delays.clear();
+    const uint64_t initial_count = link->queue.get_byte_count();
+    simulation.advance_time(duration);
+    return static_cast<double>(link->queue.get_byte_count() - initial_count) / to_seconds(duration) / kLinkRate;
+  }
+
+  simulation::Simulation simulation;
+  std::shared_ptr<Bottleneck> link = std::make_shared<Bottleneck>(simulation);
+  std::deque<TransferPacer> pacers;
+  std::vector<Duration> delays;
+  TaskScope tasks;
+};
+
+TEST_F(TransferPacerTest, UsesMostOfASharedLinkWithAShortQueue) {
+  for (const size_t pacer_count : {1, 6, 20}) {
+    while (pacers.size() < pacer_count) tasks.spawn(run_transfers(pacers.emplace_back(simulation)));
+    simulation.advance_time(10min);
+    EXPECT_GT(measure_utilization(20s), 0.67) << "pacer_count=" << pacer_count;
+    std::ranges::sort(delays);
+    EXPECT_LT(to_seconds(delays[delays.size() * 99 / 100]), 0.005) << "pacer_count=" << pacer_count;
+  }
+}
+
+TEST_F(TransferPacerTest, RecoversFromADelayThatItDoesNotCause) {
+  link->extra_delay = 8ms;
+  tasks.spawn(run_transfers(pacers.emplace_back(simulation)));
+  EXPECT_LT(measure_utilization(1s), 0.01);
+  EXPECT_GT(measure_utilization(5min), 0.5);
+}
+
+TEST_F(TransferPacerTest, StartsUrgentAndOverdueTransfersBeforeABacklog) {
+  TransferPacer& pacer = pacers.emplace_back(simulation);
+  for (int index = 0; index < 1000; ++index) tasks.spawn(pacer.wait_for_turn({link, 32 * kKiB}));
+  const TimePoint deadline = simulation.get_time() + 50ms;
+  simulation.run_task(pacer.wait_for_turn({link, 32 * kKiB, true}));
+  EXPECT_LT(simulation.get_time(), deadline);
+  simulation.run_task(pacer.wait_for_turn({link, 32 * kKiB, false, deadline}));
+  EXPECT_EQ(simulation.get_time(), deadline);
+}
+
+}  // namespace
+}  // namespace fedpool::shaper

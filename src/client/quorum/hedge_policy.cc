@@ -46,7 +46,9 @@ Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestO
 
 MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet members,
                                          const RequestOptions& options) const {
-  const Duration delay = options.is_above_budget ? kAboveBudgetDelayFactor * hedge_delay_ : hedge_delay_;
+  // On a congested link, the requests that hedges abandon would accumulate without a bound.
+  const Duration delay = route.get_round_trip().extend_delay(
+      options.is_above_budget ? kAboveBudgetDelayFactor * hedge_delay_ : hedge_delay_, rpc::kHedgeRoundTripCount);
   MemberSet late = route.find_unresponsive(delay);
   const size_t member_count = route.get_members().size();
   Duration latency_sum{};
@@ -108,7 +110,10 @@ void HedgeTimer::advance(MemberSet pending) {
     for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
   }
   late_members_ = (late_members_ & pending) | policy_.find_late_members(route_, route_.get_all(), options_);
-  if ((pending & ~late_members_).none()) return;
+  if ((pending & ~late_members_).none() ||
+      elapsed_time < rpc::kHedgeRoundTripCount * route_.get_round_trip().get_median()) {
+    return;
+  }
   if (elapsed_time >= kUnconditionalHedgeTime || (!options_.is_above_budget && policy_.try_spend_hedge())) {
     late_members_ |= pending;
   }

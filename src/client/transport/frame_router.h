@@ -39,6 +39,7 @@ class FrameRouter : private rpc::FrameHandler {
 
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
   DelayProber& get_delay_prober() { return delay_prober_; }
+  [[nodiscard]] const rpc::RoundTripEstimator& get_round_trip() const { return endpoint_.get_round_trip(); }
   // The channel closes some time after its last reference is dropped. The router must outlive it.
   std::shared_ptr<PeerChannel> get_channel(const Address& address);
 

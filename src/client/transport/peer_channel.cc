@@ -61,7 +61,8 @@ bool PeerChannel::is_unresponsive(Duration timeout, TimePoint now) {
 }
 
 bool PeerChannel::is_blocked() const {
-  return get_silence(scheduler_.get_time()) >= kBlockedSilence ||
+  return get_silence(scheduler_.get_time()) >=
+             endpoint_.get_round_trip().extend_delay(kBlockedSilence, rpc::kTimeoutRoundTripCount) ||
          (link_ && link_->get_pending_write_bytes() >= kBlockedBytes);
 }
 

@@ -19,13 +19,14 @@ using replication::MemberSet;
 class ShardRoute : public replication::ShardQuorum {
  public:
   ShardRoute(FrameRouter& router, proto::ShardConfig config)
-      : ShardQuorum(std::move(config)), scheduler_(router.get_scheduler()) {
+      : ShardQuorum(std::move(config)), scheduler_(router.get_scheduler()), round_trip_(router.get_round_trip()) {
     for (const size_t index : MemberIndices(get_all())) {
       channels_.push_back(router.get_channel(get_address(index)));
       grant_ids_.push_back(GrantId{get_members()[index]->grant_id()});
     }
   }
 
+  [[nodiscard]] const rpc::RoundTripEstimator& get_round_trip() const { return round_trip_; }
   [[nodiscard]] PeerChannel& get_channel(size_t index) const { return *channels_[index]; }
   [[nodiscard]] const Address& get_address(size_t index) const { return get_members()[index]->server().address(); }
   [[nodiscard]] GrantId get_grant_id(size_t index) const { return grant_ids_[index]; }
@@ -57,6 +58,7 @@ class ShardRoute : public replication::ShardQuorum {
 
  private:
   const Scheduler& scheduler_;
+  const rpc::RoundTripEstimator& round_trip_;
   absl::InlinedVector<std::shared_ptr<PeerChannel>, 4> channels_;
   absl::InlinedVector<GrantId, 4> grant_ids_;  // Saves two cache misses per frame.
 };

@@ -19,7 +19,8 @@ constexpr double kMinUrgentRate = 1 * kMiB;
 constexpr Duration kIdleTime = 2s;
 constexpr Duration kMinProbeInterval = 10ms;
 constexpr Duration kMaxMeasuredDelay = 100ms;
-constexpr double kMaxDecrease = 0.5;  // Per probe.
+constexpr int kSingleDelayDivisor = 4;
+constexpr double kMaxDecrease = 0.4;  // Per probe.
 // The time constants of the rate's growth. The slow one applies for kSlowGrowthDuration after a decrease.
 constexpr double kFastGrowthSeconds = 0.2;
 constexpr double kSlowGrowthSeconds = 1.5;
@@ -57,6 +58,7 @@ void TransferPacer::start_transfers() {
   const TimePoint now = scheduler_.get_time();
   if (now > last_start_time_ + kIdleTime) {
     bytes_per_second_ = kInitialRate;
+    target_scale_ = 1;
     last_start_time_ = now - kIdleTime;
     probe_time_ = now - kMinProbeInterval;
   }
@@ -83,8 +85,9 @@ Task<> TransferPacer::probe_link(rpc::LinkPtr link) {
 
 void TransferPacer::adjust_rate(Duration queueing_delay, Duration elapsed_time) {
   const double seconds = std::min(to_seconds(elapsed_time), kFastGrowthSeconds);
-  // A queue delays consecutive probes, unlike jitter.
-  const double delay = to_seconds(std::min(queueing_delay, std::exchange(previous_delay_, queueing_delay)));
+  // A queue delays consecutive probes, unlike jitter, so the delay of a single one counts less.
+  const double delay = to_seconds(
+      std::clamp(std::exchange(previous_delay_, queueing_delay), queueing_delay / kSingleDelayDivisor, queueing_delay));
   const double target = kTargetFraction * target_scale_ * to_seconds(std::min(lowest_p99_, kMaxAssumedP99));
   if (delay > target) {
     bytes_per_second_ *= 1 - kMaxDecrease * (1 - target / delay);

@@ -33,6 +33,8 @@ are in [docs/](../docs).
 | | [consensus](consensus.md) | Raft on disks that may be old or cloned |
 | | [membership](membership.md) | Gossip within and between racks |
 | | [scale](scale.md) | What failed on the way to 18,000 servers |
+| | [disk-evidence](disk-evidence.md) | Six voters, evidence that a disk is current, and rebuilds that lose no volume |
+| | [one-control-plane](one-control-plane.md) | Deleting the switch at 720 servers |
 | | [overload](overload.md) | The feedback loops that kept a large fleet saturated, and the cost of an idle server |
 | | [repair spread](repair-spread.md) | Over how many servers and racks to spread a pool |
 | Speed | [baseline](baseline.md) | The commit that later versions are measured against |

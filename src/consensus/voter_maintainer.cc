@@ -31,12 +31,17 @@ int64_t count_rack_servers(const ServerList& servers, const std::string& rack) {
   return std::count_if(servers.begin(), servers.end(), [&](const auto& server) { return server.rack() == rack; });
 }
 
+std::map<std::string, size_t> count_voters_by_rack(const ServerList& voters) {
+  std::map<std::string, size_t> counts;
+  for (const proto::ServerRef& voter : voters) ++counts[voter.rack()];
+  return counts;
+}
+
 // Drops the last voters of a rack that has half of the votes, if the other racks can then form a majority. Two or five
 // racks get five voters, so that one of the two, or any three of the five, are a majority.
 void limit_largest_rack(ServerList& voters) {
   while (!voters.empty()) {
-    std::map<std::string, size_t> counts;
-    for (const proto::ServerRef& voter : voters) ++counts[voter.rack()];
+    const std::map<std::string, size_t> counts = count_voters_by_rack(voters);
     const auto& [rack, count] = *std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
     const bool is_sixth_harmful = voters.size() == kVoterCount && (counts.size() == 2 || counts.size() == 5);
     if (!is_sixth_harmful && (counts.size() <= 2 || 2 * count < voters.size())) return;
@@ -128,7 +133,18 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
   std::erase_if(failed_voters, [&](const proto::ServerRef& voter) {
     return std::ranges::count(candidates, voter.name(), &proto::ServerRef::name) > 0;
   });
-  ServerList voters = select_voters(failed_voters, select_voters(candidates));
+  ServerList voters = select_voters(candidates);
+  // A failed voter also stays if its only replacement would give a rack half of the votes. Five voters could not
+  // recover from a power loss without one of three racks.
+  if (count_voters_by_rack(voters).size() >= 3) {
+    candidates.insert(candidates.end(), failed_voters.begin(), failed_voters.end());
+    ServerList balanced_voters = select_voters(candidates);
+    const auto has_half = [&](const proto::ServerRef& voter) {
+      return 2 * count_rack_servers(voters, voter.rack()) >= std::ssize(voters);
+    };
+    if (std::ranges::any_of(voters, has_half)) voters = std::move(balanced_voters);
+  }
+  voters = select_voters(failed_voters, std::move(voters));
   limit_largest_rack(voters);
   retain_draining_voters(voters);
   add_draining_server(voters);

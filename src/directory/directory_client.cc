@@ -19,7 +19,7 @@ constexpr Duration kFailoverTimeout = 2s;
 constexpr Duration kPromptTimeout = 300ms;
 constexpr Duration kMovedPoolSearchInterval = 10s;
 // A fleet search lists every server and may call each. It waits as long as that takes at this rate.
-constexpr double kSearchedServersPerSecond = 2000;
+constexpr double kSearchedServersPerSecond = 4000;
 constexpr rpc::HedgeOptions kStaleReadOptions = {.delay = rpc::kHedgeDelay, .timeout = 500ms};
 
 }  // namespace

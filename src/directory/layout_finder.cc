@@ -76,9 +76,8 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
   request.set_requires_majority(requires_majority);
   for (size_t index = 0; index < servers.size();) {
     std::vector<Address> batch;
-    if (index > 0) {
-      if (LayoutAnswer answer = co_await query_voters(pool, query)) co_return answer;
-    }
+    // The voters are then probably only late, and the caller asks them again.
+    if (index > 0 && endpoint_.get_round_trip().is_overloaded()) break;
     while (index < servers.size() && batch.size() < kSearchBatchSize)
       batch.push_back(servers[index++].server().address());
     auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions);

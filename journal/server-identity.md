@@ -24,6 +24,8 @@ of 200 seeds discarded a copy.
 
 700 further seeds found two more stale copies of a rack. A manager's list of preferred voters kept it, which cost a voter
 in 6 seeds. In 1 seed, the former rack still listed the server, so a listing now keeps one record per ID.
+In 1 of 400 more, a leader chose a voter by its gossiped rack, requested it with the monitored one, and dropped it for
+that rack, in an endless loop. Every candidate now has the monitored rack before the choice.
 
 ## Duplicate names
 

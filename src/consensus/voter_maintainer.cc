@@ -224,7 +224,8 @@ void VoterMaintainer::add_sampled_servers(ServerList& candidates) {
     if (sample.empty()) {
       ++rack_limit;
     } else {
-      candidates.push_back(sample.front().server());
+      // The request will have this rack. Choosing by another one would add and drop the server in turn.
+      candidates.push_back(peers_.get_current_reference(sample.front().server()));
     }
   }
 }

@@ -42,6 +42,25 @@ The project's scenarios write random data, so they gain nothing.
 
 For incompressible single writes the target stays **missed**, and we know no layout with 4 KiB alignment that meets it.
 
+## A second attempt at 1.15 for incompressible data
+
+Still **missed**: with format 4, single writes cost 1.28 (Zipf) and 1.75 (uniform), and loaded ones 0.98 and 1.36. The longer
+records of that format add 0.01. Other designs, for uniform single writes:
+
+| Design | Units per write | Why not |
+|---|---|---|
+| Fill the free blocks in address order (model, `bench/store/model_gap_reads.py`) | 1.72 | No gain; it validates the model |
+| Also read the live blocks between near free ones, and rewrite them with the data and its tail (model, cheapest reads) | 1.60 | We had estimated 1.5. It rewrites other tenants' blocks in place, for 7%. |
+| Batch for 5 ms even on an idle device | 1.37 | The median write takes 2.7 ms instead of 0.15 |
+| Sell less capacity: 70% or 66% full | 1.32, 1.18 | That changes the target |
+
+We now think that no design meets it with 4 KiB alignment. Nobody has checked this argument independently. Call two free
+blocks *linked* if the server knows the contents between them. A write is one request only if it has two linked free blocks,
+and it uses up one link. Moving known blocks creates no link on balance. Freeing a uniformly chosen block creates at most
+`2 x free / live` = 0.35 links. Any other link needs a read. The best pattern alternates free and live blocks, and gives 3
+links for 1.25 units. So a write costs at least 1 + 0.65 x 0.42 = 1.27, unless a large share of the device is cached or
+tenants' own reads supply the links.
+
 ## Mixed uniform writes
 
 At 650 requests a second on 900 IOPS, a write may cost 1.56 units before the device saturates.

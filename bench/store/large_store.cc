@@ -125,6 +125,7 @@ class LargeStoreBenchmark {
     for (uint64_t index = 0; index < kObjectCount; ++index) {
       const VersionRange versions{.after = {2, sequence_ - 1000}};
       check_status((co_await store_->read_extents(get_object_id(index), kAllBlocks, versions, SIZE_MAX)).status());
+      co_await sleep_for(*runtime_, 100us);
     }
   }
 

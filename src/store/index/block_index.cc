@@ -172,7 +172,8 @@ uint64_t BlockIndex::get_data_block_count(GrantId grant_id) const {
 void BlockIndex::add_data_blocks(ObjectId object_id, int64_t block_count) {
   if (block_count == 0) return;
   data_block_count_ += block_count;
-  if ((data_blocks_by_grant_[object_id.grant_id] += block_count) == 0) data_blocks_by_grant_.erase(object_id.grant_id);
+  const uint64_t grant_block_count = data_blocks_by_grant_[object_id.grant_id] += block_count;
+  if (grant_block_count == 0) data_blocks_by_grant_.erase(object_id.grant_id);
 }
 
 void BlockIndex::add_garbage(ObjectId object_id, std::shared_ptr<Object> garbage) {

@@ -19,6 +19,8 @@ constexpr size_t kMaxSmallCommitsInFlight = 4;
 constexpr size_t kMaxExtentsInFlight = 1536;
 // Flushing or reclaiming this many extents takes as long as replacing one.
 constexpr size_t kBulkExtentDivisor = 4;
+// Clearing a leaf takes as long as replacing this many extents.
+constexpr size_t kExtentsPerClearedLeaf = 3;
 // This long after the last tail, another one confirms the commits, so that later damage is not taken for a torn write.
 constexpr Duration kConfirmationDelay = 250ms;
 
@@ -226,7 +228,8 @@ void CommitPipeline::add_change(Commit& commit, Change change, const Growth& gro
   if (const auto* reclaim = std::get_if<ReclaimRecord>(&change.record)) {
     commit.extent_count += reclaim->data_runs.size() / kBulkExtentDivisor;
   }
-  if (std::holds_alternative<ClearRecord>(change.record)) commit.extent_count += kMaxClearedLeaves;
+  const auto* clear = std::get_if<ClearRecord>(&change.record);
+  if (clear != nullptr && !clear->deletes_object) commit.extent_count += kMaxClearedLeaves * kExtentsPerClearedLeaf;
   commit.growth += growth;
   journal_.reserve_bytes(get_max_encoded_bytes(change.record));
   resolver_.add_pending(change.record);

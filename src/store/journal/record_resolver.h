@@ -6,7 +6,7 @@
 namespace fedpool::store {
 
 // Bounds the time for which applying a ClearRecord occupies the event loop.
-inline constexpr size_t kMaxClearedLeaves = 512;
+inline constexpr size_t kMaxClearedLeaves = 256;
 
 // Returns the blocks that `record` concerns; none for a ReclaimRecord or a MetadataRecord.
 ObjectRange get_record_range(const JournalRecord& record);

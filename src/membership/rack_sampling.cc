@@ -10,8 +10,6 @@ namespace {
 
 using Records = std::vector<proto::ServerRecord>;
 
-constexpr Duration kListTimeout = 1s;
-
 Task<Records> fetch_rack_candidates(rpc::Endpoint& endpoint, Membership& membership, std::string rack, size_t count) {
   Records records = membership.sample_candidates(
       {.count = count, .is_rack_permitted = [&](const std::string& name) { return name == rack; }});
@@ -20,7 +18,7 @@ Task<Records> fetch_rack_candidates(rpc::Endpoint& endpoint, Membership& members
   request.set_cluster_id(membership.get_cluster_record().cluster_id());
   request.set_rack(rack);
   request.set_sample_size(count);
-  const auto response = co_await endpoint.call(records.front().server().address(), request, kListTimeout);
+  const auto response = co_await endpoint.call(records.front().server().address(), request, rpc::kCallTimeout / 2);
   if (!response.ok()) co_return records;
   Records fetched;
   for (const proto::ServerRecord& record : response->records()) {

@@ -8,8 +8,6 @@
 namespace fedpool::pool {
 namespace {
 
-constexpr Duration kUpdateTimeout = 2s;
-constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kFirstAwardBackoff = 250ms;
 constexpr Duration kMaxAwardBackoff = 5s;
 constexpr Duration kFirstAuctionBackoff = 10ms;
@@ -186,7 +184,7 @@ void MemberSession::count_outage(Duration silence) {
 }
 
 Task<> MemberSession::run_calls() {
-  Runtime& runtime = context_.server.runtime;
+  rpc::RetryPolicy retry = context_.server.make_retry_policy(rpc::Priority::kForeground);
   if (!view_.peer.is_responsive || view_.peer.incarnation == Incarnation{}) co_return;
   while (context_.needs_recovery()) co_await has_work_.wait();
   while (true) {
@@ -204,7 +202,11 @@ Task<> MemberSession::run_calls() {
     } else {
       co_await has_work_.wait();
     }
-    if (!is_successful) co_await sleep_for(runtime, runtime.get_random().add_jitter(kRetryDelay));
+    if (is_successful) {
+      retry.reset();
+    } else {
+      co_await retry.wait();
+    }
   }
 }
 
@@ -283,7 +285,7 @@ void MemberSession::add_roster(proto::UpdateMemberRequest& request, Delivery& de
 Task<bool> MemberSession::send_update(const proto::UpdateMemberRequest& request, Delivery delivery) {
   is_report_due_ = false;
   context_.call_pacer.record_call(request.changes().configs_size());
-  const auto response = co_await context_.server.endpoint.call(view_.peer.server.address(), request, kUpdateTimeout);
+  const auto response = co_await context_.server.endpoint.call(view_.peer.server.address(), request);
   const bool is_delivered = response.ok() && Incarnation{response->report().incarnation()} == view_.peer.incarnation;
   if (is_delivered) {
     delivery.report_sequence = delivery_.report_sequence;

@@ -65,8 +65,12 @@ failure of each rack. The time with destinations varied from 3.2 to 4.2 between 
 | Price of the copy time 1,000 instead of 300 | `rack_failure` 2.3 instead of 3.4 times the bound; `busy_repair` equal | Adopted |
 
 The two prices for sources hurt small fleets: at full weight, `busy_repair` needed 3.8 evictions instead of none. A pool that is in
-nearly every rack cannot concentrate a repair, so their weight is now the square of the share of racks that it avoids. That
+nearly every rack cannot concentrate a repair, so their weight is now the square of the share of racks that a small pool avoids. That
 replaces the switch at 720 servers. The source load in bids went with it, since [it had shown no gain](repair-spread.md).
+
+A first version took each pool's own share, which nearly exempted the widest pools: `scale_benchmark` with 1,800 servers then needed 3.05
+times the bound, against 1.91 in 0.3.0. With 1,000 servers and one seed, the final weights gave 1.74 (0.3.0: 1.8). Six times the exposure price
+gave 2.33, with five times the price on slow pairs 2.01, and twenty and ten times 2.23.
 
 ## Large requests
 

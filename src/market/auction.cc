@@ -216,8 +216,8 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
   Random& random = runtime_.get_random();
   request.may_borrow_capacity |= has_escalated_to_borrowing(request);
   request.rack_limit = choose_rack_limit(request);
-  const size_t rack_count = std::max(request.rack_limit, membership_.get_rack_summaries().size());
-  request.avoided_rack_fraction = 1 - static_cast<double>(request.rack_limit) / static_cast<double>(rack_count);
+  const size_t rack_count = std::max(kMinRackLimit, membership_.get_rack_summaries().size());
+  request.avoided_rack_fraction = 1 - static_cast<double>(kMinRackLimit) / static_cast<double>(rack_count);
   BidCollector collector(runtime_, endpoint_, request);
   size_t grant_count = 0;
   for (ShardDemand& shard : request.shards) {

@@ -90,7 +90,7 @@ struct PlacementRequest {
 
   // The auction sets the remaining fields. Racks beyond rack_limit cost extra, so a rack failure touches few pools.
   size_t rack_limit = kMinRackLimit;
-  // The fraction of the fleet's racks beyond rack_limit. The higher it is, the more a repair concentrates on few
+  // The fraction of the fleet's racks that a small pool avoids. The higher it is, the more a repair concentrates on few
   // servers.
   double avoided_rack_fraction = 0;
 };

@@ -181,6 +181,15 @@ proto::ShardConfig record_disk_state(proto::ShardConfig config, GrantId grant_id
   return config;
 }
 
+proto::ShardConfig assume_reboot(proto::ShardConfig config, GrantId grant_id) {
+  update_members(config, [&](ShardMember& member) {
+    if (GrantId{member.grant_id()} == grant_id && get_disk_state(config, member) == ShardMember::INTACT) {
+      require_catch_up(config, member, ShardMember::UNVERIFIED);
+    }
+  });
+  return config;
+}
+
 void record_upgraded_members(proto::ShardConfig& config, const std::function<bool(const ShardMember&)>& is_upgraded) {
   update_members(config, [&](ShardMember& member) {
     // A former member may have accepted writes before its upgrade.

@@ -39,6 +39,9 @@ proto::ShardConfig record_disk_state(proto::ShardConfig config, GrantId grant_id
 // Sets ShardMember.is_replaced.
 proto::ShardConfig record_replacement(proto::ShardConfig config, GrantId grant_id, bool is_replaced);
 
+// Marks an intact disk as unverified. Does not change the number, so the result is only for local decisions.
+proto::ShardConfig assume_reboot(proto::ShardConfig config, GrantId grant_id);
+
 // Sets ShardMember.knows_former_role. Does not change the number, so `config` must not be committed yet.
 void record_upgraded_members(proto::ShardConfig& config,
                              const std::function<bool(const proto::ShardMember&)>& is_upgraded);

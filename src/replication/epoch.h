@@ -1,8 +1,8 @@
 #pragma once
 
 // An epoch is (config number, counter) in one integer. Members grant each epoch to one gateway only, and none of them
-// forgets a grant within a config, because a restarted server needs a new config or its FenceMemory. So an epoch has at
-// most one owner. Its writes have sequences from 1.
+// forgets a grant within a config, because a restarted server needs a new config, its FenceMemory or a new generation.
+// So an epoch has at most one owner. Its writes have sequences from 1.
 
 #include <cstdint>
 
@@ -16,6 +16,15 @@ inline constexpr uint64_t kMaxSequence = (uint64_t{1} << 40) - 1;
 // Returns the epoch below every owned epoch of the config.
 constexpr uint64_t get_base_epoch(uint64_t config_number) { return config_number << 32; }
 constexpr uint64_t get_config_number(uint64_t epoch) { return epoch >> 32; }
+
+// A generation is an aligned range of the epochs of one config.
+inline constexpr uint64_t kEpochsPerGeneration = uint64_t{1} << 16;
+constexpr uint64_t get_generation_start(uint64_t epoch) { return epoch - (epoch % kEpochsPerGeneration); }
+constexpr uint64_t get_next_generation(uint64_t epoch) { return get_generation_start(epoch) + kEpochsPerGeneration; }
+// Whether members may skip to `epoch` under that config. Half of its epochs are left for changes of owner.
+constexpr bool is_resumption_epoch(uint64_t epoch, uint64_t config_number) {
+  return get_config_number(epoch) == config_number && epoch - get_base_epoch(config_number) <= UINT32_MAX / 2;
+}
 
 // Returns a version that is above those of all lower epochs and below those of `epoch`.
 constexpr Version get_epoch_start(uint64_t epoch) { return {epoch, 0}; }

@@ -64,7 +64,7 @@ std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t m
 ExtentCopier::ExtentCopier(Member& member, const SyncSources& sources, VolumeId volume_id)
     : member_(member),
       sources_(sources),
-      peers_(member.get_context().endpoint, sources.quorum),
+      peers_(member.get_context().endpoint, sources.quorum, sources.unverified),
       object_id_(member.get_object_id(volume_id)) {}
 
 Task<Result<MergedExtents>> ExtentCopier::copy_extents(MergedExtents extents) {

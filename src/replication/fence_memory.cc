@@ -37,7 +37,17 @@ uint64_t FenceMemory::get_epoch(GrantId grant_id) const {
 
 bool FenceMemory::may_resume(const proto::ShardMember& member) const {
   return slots_.contains(GrantId{member.grant_id()}) && member.server().rack() == server_.rack() &&
-         continues_incarnation(evidence_, Incarnation{member.incarnation()});
+         has_writes_of(member);
+}
+
+// At another address, this process may run on a clone of the disk, beside the original.
+bool FenceMemory::may_resume_after_reboot(const proto::ShardMember& member) const {
+  return member.server().rack() == server_.rack() && member.server().address() == server_.address() &&
+         member.disk_state() != proto::ShardMember::REMOVED && !evidence_.is_rolled_back();
+}
+
+bool FenceMemory::has_writes_of(const proto::ShardMember& member) const {
+  return continues_incarnation(evidence_, Incarnation{member.incarnation()});
 }
 
 bool FenceMemory::open_page() {

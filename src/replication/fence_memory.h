@@ -25,6 +25,10 @@ class FenceMemory {
   [[nodiscard]] uint64_t get_epoch(GrantId grant_id) const;
   // Whether this process may act as `member`, an earlier incarnation, if it refuses everything below get_epoch().
   [[nodiscard]] bool may_resume(const proto::ShardMember& member) const;
+  // Whether it may do so without this memory, by the steps of replication/resumption.h.
+  [[nodiscard]] bool may_resume_after_reboot(const proto::ShardMember& member) const;
+  // Whether the disk is known to have all that the incarnation of `member` and its successors have stored.
+  [[nodiscard]] bool has_writes_of(const proto::ShardMember& member) const;
 
  private:
   // Returns whether the page was full at some time, so that another may follow.

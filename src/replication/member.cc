@@ -49,7 +49,10 @@ Member::Member(MemberContext& context, PoolId pool_id, GrantId grant_id)
       shaped_store_(context.runtime, context.store, context.shaper, context.hot_blocks, pool_id),
       write_completed_(context.runtime),
       changed_(context.runtime),
-      released_(context.runtime) {}
+      released_(context.runtime),
+      epoch_record_(context.runtime, context.metadata, grant_id, [this] {
+        if (is_active() && is_comparing(get_config())) notify_change();
+      }) {}
 
 void Member::apply_config(const proto::ShardConfig& config) {
   if (is_deactivated_ || PoolId{config.pool_id()} != pool_id_) return;
@@ -58,13 +61,23 @@ void Member::apply_config(const proto::ShardConfig& config) {
   }
   if (get_config_start(config.number() + 1).epoch <= inherited_epoch_ || !validate_config(config).ok()) return;
   auto quorum = std::make_shared<const ShardQuorum>(config);
+  if (quorum_ || quorum->find_member(grant_id_)) install_config(std::move(quorum), false);
+}
+
+// The tasks of the member detect a change by the address of the quorum.
+void Member::resume_config() { install_config(std::make_shared<const ShardQuorum>(get_config()), true); }
+
+void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed) {
+  const proto::ShardConfig& config = quorum->get_config();
   const std::optional<size_t> index = quorum->find_member(grant_id_);
-  if (!index && !quorum_) return;
   const bool was_active = is_active();
   quorum_ = std::move(quorum);
   index_ = index;
-  if (index && !may_act_as(context_, *quorum_->get_members()[*index])) index_.reset();
-  if (is_active() || was_active || inherited_epoch_ != 0) remember_epoch(get_config_start(config.number()).epoch);
+  if (index && !is_resumed && !may_act_as(context_, *quorum_->get_members()[*index])) index_.reset();
+  needs_recovery_ = is_resumed && !FEDPOOL_PLANTED_BUG("resume_without_recovery");
+  const uint64_t first_epoch = std::max(min_epoch_, get_base_epoch(config.number()));
+  if (is_active()) epoch_record_.raise_epoch(first_epoch);
+  if (is_active() || was_active || inherited_epoch_ != 0) remember_epoch(first_epoch);
   config_number_ = config.number();
   converged_number_ = config.converged_number();
   if (index) {
@@ -83,19 +96,40 @@ void Member::apply_config(const proto::ShardConfig& config) {
   notify_change();
 }
 
+void Member::refuse_epochs_through(uint64_t epoch) {
+  min_epoch_ = std::max(min_epoch_, epoch);
+  if (is_active()) remember_epoch(epoch);
+  for (auto& [volume_id, state] : volumes_) {
+    if (state.epoch >= epoch) continue;
+    state.epoch = epoch;
+    state.owner_id = 0;
+    state.owner_link = nullptr;
+    state.earlier_write_count = write_count_;
+  }
+  released_.notify_all();
+}
+
+// An earlier incarnation may have renewed the token under this config.
+uint64_t Member::get_resumption_token() const {
+  const bool is_named = Incarnation{quorum_->get_members()[get_index()]->incarnation()} == context_.incarnation;
+  if (is_named && token_renewal_count_ == 0) return 0;
+  return to_number(context_.incarnation) + token_renewal_count_;
+}
+
 void Member::deactivate() {
   is_deactivated_ = true;
   index_.reset();
 }
 
 bool Member::is_current() const {
-  if (!is_active()) return false;
+  if (!is_active() || is_unverified()) return false;
   if (FEDPOOL_PLANTED_BUG("no_restart_merge") && quorum_->get_replicas()[*index_]) return true;
   return std::max(converged_number_, recovered_number_) >= joined_number_;
 }
 
 void Member::mark_recovered() {
   recovered_number_ = get_config().number();
+  needs_recovery_ = false;
   notify_change();
 }
 
@@ -119,7 +153,7 @@ std::string Member::get_seal_key(std::optional<VolumeId> volume_id) const {
 VolumeState& Member::get_volume_state(VolumeId volume_id) {
   const auto [entry, is_new] = volumes_.try_emplace(volume_id);
   if (is_new) {
-    entry->second.epoch = inherited_epoch_;
+    entry->second.epoch = min_epoch_;
     CommitState& commit_state = entry->second.commit_state;
     commit_state.advance_watermark(context_.store.get_watermark(get_object_id(volume_id)));
     proto::CommitState stored;
@@ -243,6 +277,10 @@ Task<Result<store::BlockData>> Member::read_blocks(shaper::IoClass io_class, Vol
 ReplicaStatus Member::get_status() const {
   ReplicaStatus status = status_;
   status.config_number = is_active() ? get_config().number() : 0;
+  // Equal digests end a comparison without any synchronization.
+  if (is_active() && is_comparing(get_config()) && !epoch_record_.is_covered(get_base_epoch(config_number_))) {
+    status.config_number = 0;
+  }
   status.is_current = is_current();
   status.used_bytes = context_.store.get_used_bytes(grant_id_);
   suspect_blocks_.fill_status(status);

@@ -6,8 +6,10 @@
 
 #include "base/task_scope.h"
 #include "replication/commit_state.h"
+#include "replication/epoch_record.h"
 #include "replication/quorum.h"
 #include "replication/replica_host.h"
+#include "replication/resumption_tokens.h"
 #include "replication/shaped_store.h"
 #include "replication/standby_space.h"
 #include "replication/suspect_blocks.h"
@@ -67,6 +69,19 @@ class Member {
   void remember_epoch(uint64_t epoch) const {
     if (context_.fences) context_.fences->raise_epoch(grant_id_, epoch);
   }
+  // Must cover an epoch before the member grants it, and a config before the member takes part in its convergence.
+  EpochRecord& get_epoch_record() { return epoch_record_; }
+  // Deposes the owners of lower epochs in all volumes, and grants only higher ones.
+  void refuse_epochs_through(uint64_t epoch);
+  // Activates the member under its present config, which names an incarnation from before a reboot.
+  void resume_config();
+  // Whether it has done so with a disk that may be old, and has not caught up. It then serves only its peers.
+  [[nodiscard]] bool is_unverified() const {
+    return needs_recovery_ && is_active() && !context_.fences->has_writes_of(*quorum_->get_members()[*index_]);
+  }
+  [[nodiscard]] uint64_t get_resumption_token() const;
+  void renew_resumption_token() { ++token_renewal_count_; }
+  ResumptionTokens& get_peer_tokens() { return peer_tokens_; }
   // Refuses all further requests.
   void deactivate();
   // Whether the latest config names this member, and this incarnation or one that it resumes. The accessors of the
@@ -152,6 +167,7 @@ class Member {
     uint64_t number = 0;
   };
 
+  void install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed);
   void wake_waiters();
   [[nodiscard]] std::string get_seal_key(std::optional<VolumeId> volume_id) const;
 
@@ -164,8 +180,10 @@ class Member {
   bool is_deactivated_ = false;
   // Copied from the config, because every request needs them and the config is rarely in the processor's cache.
   bool is_standby_ = false;
+  bool needs_recovery_ = false;
   uint64_t config_number_ = 0;
   uint64_t inherited_epoch_ = context_.fences ? context_.fences->get_epoch(grant_id_) : 0;
+  uint64_t min_epoch_ = inherited_epoch_;
   uint64_t converged_number_ = 0;
   uint64_t joined_number_ = 0;
   uint64_t recovered_number_ = 0;
@@ -181,6 +199,9 @@ class Member {
   uint64_t change_count_ = 0;
   Condition changed_;
   Condition released_;
+  uint64_t token_renewal_count_ = 0;
+  ResumptionTokens peer_tokens_;
+  EpochRecord epoch_record_;
   TaskScope detached_writes_;
 };
 

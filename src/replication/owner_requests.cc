@@ -19,7 +19,7 @@ TimePoint get_wait_deadline(const Member& member, uint32_t wait_ms) {
 
 ReplyStatus check_epoch(Member& member, VolumeId volume_id, uint64_t epoch) {
   if (get_config_number(epoch) < member.get_config_number()) return ReplyStatus::kSuperseded;
-  if (!member.has_config(get_config_number(epoch))) return ReplyStatus::kUnavailable;
+  if (!member.has_config(get_config_number(epoch)) || member.is_unverified()) return ReplyStatus::kUnavailable;
   if (member.is_deleted(volume_id)) return ReplyStatus::kVolumeDeleted;
   return epoch < member.get_volume_state(volume_id).epoch ? ReplyStatus::kSuperseded : ReplyStatus::kOk;
 }
@@ -207,16 +207,18 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (is_granted) {
     set_owner(member, state, request.epoch(), request.owner_id(), link);
     if (!FEDPOOL_PLANTED_BUG("fence_ignores_running_writes")) co_await member.wait_for_writes();
+    co_await member.get_epoch_record().cover_epoch(request.epoch());
     is_granted = can_grant_epoch(member, request);
   }
   proto::FenceRequest::Response response;
   if (attach_newer_config(member, request.config(), response)) co_return response;
-  if (!member.is_active()) co_return make_inactive_error(member.get_grant_id());
+  if (!member.is_active() || member.is_unverified()) co_return make_inactive_error(member.get_grant_id());
   response.set_epoch(state.epoch);
   response.set_is_granted(is_granted);
   if (!is_granted) co_return response;
   state.commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
+  response.set_resumption_token(member.get_resumption_token());
   *response.mutable_commit_state() = state.commit_state.to_message();
   const Result<ExtentList> tail = co_await read_tail(member, volume_id, request.first_tail_block());
   if (!tail.ok()) co_return tail.status();
@@ -248,7 +250,7 @@ Task<Result<proto::TurnRequest::Response>> serve_turn(Member& member, proto::Tur
 
 Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::SealRequest request) {
   const VolumeId volume_id{request.volume_id()};
-  if (!member.is_active()) co_return make_inactive_error(member.get_grant_id());
+  if (!member.is_active() || member.is_unverified()) co_return make_inactive_error(member.get_grant_id());
   if (check_epoch(member, volume_id, request.epoch()) != ReplyStatus::kOk) {
     co_return absl::FailedPreconditionError(fmt::format("epoch={:x} is not the member's epoch", request.epoch()));
   }

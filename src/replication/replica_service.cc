@@ -6,6 +6,7 @@
 #include "replication/corruption_repair.h"
 #include "replication/owner_requests.h"
 #include "replication/replica_sync.h"
+#include "replication/resumption.h"
 #include "replication/scrub.h"
 #include "replication/space_reclaim.h"
 #include "replication/standby_hand_off.h"
@@ -34,6 +35,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     serve_method<proto::TurnRequest>(serve_turn);
     serve_method<proto::SealRequest>(serve_seal);
     serve_method<proto::ExchangeConfigRequest>(serve_exchange_config);
+    serve_method<proto::ExchangeEpochRequest>(serve_exchange_epoch);
     serve_method<proto::StartSyncRequest>(serve_start_sync);
     serve_method<proto::ListExtentsRequest>(serve_list_extents);
     serve_method<proto::ConfirmExtentsRequest>(serve_confirm_extents);
@@ -48,6 +50,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     if (entry.member) return;
     entry.member = std::make_shared<Member>(context_, pool_id, grant_id);
     members_by_grant_[grant_id] = entry.member;
+    entry.tasks.spawn(run_resumption(*entry.member));
     entry.tasks.spawn(run_replica_sync(*entry.member));
     entry.tasks.spawn(run_space_reclaim(*entry.member));
     entry.tasks.spawn(run_corruption_repair(*entry.member));
@@ -69,6 +72,8 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
       member = std::make_shared<Member>(context_, PoolId{}, grant_id);
     }
     if (context_.fences) context_.fences->erase_grant(grant_id);
+    // First, because a member must not resume without its data. Only a failed device makes this fail.
+    (co_await member->get_epoch_record().erase_record()).IgnoreError();
     co_await member->wait_for_writes();
     for (const VolumeId volume_id : member->list_stored_volumes()) co_await member->delete_volume(volume_id);
     (co_await member->get_suspect_blocks().delete_blocks()).IgnoreError();

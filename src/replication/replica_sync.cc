@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "replication/config_transitions.h"
+#include "replication/epoch.h"
 #include "replication/member_calls.h"
 #include "replication/volume_sync.h"
 
@@ -22,10 +23,13 @@ class SyncPass {
   explicit SyncPass(Member& member)
       : member_(member), runtime_(member.get_context().runtime), sources_{member.get_quorum(), member.get_index()} {
     sources_.current[sources_.own_index] = member.is_current();
+    if (member.is_unverified()) sources_.mark_unverified(sources_.own_index);
   }
 
   Task<Status> run_pass() {
     co_await contact_sources();
+    if (has_new_token_) co_return absl::AbortedError("a source may have rebooted since its answer");
+    co_await member_.get_epoch_record().cover_epoch(get_base_epoch(sources_.quorum->get_config().number()));
     // A new replica copies even a minority of survivors, so that their data does not remain in one copy.
     const bool is_new_replica = !sources_.quorum->get_replicas()[sources_.own_index];
     const bool can_become_current = !member_.is_current() && sources_.can_recover();
@@ -50,7 +54,7 @@ class SyncPass {
   }
 
   Task<> contact_sources() {
-    PeerMembers peers(member_.get_context().endpoint, sources_.quorum);
+    PeerMembers peers(member_.get_context().endpoint, member_.get_quorum());
     MemberCalls calls(runtime_, sources_.quorum->get_all().reset(sources_.own_index), [&](size_t index) -> Task<> {
       if (const auto response = co_await peers.start_sync(index); response.ok()) add_source(index, *response);
     });
@@ -62,6 +66,9 @@ class SyncPass {
 
   void add_source(size_t index, const proto::StartSyncRequest::Response& response) {
     if (response.has_newer_config()) return member_.apply_config(response.newer_config());
+    const GrantId grant_id{sources_.quorum->get_members()[index]->grant_id()};
+    has_new_token_ |= member_.get_peer_tokens().update_token(grant_id, response.resumption_token());
+    if (response.is_unverified()) sources_.mark_unverified(index);
     sources_.members.set(index);
     sources_.fetch_weights[index] = response.fetch_weight();
     sources_.current[index] = response.is_current();
@@ -87,12 +94,13 @@ class SyncPass {
   Member& member_;
   Runtime& runtime_;
   SyncSources sources_;
+  bool has_new_token_ = false;
   std::map<VolumeId, uint64_t> end_blocks_;
 };
 
 Task<> sync_under_config(Member& member, uint64_t config_number) {
   Runtime& runtime = member.get_context().runtime;
-  if (is_comparing(member.get_config())) co_await sleep_for(runtime, kComparisonTimeout);
+  if (is_comparing(member.get_config()) && !member.is_unverified()) co_await sleep_for(runtime, kComparisonTimeout);
   for (Duration delay = kMinRetryDelay; member.has_config(config_number); delay = std::min(2 * delay, kMaxRetryDelay)) {
     const Status status = co_await SyncPass(member).run_pass();
     log_debug("sync of shard_index={} grant_id={:016x} under config_number={}: {}", member.get_config().shard_index(),
@@ -108,7 +116,8 @@ Task<> run_replica_sync(Member& member) {
   while (true) {
     const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
     TaskScope sync;
-    if (member.is_active() && !member.is_standby() && is_sync_pending(quorum->get_config())) {
+    if (member.is_active() && !member.is_standby() &&
+        (is_sync_pending(quorum->get_config()) || member.is_unverified())) {
       sync.spawn(sync_under_config(member, quorum->get_config().number()));
     }
     while (member.get_quorum() == quorum) co_await member.get_change_condition().wait();

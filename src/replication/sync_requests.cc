@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "replication/epoch.h"
 #include "replication/owner_requests.h"
 #include "replication/wire.h"
 
@@ -22,6 +23,9 @@ Status check_range(const Member& member, const proto::SyncRange& range, uint64_t
   }
   if (needs_config && !member.has_config(range.config_number())) {
     return absl::FailedPreconditionError(fmt::format("config_number={} is not the member's", range.config_number()));
+  }
+  if (needs_config && member.is_unverified() && !range.is_known_unverified()) {
+    return absl::FailedPreconditionError("the member has rebooted, and its disk may be old");
   }
   if (member.is_deleted(VolumeId{range.volume_id()})) return absl::NotFoundError("the volume is deleted");
   return absl::OkStatus();
@@ -42,10 +46,13 @@ Task<bool> has_extent(const Member& member, VolumeId volume_id, Extent expected)
 Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member, proto::StartSyncRequest request) {
   member.apply_config(request.config());
   co_await member.wait_for_writes();
+  if (member.is_active()) co_await member.get_epoch_record().cover_epoch(get_base_epoch(member.get_config_number()));
   proto::StartSyncRequest::Response response;
   if (attach_newer_config(member, request.config(), response)) co_return response;
   if (!member.has_config(request.config().number())) co_return make_inactive_error(member.get_grant_id());
   response.set_is_current(member.is_current());
+  response.set_is_unverified(member.is_unverified());
+  response.set_resumption_token(member.get_resumption_token());
   const shaper::DeviceHealth health = member.get_context().shaper.get_device_health();
   response.set_fetch_weight(health.is_slow ? 1
                                            : static_cast<uint32_t>(std::min<double>(health.declared_iops, UINT32_MAX)));
@@ -128,7 +135,10 @@ const Address& PeerMembers::get_address(size_t member_index) const { return get_
 proto::SyncRange PeerMembers::make_range(size_t member_index, VolumeId volume_id, BlockRange blocks) const {
   proto::SyncRange range;
   range.set_grant_id(get_peer(member_index).grant_id());
-  if (member_index < quorum_->get_members().size()) range.set_config_number(quorum_->get_config().number());
+  if (member_index < quorum_->get_members().size()) {
+    range.set_config_number(quorum_->get_config().number());
+    range.set_is_known_unverified(unverified_[member_index]);
+  }
   range.set_volume_id(to_number(volume_id));
   range.set_begin_block(blocks.begin);
   range.set_end_block(blocks.end);

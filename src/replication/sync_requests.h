@@ -26,8 +26,8 @@ struct ExtentListing {
 // The other members of a shard under one config. For fetch_blocks(), the salvage sources follow the members.
 class PeerMembers {
  public:
-  PeerMembers(rpc::Endpoint& endpoint, std::shared_ptr<const ShardQuorum> quorum)
-      : endpoint_(endpoint), quorum_(std::move(quorum)) {}
+  PeerMembers(rpc::Endpoint& endpoint, std::shared_ptr<const ShardQuorum> quorum, MemberSet unverified = {})
+      : endpoint_(endpoint), quorum_(std::move(quorum)), unverified_(unverified) {}
 
   [[nodiscard]] const proto::ShardMember& get_peer(size_t member_index) const;
   Task<Result<proto::StartSyncRequest::Response>> start_sync(size_t member_index);
@@ -44,6 +44,7 @@ class PeerMembers {
 
   rpc::Endpoint& endpoint_;
   std::shared_ptr<const ShardQuorum> quorum_;
+  MemberSet unverified_;
 };
 
 // Returns the write that stores `extent` of `data`, which was fetched for `fetched_blocks`.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "replication/config_transitions.h"
 #include "replication/write_history.h"
 
 namespace fedpool::replication {
@@ -14,6 +15,12 @@ bool has_every_majority_write(const SyncSources& sources, MemberSet current) {
 }
 
 }  // namespace
+
+void SyncSources::mark_unverified(size_t member_index) {
+  unverified.set(member_index);
+  const GrantId grant_id{quorum->get_members()[member_index]->grant_id()};
+  quorum = std::make_shared<const ShardQuorum>(assume_reboot(quorum->get_config(), grant_id));
+}
 
 bool SyncSources::can_recover() const {
   if (current[own_index] || has_every_majority_write(*this, members & current)) return true;

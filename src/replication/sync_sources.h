@@ -14,6 +14,10 @@ struct SyncSources {
   MemberSet members;                                  // Excludes own_index.
   MemberSet current;                                  // Includes own_index if the replica is current.
   std::array<uint32_t, kMaxMembers> fetch_weights{};  // See proto::StartSyncRequest.
+  MemberSet unverified;                               // See Member::is_unverified().
+
+  // Replaces `quorum` with one that records a reboot of that member. Its config must not be sent to any peer.
+  void mark_unverified(size_t member_index);
 
   // Whether merging `members` makes the replica current.
   [[nodiscard]] bool can_recover() const;

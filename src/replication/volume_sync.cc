@@ -31,7 +31,7 @@ VolumeSync::VolumeSync(Member& member, const SyncSources& sources, VolumeId volu
       sources_(sources),
       volume_id_(volume_id),
       commit_state_(member.get_volume_state(volume_id).commit_state),
-      peers_(member.get_context().endpoint, sources.quorum),
+      peers_(member.get_context().endpoint, sources.quorum, sources.unverified),
       copier_(member, sources, volume_id) {}
 
 Task<Status> VolumeSync::sync_range(BlockRange blocks) {

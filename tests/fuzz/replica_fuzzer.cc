@@ -75,7 +75,7 @@ class ReplicaFuzzer final : private rpc::FrameHandler {
   }
 
   void send_other_message() {
-    switch (input_.draw_below(8)) {
+    switch (input_.draw_below(9)) {
       case 0:
         return start_call<proto::FenceRequest>();
       case 1:
@@ -89,6 +89,8 @@ class ReplicaFuzzer final : private rpc::FrameHandler {
       case 5:
         return start_call<proto::FetchBlocksRequest>();
       case 6:
+        return start_call<proto::ExchangeEpochRequest>();
+      case 7:
         config_ = renew_config(config_);
         return;
       default:

@@ -61,6 +61,9 @@ class FenceRound {
       if (!response.ok()) co_return ownership_.set_current(index, false);
       route_.get_channel(index).record_reply();
       if (!response->is_granted()) co_return handle_refusal(index, *response);
+      if (state_.resumption_tokens.update_token(route_.get_grant_id(index), response->resumption_token())) {
+        co_return ownership_.end_epoch();
+      }
       const std::optional<ExtentList> page = replication::decode_extents(to_bytes(response->tail()));
       if (!page) co_return;
       state_.commit_state.merge(response->commit_state());

@@ -4,6 +4,7 @@
 
 #include "client/transport/shard_locator.h"
 #include "replication/commit_state.h"
+#include "replication/resumption_tokens.h"
 
 namespace fedpool::client {
 
@@ -16,6 +17,7 @@ struct OwnerState {
   // The highest epoch that this or another owner is known to have used.
   uint64_t highest_epoch = 0;
   replication::CommitState commit_state;
+  replication::ResumptionTokens resumption_tokens;
   // Notified when an epoch ends.
   Condition changed{gateway.runtime};
 };

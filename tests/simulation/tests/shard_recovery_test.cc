@@ -2,6 +2,7 @@
 
 #include "replication/config_transitions.h"
 #include "replication/quorum.h"
+#include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -67,6 +68,23 @@ class ShardRecovery : public testing::Test {
     server.crash(crash_kind);
     server.get_device().restore_image(image);
     server.start();
+  }
+
+  // The value 2 is read while only two replicas have it. One of its holders is then rolled back, and the last replica is paused.
+  void roll_back_holder_of_read_value() {
+    create_shard({.rack_count = 3, .servers_per_rack = 3});
+    const DiskImage image = replicas_[1]->get_device().get_image();
+    for (SimulatedServer& server : cluster_->get_servers()) {
+      if (std::ranges::count(replicas_, &server) > 0) continue;
+      cluster_->get_network().partition({&cluster_->get_gateways()[0].get_process()}, {&server.get_process()});
+    }
+    const ServerList first_rack = cluster_->list_rack_servers(replicas_[0]->get_rack());
+    for (SimulatedServer* server : first_rack) server->crash(CrashKind::kPowerLoss);
+    ASSERT_FALSE(cluster_->write_block(pool_id_, 0, make_block(2)).ok());
+    ASSERT_EQ(read_block(), make_block(2));
+    replicas_[2]->pause();
+    restart_with_disk(*replicas_[1], image, CrashKind::kKill);
+    for (SimulatedServer* server : first_rack) server->start();
   }
 
   Status accept_loss() { return cluster_->run_task(cluster_->get_admin().accept_loss("db")); }
@@ -206,18 +224,16 @@ TEST_F(ShardRecovery, RebootedReplicaWaitsForAbsentHoldersOrAConfirmation) {
 }
 
 TEST_F(ShardRecovery, ValueThatWasReadSurvivesADiskThatIsKnownToBeOld) {
-  create_shard({.rack_count = 3, .servers_per_rack = 3});
-  const DiskImage image = replicas_[1]->get_device().get_image();
-  const ServerList first_rack = cluster_->list_rack_servers(replicas_[0]->get_rack());
-  for (SimulatedServer* server : first_rack) server->crash(CrashKind::kPowerLoss);
-  ASSERT_FALSE(cluster_->write_block(pool_id_, 0, make_block(2)).ok());
-  ASSERT_EQ(read_block(), make_block(2));
-  replicas_[2]->pause();
-  restart_with_disk(*replicas_[1], image, CrashKind::kKill);
-  for (SimulatedServer* server : first_rack) server->start();
+  roll_back_holder_of_read_value();
   EXPECT_EQ(read_block(), Block());
   replicas_[2]->resume();
   EXPECT_EQ(read_block(), make_block(2));
+}
+
+TEST_F(ShardRecovery, DetectsARecoveryThatIgnoresReadValues) {
+  const auto planted_bug = enable_planted_bug("recovery_ignores_read_values");
+  roll_back_holder_of_read_value();
+  EXPECT_EQ(read_block(), make_block(1));
 }
 
 TEST_F(ShardRecovery, SingleCopyThatIsKnownToBeOldFailsReadsUntilTheLossIsAccepted) {

@@ -1,13 +1,12 @@
 // Drives RaftNode directly, with an arbitrary network and failure detector, and checks Raft's safety properties.
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <list>
 
-#include "base/test_hooks.h"
 #include "consensus/raft_node.h"
+#include "simulation/runtime/planted_bug.h"
 
 namespace fedpool::consensus {
 namespace {
@@ -296,11 +295,7 @@ uint64_t get_first_seed() {
   return GTEST_FLAG_GET(shuffle) ? uint64_t{10000} * testing::UnitTest::GetInstance()->random_seed() : 0;
 }
 
-auto enable_planted_bug(const std::string& name) {
-  bool& is_enabled = test_hooks::get_planted_bugs().at(name);
-  is_enabled = true;
-  return absl::Cleanup([&is_enabled] { is_enabled = false; });
-}
+using simulation::enable_planted_bug;
 
 bool is_planted_bug_detected(const std::string& name) {
   const auto planted_bug = enable_planted_bug(name);

@@ -1,0 +1,161 @@
+// Members that reboot while their pool has no voter quorum.
+
+#include "simulation/runtime/planted_bug.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using ServerList = std::vector<SimulatedServer*>;
+
+// A pool with one shard on six servers, all of them voters. Gateway 0 has written the value 1 to block 0.
+class Resumption : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(cluster_.get_pool_layout(pool_id_).shards_size(), 1);
+    ASSERT_OK(cluster_.read_block(pool_id_, 0, 1).status());
+    ASSERT_OK(write_value(1));
+    cluster_.advance_time(20s);
+    ASSERT_EQ(list_voters(cluster_, pool_id_).size(), 6);
+    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+    for (const auto& replica : config.replicas()) replicas_.push_back(&cluster_.get_server(replica.server().name()));
+  }
+
+  void cut_power() {
+    for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
+  }
+
+  void start_servers(const ServerList& servers) {
+    for (SimulatedServer* server : servers) server->start();
+    ASSERT_TRUE(cluster_.wait_until([&] { return std::ranges::all_of(servers, &SimulatedServer::is_serving); }, 5s));
+  }
+
+  void reboot_only(const ServerList& servers) {
+    cut_power();
+    start_servers(servers);
+  }
+
+  Status write_value(uint8_t value, size_t gateway_index = 0) {
+    return cluster_.write_block(pool_id_, 0, make_block(value), gateway_index);
+  }
+
+  std::optional<int> read_value(size_t gateway_index = 0) {
+    const Result<Block> block = cluster_.read_block(pool_id_, 0, gateway_index);
+    return block.ok() ? std::optional<int>(block->front()) : std::nullopt;
+  }
+
+  // Gateway 0 writes the value 3 after the reboot, and has not noticed that gateway 1 has deposed it before.
+  void write_through_deposed_gateway() {
+    cluster_.get_network().isolate({&cluster_.get_gateways()[0].get_process()});
+    ASSERT_OK(write_value(2, 1));
+    reboot_only(replicas_);
+    cluster_.get_network().heal_all();
+    // The outcome of the first write may be unknown.
+    if (!write_value(3).ok()) ASSERT_OK(write_value(3));
+  }
+
+  // The value 2 is on the standby and two replicas. One of these reboots without it, and the standby stays down.
+  void roll_back_one_of_two_holders() {
+    const DiskImage image = replicas_[1]->get_device().get_image();
+    replicas_[2]->crash(CrashKind::kPowerLoss);
+    ASSERT_OK(write_value(2));
+    ASSERT_OK(cluster_.write_block(pool_id_, 1, make_block(2)));  // Stores a watermark that covers block 0.
+    cut_power();
+    replicas_[1]->get_device().restore_image(image);
+    start_servers(replicas_);
+    ASSERT_OK(cluster_.read_block(pool_id_, 1).status());
+    cluster_.advance_time(5s);
+    replicas_[0]->crash();
+  }
+
+  // The shard moves off the second replica, the last one and the standby, and gateway 0 writes the value 2. Only those
+  // three return: the second replica with a disk from before the move, which the others and gateway 1 have missed.
+  void hide_move_by_rollback() {
+    const DiskImage image = replicas_[1]->get_device().get_image();
+    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+    SimulatedServer& standby = cluster_.get_server(config.standbys(0).server().name());
+    cluster_.get_network().isolate({&cluster_.get_gateways()[1].get_process()});
+    for (SimulatedServer* server : {replicas_[2], &standby}) server->crash();
+    cluster_.advance_time(1min);
+    cluster_.refresh_join_addresses();
+    ASSERT_OK(set_drain(cluster_, *replicas_[1]));
+    cluster_.advance_time(1min);
+    ASSERT_OK(write_value(2));
+    for (SimulatedServer& server : cluster_.get_servers()) {
+      if (server.is_serving()) server.crash(CrashKind::kPowerLoss);
+    }
+    replicas_[1]->get_device().restore_image(image);
+    start_servers({replicas_[1], replicas_[2], &standby});
+    cluster_.get_network().heal_all();
+  }
+
+  LoadedCluster cluster_{{.rack_count = 6, .servers_per_rack = 1, .gateway_count = 2}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ServerList replicas_;
+};
+
+TEST_F(Resumption, AllReplicasServeAfterEachRebootAndConvergeOnceTheVotersReturn) {
+  for (uint8_t value = 1; value <= 3; ++value) {
+    reboot_only(replicas_);
+    EXPECT_EQ(read_value(value % 2), value);
+    ASSERT_OK(write_value(value + 1, value % 2));
+    EXPECT_EQ(cluster_.find_manager(pool_id_), nullptr);
+  }
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (!server.is_serving()) server.start();
+  }
+  EXPECT_TRUE(cluster_.wait_until([&] { return cluster_.is_pool_converged(pool_id_); }, 1min));
+  EXPECT_EQ(read_value(), 4);
+}
+
+TEST_F(Resumption, NewGatewayReads) {
+  reboot_only(replicas_);
+  cluster_.refresh_join_addresses();
+  cluster_.add_gateway();
+  EXPECT_EQ(read_value(2), 1);
+}
+
+TEST_F(Resumption, TwoOfThreeReplicasServeAfterAConfirmation) {
+  reboot_only({replicas_[0], replicas_[1]});
+  EXPECT_EQ(read_value(), std::nullopt);
+  cluster_.refresh_join_addresses();
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().confirm_running_servers()).status());
+  EXPECT_EQ(read_value(), 1);
+  EXPECT_EQ(cluster_.find_manager(pool_id_), nullptr);
+}
+
+TEST_F(Resumption, DeposedGatewayStaysFenced) {
+  write_through_deposed_gateway();
+  EXPECT_EQ(read_value(1), 3);
+}
+
+TEST_F(Resumption, DetectsAResumptionInTheOldGeneration) {
+  const auto planted_bug = enable_planted_bug("resume_in_old_generation");
+  write_through_deposed_gateway();
+  EXPECT_EQ(read_value(1), 2);
+}
+
+TEST_F(Resumption, OldDiskCatchesUpBeforeItAnswers) {
+  roll_back_one_of_two_holders();
+  EXPECT_EQ(read_value(), 2);
+}
+
+TEST_F(Resumption, DetectsAResumptionWithoutRecovery) {
+  const auto planted_bug = enable_planted_bug("resume_without_recovery");
+  roll_back_one_of_two_holders();
+  EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(Resumption, FormerReplicasDoNotServeAShardThatHasMoved) {
+  hide_move_by_rollback();
+  EXPECT_EQ(read_value(1), std::nullopt);
+}
+
+TEST_F(Resumption, DetectsAResumptionWithoutPeers) {
+  const auto planted_bug = enable_planted_bug("resume_without_peers");
+  hide_move_by_rollback();
+  EXPECT_EQ(read_value(1), 1);
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -77,9 +77,9 @@ load of about 100 on 32 cores; we did not separate the host's share of those mis
 Without a further rack the planner adds no standby. A destination on the very server of its rack's standby then still
 leaves a gap of one auction.
 
-## Open: rebooted replicas without a voter quorum
+## Rebooted replicas without a voter quorum
 
-They wait for a manager, even where they are a recovery quorum, and no proof covers all such cases. Two designs exist on
+[resumption.md](resumption.md) continues from this state. They wait for a manager, even where they are a recovery quorum, and no proof covers all such cases. Two designs exist on
 paper. Both need a member to store a config before it answers a synchronization under it.
 
 | Design | Cost |

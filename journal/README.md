@@ -7,6 +7,7 @@ are in [docs/](../docs).
 |---|---|---|
 | Data path | [data-path](data-path.md) | Replication without failover; unacknowledged writes of a former owner |
 | | [holders](holders.md) | Former members, the recovery rule, removals and learners |
+| | [resumption](resumption.md) | Serving after a reboot without a manager |
 | | [failed-writes](failed-writes.md) | Void versions without a timer; fair turns for gateways; export names |
 | | [shared-gateway](shared-gateway.md) | Memory and pacing of large requests |
 | | [wide-pools](wide-pools.md) | Catalog deltas, shard bitmaps and shared lookups |

@@ -46,6 +46,17 @@ directed test.
 | A paused synchronization continues with a source that has since rebooted | An unverified member refuses callers that do not know of its state. |
 | A clone runs beside the original | Only a process at the config's address resumes. |
 
+## Results
+
+All simulated, on a shared host. Ordinary seeds rarely leave a member waiting for 10 s, so every fifth one shortens that to
+100 ms. A temporary build did so in every seed, and let managers readmit only during 200 ms of every 4 s.
+
+| Seeds | Resumptions | Failures |
+|---|---|---|
+| 400 default | 90 | 0 |
+| 400 of `absent_racks` | 171 | 3, none of safety: two without an election among four of six voters, and one with a block that a failed write hides, in a pool reported as only degraded |
+| 900 on the temporary build: default and five focuses | 4,405 | 0 |
+
 ## Open
 
 If a rebooted member and the absent ones are half of a shard's voters but no majority of the pool's, no later config can

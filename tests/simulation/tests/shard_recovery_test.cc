@@ -70,7 +70,8 @@ class ShardRecovery : public testing::Test {
     server.start();
   }
 
-  // The value 2 is read while only two replicas have it. One of its holders is then rolled back, and the last replica is paused.
+  // The value 2 is read while only two replicas have it. One of its holders is then rolled back, and the last replica
+  // is paused.
   void roll_back_holder_of_read_value() {
     create_shard({.rack_count = 3, .servers_per_rack = 3});
     const DiskImage image = replicas_[1]->get_device().get_image();

@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kMinThresholdBytes = 512 * kKiB;
 // Trades the checkpoint bytes per journal byte against the replay time.
 constexpr uint64_t kStateBytesPerJournalByte = 12;
+// A journal of this size replays in half a second, so a smaller state need not be written that often.
+constexpr uint64_t kShortReplayBytes = 16 * kMiB;
 constexpr uint64_t kMaxPieceBytes = 128 * kKiB;
 constexpr uint64_t kTargetPieceCount = 1024;
 // As a multiple of the duration of the previous request.
@@ -36,7 +38,8 @@ Checkpointer::Checkpointer(Scheduler& scheduler, Device& device, const Geometry&
 
 uint64_t Checkpointer::get_threshold_bytes() const {
   const uint64_t state_bytes = bound_checkpoint_bytes(state_);
-  return std::min(std::max(kMinThresholdBytes, state_bytes / kStateBytesPerJournalByte),
+  return std::min(std::max(std::clamp(state_bytes / 2, kMinThresholdBytes, kShortReplayBytes),
+                           state_bytes / kStateBytesPerJournalByte),
                   journal_.get_capacity_bytes() / 2);
 }
 

@@ -15,6 +15,7 @@ are in [docs/](../docs).
 | | [store-background-work](store-background-work.md) | Pacing, caching, backfill on full disks, defragmentation |
 | | [store-write-cost](store-write-cost.md) | Where the extra units go; packed blocks; the overload by mixed writes |
 | | [write-overhead](write-overhead.md) | Keeping the promise when a write costs more than its grant |
+| | [store-index](store-index.md) | Index pages read on demand: restart time, memory, deletion, conversion of old disks |
 | | [store-cpu](store-cpu.md) | Profile of the store in a server, large transfers, restart time |
 | | [store-on-files](store-on-files.md) | Host cost of durable writes, large writes, metadata redundancy |
 | | [shaper](shaper.md) | Scheduling, hedging and latency admission |

@@ -55,6 +55,7 @@ All simulated, on a shared host. Ordinary seeds rarely leave a member waiting fo
 |---|---|---|
 | 400 default | 90 | 0 |
 | 400 of `absent_racks` | 171 | 3, none of safety: two without an election among four of six voters, and one with a block that a failed write hides, in a pool reported as only degraded |
+| 800 of `absent_racks`, after further changes to the elections | 347 | 1, again a hidden block |
 | 900 on the temporary build: default and five focuses | 4,405 | 0 |
 
 ## Open

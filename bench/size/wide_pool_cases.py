@@ -34,6 +34,13 @@ def measure_volume_creation(pool: WidePool) -> list[Figure]:
     ]
 
 
+def measure_first_requests(pool: WidePool) -> list[Figure]:
+    """The gateway connects to every server and fences every shard."""
+    with pool.tenant.run_load(REQUEST_RATE):
+        time.sleep(3)
+    return [Figure("longest_request_ms", pool.tenant.longest_request_ms, 20)]
+
+
 def connect_all(uris: list[str]) -> list[nbd.NBD]:
     """Run all handshakes concurrently. Raise nbd.Error if one fails."""
     connections = [nbd.NBD() for _ in uris]
@@ -113,6 +120,7 @@ SUITE = Suite(
     run_wide_pool,
     {
         "volume_creation": measure_volume_creation,
+        "first_requests": measure_first_requests,
         "attach_one_gateway": make_attach_case(1),
         "attach_50_gateways": make_attach_case(50),
         "silent_rack": measure_silent_rack,

@@ -76,6 +76,7 @@ Task<Status> serve_transferred_connections(Session session, const PoolLimits& li
     while (true) {
       for (auto& connection : co_await mailbox.receive_messages(session.runtime)) {
         service.server->adopt_connection(std::move(connection));
+        co_await sleep_for(session.runtime, 1us);  // Requests run between the connections of a burst.
       }
     }
   });

@@ -4,6 +4,7 @@
 
 #include "client/pool_finder.h"
 #include "client/volume/striped_volume.h"
+#include "runtime/step_queue.h"
 
 namespace fedpool::client {
 namespace {
@@ -99,8 +100,7 @@ class ClusterCatalog final : public VolumeCatalog {
     if (!lookup.ok()) co_return lookup.status();
     if (!is_found(*lookup)) co_return absl::NotFoundError(fmt::format("volume '{}' does not exist", name.to_string()));
     // One answer completes many lookups, and each map takes time in proportion to the shards. Requests run in between.
-    const Mutex::Guard lock = co_await map_mutex_.lock();
-    co_await sleep_for(gateway_.runtime, 1us);
+    co_await map_steps_.wait_for_step();
     const auto known = volumes_.find({name.pool_name, name.volume_name});
     const bool is_open = known != volumes_.end() && known->second->get_unique_id() == get_unique_id(*lookup);
     if (is_open && known->second->get_size_bytes() >= lookup->volume->size_bytes()) co_return known->second;
@@ -137,7 +137,7 @@ class ClusterCatalog final : public VolumeCatalog {
   PoolFinder pools_{gateway_, directory_, request_timeout_};
   std::map<std::pair<std::string, std::string>, std::shared_ptr<StripedVolume>> volumes_;  // By pool and volume name.
   std::map<std::pair<std::string, std::string>, CachedKey> keys_;                          // By pool name and identity.
-  Mutex map_mutex_{gateway_.runtime};
+  StepQueue map_steps_{gateway_.runtime};
   TaskScope tasks_;
 };
 

@@ -23,6 +23,8 @@ class StateMachine {
   // After a restart, the commands since the last snapshot are applied again.
   virtual Result<std::string> apply_command(std::string_view command) = 0;
   [[nodiscard]] virtual std::string save_snapshot() const = 0;
+  // Converts a saved snapshot for another server, which may run an earlier version.
+  virtual void export_snapshot(std::string& /*snapshot*/) const {}
   // Replaces the whole state. It is the first call after construction.
   virtual void restore_snapshot(std::string_view snapshot) = 0;
 

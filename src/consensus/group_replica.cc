@@ -347,6 +347,9 @@ Task<> GroupReplica::flush_output(RaftOutput output) {
   }
   for (OutgoingMessage& message : output.messages) {
     message.recipient = peers_.get_current_reference(message.recipient);
+    if (message.message.append().has_snapshot()) {
+      state_machine_->export_snapshot(*message.message.mutable_append()->mutable_snapshot()->mutable_state());
+    }
     owner_.send_message(*this, std::move(message));
   }
   if (std::exchange(durable_commit_index_, output.commit_index) < output.commit_index) iteration_timer_.post();

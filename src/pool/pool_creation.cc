@@ -148,9 +148,9 @@ ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, pr
     if (voter_ids.insert(get_server_id(assignment.server)).second) voters.push_back(assignment.server);
   }
   const consensus::GroupId group_id = get_group_id(state.get_pool_id());
-  FEDPOOL_CO_RETURN_IF_ERROR(
-      co_await server.group_host.create_group(group_id, consensus::GroupKind::kPool, state.serialize_snapshot(),
-                                              std::move(voters), {.is_provisional = request.target().copies() > 1}));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await server.group_host.create_group(
+      group_id, consensus::GroupKind::kPool, state.get_snapshot().SerializeAsString(), std::move(voters),
+      {.is_provisional = request.target().copies() > 1}));
   CreationResult result =
       co_await wait_for_creation(server, state.get_pool_id(), {server.get_local_server()}, request.request_id());
   FEDPOOL_CO_RETURN_IF_ERROR(result.status());

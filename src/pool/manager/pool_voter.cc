@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "pool/manager/pool_status.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -34,12 +35,20 @@ Result<std::string> PoolVoter::apply_command(std::string_view command) {
   return std::string();
 }
 
-void PoolVoter::restore_snapshot(std::string_view snapshot) {
+proto::PoolSnapshot PoolVoter::parse_snapshot(std::string_view snapshot) const {
   proto::PoolSnapshot parsed;
   FEDPOOL_CHECK(parsed.ParseFromArray(snapshot.data(), static_cast<int>(snapshot.size())),
                 "malformed snapshot of pool_id={:x}", to_number(pool_id_));
-  state_ = ReplicatedState(std::move(parsed));
+  return parsed;
 }
+
+void PoolVoter::export_snapshot(std::string& snapshot) const {
+  proto::PoolSnapshot parsed = parse_snapshot(snapshot);
+  replication::expand_volumes(*parsed.mutable_volumes());
+  parsed.SerializeToString(&snapshot);
+}
+
+void PoolVoter::restore_snapshot(std::string_view snapshot) { state_ = ReplicatedState(parse_snapshot(snapshot)); }
 
 void PoolVoter::start_leading(uint64_t /*term*/) { manager_ = std::make_unique<Manager>(server_, group_, state_); }
 

@@ -18,7 +18,8 @@ class PoolVoter final : public consensus::StateMachine {
   ~PoolVoter() override;
 
   Result<std::string> apply_command(std::string_view command) override;
-  [[nodiscard]] std::string save_snapshot() const override { return state_.serialize_snapshot(); }
+  [[nodiscard]] std::string save_snapshot() const override { return state_.get_snapshot().SerializeAsString(); }
+  void export_snapshot(std::string& snapshot) const override;
   void restore_snapshot(std::string_view snapshot) override;
   void start_leading(uint64_t term) override;
   void stop_leading() override { manager_.reset(); }
@@ -40,6 +41,7 @@ class PoolVoter final : public consensus::StateMachine {
   [[nodiscard]] proto::PoolStatus make_status(ShardScan scan = {}) const;
 
  private:
+  [[nodiscard]] proto::PoolSnapshot parse_snapshot(std::string_view snapshot) const;
   Task<> check_leaderless_group();
   void discard_if_orphaned(const Status& lookup_status);
 

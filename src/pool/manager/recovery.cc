@@ -173,9 +173,9 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
   ReplicatedState state;
   Status status = state.apply_command(make_recovery_command(state, collected.layout));
   if (status.ok()) {
-    status = co_await server.group_host.create_group(get_group_id(pool_id), consensus::GroupKind::kPool,
-                                                     state.serialize_snapshot(), {server.get_local_server()},
-                                                     {.first_position = collected.term + kSkippedTermCount});
+    status = co_await server.group_host.create_group(
+        get_group_id(pool_id), consensus::GroupKind::kPool, state.get_snapshot().SerializeAsString(),
+        {server.get_local_server()}, {.first_position = collected.term + kSkippedTermCount});
   }
   log_warning("pool {}: every voter is removed; creating a new group: {}", collected.layout.name(), status.ToString());
 }

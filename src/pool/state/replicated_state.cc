@@ -44,21 +44,6 @@ ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot)
   }
 }
 
-// Concatenated messages merge when they are parsed, so only one volume at a time is expanded.
-std::string ReplicatedState::serialize_snapshot() const {
-  auto volumes = std::exchange(*snapshot_.mutable_volumes(), {});
-  std::string bytes = snapshot_.SerializeAsString();
-  *snapshot_.mutable_volumes() = std::move(volumes);
-  proto::PoolSnapshot part;
-  for (const proto::VolumeLayout& volume : snapshot_.volumes()) {
-    part.clear_volumes();
-    *part.add_volumes() = volume;
-    replication::expand_volumes(*part.mutable_volumes());
-    part.AppendToString(&bytes);
-  }
-  return bytes;
-}
-
 Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
   if (command.base_revision() != snapshot_.revision()) {
     return absl::AbortedError(fmt::format("the command has base_revision={}, but the pool has revision={}",

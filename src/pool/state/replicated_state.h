@@ -26,8 +26,6 @@ class ReplicatedState {
   Status apply_command(const proto::PoolCommand& command);
 
   [[nodiscard]] const proto::PoolSnapshot& get_snapshot() const { return snapshot_; }
-  // Like the commands, the result has no shard_bitmap, because any voter may run version 0.3.0.
-  [[nodiscard]] std::string serialize_snapshot() const;
   [[nodiscard]] const proto::PoolHeader& get_header() const { return snapshot_.header(); }
   [[nodiscard]] const proto::PoolTarget& get_target() const { return get_header().target(); }
   [[nodiscard]] const proto::ShardPlan& get_plan() const { return snapshot_.plan(); }
@@ -60,7 +58,7 @@ class ReplicatedState {
   void record_volume_change(uint32_t volume_id);
   void subtract_allocated_bytes(const proto::VolumeLayout& volume);
 
-  mutable proto::PoolSnapshot snapshot_;  // serialize_snapshot() takes the volumes out and puts them back.
+  proto::PoolSnapshot snapshot_;
   std::vector<uint64_t> allocated_bytes_;
   // Every change of a volume after volume_change_base_, with its revision, oldest first.
   std::deque<std::pair<uint64_t, VolumeId>> volume_changes_;

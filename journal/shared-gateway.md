@@ -42,3 +42,11 @@ The eight pools were within their budgets, so pacing only the requests above the
 One window for all pools was rejected, because a pool without a quorum would fill it. On a simulated 1 Gbit/s link, the
 bystander stays below 10 ms while large reads get over 80% of the link. One stream of 1 MiB requests at depth 16 had
 489 and 332 MiB/s of writes with the window and 476 and 429 without; reads had 956 and 828 against 652 and 843.
+Two simulated scenarios with a noisy tenant missed 0 and 5 windows with it, and 0 and 6 without.
+
+## What remains
+
+On an idle host the bystander's p99 is still 67 ms under writes and 39 ms under reads. A trace on the shared host showed
+about 1 late request a second once the load runs, and hundreds in its first 0.7 s. fio then touches 8 GiB of buffers on 64
+threads, so we suspected fio. Confining it to 8 cores gave p99s of 14 and 20 ms in one run, and 106 and 100 ms in the
+next, which settles nothing. The gateway also receives 16 MiB per pool at once, into new pages, and no window paces that.

@@ -12,10 +12,12 @@ The manager copied the whole catalog for each of 118 members, and then blanked t
 | None | 626 ms for the last | 1,100 MiB |
 | Deltas from a list of recent changes; shard bitmaps; one volume set for all members on a server | 21 ms, 45 ms | 72 MiB |
 | `volume create` fetches one volume, not the layout, to print its export name | 19 ms, 20 ms | 70 MiB |
+| Other work on the manager and the store | 8 ms, 26 ms | 80 to 101 MiB |
+| Bitmaps in the stored Raft snapshot | 8 ms, 9 ms | 64.5 MiB |
 
-The manager already has 47 MiB after it creates the pool. The rest is mostly copies of the Raft snapshot, whose volumes
-stay lists. We considered bitmaps there once all members are upgraded. But a voter of 0.3.0 could still be chosen
-afterwards, and as the manager it would take the shards for empty.
+The manager already has 47 MiB after it creates the pool. Each compaction holds several copies of the Raft snapshot. We
+first kept lists there, because a voter of 0.3.0 can be chosen at any time, and as the manager it would take the shards
+for empty. But such a voter gets a snapshot only by a message, so the sender now expands it.
 
 | Encoding | Size per segment | Verdict |
 |---|---|---|

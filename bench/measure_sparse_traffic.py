@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures the CPU time, wake-ups and packets per request of sparse, encrypted traffic over many servers. Needs root."""
+"""Measures the CPU time, wake-ups and packets per request of sparse, encrypted traffic. Needs root."""
 
 import argparse
 import sys
@@ -27,14 +27,17 @@ def read_counters(cluster: LocalCluster) -> Counter[str]:
         for path in Path(f"/proc/{cluster.get_process_id(name)}/task").glob("*/schedstat"):
             run_ns, _, wakeup_count = map(int, path.read_text().split())
             counters.update({f"{role}_us": run_ns // 1000, f"{role}_wakeups": wakeup_count})
-    rows = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Ip:")]
-    counters["packets"] = int(dict(zip(*rows, strict=True))["InReceives"])
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Ip:"))
+    counters["packets"] = int(values[names.index("InReceives")])
     return counters
 
 
 def measure_binary(binary: Path, request_rate: float, duration_s: float) -> dict[str, float]:
     """Return the counters per request, and the highest p99 of a pool."""
-    with run_local_cluster(binary, SERVER_COUNT, RACK_COUNT, "--encrypt-local-links") as cluster, ExitStack() as cleanup:
+    with (
+        run_local_cluster(binary, SERVER_COUNT, RACK_COUNT, "--encrypt-local-links") as cluster,
+        ExitStack() as cleanup,
+    ):
         loads = []
         for index in range(POOL_COUNT):
             workload = Workload(

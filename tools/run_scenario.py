@@ -20,7 +20,7 @@ from harness.cli import Cli, JsonObject
 from harness.ports import reserve_ports
 from scenario.fleet import Fleet
 from scenario.hosts import HostGroup
-from scenario.partitions import enter_network_namespace
+from scenario.partitions import enter_network_namespace, install_partition_rules
 from scenario.runner import ScenarioRun, validate_event
 from scenario.spec import Scenario, load_scenario
 
@@ -85,6 +85,7 @@ def run_scenario(arguments: argparse.Namespace, scenario: Scenario) -> JsonObjec
     print(f"logs and per-pool results: {directory}", flush=True)
     if scenario.has_action("partition"):
         enter_network_namespace()
+        install_partition_rules()
     if not arguments.secret_file:
         Cli(arguments.binary).run("secret", "create", directory / "secret")
     with ExitStack() as cleanup:

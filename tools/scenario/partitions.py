@@ -34,8 +34,11 @@ def run_nft(script: str) -> None:
 def enter_network_namespace() -> None:
     """Move this process, which must have a single thread, into a new network namespace."""
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-        raise RuntimeError(f"the partition action requires root: unshare: {os.strerror(ctypes.get_errno())}")
+        raise RuntimeError(f"a network namespace requires root: unshare: {os.strerror(ctypes.get_errno())}")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def install_partition_rules() -> None:
     run_nft(RULESET)
 
 

@@ -21,6 +21,10 @@ are in [docs/](../docs).
 | | [shaper](shaper.md) | Scheduling, hedging and latency admission |
 | | [busy-repair](busy-repair.md) | Hedges, standby space and repair time on a full fleet |
 | | [repair-start](repair-start.md) | Why real hosts missed windows that the simulation met |
+| | [repair-pacing](repair-pacing.md) | Delay-based pacing against declared rates on shared links |
+| | [jitter](jitter.md) | Hedge delay, a second standby, backup links and late servers |
+| | [sparse-traffic](sparse-traffic.md) | The roofline of a request that shares no wake-up or packet |
+| | [black-holes](black-holes.md) | Paths that drop large packets |
 | | [standby-space](standby-space.md) | Writes of 2-copy pools that waited for a repair |
 | | [random-scenarios](random-scenarios.md) | Starvation, admission and hot reads in generated scenarios |
 | | [hot-blocks](hot-blocks.md) | Writes that wait for the same block |

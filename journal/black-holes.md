@@ -18,5 +18,6 @@ pools alternated between healthy and degraded.
 ## False alarms
 
 One timeout is no evidence, since a pause of 4 s causes one too. We first required two within 15 s, and the simulator produced those
-from partitions and power losses. Now a failed connection attempt between them clears the suspicion. Severe congestion can still
+from partitions and power losses. Now a failed connection attempt between them clears the suspicion. The interval became
+2 minutes, because a leader sends a new voter its one large message only every 40 s. Severe congestion can still
 trigger it: 4 warnings among 300 real servers whose links tenants saturated. Such a link keeps its small segments until it closes.

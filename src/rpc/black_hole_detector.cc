@@ -6,8 +6,8 @@
 namespace fedpool::rpc {
 namespace {
 
-// Two timeouts within this interval indicate a black hole.
-constexpr Duration kMaxTimeoutInterval = 15s;
+// Two timeouts within this interval indicate a black hole. It exceeds the retry interval of any large call.
+constexpr Duration kMaxTimeoutInterval = 2min;
 // After this time, a new link tries the path MTU again.
 constexpr Duration kBlackHoleLifetime = 10min;
 

@@ -218,6 +218,7 @@ TEST_P(EndpointTest, UsesSmallSegmentsOnAPathThatDropsLargePackets) {
   for (int attempt = 0; attempt < 2; ++attempt) {
     ASSERT_OK(call_server().status());
     EXPECT_THAT(call_server(text), has_error(StatusCode::kUnavailable, "does not respond"));
+    simulation.advance_time(45s);
   }
   EXPECT_OK(call_server(text).status());
   simulation.advance_time(3 * PeerLink::kIdleTimeout);

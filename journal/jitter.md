@@ -50,8 +50,9 @@ more packets, and the echo itself was late five times as often as beside 0.3.0. 
 ## Hedges on a saturated link
 
 A tenant that saturated a simulated link within its budget got `EIO`. Every member seemed silent, so every write was hedged, and completed with
-one copy still queued. That backlog grew until fences timed out. Hedges now wait four median round trips of the gateway. The prefill then
-completes, but takes twice the link's time. Passing 64 KiB writes through the gateway's bulk window changed nothing.
+one copy still queued. That backlog grew until fences timed out. Hedges now wait four median round trips of the gateway. The prefill of
+the reduced case then completes, in twice the link's time. The fix is partial: `shared_links.json` at 250 Mbit/s still fails that way for one simulated seed of three,
+though not on real processes. The earlier hedge settings fail too. Passing 64 KiB writes through the gateway's bulk window changed nothing.
 
 ## Late servers
 

@@ -67,16 +67,11 @@ class FullCluster:
 
     def wait_for_loaded_indexes(self) -> None:
         """A server reads its index in the background after a start."""
-
-        def sum_memory_bytes() -> int:
-            return sum(map(self.fleet.read_peak_memory_bytes, self.fleet.server_names))
-
-        def is_memory_stable() -> bool:
-            start_bytes = sum_memory_bytes()
-            time.sleep(1)
-            return sum_memory_bytes() - start_bytes < MIB
-
-        wait_until(is_memory_stable, "the servers to load their indexes", timeout_s=300)
+        wait_until(
+            lambda: all("finished preloading" in self.fleet.read_log(name) for name in self.fleet.server_names),
+            "the servers to load their indexes",
+            timeout_s=300,
+        )
 
     def write_random_blocks(self, export_name: str, *fio_flags: str) -> None:
         """Write zeros to distinct blocks in random order; by default to all blocks."""

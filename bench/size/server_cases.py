@@ -18,6 +18,7 @@ PAUSE_S = 4.5
 MISSED_WRITE_RATE = 5000
 CATCH_UP_S = 4
 LONG_OUTAGE_S = 600
+MEMORY_LIMIT_MIB = 1024
 MAX_MEMORY_MIB = 7.1 * 1024
 
 
@@ -163,6 +164,19 @@ def measure_rolling_restart(cluster: FullCluster) -> list[Figure]:
     ]
 
 
+def measure_memory_limit(cluster: FullCluster) -> list[Figure]:
+    fleet = cluster.fleet
+    for name in fleet.server_names:
+        fleet.stop_processes(name, signal_number=signal.SIGTERM)
+        fleet.start_server(name, f"--memory-limit={MEMORY_LIMIT_MIB}MiB")
+        fleet.wait_for_server(name)
+        cluster.wait_for_redundancy()
+    cluster.wait_for_loaded_indexes()
+    figures = measure_steady_load(cluster)
+    memory_bytes = max(map(fleet.read_peak_memory_bytes, fleet.server_names))
+    return [*figures, Figure("server_memory_mib", memory_bytes / MIB, MEMORY_LIMIT_MIB)]
+
+
 def measure_freeing(cluster: FullCluster, free_space: Callable[[], object]) -> list[Figure]:
     with cluster.run_loads():
         start_time = time.monotonic()
@@ -203,6 +217,7 @@ SUITE = Suite(
         "catch_up": measure_catch_up,
         "long_outage": measure_long_outage,
         "rolling_restart": measure_rolling_restart,
+        "memory_limit": measure_memory_limit,
         "trim": measure_trim,
         "volume_deletion": measure_volume_deletion,
         "pool_deletion": measure_pool_deletion,

@@ -67,11 +67,19 @@ class FullCluster:
 
     def wait_for_loaded_indexes(self) -> None:
         """A server reads its index in the background after a start."""
+        if self.options.uses_real_data:
+            return  # So little data has few index pages, or none.
         wait_until(
             lambda: all("finished preloading" in self.fleet.read_log(name) for name in self.fleet.server_names),
             "the servers to load their indexes",
             timeout_s=300,
         )
+
+    def wait_for_idle_servers(self) -> None:
+        """Return once only the scrub runs. A write pauses the defragmenter for 30 s."""
+        self.wait_for_loaded_indexes()
+        with self.tenant.run_load(100, read_percent=0):
+            time.sleep(1.5)
 
     def write_random_blocks(self, export_name: str, *fio_flags: str) -> None:
         """Write zeros to distinct blocks in random order; by default to all blocks."""

@@ -16,21 +16,25 @@ TIMEOUT_S = 120
 
 
 def measure_repair_rate(options: Options, device_flags: tuple[str, ...], extent_blocks: int) -> tuple[float, float]:
-    """Replace one disk. Return the rate at which it fills, in MB/s, and the tenant's p99 meanwhile."""
+    """Replace one disk. Return the rate at which all servers store copies, in MB/s, and the tenant's p99 meanwhile."""
     with run_full_cluster(options, SHARD_COUNTS, device_flags, extent_blocks) as cluster:
         fleet, name = cluster.fleet, "server-3"
         deadline = time.monotonic() + TIMEOUT_S
 
+        def sum_device_bytes() -> int:
+            return sum(512 * path.stat().st_blocks for path in fleet.directory.glob("*/device"))
+
         def wait_for_written_bytes(byte_count: int) -> float:
-            while 512 * fleet.get_device_path(name).stat().st_blocks < byte_count:
+            while sum_device_bytes() - initial_bytes < byte_count:
                 if time.monotonic() > deadline:
-                    raise TimeoutError(f"{name} has not written byte_count={byte_count} after {TIMEOUT_S} s")
+                    raise TimeoutError(f"the repair has not written byte_count={byte_count} after {TIMEOUT_S} s")
                 time.sleep(0.01)
             return time.monotonic()
 
         with cluster.run_loads():
             fleet.stop_processes(name)
             shutil.rmtree(fleet.directory / name)
+            initial_bytes = sum_device_bytes()
             fleet.start_server(name)
             fleet.wait_for_server(name)
             start_time = wait_for_written_bytes(MEASURED_BYTES // 4)

@@ -92,7 +92,7 @@ def measure_catch_up(cluster: FullCluster) -> list[Figure]:
         time.sleep(CATCH_UP_S)
         return fleet.read_cpu_seconds(*fleet.server_names) - start_seconds
 
-    cluster.wait_for_loaded_indexes()
+    cluster.wait_for_idle_servers()
     idle_seconds = measure_cpu_seconds()
     fleet.processes["server-1"].send_signal(signal.SIGSTOP)
     with cluster.tenant.run_load(MISSED_WRITE_RATE, read_percent=0):
@@ -120,6 +120,7 @@ def measure_long_outage(cluster: FullCluster) -> list[Figure]:
     cluster.cli.run("server", "maintenance", name, "--cancel")
     return [
         Figure("healthy_after_s", duration_s),
+        Figure("longest_request_ms", cluster.tenant.longest_request_ms),
         Figure("missed_window_count", cluster.tenant.missed_window_count + cluster.bystander.missed_window_count, 0),
         Figure("started_move_count", cluster.count_started_moves() - move_count, 0),
     ]
@@ -134,7 +135,7 @@ def measure_scrub(cluster: FullCluster) -> list[Figure]:
         time.sleep(duration_s)
         return (int(path.read_text().split()[1]) - start_bytes) / duration_s
 
-    cluster.wait_for_loaded_indexes()
+    cluster.wait_for_idle_servers()
     wait_until(lambda: measure_read_rate(0.5) > 100_000, "the scrub to start")
     return [Figure("pass_days", cluster.options.stored_bytes / measure_read_rate(3) / 86400, 7)]
 

@@ -100,7 +100,7 @@ class ClusterCatalog final : public VolumeCatalog {
     if (!lookup.ok()) co_return lookup.status();
     if (!is_found(*lookup)) co_return absl::NotFoundError(fmt::format("volume '{}' does not exist", name.to_string()));
     // One answer completes many lookups, and each map takes time in proportion to the shards. Requests run in between.
-    co_await map_steps_.wait_for_step();
+    co_await map_steps_.admit_work(StepQueue::kStepBudget);
     const auto known = volumes_.find({name.pool_name, name.volume_name});
     const bool is_open = known != volumes_.end() && known->second->get_unique_id() == get_unique_id(*lookup);
     if (is_open && known->second->get_size_bytes() >= lookup->volume->size_bytes()) co_return known->second;

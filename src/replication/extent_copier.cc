@@ -11,7 +11,7 @@ namespace {
 
 // The first limit applies to batches of the maximum size. More of the smaller ones share a message and a commit.
 constexpr uint64_t kMinConcurrentBatches = 8;
-constexpr uint64_t kMaxConcurrentBatches = 32;
+constexpr uint64_t kMaxConcurrentBatches = 16;
 // Each extent may take one request of the source's device, and takes one write at the replica.
 constexpr size_t kMaxBatchExtents = 64;
 // A fetch includes the blocks between the extents of its batch.
@@ -95,6 +95,7 @@ Task<Status> ExtentCopier::store_lost_block(MergedExtent extent) {
 
 Task<Status> ExtentCopier::copy_batch(const MergedExtents& batch) {
   if (batch.front().is_zero) co_return co_await store_batch(batch, {ExtentList(batch.begin(), batch.end())});
+  co_await member_.get_context().sync_steps.admit_work(estimate_transfer_cpu_time(0));
   for (const size_t index : rank_holders(get_common_holders(batch))) {
     ++pending_fetch_counts_[index];
     const Result<store::BlockData> data =
@@ -122,11 +123,8 @@ std::vector<size_t> ExtentCopier::rank_holders(MemberSet holders) const {
 }
 
 Task<Status> ExtentCopier::store_batch(const MergedExtents& batch, const store::BlockData& data) {
-  step_extent_count_ += batch.size();
-  if (step_extent_count_ >= kMaxBatchExtents) {
-    step_extent_count_ = 0;
-    co_await member_.get_context().sync_steps.wait_for_step();
-  }
+  co_await member_.get_context().sync_steps.admit_work(
+      estimate_transfer_cpu_time(batch.size() + count_data_blocks(batch)));
   const uint64_t byte_count = count_data_blocks(batch) * kBlockBytes;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_shaped_store().run_with_permit(shaper::IoClass::kRepair, true,
                                                                                  byte_count, write_batch(batch, data)));

@@ -28,7 +28,6 @@ class ExtentCopier {
   const SyncSources& sources_;
   PeerMembers peers_;
   store::ObjectId object_id_;
-  size_t step_extent_count_ = 0;                            // Stored since the last wait for a step.
   std::array<size_t, kMaxMembers> pending_fetch_counts_{};  // By member index.
 };
 

@@ -78,7 +78,7 @@ Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& mem
   if (!digest.ok()) co_return digest.status();
   response.set_is_equal(*digest == request.digest());
   if (!response.is_equal()) {
-    co_await member.get_context().sync_steps.wait_for_step();
+    co_await member.get_context().sync_steps.admit_work(kListingCpuTime);
     const Result<ExtentList> extents = co_await member.read_extents(volume_id, blocks);
     if (!extents.ok()) co_return extents.status();
     response.set_has_too_many_extents(extents->size() == kMaxListedExtents && blocks.size() > kMaxListedExtents);
@@ -97,7 +97,7 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Membe
   proto::ConfirmExtentsRequest::Response response;
   bool is_confirmed = true;
   for (size_t index = 0; index < extents->size() && is_confirmed; ++index) {
-    if (index % kLookupsPerStep == 0) co_await member.get_context().sync_steps.wait_for_step();
+    co_await member.get_context().sync_steps.admit_work(kLookupCpuTime);
     is_confirmed = co_await has_extent(member, volume_id, (*extents)[index]);
   }
   response.set_is_confirmed(is_confirmed);
@@ -111,6 +111,8 @@ Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_f
   const TimePoint send_deadline = member.get_context().runtime.get_time() + kFetchTimeout / 2;
   const proto::SyncRange& range = request.range();
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks, range.config_number() != 0));
+  co_await member.get_context().sync_steps.admit_work(
+      estimate_transfer_cpu_time(range.end_block() - range.begin_block()));
   const Result<store::BlockData> data = co_await member.read_blocks(
       shaper::IoClass::kRepair, VolumeId{range.volume_id()}, {range.begin_block(), range.end_block()});
   if (!data.ok()) co_return data.status();

@@ -7,8 +7,12 @@
 
 namespace fedpool::replication {
 
-// A loop over extents waits for MemberContext::sync_steps after this many index lookups.
-inline constexpr size_t kLookupsPerStep = 128;
+// Estimates for MemberContext::sync_steps.
+inline constexpr Duration kLookupCpuTime = 2us;
+inline constexpr Duration kListingCpuTime = 100us;
+constexpr Duration estimate_transfer_cpu_time(uint64_t block_count) {
+  return 5us + 2us * static_cast<int64_t>(block_count);
+}
 
 Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member, proto::StartSyncRequest request);
 Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& member, proto::ListExtentsRequest request);

@@ -101,10 +101,9 @@ Task<Result<VolumeSync::Comparison>> VolumeSync::compare_range(BlockRange blocks
 Task<Result<MergedExtents>> VolumeSync::select_newer_extents(BlockRange blocks, const Comparison& comparison) {
   VersionReports reports = comparison.make_reports();
   MergedExtents newer;
-  size_t lookup_count = 0;
   for (const MergedExtent& listed : merge_highest_versions(blocks, reports)) {
     if (listed.version == Version{}) continue;
-    if (lookup_count++ % kLookupsPerStep == 0) co_await member_.get_context().sync_steps.wait_for_step();
+    co_await member_.get_context().sync_steps.admit_work(kLookupCpuTime);
     const Result<ExtentList> local_extents = co_await member_.read_extents(volume_id_, listed.blocks);
     if (!local_extents.ok()) co_return local_extents.status();
     reports.add_report(sources_.own_index, *local_extents);
@@ -120,7 +119,7 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
   if (!comparison.ok()) co_return comparison.status();
   MergedExtents missing;
   if (std::ranges::all_of(comparison->extents, &ExtentList::empty) && !is_copy_count_falling()) co_return missing;
-  co_await member_.get_context().sync_steps.wait_for_step();
+  co_await member_.get_context().sync_steps.admit_work(2 * kListingCpuTime);
   // Read last, so that it includes the tenant writes that the sources had already stored.
   const Result<ExtentList> local_extents = co_await member_.read_extents(volume_id_, blocks);
   if (!local_extents.ok()) co_return local_extents.status();

@@ -74,7 +74,16 @@ TEST_F(DiskEvidence, NeedsTheOperatorAfterAReboot) {
   EXPECT_TRUE(has_manager_after(5s));
 }
 
-TEST(RestartWithoutAManager, MembersResumeAndKeepTheirFences) {
+// The parameter enables the planted bug, which must lose the last write.
+class RestartWithoutAManager : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override { test_hooks::get_planted_bugs().at("resume_without_fence") = GetParam(); }
+  void TearDown() override { test_hooks::get_planted_bugs().at("resume_without_fence") = false; }
+};
+
+INSTANTIATE_TEST_SUITE_P(PlantedBug, RestartWithoutAManager, testing::Bool());
+
+TEST_P(RestartWithoutAManager, MembersResumeAndKeepTheirFences) {
   LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1, .gateway_count = 2});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB});
   const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
@@ -87,7 +96,7 @@ TEST(RestartWithoutAManager, MembersResumeAndKeepTheirFences) {
   // The deposed gateway may close the connection, but must not write under its old epoch.
   if (!cluster.write_block(pool_id, 0, make_block(3), 0).ok())
     ASSERT_OK(cluster.write_block(pool_id, 0, make_block(3), 0));
-  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(3));
+  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(GetParam() ? 2 : 3));
   EXPECT_EQ(cluster.find_manager(pool_id), nullptr);
 }
 

@@ -70,11 +70,16 @@ void TransferPacer::start_transfers() {
       has_limited_ = true;
       return timer_.start_at(start_time);
     }
-    WaitingTransfer& transfer = (is_urgent ? urgent_transfers_ : other_transfers_).front();
+    IntrusiveList<WaitingTransfer>& transfers = is_urgent ? urgent_transfers_ : other_transfers_;
     last_start_time_ = std::max(start_time, now - kBurstTime);
-    last_byte_count_ = transfer.byte_count;
-    transfer.unlink();
-    transfer.started.notify_one();
+    last_byte_count_ = 0;
+    // Small transfers start together, and so share wake-ups, messages and commits.
+    do {
+      WaitingTransfer& transfer = transfers.front();
+      last_byte_count_ += transfer.byte_count;
+      transfer.unlink();
+      transfer.started.notify_one();
+    } while (!transfers.empty() && last_byte_count_ + transfers.front().byte_count <= get_max_transfer_bytes());
   }
 }
 

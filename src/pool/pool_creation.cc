@@ -18,6 +18,7 @@ namespace {
 using CreationResult = Result<proto::CreatePoolRequest::Response>;
 
 constexpr Duration kCreationTimeout = 28s;
+constexpr uint64_t kMinKnownServerPercent = 99;
 constexpr size_t kDelegateSampleSize = 64;  // More than gossip holds of one among many racks.
 
 Task<CreationResult> wait_for_creation(const ServerContext& server, PoolId pool_id,
@@ -45,11 +46,18 @@ Task<proto::ServerRef> choose_delegate(const ServerContext& server) {
   co_return candidates[index].server();
 }
 
+uint64_t count_up_servers(const ServerContext& server) {
+  uint64_t count = 0;
+  for (const proto::RackSummary& rack : server.membership.get_rack_summaries()) count += rack.up_count();
+  return count;
+}
+
 // Gives up when the delegate falls silent, because a creation has no useful fixed timeout.
 Task<CreationResult> delegate_creation(const ServerContext& server, const proto::CreatePoolRequest& request) {
   const proto::ServerRef delegate = co_await choose_delegate(server);
   proto::StartPoolRequest start;
   *start.mutable_request() = request;
+  start.set_up_count(count_up_servers(server));
   CreationResult result = absl::UnavailableError(delegate.name() + " fell silent while it created the pool");
   Condition changed(server.runtime);
   const auto watch = server.monitor.watch_peer(delegate, [&] { changed.notify_all(); });
@@ -131,7 +139,10 @@ ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, pr
   std::vector<uint32_t> shard_indices(state.get_shards().size());
   std::iota(shard_indices.begin(), shard_indices.end(), 0);
   const std::vector<Demand> demands = reconcile_shards(state, observations, shard_indices).demands;
+  // A server that gossip has not yet told of the whole fleet must not refuse the pool.
+  const bool knows_fleet = 100 * count_up_servers(server) >= kMinKnownServerPercent * start.up_count();
   const Result<std::vector<market::Assignment>> assignments = co_await plan_assignments(server, request, demands);
+  if (!assignments.ok() && !knows_fleet) co_return absl::UnavailableError(assignments.status().message());
   FEDPOOL_CO_RETURN_IF_ERROR(assignments.status());
 
   proto::StartPoolRequest::Response response;

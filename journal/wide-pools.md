@@ -34,6 +34,11 @@ The plan was one layout per gateway, updated by deltas. That still sends every v
 that need one each. So a request names its volumes, and only configs come as deltas. 2,000 attachments take 0.8 s through
 one gateway and 0.9 s through 50.
 
+An attached volume on the same gateway still waited up to 198 ms. We blamed its own first connections and fences, but
+those take 41 to 92 ms. Each attachment caused a report to the manager, and each report searched all shards for late
+servers. Searching at most twice a second gave 44 ms. Letting a burst share its reports then gave 52 ms, and shortened the
+attachments from 0.8 to 0.6 s. The volume still misses that window.
+
 ## A silent rack
 
 Our benchmark showed a stall of 2 s, and we suspected hedging and layout collections. But the gateway saw no request above

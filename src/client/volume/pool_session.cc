@@ -98,7 +98,10 @@ Task<bool> PoolSession::send_report(proto::ReportTrafficRequest report) {
   report.set_pool_id(layout_.pool_id());
   report.set_gateway_id(context_.gateway.gateway_id);
   const Duration p99 = std::chrono::microseconds(layout_.target().p99_us());
-  for (const ServerId server_id : find_late_servers(locators_, p99, get_runtime().get_time())) {
+  if (late_server_search_.try_acquire(get_runtime().get_time())) {
+    late_server_ids_ = find_late_servers(locators_, p99, get_runtime().get_time());
+  }
+  for (const ServerId server_id : late_server_ids_) {
     report.add_late_server_ids(to_number(server_id));
   }
   for (int attempt = 0; attempt < kReportAttemptCount && !layout_.voters().empty(); ++attempt) {

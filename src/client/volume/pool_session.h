@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/throttle.h"
 #include "client/transport/shard_locator.h"
 #include "client/volume/bulk_window.h"
 #include "client/volume/pool_budget.h"
@@ -48,6 +49,8 @@ class PoolSession {
   PoolBudget budget_;
   BulkWindow bulk_window_{get_runtime()};
   Address manager_address_;
+  Throttle late_server_search_{500ms};  // It visits every shard, and each attachment causes a report.
+  std::vector<ServerId> late_server_ids_;
   TimePoint next_error_log_time_ = TimePoint::min();
   Condition layout_changed_;
   TaskScope refresh_;

@@ -72,6 +72,8 @@ Task<TimePoint> TrafficReporter::wait_for_interval_end() {
   while (!is_report_urgent_) {
     if (!co_await changed_.wait_until(blocking_grant_ids_.empty() ? deadline : blocking_deadline)) break;
   }
+  // Each report lists every attached volume, so a burst of attachments must share reports.
+  if (is_report_urgent_) co_await sleep_for(runtime_, connection_counts_.size() * 20us);
   is_report_urgent_ = false;
   co_return deadline;
 }

@@ -54,7 +54,8 @@ else()
   add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 2000)
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
-                slow_repairs lost_blocks failed_writes many_gateways large_volumes)
+                slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
+                late_volumes declarations)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   add_planted_bug_test(
@@ -74,5 +75,5 @@ else()
   add_planted_bug_test(absent_racks "unreadable with a majority" recovery_ignores_racks pool.ignore_disk_evidence)
   add_planted_bug_test(slow_repairs "unreadable with a majority" pool.destination_votes_at_once)
   add_planted_bug_test(many_gateways "unavailable despite a standby" fence_without_turn)
-  add_planted_bug_test(strict "liveness" ignore_black_hole)
+  add_planted_bug_test(none "liveness" ignore_black_hole)
 endif()

@@ -170,20 +170,6 @@ std::optional<replication::ReplicaStatus> find_member_status(RunContext& context
   return server.get_instance()->get_replica_host().get_status(GrantId{member.grant_id()});
 }
 
-bool has_shard_without_majority(RunContext& context) {
-  for (const auto& [pool_id, pool] : context.pools) {
-    for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
-      const replication::ShardQuorum quorum(config);
-      const auto has_disk = [&](const proto::ShardMember& member) {
-        const server::Server* instance = context.control_plane.get_server(member.server()).get_instance();
-        return instance == nullptr || instance->get_ref().server_id() == member.server().server_id();
-      };
-      if (!quorum.is_sync_quorum(quorum.select_members(has_disk))) return true;
-    }
-  }
-  return false;
-}
-
 void log_cluster_state(RunContext& context) {
   for (const auto& [pool_id, pool] : context.pools) {
     log_info("state of {}: {}", pool.name, fmt::join(context.cluster.get_pool_status(pool_id).reasons(), "; "));

@@ -17,9 +17,6 @@ Status check_final_state(RunContext& context);
 // Tells context.durability when the cluster has recovered, and context.copy_counts when a pool is reported healthy.
 Task<> track_recovery(RunContext& context);
 
-// After a single failure, this is true only of a shard with two replicas and no voting standby.
-bool has_shard_without_majority(RunContext& context);
-
 // Logs the state of every group replica and shard member, to explain a failed check.
 void log_cluster_state(RunContext& context);
 

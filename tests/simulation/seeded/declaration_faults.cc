@@ -74,9 +74,9 @@ void restore_declaration(RunContext& context, SimulatedServer& server) {
 std::vector<FaultKind> list_declaration_faults() {
   using enum FaultScope;
   return {
-      {"new_rack", kManyServers, change_temporarily<change_rack>, 1, true},
-      {"new_name", kManyServers, change_temporarily<change_name>, 1, true},
-      {"lower_resources", kManyServers, change_temporarily<lower_resources>, 1, true},
+      {"new_rack", kManyServers, change_temporarily<change_rack>},
+      {"new_name", kManyServers, change_temporarily<change_name>},
+      {"lower_resources", kManyServers, change_temporarily<lower_resources>},
   };
 }
 

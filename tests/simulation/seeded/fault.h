@@ -30,7 +30,6 @@ struct FaultKind {
   // Injects the fault, and undoes it after its duration. Faults may overlap, also on one process.
   Task<> (*run)(Fault fault);
   size_t weight = 1;
-  bool is_strict = false;  // Requires Scenario::is_strict.
 };
 
 // The durable contents of a disk at the time of construction.

@@ -50,7 +50,6 @@ class FaultInjector {
   std::vector<FaultKind> draw_kinds(const std::set<FaultScope>& scopes) {
     std::vector<FaultKind> kinds;
     for (const FaultKind& kind : list_fault_kinds()) {
-      if (kind.is_strict && !scenario_.is_strict) continue;
       if (scopes.contains(kind.scope)) kinds.insert(kinds.end(), kind.weight, kind);
     }
     const auto is_focused = [&](const FaultKind& kind) { return scenario_.focused_faults.contains(kind.name); };

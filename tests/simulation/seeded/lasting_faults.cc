@@ -37,75 +37,6 @@ std::vector<SimulatedServer*> choose_pool_voters(RunContext& context) {
   return servers;
 }
 
-bool has_majority(RunContext& context, const SimulatedGateway& gateway, const proto::ShardConfig& config) {
-  const auto count_members = [&](const auto& members, bool must_be_current) {
-    return std::count_if(members.begin(), members.end(), [&](const proto::ShardMember& member) {
-      const auto status = find_member_status(context, member);
-      const SimulatedServer& server = context.control_plane.get_server(member.server());
-      const bool is_corrupt = context.has_latent_corruption && &server == context.damaged_server;
-      return status && (status->is_current || !must_be_current) && !is_corrupt &&
-             context.is_reachable(gateway.get_process(), server);
-    });
-  };
-  auto voters = config.replicas();
-  if (voters.size() % 2 == 0 && config.is_standby_voter()) *voters.Add() = config.standbys(0);
-  if (2 * count_members(voters, true) <= voters.size()) return false;
-  auto next_voters = config.next_replicas();
-  if (config.is_standby_leaving()) {
-    if (next_voters.empty()) next_voters = config.replicas();
-    if (next_voters.size() % 2 == 0) *next_voters.Add() = config.standbys(1);
-  }
-  return next_voters.empty() || 2 * count_members(next_voters, false) > next_voters.size();
-}
-
-// A config that was committed just before the silence may have reached no server that the gateway can reach. These
-// servers cannot tell it from any other successor of their config, such as the cancellation of a move, so a read needs
-// a majority under the newest config that one of them has.
-proto::ShardConfig get_delivered_config(RunContext& context, const SimulatedGateway& gateway,
-                                        const proto::ShardConfig& config) {
-  const PoolId pool_id{config.pool_id()};
-  if (context.cluster.find_manager(pool_id) != nullptr) return config;
-  uint64_t number = 0;
-  for (const SimulatedServer* server : context.list_servers()) {
-    if (!context.is_reachable(gateway.get_process(), *server)) continue;
-    const proto::PoolLayout layout = server->get_instance()->get_pool_layout(pool_id).value_or(proto::PoolLayout());
-    for (const proto::ShardConfig& applied : layout.shards()) {
-      if (applied.shard_index() == config.shard_index()) number = std::max(number, applied.number());
-    }
-  }
-  const replication::ShardQuorum quorum(config);
-  for (const proto::ShardMember* member : quorum.get_members()) {
-    const auto status = find_member_status(context, *member);
-    if (status && context.is_reachable(gateway.get_process(), context.control_plane.get_server(member->server()))) {
-      number = std::max(number, status->config_number);
-    }
-  }
-  const replication::ShardQuorum* delivered = context.control_plane.find_config(pool_id, config.shard_index(), number);
-  return delivered == nullptr ? config : delivered->get_config();
-}
-
-void check_majority_read(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {
-  const auto get_config = [&] {
-    return context.control_plane.get_latest_config(volume.get_pool_id(), volume.map_block(block).shard_index)
-        .get_config();
-  };
-  if (!has_majority(context, gateway, get_config())) return;
-  FEDPOOL_COVER("lasting.majority_read");
-  if (context.cluster.find_manager(volume.get_pool_id()) == nullptr) FEDPOOL_COVER("lasting.read_without_manager");
-  const Status status = context.cluster.run_task(
-      volume.run_request(gateway, TenantRequest::cover_blocks(TenantRequest::Type::kRead, {block, block + 1})));
-  // A config that was already proposed may have changed the voters.
-  if (!has_majority(context, gateway, get_config())) return;
-  if (!status.ok() && !has_majority(context, gateway, get_delivered_config(context, gateway, get_config()))) {
-    FEDPOOL_COVER("lasting.undelivered_config");
-    return;
-  }
-  if (!status.ok() && !volume.list_holders_of_void_writes(block).empty()) return;
-  if (!status.ok()) log_cluster_state(context);
-  FEDPOOL_CHECK(status.ok(), "liveness: unreadable with a majority: {} on {}: {}", status.ToString(),
-                gateway.get_process().get_name(), describe_config(get_config()));
-}
-
 }  // namespace
 
 size_t get_tolerated_loss_count(const RunContext& context) {
@@ -130,15 +61,7 @@ void check_majority_reads(RunContext& context, std::list<Workload>& workloads) {
   const std::vector<SimulatedServer*> servers = draw_servers(context, context.list_servers().size() * 2 / 3);
   for (SimulatedServer* server : servers) silence_server(context, *server);
   context.cluster.advance_time(draw_log_uniform(context.random, 100ms, 5s));
-  SimulatedGateway& gateway = context.choose_gateway();
-  if (context.scenario.is_strict) check_required_reads(context, gateway, workloads);
-  for (Workload& workload : workloads) {
-    for (const BlockRange range : workload.get_hot_ranges()) {
-      for (uint64_t block = range.begin; block < range.end; ++block) {
-        check_majority_read(context, gateway, workload.get_volume(), block);
-      }
-    }
-  }
+  check_required_reads(context, context.choose_gateway(), workloads);
   log_info("restoring the silenced servers");
   context.cluster.get_network().heal_all();
   for (SimulatedServer* server : servers) {

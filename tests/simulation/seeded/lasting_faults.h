@@ -14,8 +14,7 @@ void remove_servers(RunContext& context, const std::vector<SimulatedServer*>& se
 // Returns in how many racks a recovered cluster may lose its disks.
 size_t get_tolerated_loss_count(const RunContext& context);
 
-// Silences any number of servers. Meanwhile, an old or a new gateway must read each shard that has a majority of
-// reachable replicas that have caught up.
+// Silences any number of servers. Meanwhile, an old or a new gateway must pass check_required_reads().
 void check_majority_reads(RunContext& context, std::list<Workload>& workloads);
 
 // Returns fewer servers than any pool has copies, which may be most of a shard or of a group.

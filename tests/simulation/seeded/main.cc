@@ -106,7 +106,6 @@ int main(int argument_count, char** arguments) {
                                                                {"removals", kRemovals},
                                                                {"silence_in_moves", kSilenceInMoves},
                                                                {"single_failures", kSingleFailures},
-                                                               {"strict", kStrict},
                                                                {"absent_racks", kAbsentRacks},
                                                                {"slow_repairs", kSlowRepairs},
                                                                {"lost_racks", kLostRacks},

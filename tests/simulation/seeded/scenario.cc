@@ -138,8 +138,6 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
   ClusterOptions& cluster = scenario.cluster;
   switch (focus) {
     case Focus::kNone:
-      break;
-    case Focus::kStrict:
       if (random.draw_bool(0.1)) cluster.gateway_count = draw_between(random, 4, 6);
       if (!scenario.is_single_failure() && random.draw_bool(0.3)) plan_random_outage(scenario, random);
       break;
@@ -310,7 +308,6 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   }
   scenario.cluster.concurrent_init_count = draw_value(random, {1, 1, 1, 3});
   scenario.is_large_fleet = random.draw_bool(0.15);
-  scenario.is_strict = focus >= Focus::kStrict;
   apply_focus(scenario, focus, random);
   scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes,
                                        bytes_per_second = scenario.device_bytes_per_second](

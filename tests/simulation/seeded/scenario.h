@@ -31,7 +31,6 @@ enum class Focus {
   kRemovals,        // Servers are destroyed and removed soon after other faults.
   kSilenceInMoves,  // The lasting faults start at the commit of a config of a move.
   kSingleFailures,  // Long faults of one server, under which three gateways must serve every request.
-  kStrict,          // All scenarios, with Scenario::is_strict.
   kAbsentRacks,     // Restarts and staggered power losses while a rack stays down.
   kSlowRepairs,     // Faults that interrupt a repair or a drain on slow, full disks.
   kLostRacks,       // Servers or racks are destroyed and removed while others are silent.
@@ -99,8 +98,6 @@ struct Scenario {
   // Follows the fault phase and the recovery from it.
   std::vector<OutageStep> outage_steps;
   Duration max_outage_step_interval = 30s;
-  // Enables the faults and checks that the product does not pass yet.
-  bool is_strict = false;
   // Between two requests of a tenant, outside bursts.
   Duration max_idle_interval = 10s;
   // If it names fault kinds of a scope, the run draws only these.

@@ -88,7 +88,11 @@ void restore_former_voter(RunContext& context, absl::FunctionRef<void()> wait_fo
   SimulatedServer& server = context.control_plane.get_server(lost_voters.back());
   // The fault model requires that an old disk knows one server that is not removed.
   if (!cluster.run_task(server.get_instance()->get_membership().save_known_servers()).ok()) return;
-  const size_t known_count = server.get_instance()->get_membership().list_known_servers().size();
+  const size_t known_count = std::ranges::count_if(context.list_servers(), [&](const SimulatedServer* other) {
+    return std::ranges::count(server.get_instance()->get_membership().list_known_servers(),
+                              other->get_instance()->get_ref().server_id(),
+                              [](const auto& record) { return record.server().server_id(); }) > 0;
+  });
   DiskSnapshot snapshot(context, server);
   lost_voters.resize(draw_between(context.random, (lost_voters.size() + 1) / 2, lost_voters.size() - 1));
   if (known_count < lost_voters.size() + 2) lost_voters.pop_back();

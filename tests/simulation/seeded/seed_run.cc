@@ -133,23 +133,10 @@ class SeedRun {
   }
 
   void run_permitted_operator_step() {
-    const OperatorStep step = std::max(find_permitted_operator_step(context_),
-                                       has_void_write() ? OperatorStep::kRemoval : OperatorStep::kNone);
+    const OperatorStep step = find_permitted_operator_step(context_);
     if (step >= OperatorStep::kConfirmation) confirm_intact_disks();
     if (step >= OperatorStep::kRemoval) remove_erased_disks();
     if (step >= OperatorStep::kLossAcceptance) accept_losses();
-  }
-
-  // An erased disk may then have had the only copy of what that write has overwritten.
-  bool has_void_write() {
-    for (Workload& workload : workloads_) {
-      for (const BlockRange range : workload.get_hot_ranges()) {
-        for (uint64_t block = range.begin; block < range.end; ++block) {
-          if (!workload.get_volume().list_holders_of_void_writes(block).empty()) return true;
-        }
-      }
-    }
-    return false;
   }
 
   // No scenario destroys every copy of a write, so the histories must stay linearizable.

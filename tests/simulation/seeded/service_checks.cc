@@ -58,6 +58,8 @@ Status compare_state(RunContext& context, SimulatedGateway& gateway, CheckedVolu
   };
   const Status read_status = probe_shards(context, gateway, volume, Type::kRead);
   if (report->state() == proto::POOL_STATE_UNAVAILABLE) {
+    // Without an answer from any voter, the report describes no shard.
+    if (report->shard_count() == 0) return absl::OkStatus();
     if (!read_status.ok() || volume.list_first_blocks_of_shards().size() < report->shard_count())
       return absl::OkStatus();
     const TenantRequest scan = TenantRequest::cover_blocks(Type::kRead, {0, volume.get_block_count()});

@@ -135,7 +135,7 @@ class SeedRun {
   void run_permitted_operator_step() {
     const OperatorStep step = find_permitted_operator_step(context_);
     if (step >= OperatorStep::kConfirmation) confirm_intact_disks();
-    if (step >= OperatorStep::kRemoval) remove_erased_disks();
+    if (step >= OperatorStep::kRemoval) remove_lost_disks();
     if (step >= OperatorStep::kLossAcceptance) accept_losses();
   }
 
@@ -157,8 +157,11 @@ class SeedRun {
     }
   }
 
-  void remove_erased_disks() {
-    for (const std::string& name : context_.erased_server_names) {
+  // The first removal of a destroyed server misses it if only a pool knows it and the directory has no leader.
+  void remove_lost_disks() {
+    std::set<std::string> names = context_.erased_server_names;
+    names.insert(context_.removed_server_names.begin(), context_.removed_server_names.end());
+    for (const std::string& name : names) {
       // The command would also remove the present identity of a drained server.
       const SimulatedServer& server = cluster_.get_server(name);
       if (server.is_serving() ? server.get_instance()->get_ledger().is_draining()

@@ -54,7 +54,7 @@ void allow_late_writes(std::vector<HistoryOperation>& history) {
     for (const HistoryOperation& other : history) {
       if (other.kind == Kind::kWrite && other.start_time > failure_time &&
           other.first_sector / kSectorsPerBlock == write.first_sector / kSectorsPerBlock) {
-        write.end_time = std::min(write.end_time, other.start_time - 1);
+        write.end_time = std::min(write.end_time, other.end_time);
       }
     }
   }

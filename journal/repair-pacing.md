@@ -34,7 +34,7 @@ With unlimited links, pacing changed the ratio from 1.48 to 1.54.
 On virtual machines, pings queue for 1 to 2 ms without any repair, which would hold the rate at its minimum. So the target doubles while the rate is there.
 That has two faults. A pacer that others have pushed to the minimum escalates too. And on real processes, targets that a saturating prefill had
 raised tenfold were still raised when the repair began; an idle pacer now forgets them. With that change and the final constants, the real
-500 Mbit/s run went from 0.946 to 1.0.
+500 Mbit/s run went from 0.946 to 1.0, in one run each.
 
 ## Real machines
 

@@ -12,6 +12,7 @@ namespace fedpool::consensus {
 namespace {
 
 constexpr uint64_t kServerCount = 7;
+constexpr double kEvidenceProbability = 0.7;  // That a restart is no reboot.
 constexpr int kStepCount = 4000;
 
 proto::ServerRef make_server(uint64_t number) {
@@ -33,7 +34,7 @@ void store_output(const RaftOutput& output, DurableRaftState& disk) {
 
 class RandomizedGroup final : private PeerView {
  public:
-  explicit RandomizedGroup(uint64_t seed) : random_(seed), loss_probability_(random_.draw_fraction() / 4) {
+  explicit RandomizedGroup(uint64_t seed, double evidence_probability = kEvidenceProbability) : random_(seed), loss_probability_(random_.draw_fraction() / 4), evidence_probability_(evidence_probability) {
     for (uint64_t number = 1; number <= kServerCount; ++number) start_node(processes_.emplace_back(number));
     processes_.front().node->bootstrap_group("", {});
     flush_output(processes_.front());
@@ -187,7 +188,7 @@ class RandomizedGroup final : private PeerView {
         }
         break;
       case 4:
-        start_node(process, random_.draw_bool(0.7));
+        start_node(process, random_.draw_bool(evidence_probability_));
         break;
       default:
         if (!may_use_old_disk) break;
@@ -278,6 +279,7 @@ class RandomizedGroup final : private PeerView {
 
   Random random_;
   double loss_probability_;
+  double evidence_probability_;
   TimePoint now_;
   std::list<Process> processes_;
   std::vector<std::pair<OutgoingMessage, uint64_t>> messages_;  // With the sender's network_mask.
@@ -305,13 +307,15 @@ bool is_planted_bug_detected(const std::string& name) {
   return false;
 }
 
-void expect_no_violation() {
+void expect_no_violation(double evidence_probability = kEvidenceProbability) {
   for (uint64_t seed = get_first_seed(); seed < get_first_seed() + 500; ++seed) {
-    ASSERT_EQ(RandomizedGroup(seed).run_steps(), "") << "seed=" << seed;
+    ASSERT_EQ(RandomizedGroup(seed, evidence_probability).run_steps(), "") << "seed=" << seed;
   }
 }
 
 TEST(RaftSafety, HoldsUnderRandomFaults) { expect_no_violation(); }
+
+TEST(RaftSafety, HoldsIfEveryRestartIsAReboot) { expect_no_violation(/*evidence_probability=*/0); }
 
 TEST(RaftSafety, FailsIfRestartedVoterTrustsItsDisk) {
   EXPECT_TRUE(is_planted_bug_detected("consensus.skip_recovery"));

@@ -26,8 +26,8 @@ class IndexTester {
   explicit IndexTester(uint64_t epoch_count) : epoch_count_(epoch_count), random_(epoch_count) {}
 
   void run() {
-    for (uint64_t step = 1; step <= 60000; ++step) {
-      const BlockRange blocks = draw_range(random_.draw_bool(0.002) ? 600 : 3);
+    for (uint64_t step = 1; step <= 100000; ++step) {
+      const BlockRange blocks = draw_range(random_.draw_bool(0.003) ? 600 : 3);
       const Version version{random_.draw_below(epoch_count_) + step / 1000 * epoch_count_, step << 20};
       random_.draw_bool(0.1) ? discard_blocks(blocks, version) : write_blocks(blocks, version);
       if (step % 300 == 0) flush_leaf();

@@ -19,9 +19,9 @@ constexpr uint64_t kBlockCount = 12;
 struct Server {
   Result<std::unique_ptr<Store>> open() {
     const auto handle_fatal_error = [this](const Status& status) {
- FEDPOOL_CHECK(status.message().find("index page at") != std::string::npos, "{}", status.ToString());
- has_stopped = true;
-};
+      FEDPOOL_CHECK(status.message().find("index page at") != std::string::npos, "{}", status.ToString());
+      has_stopped = true;
+    };
     return simulation.run_task(
         open_store(process, device, {.handle_fatal_error = handle_fatal_error, .memory_limit_bytes = 1}));
   }

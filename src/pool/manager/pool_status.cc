@@ -89,10 +89,11 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
                     Problems& problems) {
   const replication::ShardQuorum quorum(shard.config());
   const replication::MemberSet current = observations.select_current(quorum);
-  // A move can be cancelled, so the copies that it adds count only once it is complete. Those that it drops stop counting at once.
-  const size_t copy_count =
-      std::min<size_t>({shard.config().copies(), replication::get_required_copies(shard.config()), std::max(quorum.count_racks(current & quorum.get_replicas()),
-                                                         quorum.count_racks(current & quorum.get_next_replicas()))});
+  // A move can be cancelled, so the copies that it adds count only once it is complete. Those that it drops stop
+  // counting at once.
+  const size_t copy_count = std::min<size_t>({shard.config().copies(), replication::get_required_copies(shard.config()),
+                                              std::max(quorum.count_racks(current & quorum.get_replicas()),
+                                                       quorum.count_racks(current & quorum.get_next_replicas()))});
   const ShardAvailability availability = get_shard_availability(quorum, observations);
   if (availability == ShardAvailability::kReadOnly) problems.unwritable.add_shard(shard, observations);
   if (availability > ShardAvailability::kReadOnly) {

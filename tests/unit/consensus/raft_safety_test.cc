@@ -34,7 +34,8 @@ void store_output(const RaftOutput& output, DurableRaftState& disk) {
 
 class RandomizedGroup final : private PeerView {
  public:
-  explicit RandomizedGroup(uint64_t seed, double evidence_probability = kEvidenceProbability) : random_(seed), loss_probability_(random_.draw_fraction() / 4), evidence_probability_(evidence_probability) {
+  explicit RandomizedGroup(uint64_t seed, double evidence_probability = kEvidenceProbability)
+      : random_(seed), loss_probability_(random_.draw_fraction() / 4), evidence_probability_(evidence_probability) {
     for (uint64_t number = 1; number <= kServerCount; ++number) start_node(processes_.emplace_back(number));
     processes_.front().node->bootstrap_group("", {});
     flush_output(processes_.front());

@@ -27,6 +27,8 @@ are in [docs/](../docs).
 | | [black-holes](black-holes.md) | Paths that drop large packets |
 | | [standby-space](standby-space.md) | Writes of 2-copy pools that waited for a repair |
 | | [random-scenarios](random-scenarios.md) | Starvation, admission and hot reads in generated scenarios |
+| | [lost-blocks](lost-blocks.md) | Moving a shard with a block that has no intact copy |
+| | [large-disks](large-disks.md) | Catch-up, fences, repair and scrub at 1.5 TB |
 | | [hot-blocks](hot-blocks.md) | Writes that wait for the same block |
 | | [nbd-server](nbd-server.md) | The NBD front end |
 | Control plane | [market](market.md) | Bids, prices and packing |

@@ -43,6 +43,11 @@ Task<bool> has_extent(const Member& member, VolumeId volume_id, Extent expected)
 
 }  // namespace
 
+uint64_t get_sync_end_block(Member& member, VolumeId volume_id) {
+  const uint64_t end_block = member.get_context().store.get_summary(member.get_object_id(volume_id)).end_block;
+  return std::bit_ceil(std::max(end_block, store::kDigestRegionBlocks));
+}
+
 Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member, proto::StartSyncRequest request) {
   member.apply_config(request.config());
   co_await member.wait_for_writes();
@@ -60,8 +65,7 @@ Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member,
     if (member.is_deleted(volume_id)) continue;
     proto::StartSyncRequest::Volume& volume = *response.add_volumes();
     volume.set_volume_id(to_number(volume_id));
-    const uint64_t end_block = member.get_context().store.get_summary(member.get_object_id(volume_id)).end_block;
-    volume.set_end_block(std::bit_ceil(std::max(end_block, store::kDigestRegionBlocks)));
+    volume.set_end_block(get_sync_end_block(member, volume_id));
     *volume.mutable_commit_state() = member.get_volume_state(volume_id).commit_state.to_message();
   }
   co_return response;

@@ -7,6 +7,9 @@
 
 namespace fedpool::replication {
 
+// Returns the end of a range that starts at block 0, covers the member's blocks and is aligned to digest regions.
+uint64_t get_sync_end_block(Member& member, VolumeId volume_id);
+
 // Estimates for MemberContext::sync_steps.
 inline constexpr Duration kLookupCpuTime = 2us;
 inline constexpr Duration kListingCpuTime = 100us;

@@ -27,6 +27,10 @@ struct SyncSources {
   [[nodiscard]] MemberSet get_omitted_members() const { return (quorum->get_all() & ~members).reset(own_index); }
   // Whether those could be a majority that holds a version.
   [[nodiscard]] bool may_omit_majority() const;
+  // The remaining replicas may then all have a void version of a block.
+  [[nodiscard]] bool is_copy_count_falling() const {
+    return quorum->get_next_replicas().count() < quorum->get_replicas().count();
+  }
   // Returns these sources as if only `selected` had answered.
   [[nodiscard]] SyncSources select_members(MemberSet selected) const;
 };

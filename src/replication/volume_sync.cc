@@ -54,7 +54,7 @@ Task<Status> VolumeSync::sync_range(BlockRange blocks) {
 // Returns false if the range must be divided. A standby lists just the writes that a replica missed, and once these
 // are copied, the second comparison finds the other replicas equal.
 Task<Result<bool>> VolumeSync::try_sync_whole_range(BlockRange blocks) {
-  if (is_copy_count_falling()) {
+  if (sources_.is_copy_count_falling()) {
     const Result<ExtentList> tail = co_await read_tail(member_, volume_id_, blocks.begin);
     if (!tail.ok()) co_return tail.status();
     const auto is_void = [&](const Extent& extent) {
@@ -118,7 +118,8 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
   const Result<Comparison> comparison = co_await compare_range(blocks, members);
   if (!comparison.ok()) co_return comparison.status();
   MergedExtents missing;
-  if (std::ranges::all_of(comparison->extents, &ExtentList::empty) && !is_copy_count_falling()) co_return missing;
+  if (std::ranges::all_of(comparison->extents, &ExtentList::empty) && !sources_.is_copy_count_falling())
+    co_return missing;
   co_await member_.get_context().sync_steps.admit_work(2 * kListingCpuTime);
   // Read last, so that it includes the tenant writes that the sources had already stored.
   const Result<ExtentList> local_extents = co_await member_.read_extents(volume_id_, blocks);

@@ -25,10 +25,6 @@ class VolumeSync {
     [[nodiscard]] VersionReports make_reports() const;
   };
 
-  // The remaining replicas may then all have a void version of a block.
-  [[nodiscard]] bool is_copy_count_falling() const {
-    return sources_.quorum->get_next_replicas().count() < sources_.quorum->get_replicas().count();
-  }
   Task<Result<bool>> try_sync_whole_range(BlockRange blocks);
   Task<Result<Comparison>> compare_range(BlockRange blocks, MemberSet members);
   Task<Result<MergedExtents>> select_newer_extents(BlockRange blocks, const Comparison& comparison);

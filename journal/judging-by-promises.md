@@ -72,7 +72,7 @@ A second model checked each proof without having written it.
 | Case | Verdict |
 |---|---|
 | A rebooted server and the absent ones were a write quorum | Valid. It needs the premise that a write involves only members; a witness outside the shard could tell the histories apart. It holds however long the others have been absent, because a gateway may reach them all the time. |
-| A rebooted replica and the absent voters may have moved the shard | Valid |
+| A rebooted replica and the absent voters may have moved the shard | Valid. With two copies it needs the premise that one replica is repaired without an operator. |
 | Every possible holder is removed | Valid |
 | A failure in the middle of a move | **Rejected.** A destination need not vote while it copies. Moves now begin with learners. |
 | The end of a move is unknown | Valid once the destination has everything, which the oracle checks on its disk |
@@ -80,7 +80,7 @@ A second model checked each proof without having written it.
 | The only copy has rebooted | Valid |
 | A failed write hides a block | No proof, because it assumes overwriting in place. Accepted per block: the reachable disks hold no majority of its copies. |
 | A failed write takes effect late | No proof is needed, because that is linearizable. The check allows it only after a reboot or a damaged disk. |
-| Restarted replicas wait for a voter quorum | **Rejected.** Members could agree on an epoch without a manager. |
+| Restarted replicas wait for a voter quorum | **Rejected.** Members could agree on an epoch without a manager. They now do in most cases; the checks still report the rest. |
 
 ## Mistakes of the new checks
 
@@ -90,3 +90,13 @@ A second model checked each proof without having written it.
 - A new volume had to survive the loss of its group's majority without any acknowledged write.
 - A lower index memory counted as an overcommit, although it does not lower the advertised capacity.
 - Servers were looked up by name, which a restart can change.
+- A late write had to precede the start of the next acknowledged write, instead of its acknowledgment.
+
+## What failed
+
+`probe_only_read_quorum` needs 1,500 to 4,300 seeds, the most of any planted bug in `make test`. A focus in which 80% of the
+writes trim the whole volume caught it in none of 200 seeds, and was dropped. 800 `failed_writes` seeds did not catch
+`recovery_ignores_read_values`, and 150 `lost_voters` seeds did not catch `pool.collect_only_from_roster`.
+
+A seed now costs 0.24 s of CPU instead of 0.12 s. About half of the increase came with the changes of the product, and the
+rest with the outages.

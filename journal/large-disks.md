@@ -23,11 +23,15 @@ advance its watermark before the synchronization starts.
 | This change and the paged index | 31 µs, shared | |
 | Comparisons spread over loop steps | 40 µs shared, 36 µs quiet | No valid figure |
 | The repair pacer, and the step budget below | | 120 and 137 µs, shared |
-| The pacer starts small transfers together | 71 µs, shared | 146 µs, quiet |
+| The pacer starts small transfers together | 71 µs, shared | 61 µs, shared |
 
-The target is 50 µs. The profile at 120 µs was mostly wake-ups, one for each paced 4 KiB fetch, but the last row shows no
-gain at 1.5 TB. The pacer starts at 2 MiB/s, so its bursts are small. One request for many scattered blocks is the next
+The target is 50 µs. The profile at 120 µs was mostly wake-ups, one for each paced 4 KiB fetch.
+The pacer starts at 2 MiB/s, so its bursts are small. One request for many scattered blocks is the next
 thing to try.
+
+A quiet run gave 146 µs, and over 100 s at the smaller sizes. It had paused one server twice within 15 s. Repeating that at
+15 GB showed that the manager then evacuates the server as late. The case now pauses another server, which isolates the
+measurement and does not fix that.
 
 ## Loop steps
 
@@ -54,8 +58,8 @@ Reading in device order was not built. With 50 shards interleaved, a unit holds 
 sorting saves 6% of the reads, and the destination would stay fragmented. It would pay only if the allocator kept each
 shard in zones of its own.
 
-In the last quiet run, which had four clusters running at once, one sequential repair ran at 18 MB/s, and the catch-up case
-took over 100 s at 15 GB and 150 GB. Neither happened before the pacer.
+In the last quiet run, which had four clusters running at once, one sequential repair ran at 18 MB/s. The cause
+is unknown. Before the pacer, the replaced server alone received 888 MB/s.
 
 ## Scrub
 

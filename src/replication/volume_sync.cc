@@ -84,9 +84,13 @@ Task<Result<VolumeSync::Comparison>> VolumeSync::compare_range(BlockRange blocks
   Status status = digest.status();
   FEDPOOL_CO_RETURN_IF_ERROR(status);
   Comparison comparison{.extents = std::vector<ExtentList>(sources_.quorum->get_members().size())};
+  MemberSet failed;
   MemberCalls calls(context.runtime, members, [&](size_t index) -> Task<> {
     Result<ExtentListing> listing = co_await peers_.list_extents(index, volume_id_, blocks, *digest);
-    status.Update(listing.status());
+    // A source that cannot read its index counts as unreachable, except where copy_single_block() relies on its answer.
+    const bool is_omitted = absl::IsInternal(listing.status()) && blocks.size() > 1 &&
+                            sources_.select_members(~failed.set(index)).can_sync();
+    if (!is_omitted) status.Update(listing.status());
     if (!listing.ok() || listing->has_too_many_extents) co_return;
     (listing->is_equal ? comparison.equal : comparison.listed).set(index);
     comparison.extents[index] = std::move(listing->extents);

@@ -12,9 +12,6 @@
 namespace fedpool::store {
 namespace {
 
-// A device that fails as a whole may recover within this time.
-constexpr Duration kDeviceFailureTimeout = 60s;
-
 uint32_t get_zero_block_checksum() {
   static const uint32_t checksum = compute_crc32c(std::array<uint8_t, kBlockBytes>{});
   return checksum;
@@ -127,10 +124,8 @@ Task<Result<std::vector<Buffer>>> BlockReader::retry_read(RunList runs, Status e
       contents.push_back(*std::move(data));
     }
     if (contents.size() == runs.size()) co_return contents;
-  } else {
-    const TimePoint now = scheduler_.get_time();
-    if (std::exchange(last_failure_time_, now) + kDeviceFailureTimeout < now) first_failure_time_ = now;
-    if (now < first_failure_time_ + kDeviceFailureTimeout) co_return error;
+  } else if (!outage_timer_.record_failure(scheduler_.get_time())) {
+    co_return error;
   }
   FEDPOOL_COVER("store.unreadable_data_block");
   co_return absl::DataLossError(error.message());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/index/page_loader.h"
+#include "store/outage_timer.h"
 #include "store/write_back_cache.h"
 
 namespace fedpool::store {
@@ -25,9 +26,7 @@ class BlockReader {
   const WriteBackCache& cache_;
   BlockReclaimer& reclaimer_;
   PageLoader& loader_;
-  // Of the latest series of failed reads of the superblocks.
-  TimePoint first_failure_time_;
-  TimePoint last_failure_time_ = TimePoint::min();
+  OutageTimer outage_timer_;
 };
 
 // Fails with kInvalidArgument unless `blocks` is within kAllBlocks and has from 1 to `max_blocks` blocks.

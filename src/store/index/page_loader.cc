@@ -53,10 +53,13 @@ Task<> PageLoader::run_load(std::shared_ptr<IndexPage> page) {
   FEDPOOL_COVER("store.page_loaded");
   Result<ExtentPage> contents = co_await read_page(*page);
   page->is_loading_ = false;
+  if (contents.ok() && !page->load_status_.ok()) outage_timer_ = {};
   page->load_status_ = contents.status();
   if (contents.ok()) page->set_contents(*std::move(contents));
   load_finished_.notify_all();
-  handle_result_(absl::OkStatus());
+  // Without the page's versions, no shard that has a member here could synchronize while this server runs.
+  const bool has_device_failed = !page->load_status_.ok() && outage_timer_.record_failure(scheduler_.get_time());
+  handle_result_(has_device_failed ? page->load_status_ : absl::OkStatus());
 }
 
 Task<Status> PageLoader::scrub_page(std::shared_ptr<IndexPage> page) { co_return (co_await read_page(*page)).status(); }

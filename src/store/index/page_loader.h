@@ -5,6 +5,7 @@
 #include "base/task_scope.h"
 #include "runtime/condition.h"
 #include "store/allocator/block_reclaimer.h"
+#include "store/outage_timer.h"
 
 namespace fedpool::store {
 
@@ -12,7 +13,7 @@ namespace fedpool::store {
 // block is restored and rewritten.
 class PageLoader {
  public:
-  // `handle_result` runs after each read. An error means that a page is lost, or that a device write has failed.
+  // `handle_result` runs after each read. An error means that a page is lost, or that the device has failed.
   PageLoader(Scheduler& scheduler, Device& device, const Geometry& geometry, const BlockIndex& index,
              BlockReclaimer& reclaimer, std::function<void(const Status&)> handle_result);
 
@@ -39,6 +40,7 @@ class PageLoader {
   const BlockIndex& index_;
   BlockReclaimer& reclaimer_;
   std::function<void(const Status&)> handle_result_;
+  OutageTimer outage_timer_;
   Condition load_finished_;
   TaskScope tasks_;
 };

@@ -154,5 +154,29 @@ TEST_F(IndexPageTest, OutageOfTheDeviceFailsOnlyTheRequestsDuringIt) {
   EXPECT_OK(fatal_error);
 }
 
+TEST_F(IndexPageTest, PermanentReadFailureOfTheDeviceStopsTheStore) {
+  device.get_options().fails_reads = true;
+  for (Duration elapsed_time = 0s; elapsed_time <= 1min; elapsed_time += 10s) {
+    EXPECT_OK(fatal_error);
+    EXPECT_THAT(read({1, 2}), has_error(StatusCode::kInternal));
+    simulation.advance_time(10s);
+  }
+  EXPECT_THAT(fatal_error, has_error(StatusCode::kUnavailable, "the store has stopped"));
+  device.get_options().fails_reads = false;
+  ASSERT_OK(reopen());
+  EXPECT_EQ(list_extents().size(), kBlockCount);
+}
+
+TEST_F(IndexPageTest, RepeatedShortOutagesDoNotStopTheStore) {
+  for (uint64_t index = 1; index < kBlockCount; index += 3000) {
+    device.get_options().fails_reads = true;
+    EXPECT_THAT(read({index, index + 1}), has_error(StatusCode::kInternal));
+    device.get_options().fails_reads = false;
+    EXPECT_OK(read({index, index + 1}));
+    simulation.advance_time(20s);
+  }
+  EXPECT_OK(fatal_error);
+}
+
 }  // namespace
 }  // namespace fedpool::store

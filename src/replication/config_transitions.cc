@@ -296,6 +296,7 @@ proto::ShardConfig complete_sync(proto::ShardConfig config) {
   });
 
   config.set_converged_number(config.number());
+  config.set_no_standby_number(config.standbys().empty() ? config.number() : 0);
   config.set_is_standby_voter(can_standby_vote(config));
   const uint64_t increment = config.has_dropped_member() ? 2 : 1;  // 2 leaves a sync pending.
   return renew_config(std::move(config), increment);

@@ -21,7 +21,8 @@ WriteHistory::WriteHistory(const ShardQuorum& quorum) : quorum_(quorum) {
   const MemberSet standbys = quorum.get_standbys() & ~replicas_ & ~destinations;
   // A standby gains its vote only with a convergence, but may have lost it since.
   possible_voters_ = replicas_ | quorum.get_voters();
-  if (replicas_.count() % 2 == 0 && !config.is_standby_voter()) possible_voters_ |= standbys;
+  const bool may_have_lost_vote = !config.is_standby_voter() && config.no_standby_number() != config.converged_number();
+  if (replicas_.count() % 2 == 0 && may_have_lost_vote) possible_voters_ |= standbys;
   relocated_ = quorum.select_members(
       [&](const ShardMember& member) { return member.rack_change_number() > config.converged_number(); });
 

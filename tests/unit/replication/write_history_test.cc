@@ -61,9 +61,9 @@ void add_write_quorums(const ShardQuorum& quorum, std::set<GrantSet>& write_quor
 }
 
 TEST(WriteHistory, KnowsEveryWriteQuorumSinceTheConvergence) {
-  for (uint64_t seed = 0; seed < 300; ++seed) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
     Random random(seed);
-    proto::ShardConfig config = make_config(1 + (seed % kMaxCopies), 1);
+    proto::ShardConfig config = make_config(1 + (seed % kMaxCopies), seed < 300 ? 1 : 0);
     std::set<GrantSet> write_quorums;
     add_write_quorums(ShardQuorum(config), write_quorums);
     for (size_t new_index = 10; new_index < 14; ++new_index) {
@@ -104,6 +104,15 @@ TEST(WriteHistory, FormerVoterOfTwoReplicasIsRequired) {
   const proto::ShardConfig config = reboot_servers(set_standbys(make_config(2, 1), {}), {1});
   EXPECT_FALSE(is_recovery_quorum(config, {1, 2}));
   EXPECT_TRUE(is_recovery_quorum(config, {1, 2, 3}));
+}
+
+TEST(WriteHistory, FirstStandbySinceTheConvergenceHasNeverVoted) {
+  for (const size_t initial_standby_count : {0, 1}) {
+    proto::ShardConfig config = set_standbys(make_config(4, initial_standby_count), {});
+    config = set_standbys(begin_move(config, make_members(0, 2)), make_members(4, 1));
+    config = remove_servers(reboot_servers(config, {2, 3, 4}), {1, 5});
+    EXPECT_EQ(is_recovery_quorum(config, {2, 3, 4}), initial_standby_count == 0);
+  }
 }
 
 TEST(WriteHistory, DiskThatIsKnownToBeOldIsNoPartOfAMajority) {

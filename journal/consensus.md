@@ -83,3 +83,16 @@ Mistakes on the way, all found by the randomized Raft test once it could roll a 
 
 The search makes tombstones unnecessary for safety: the planted bug `consensus.forget_dismissal` is no longer caught in
 5,000 seeds, and a test now requires that. They still let a stale voter leave without a search.
+
+## A rebooted voter waited for an erased disk
+
+Seeds 7000828, 7001513 and 7003953 (simulated) left a group with an erased voter for good, two of them without a leader.
+The first guess, that the directory's voter maintenance rejects the new identity, was wrong: two of the three seeds
+block a pool's group. The voter lists indicate a joint config with three next voters. Among three, a rebooted voter
+needs the reports of both others, and only `server remove` excused one. Without that voter the group had no majority to
+replace the erased one.
+
+Recovery now also excuses a voter whose server answers under a new identity, unless it has reported a longer log before.
+Every other voter must still report, and an election still needs a search. The cost: an old disk at the same time as the
+empty one, which is outside the fault model, can lose a commit where the group used to wait for the operator. Treating a
+replaced voter as removed everywhere was rejected without a trial, because a minority could then rebuild a group unasked.

@@ -41,4 +41,9 @@ bool GroupPeers::is_responsive(ServerId server_id) const {
   return state == nullptr || state->is_responsive;
 }
 
+bool GroupPeers::is_replaced(ServerId server_id) const {
+  const health::PeerState* state = find_state(server_id);
+  return state != nullptr && state->is_replaced;
+}
+
 }  // namespace fedpool::consensus

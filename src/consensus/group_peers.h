@@ -26,6 +26,7 @@ class GroupPeers final : public PeerView {
   [[nodiscard]] bool is_responsive(ServerId server_id) const override;
   void update_address(proto::ServerRef& server) const override { server = get_current_reference(server); }
   [[nodiscard]] bool is_removed(ServerId server_id) const override { return membership_.is_removed(server_id); }
+  [[nodiscard]] bool is_replaced(ServerId server_id) const override;
 
  private:
   health::PeerMonitor& monitor_;

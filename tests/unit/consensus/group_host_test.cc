@@ -259,6 +259,25 @@ TEST_F(GroupHostTest, ServerWithEmptyDiskReplacesItsOldIdentity) {
   EXPECT_EQ(get_group().get_voters().size(), 3);
 }
 
+TEST_F(GroupHostTest, RebootedVoterWaitsForASilentVoterOnlyUntilItsDiskIsReplaced) {
+  create_group(3, 3);
+  TestServer& rebooted_voter = get_voter(1);
+  TestServer& erased_voter = get_voter(2);
+  erased_voter.crash_process();
+  rebooted_voter.crash_process();
+  start_server(rebooted_voter);
+  simulation.advance_time(40s);
+  EXPECT_TRUE(find_group(rebooted_voter)->is_recovering());
+
+  erased_voter.metadata.restore_entries({});
+  erased_voter.reference.set_server_id(99);
+  start_server(erased_voter);
+  expect_replicas(3, "a");
+  ASSERT_FALSE(find_group(rebooted_voter)->is_recovering());
+  EXPECT_TRUE(is_voter(erased_voter));
+  EXPECT_EQ(get_group().get_voters().size(), 3);
+}
+
 TEST_F(GroupHostTest, DrainingLeaderLeavesTheGroup) {
   create_group(7, 7);
   TestServer& old_leader = wait_for_leader();

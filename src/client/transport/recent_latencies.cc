@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace fedpool::client {
 namespace {
@@ -28,7 +29,9 @@ void RecentLatencies::add_sample(Duration latency, TimePoint now) {
     total_weight_ *= factor;
     decay_time_ = now;
     sample_count_ = 0;
+    previous_maximum_ = std::exchange(maximum_, {});
   }
+  maximum_ = std::max(maximum_, latency);
   ++weights_[find_bucket(latency)];
   ++total_weight_;
   if (sample_count_++ % kSamplesPerUpdate != 0) return;

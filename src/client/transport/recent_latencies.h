@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "base/units.h"
@@ -14,6 +15,8 @@ class RecentLatencies {
   void add_sample(Duration latency, TimePoint now);
   // Returns the fraction of the samples above `limit`. It is biased toward zero while there are few recent samples.
   [[nodiscard]] double get_fraction_above(Duration limit, TimePoint now) const;
+  // Returns the highest sample of the last one to two half-lives with samples.
+  [[nodiscard]] Duration get_maximum() const { return std::max(maximum_, previous_maximum_); }
   // Upper bounds of two quantiles, as of a few samples ago. Zero before the first sample.
   [[nodiscard]] Duration get_median() const { return median_; }
   [[nodiscard]] Duration get_p95() const { return p95_; }
@@ -30,6 +33,8 @@ class RecentLatencies {
   uint32_t sample_count_ = 0;
   Duration median_{};
   Duration p95_{};
+  Duration maximum_{};  // Since decay_time_.
+  Duration previous_maximum_{};
   TimePoint decay_time_;  // When the weights were last halved.
 };
 

@@ -21,8 +21,10 @@ std::vector<ServerId> find_late_servers(const std::map<uint32_t, ShardLocator>& 
           fraction_by_server.try_emplace(ServerId{route.get_members()[index]->server().server_id()});
       if (!is_new) continue;
       PeerChannel& channel = route.get_channel(index);
-      entry->second =
-          channel.is_unresponsive(kUnreachableSilence, now) ? 1 : channel.get_latencies().get_fraction_above(p99, now);
+      // The backlog of a single pause stays in the histogram for several half-lives.
+      const RecentLatencies& latencies = channel.get_latencies();
+      if (latencies.get_maximum() > p99) entry->second = latencies.get_fraction_above(p99, now);
+      if (channel.is_unresponsive(kUnreachableSilence, now)) entry->second = 1;
       fractions.push_back(entry->second);
     }
   }

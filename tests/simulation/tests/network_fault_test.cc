@@ -71,6 +71,19 @@ TEST_F(LateServer, OnePauseMovesNothing) {
   expect_no_move();
 }
 
+TEST_F(LateServer, SeparatePausesMoveNothing) {
+  for (int index = 0; index < 3; ++index) {
+    server.pause();
+    for (uint64_t block_index = 1024; block_index < 16384; block_index += 8) {
+      ASSERT_OK(cluster.write_block(pool_id, block_index, make_block(1)));
+    }
+    cluster.advance_time(2s);
+    server.resume();
+    cluster.advance_time(7s);
+  }
+  expect_no_move();
+}
+
 TEST_F(LateServer, StallingGatewayMovesNothing) {
   gateway.set_stalls(0.4, 20ms);
   expect_no_move();

@@ -32,6 +32,7 @@ are in [docs/](../docs).
 | | [hot-blocks](hot-blocks.md) | Writes that wait for the same block |
 | | [nbd-server](nbd-server.md) | The NBD front end |
 | Control plane | [market](market.md) | Bids, prices and packing |
+| | [stranded-resources](stranded-resources.md) | Selling 85% in any arrival order; each price by itself |
 | | [pool-manager](pool-manager.md) | Repair, moves and bidding storms |
 | | [incremental-manager](incremental-manager.md) | Passes that cost what changed |
 | | [full-fleet-repair](full-fleet-repair.md) | Making room at 90% sold |
@@ -63,3 +64,4 @@ are in [docs/](../docs).
 | | [judging-by-promises](judging-by-promises.md) | Checks without the product's quorum rules, and verdicts on the proofs |
 | | [history-check](history-check.md) | Recorded client histories on real processes |
 | | [independent-scenarios](independent-scenarios.md) | Scenarios written after the tuning |
+| Releases | [figures-0.3.0](figures-0.3.0) | The measurements of 0.3.0, with Ceph, Vitastor and 18,000 processes |

@@ -120,7 +120,7 @@ other trusted a new leader's commit index. Run 7 showed both.
 | 5 | 133,200 | 1 | 300,630 | 63, of which 56 had the symptom of a mistake in the simulator |
 | 6 | 322,000 | 1 | 181,950 | 0 |
 | 7 | 331,500 | 2 | 62,000 | 2 |
-| 8 | 1,000,000 | 3, listed in [testing.md](../docs/internals/testing.md#results) | | |
+| 8 | 1,000,000 | 3, listed in [testing.md](../docs/figures.md#fault-tests) | | |
 
 All were reported by liveness checks. Bugs 24 and 37 break Raft's safety, but no check compares the logs of the directory
 or of short-lived pools.

@@ -86,3 +86,10 @@ paper. Both need a member to store a config before it answers a synchronization 
 |---|---|
 | Reads without an owner from members that are not admitted, and so cannot change | A second read path. A block whose highest version is unsettled and on no majority still fails. |
 | A durable boot count in the epoch, so that a member resumes above all that it may have granted | An old disk rolls the count back, so two fences must share two members. |
+
+## A standby that never voted
+
+In simulated seed 92402250, four replicas converged without a standby. One was removed, the others rebooted, and a lower
+copy count added a standby. Recovery assumed that it might have voted, and waited for `server confirm`. A config now records
+a convergence without a standby. The seed's schedule differs on the changed code, so the cause was confirmed with a temporary
+equivalent of the rule on the failing build, and a unit test covers the field.

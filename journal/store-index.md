@@ -72,3 +72,10 @@ its misses of the CPU cache or its page read.
 - In 2 of 1,000 crash test seeds with pages, the index filled up halfway through a long write of zeros. That can happen when the
   write fills gaps between higher versions. It is reported as `kAborted`, because callers take `kResourceExhausted` to mean
   that nothing changed, and the model now requires a prefix of the write.
+
+## Pages that stay unreadable
+
+Six simulated seeds (93200673, 91502713, 91702192, 92402457, 92502713, 92902179) ended with an unconverged shard. Void
+versions were the wrong guess. A failed page read counted as a temporary outage of the device forever, so the server stayed
+up and could list no versions. Page reads now share the 60 s timeout of data reads, and then the server stops. With that
+change alone all six converge. Stopping at the first error was rejected, because a short outage would cost a restart.

@@ -28,6 +28,15 @@ settlement, and so the whole shard; replacing void versions is now optional. A r
 been replaced. A lower copy count kept only the replica with the void version; our first fix missed it, because that
 replica lacked no newer version and took a fast path.
 
+Four later simulator seeds let a failed write take effect late although an intact member had the previous contents:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 92201294 | One earlier write without a write quorum made two void replicas the possible only holders of every block. Our first guess, that a new standby's report did not count, was a real gap but did not fix the seed. | That write is ignored for a block with a version at least as high. An intact new standby counts. |
+| 93200731 | After a change from three copies to two, two replicas with older void versions counted as a write quorum. The leaving replica then overwrote the last copy. The two void versions also differed, and only the higher one delayed the convergence. | A config records the number at which each move began, and later moves are left out. Every void version counts. |
+| 92301068 | A lower copy count converged while the verdict on the remaining replicas' void version was undecided. | It waits. |
+| 7101612 | A standby with an old void version did not count, although a replica had a higher valid version. | Only a void version above every valid one hides anything. |
+
 ## Gateways starved each other
 
 A gateway that lost a fence slept for up to 100 ms and returned with an epoch that was stale again. So the longer it had

@@ -91,6 +91,7 @@ void record_cancelled_move(proto::ShardConfig& config) {
   proto::CancelledMove& move = *config.add_cancelled_moves();
   move.set_copies(get_required_copies(config));
   move.set_cancelled_number(config.number());
+  move.set_start_number(config.move_start_number());
   for (const ShardMember& replica : config.next_replicas()) {
     move.add_next_replica_grant_ids(replica.grant_id());
     if (find_grant(config.replicas(), replica.grant_id()) != nullptr) continue;
@@ -100,6 +101,7 @@ void record_cancelled_move(proto::ShardConfig& config) {
   if (move.copies() < config.copies()) config.set_has_dropped_member(true);
   config.clear_next_replicas();
   config.clear_next_copies();
+  config.clear_move_start_number();
   config.clear_learning_number();
 }
 
@@ -232,6 +234,7 @@ proto::ShardConfig begin_move(proto::ShardConfig config, const MemberList& next_
   FEDPOOL_CHECK(!next_replicas.empty(), "shard_index={} cannot move to no replica", config.shard_index());
   config = renew_config(std::move(config));
   record_cancelled_move(config);
+  config.set_move_start_number(config.number());
   *config.mutable_next_replicas() = build_members(config, next_replicas);
   erase_members(*config.mutable_standbys(),
                 [&](const ShardMember& member) { return find_grant(next_replicas, member.grant_id()) != nullptr; });
@@ -278,6 +281,7 @@ proto::ShardConfig complete_sync(proto::ShardConfig config) {
   config.set_copies(get_required_copies(config));
   if (!config.next_replicas().empty()) *config.mutable_replicas() = std::exchange(*config.mutable_next_replicas(), {});
   config.clear_next_copies();
+  config.clear_move_start_number();
   if (config.is_standby_leaving()) config.mutable_standbys()->DeleteSubrange(0, 1);
   config.set_is_standby_leaving(false);
 

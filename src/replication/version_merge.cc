@@ -14,9 +14,17 @@ void add_candidate(MergedExtent& highest, const Extent& candidate, size_t member
   if (candidate.version == highest.version) highest.holders.set(member_index);
 }
 
+MemberSet select_members_at_least(const VersionReports& reports, uint64_t block, Version version) {
+  MemberSet members;
+  for (const size_t index : MemberIndices(reports.get_members())) {
+    members[index] = find_extent(reports.get_extents(index), block).version >= version;
+  }
+  return members;
+}
+
 enum class VoidVerdict { kIgnore, kUndecided, kAccept };
 
-// `judge_void(highest void version, members without one)` returns a VoidVerdict.
+// `judge_void(highest void version, highest other version, members without a higher version)` returns a VoidVerdict.
 template <typename VoidPredicate, typename VerdictFunction>
 MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, VoidPredicate is_void,
                              VerdictFunction judge_void) {
@@ -25,18 +33,21 @@ MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, V
     BlockRange piece = blocks;
     MergedExtent highest;
     MergedExtent highest_void;
-    MemberSet non_void_members;
+    MemberSet void_members;
     for (const size_t index : MemberIndices(reports.get_members())) {
       const Extent extent = find_extent(reports.get_extents(index), piece.begin);
       piece.end = std::min(piece.end, extent.blocks.end);
-      non_void_members[index] = !is_void(extent.version);
-      add_candidate(non_void_members[index] ? highest : highest_void, extent, index);
+      void_members[index] = is_void(extent.version);
+      add_candidate(void_members[index] ? highest_void : highest, extent, index);
     }
     if (highest_void.version > highest.version) {
-      const VoidVerdict verdict = judge_void(highest_void.version, non_void_members);
+      // A lower void version has overwritten nothing that `highest` does not supersede.
+      const MemberSet hiding_members = select_members_at_least(reports, piece.begin, highest.version) & void_members;
+      const VoidVerdict verdict =
+          judge_void(highest_void.version, highest.version, reports.get_members() & ~hiding_members);
       if (verdict != VoidVerdict::kIgnore) highest = highest_void;
       highest.is_undecided = verdict == VoidVerdict::kUndecided;
-      highest.void_holders = highest_void.holders;
+      highest.void_holders = verdict == VoidVerdict::kAccept ? highest_void.holders : hiding_members;
     }
     highest.blocks = piece;
     merged.push_back(highest);
@@ -45,15 +56,19 @@ MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, V
   return merged;
 }
 
-// Whether `members` hold whatever `void_version` has overwritten on other members.
-bool has_previous_contents(Version void_version, MemberSet members, MemberSet current, const CommitState& commit_state,
-                           const ShardQuorum& quorum) {
+// Whether `members`, whose highest version is `reported_version`, hold whatever `void_version` has overwritten on other
+// members.
+bool has_previous_contents(Version void_version, Version reported_version, MemberSet members, MemberSet current,
+                           const CommitState& commit_state, const ShardQuorum& quorum) {
   const MemberSet trusted = members & current;
   const Version converged_through = get_config_start(quorum.get_config().converged_number());
   if (void_version < converged_through && (trusted & quorum.get_replicas()).any()) return true;
-  const WriteHistory history(quorum);
+  // A version overwrites only lower ones, which the quorums of a later move have not acknowledged.
+  const WriteHistory history(quorum, get_config_number(void_version.epoch));
+  const bool may_hide_incomplete = commit_state.may_have_incomplete(converged_through, void_version) &&
+                                   commit_state.get_incomplete_through() > reported_version;
   return quorum.is_sync_quorum(trusted) || history.is_recovery_quorum(members, current) ||
-         (!commit_state.may_have_incomplete(converged_through, void_version) && !history.may_be_only_holders(~trusted));
+         (!may_hide_incomplete && history.intersects_every_write_quorum(members, current));
 }
 
 }  // namespace
@@ -64,15 +79,17 @@ MergedExtents merge_highest_versions(BlockRange blocks, const VersionReports& re
 
 MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports, const CommitState& commit_state,
                                const ShardQuorum& quorum, MemberSet current, MemberSet unreadable) {
-  const auto judge_void = [&](Version version, MemberSet others) {
+  const auto judge_void = [&](Version version, Version reported_version, MemberSet others) {
     FEDPOOL_COVER("replication.void_version_reported");
-    if (has_previous_contents(version, others, current, commit_state, quorum)) return VoidVerdict::kIgnore;
+    if (has_previous_contents(version, reported_version, others, current, commit_state, quorum))
+      return VoidVerdict::kIgnore;
     const MemberSet absent = quorum.get_all() & ~reports.get_members() & ~unreadable &
                              ~quorum.select_by_disk_state(proto::ShardMember::REMOVED) &
                              ~quorum.select_members(&proto::ShardMember::is_replaced);
     // A restarted replica catches up by itself, but other members only with the convergence that this verdict delays.
     const MemberSet later_current = current | absent | quorum.get_replicas();
-    const bool can_decide_later = has_previous_contents(version, others | absent, later_current, commit_state, quorum);
+    const bool can_decide_later =
+        has_previous_contents(version, reported_version, others | absent, later_current, commit_state, quorum);
     return can_decide_later && !FEDPOOL_PLANTED_BUG("accept_void_version") ? VoidVerdict::kUndecided
                                                                            : VoidVerdict::kAccept;
   };

@@ -26,8 +26,10 @@ class VersionReports {
 };
 
 struct MergedExtent : Extent {
-  MemberSet holders;       // The members that reported this version.
-  MemberSet void_holders;  // The members that reported a void version that is at least this one.
+  MemberSet holders;  // The members that reported this version.
+  // The members that reported a void version that is at least this one or, if `is_undecided`, above every version that
+  // is not void.
+  MemberSet void_holders;
   // This version is void, and further reports could show what it has overwritten.
   bool is_undecided = false;
 };

@@ -134,11 +134,14 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
   }
   // A restarted replica must not wait, because its other blocks would be unreadable too.
   const bool can_wait = sources_.current[sources_.own_index] || !sources_.quorum->get_replicas()[sources_.own_index];
+  // Two remaining replicas that cannot reach each other may both have a void version.
+  MemberSet remaining = sources_.quorum->get_next_replicas();
+  if (sources_.is_copy_count_falling()) remaining &= reports.get_members();
   for (const MergedExtent& extent : resolve_versions(blocks, reports, commit_state_, *sources_.quorum, sources_.current,
                                                      sources_.members & ~members)) {
     // The convergence would release the last copies. The next gateway replaces the void version.
-    const bool is_only_on_leaving_members =
-        (sources_.quorum->get_next_replicas() & ~extent.void_holders).none() && !commit_state_.is_void(extent.version);
+    const bool is_only_on_leaving_members = remaining.any() && (remaining & ~extent.void_holders).none() &&
+                                            (extent.is_undecided || !commit_state_.is_void(extent.version));
     const bool is_missing = find_extent(*local_extents, extent.blocks.begin).version < extent.version;
     if (((is_missing && extent.is_undecided) || is_only_on_leaving_members) && can_wait &&
         !FEDPOOL_PLANTED_BUG("copy_undecided_version")) {

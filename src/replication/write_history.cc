@@ -8,7 +8,7 @@ namespace fedpool::replication {
 
 using proto::ShardMember;
 
-WriteHistory::WriteHistory(const ShardQuorum& quorum) : quorum_(quorum) {
+WriteHistory::WriteHistory(const ShardQuorum& quorum, uint64_t last_config_number) : quorum_(quorum) {
   const proto::ShardConfig& config = quorum.get_config();
   const auto select_former = [&](ShardMember::FormerRole role) {
     return quorum.get_former_members() &
@@ -27,9 +27,11 @@ WriteHistory::WriteHistory(const ShardQuorum& quorum) : quorum_(quorum) {
       [&](const ShardMember& member) { return member.rack_change_number() > config.converged_number(); });
 
   rules_.push_back({replicas_ | standbys, config.copies()});
-  rules_.push_back({quorum.get_next_replicas() | standbys, get_required_copies(config)});
+  if (config.move_start_number() <= last_config_number) {
+    rules_.push_back({quorum.get_next_replicas() | standbys, get_required_copies(config)});
+  }
   for (const proto::CancelledMove& move : config.cancelled_moves()) {
-    if (move.cancelled_number() <= config.converged_number()) continue;
+    if (move.cancelled_number() <= config.converged_number() || move.start_number() > last_config_number) continue;
     const MemberSet next_replicas = quorum.select_members([&](const ShardMember& member) {
       return std::ranges::count(move.next_replica_grant_ids(), member.grant_id()) > 0;
     });
@@ -69,6 +71,14 @@ MemberSet WriteHistory::select_server_members(size_t member_index) const {
   return quorum_.select_members([&](const ShardMember& member) { return member.server().server_id() == server_id; });
 }
 
+MemberSet WriteHistory::select_intact_members(MemberSet merged, MemberSet current) const {
+  return merged & (current | quorum_.select_by_disk_state(ShardMember::INTACT));
+}
+
+bool WriteHistory::intersects_every_write_quorum(MemberSet merged, MemberSet current) const {
+  return !may_be_only_holders(~select_intact_members(merged, current));
+}
+
 bool WriteHistory::is_recovery_quorum(MemberSet merged, MemberSet current) const {
   const proto::ShardConfig& config = quorum_.get_config();
   const MemberSet missing = quorum_.get_all() & ~merged;
@@ -94,7 +104,7 @@ bool WriteHistory::is_recovery_quorum(MemberSet merged, MemberSet current) const
 
 bool WriteHistory::intersects_every_majority(MemberSet merged, MemberSet current) const {
   if (quorum_.get_config().has_lost_majority() || quorum_.get_config().has_dropped_member()) return false;
-  return !may_be_majority(~(merged & (current | quorum_.select_by_disk_state(ShardMember::INTACT))));
+  return !may_be_majority(~select_intact_members(merged, current));
 }
 
 }  // namespace fedpool::replication

@@ -11,10 +11,15 @@ namespace fedpool::replication {
 class WriteHistory {
  public:
   // `quorum` must outlive this object.
-  explicit WriteHistory(const ShardQuorum& quorum);
+  explicit WriteHistory(const ShardQuorum& quorum) : WriteHistory(quorum, quorum.get_config().number()) {}
+  // Covers only the writes under config numbers up to `last_config_number`.
+  WriteHistory(const ShardQuorum& quorum, uint64_t last_config_number);
 
   // Whether an acknowledged write may exist only on `members`.
   [[nodiscard]] bool may_be_only_holders(MemberSet members) const;
+
+  // Whether each acknowledged write is on a member of `merged` that is intact or `current`.
+  [[nodiscard]] bool intersects_every_write_quorum(MemberSet merged, MemberSet current) const;
 
   // Whether the disks of `merged` together have every acknowledged write, even if any one unverified disk is old. The
   // disks of `current` count as intact, because those members have caught up since their restart.
@@ -33,6 +38,7 @@ class WriteHistory {
 
   [[nodiscard]] bool may_be_majority(MemberSet members) const;
   [[nodiscard]] size_t count_possible_racks(MemberSet members) const;
+  [[nodiscard]] MemberSet select_intact_members(MemberSet merged, MemberSet current) const;
   [[nodiscard]] MemberSet select_server_members(size_t member_index) const;
 
   const ShardQuorum& quorum_;

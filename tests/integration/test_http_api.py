@@ -202,7 +202,8 @@ def test_pages_cover_the_list_once(api: ApiClient, cluster: LocalCluster) -> Non
         response = api.connection.getresponse()
         pages.append([server["name"] for server in json.load(response)])
         query = response.headers.get("Link", "").removeprefix("<").partition(">")[0]
-    assert pages == [cluster.server_names[start : start + 3] for start in (0, 3, 6)]
+    names = sorted(cluster.cli.list_servers())  # Another test may have removed one.
+    assert pages == [names[start : start + 3] for start in (0, 3, 6)]
     api.send_request("GET", "servers?limit=0", expected_status=400)
 
 

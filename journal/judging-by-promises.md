@@ -100,3 +100,22 @@ writes trim the whole volume caught it in none of 200 seeds, and was dropped. 80
 
 A seed now costs 0.24 s of CPU instead of 0.12 s. About half of the increase came with the changes of the product, and the
 rest with the outages.
+
+## Two long runs
+
+60,000 seeds at 4591140 had 7 failed writes that took effect late and 8 liveness violations. One was a bug of the checker, and 13
+were fixed. At ad78185, with the strict checks in every seed, 60 of 120,000 failed. These are open:
+
+| Violation | Count | Example seeds |
+|---|---|---|
+| A failed write takes effect late, with two copies | 2 | 95027951, 95060082 |
+| A write is left in four of five racks during drains | 1 | 95080266 |
+| Healthy, but short of copies | 1 | 95021909 |
+| Unreadable with a majority, without a voter quorum | 36 | 95000111, 95002886, 95012560, 95052914 |
+| The same with a voter quorum | 4 | 95007939, 95085018, 95064337 |
+| No leader | 8 | 95004415, 95039079 |
+| A shard never converges, a corrupt block stays, or a group leaks | 5 | 95074970, 95073754, 95014156 |
+| Unavailable, but readable | 3 | 95034113, 95052629 |
+
+Also known: a cancelled reduction of the copy count can let a failed write take effect late, and a pool can stay healthy while the
+standby that holds a write's second copy is silent.

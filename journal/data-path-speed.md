@@ -229,3 +229,6 @@ a histogram took about 270 ns, and so did `log2f`. ISA-L's CRC returns without `
 | **And `vzeroupper` after each checksum** | 14,462 | 9,889 |
 
 What remains in the server is spread over a dozen functions of the index.
+
+On an idle AMD host, e25583b is still slower than 0.3.0. Medians of three alternating runs: 15,100 against 18,100 writes per core, 23,200
+against 26,500 reads per core, and 4,105 against 5,269 MiB/s of sequential reads. The first run of 0.3.0 was as slow as the new version.

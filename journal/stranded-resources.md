@@ -93,6 +93,10 @@ A strong price is no free gain. The only pool that can use the capacity of the s
 sends 4 KiB requests, and a target does not state its request size. So admission still covers 16 KiB, and the price is weaker than
 the one on stranding.
 
+**The gain did not hold on real processes.** With the paged index, the repair pacer and the moves off late servers (e25583b), three runs of
+`mixed_sizes` gave 0.86, 0.78 and 0.49, alternating with 0.74, 0.87 and 0.81 for 0.3.0. The last had a request of 9.3 s and ended with 45
+pools degraded. The cause is not diagnosed. One suspect is this price: some simulated trials of it had long requests in the lax pools.
+
 ## Cost
 
 `slo_benchmark --repair-only`, one seed, all changes together: `busy_repair` was redundant after 25.6 s instead of 46.5 s, and

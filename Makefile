@@ -7,8 +7,9 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
 PYTEST_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 5 + 2 )))
+REPRODUCTION_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 3 + 1 )))
 
-.PHONY: bench-scale bench-size build build-test test simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench package clean
+.PHONY: bench-scale bench-size build build-test build-releases test test-reproductions test-known-issues simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -21,9 +22,17 @@ build-test:
 	cmake --preset test --log-level=WARNING
 	cmake --build build/test
 
-test: build-test
+build-releases: build-test
+	scripts/build_releases.sh
+
+test: build-releases
 	ctest --test-dir build/test --parallel $(CORE_COUNT) --output-on-failure
 	$(PYTHON) -m pytest --quiet --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadgroup
+
+test-reproductions: MARKER = reproduction
+test-known-issues: MARKER = open_bug
+test-reproductions test-known-issues: build-releases
+	$(PYTHON) -m pytest --quiet -m $(MARKER) --numprocesses=$(REPRODUCTION_WORKER_COUNT) --dist=loadgroup tests/reproductions
 
 simulate: build-test
 	build/test/fedpool_simulate --first-seed $(FIRST_SEED) --seed-count $(SEED_COUNT)

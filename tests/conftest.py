@@ -1,6 +1,7 @@
 """FEDPOOL_BINARY selects the binary under test (default: build/test/fedpool)."""
 
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -11,3 +12,16 @@ REPOSITORY = Path(__file__).parents[1]
 @pytest.fixture(scope="session")
 def binary() -> Path:
     return Path(os.environ.get("FEDPOOL_BINARY", REPOSITORY / "build/test/fedpool")).resolve()
+
+
+@pytest.fixture(scope="session")
+def get_release_binary() -> Callable[[str], Path]:
+    """get_release_binary(version) returns the binary that scripts/build_releases.sh has built."""
+
+    def get_binary(version: str) -> Path:
+        path = REPOSITORY / f"build/releases/fedpool-{version}"
+        if not path.exists():
+            pytest.skip(f"{path} is missing")
+        return path
+
+    return get_binary

@@ -50,9 +50,11 @@ def exchange_data(uris: list[str], expected: bytes) -> bytes:
     return expected
 
 
-@pytest.mark.skipif("FEDPOOL_PREVIOUS_BINARY" not in os.environ, reason="FEDPOOL_PREVIOUS_BINARY is not set")
-def test_rolling_upgrade_from_the_previous_release(binary: Path) -> None:
-    previous_binary = Path(os.environ["FEDPOOL_PREVIOUS_BINARY"]).resolve()
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
+def test_rolling_upgrade_from_the_previous_release(
+    binary: Path, get_release_binary: Callable[[str], Path], version: str
+) -> None:
+    previous_binary = get_release_binary(version)
     with ExitStack() as stack:
         cluster = stack.enter_context(run_local_cluster(previous_binary, 8, 4, "--uncapped", "--capacity=512MiB"))
         stack.callback(print_log_tails, cluster.directory / "logs")

@@ -56,14 +56,17 @@ ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectI
   return plan;
 }
 
-// Unpacks the planned blocks in `result`, and returns the index of the first corrupt one.
-std::optional<uint32_t> verify_blocks(const ReadPlan& plan, BlockData& result) {
-  for (size_t run_index = 0; run_index < plan.runs.size(); ++run_index) {
-    const BlockRun run = plan.runs[run_index];
-    uint32_t block = plan.first_blocks[run_index];
-    for (uint64_t address = run.address; address < run.get_end(); ++address, ++block) {
+// Unpacks the blocks of `result`, which begins at `first_block_index`. Returns the index of the first corrupt one.
+std::optional<uint64_t> verify_blocks(uint64_t first_block_index, const KeyedChecksum& keyed_checksum,
+                                      BlockReader::ChecksumType checksum_type, BlockData& result) {
+  for (const Extent& extent : result.extents) {
+    for (uint64_t block_index = extent.blocks.begin; block_index < extent.blocks.end && !extent.is_zero;
+         ++block_index) {
+      const uint64_t block = block_index - first_block_index;
       const std::span bytes(result.data.data() + to_byte_count(block), kBlockBytes);
-      if (!verify_and_unpack_block(bytes, result.checksums[block])) return block;
+      const std::optional<uint32_t> crc32c = verify_and_unpack_block(bytes, result.checksums[block], keyed_checksum);
+      if (!crc32c) return block_index;
+      if (checksum_type == BlockReader::ChecksumType::kCrc32c) result.checksums[block] = *crc32c;
     }
   }
   return std::nullopt;
@@ -78,25 +81,24 @@ Status validate_range(BlockRange blocks, uint64_t max_blocks) {
                   blocks.begin, blocks.end, max_blocks, kAllBlocks.end));
 }
 
-Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange blocks) {
+Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange blocks, ChecksumType checksum_type) {
   FEDPOOL_CO_RETURN_IF_ERROR(validate_range(blocks, kMaxTransferBlocks));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_range({object_id, blocks}));
   BlockData result;
   const ReadPlan plan = plan_read(index_, cache_, object_id, blocks, result);
-  if (plan.runs.empty()) co_return result;
 
   const BlockReclaimer::ReadGuard guard(reclaimer_);
-  if (plan.runs[0].block_count == blocks.size()) {
+  if (!plan.runs.empty() && plan.runs[0].block_count == blocks.size()) {
     Result<Buffer> data = co_await read_run(device_, plan.runs[0]);
     if (!data.ok()) {
-      const Result<std::vector<Buffer>> contents = co_await retry_read(plan.runs, data.status());
+      const Result<std::vector<Buffer>> contents = co_await retry_reads(plan.runs, data.status());
       FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
       data = contents->front();
     }
     result.data = *std::move(data);
-  } else {
+  } else if (!plan.runs.empty()) {
     Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, plan.runs);
-    if (!contents.ok()) contents = co_await retry_read(plan.runs, contents.status());
+    if (!contents.ok()) contents = co_await retry_reads(plan.runs, contents.status());
     FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
     if (plan.block_count == blocks.size()) result.data = Buffer::allocate(to_byte_count(blocks.size()));
     if (result.data.empty()) result.data = Buffer::allocate_zeroed(to_byte_count(blocks.size()));
@@ -105,30 +107,32 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
       std::copy(run_data.begin(), run_data.end(), result.data.data() + to_byte_count(plan.first_blocks[index]));
     }
   }
-  if (const std::optional<uint32_t> index = verify_blocks(plan, result)) {
+  if (!plan.runs.empty()) outage_timer_ = {};
+  if (const std::optional<uint64_t> block_index = verify_blocks(blocks.begin, keyed_checksum_, checksum_type, result)) {
     FEDPOOL_COVER("store.corrupt_block_read");
     co_return absl::DataLossError(fmt::format("checksum mismatch in grant_id={:016x} volume_id={} block_index={}",
                                               to_number(object_id.grant_id), to_number(object_id.volume_id),
-                                              blocks.begin + *index));
+                                              *block_index));
   }
   co_return result;
 }
 
-Task<Result<std::vector<Buffer>>> BlockReader::retry_read(RunList runs, Status error) {
-  if (co_await is_superblock_readable(device_)) {
-    // read_runs() would also read the gaps between the runs, which may hold the unreadable block.
-    std::vector<Buffer> contents;
-    for (const BlockRun run : runs) {
-      Result<Buffer> data = co_await read_run(device_, run);
-      if (!data.ok()) break;
-      contents.push_back(*std::move(data));
+Task<Result<std::vector<Buffer>>> BlockReader::retry_reads(RunList runs, Status error) {
+  // read_runs() would also read the gaps between the runs, which may hold the unreadable block.
+  std::vector<Buffer> contents;
+  for (const BlockRun run : runs) {
+    Result<std::optional<Buffer>> data = co_await retry_read(device_, run, error);
+    if (!data.ok()) {
+      if (outage_timer_.record_failure(scheduler_.get_time())) handle_device_failure_(error);
+      co_return error;
     }
-    if (contents.size() == runs.size()) co_return contents;
-  } else if (!outage_timer_.record_failure(scheduler_.get_time())) {
-    co_return error;
+    if (!*data) {
+      FEDPOOL_COVER("store.unreadable_data_block");
+      co_return absl::DataLossError(error.message());
+    }
+    contents.push_back(**std::move(data));
   }
-  FEDPOOL_COVER("store.unreadable_data_block");
-  co_return absl::DataLossError(error.message());
+  co_return contents;
 }
 
 }  // namespace fedpool::store

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/format/keyed_checksum.h"
 #include "store/index/page_loader.h"
 #include "store/outage_timer.h"
 #include "store/write_back_cache.h"
@@ -9,16 +10,28 @@ namespace fedpool::store {
 // Reads and verifies the data of blocks.
 class BlockReader {
  public:
-  BlockReader(Scheduler& scheduler, Device& device, const BlockIndex& index, const WriteBackCache& cache,
-              BlockReclaimer& reclaimer, PageLoader& loader)
-      : scheduler_(scheduler), device_(device), index_(index), cache_(cache), reclaimer_(reclaimer), loader_(loader) {}
+  // What BlockData::checksums holds.
+  enum class ChecksumType { kCrc32c, kStored };
 
-  Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks);
+  // Calls `handle_device_failure` once the device has failed as a whole for too long.
+  BlockReader(Scheduler& scheduler, Device& device, const BlockIndex& index, const WriteBackCache& cache,
+              BlockReclaimer& reclaimer, PageLoader& loader, const SecretKey& checksum_key,
+              std::function<void(const Status&)> handle_device_failure)
+      : scheduler_(scheduler),
+        device_(device),
+        index_(index),
+        cache_(cache),
+        reclaimer_(reclaimer),
+        loader_(loader),
+        keyed_checksum_(checksum_key),
+        handle_device_failure_(std::move(handle_device_failure)) {}
+
+  Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks, ChecksumType checksum_type);
 
  private:
-  // Repeats a read that has failed with `error`. Fails with kDataLoss if the failure is permanent, so that the caller
-  // repairs the blocks.
-  Task<Result<std::vector<Buffer>>> retry_read(RunList runs, Status error);
+  // Repeats a read that has failed with `error`. Fails with kDataLoss if a block is unreadable, so that the caller
+  // repairs it. That must never happen to the intact blocks of a device that fails as a whole, for however long.
+  Task<Result<std::vector<Buffer>>> retry_reads(RunList runs, Status error);
 
   Scheduler& scheduler_;
   Device& device_;
@@ -26,6 +39,8 @@ class BlockReader {
   const WriteBackCache& cache_;
   BlockReclaimer& reclaimer_;
   PageLoader& loader_;
+  const KeyedChecksum keyed_checksum_;
+  std::function<void(const Status&)> handle_device_failure_;
   OutageTimer outage_timer_;
 };
 

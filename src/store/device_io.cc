@@ -78,6 +78,13 @@ Task<Result<Buffer>> read_joined_runs(Scheduler& scheduler, Device& device, std:
   co_return joined;
 }
 
+Task<Status> write_in_order(Device& device, std::span<const DeviceWrite> writes) {
+  for (const DeviceWrite& write : writes) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device, write.address, write.data));
+  }
+  co_return absl::OkStatus();
+}
+
 Buffer repeat_block(const Buffer& block, uint32_t copy_count) {
   if (copy_count == 1) return block;
   Buffer copies = Buffer::allocate(to_byte_count(copy_count));

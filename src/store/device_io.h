@@ -38,6 +38,9 @@ Task<Result<std::vector<Buffer>>> read_runs(Scheduler& scheduler, Device& device
 // As read_runs(), in one buffer.
 Task<Result<Buffer>> read_joined_runs(Scheduler& scheduler, Device& device, std::span<const BlockRun> runs);
 
+// Makes each write durable before it starts the next.
+Task<Status> write_in_order(Device& device, std::span<const DeviceWrite> writes);
+
 // Returns `copy_count` copies of `block`.
 Buffer repeat_block(const Buffer& block, uint32_t copy_count);
 

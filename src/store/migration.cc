@@ -67,9 +67,7 @@ Task<Status> flush_leaves(Device& device, ObjectRange range, FreeSpaceMap& page_
   std::vector<DeviceWrite> writes;
   if (!build_pages(index.list_extents(range), page_space, record, writes)) co_return make_no_space_error();
   coalesce_writes(writes);
-  for (DeviceWrite& write : writes) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device, write.address, std::move(write.data)));
-  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_in_order(device, writes));
   std::vector<BlockRun> freed_runs;
   if (!index.apply_record(record, freed_runs)) co_return absl::DataLossError("the block index is corrupt");
   for (const BlockRun run : freed_runs) page_space.mark_free(run);

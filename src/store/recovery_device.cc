@@ -10,6 +10,15 @@ namespace {
 constexpr size_t kMaxUnreadableBlocks = 256;
 // Zeros would mean that the block was never written.
 constexpr uint8_t kFillByte = 0xA5;
+// On a device that fails intermittently, a few failures may well alternate with successful reads of the superblock.
+constexpr int kReadRetryCount = 6;
+
+Task<bool> is_superblock_readable(Device& device) {
+  for (BlockAddress address = 0; address < kSuperblockCount; ++address) {
+    if ((co_await read_run(device, {address, 1})).ok()) co_return true;
+  }
+  co_return false;
+}
 
 }  // namespace
 
@@ -24,13 +33,14 @@ Task<Result<Buffer>> RecoveryDevice::read(uint64_t offset, size_t length) {
   co_return blocks;
 }
 
-// A block is unreadable only if it fails both before and after a successful read of another block.
 Task<Result<Buffer>> RecoveryDevice::read_block(uint64_t offset) {
   if (!unreadable_offsets_.contains(offset)) {
     Result<Buffer> block = co_await device_.read(offset, kBlockBytes);
-    if (block.ok() || !co_await is_superblock_readable(device_)) co_return block;
-    block = co_await device_.read(offset, kBlockBytes);
-    if (block.ok() || unreadable_offsets_.size() >= kMaxUnreadableBlocks) co_return block;
+    if (block.ok()) co_return block;
+    const Result<std::optional<Buffer>> retried =
+        co_await retry_read(device_, {static_cast<BlockAddress>(offset / kBlockBytes), 1}, block.status());
+    if (retried.ok() && *retried) co_return **retried;
+    if (!retried.ok() || unreadable_offsets_.size() >= kMaxUnreadableBlocks) co_return block;
     FEDPOOL_COVER("store.unreadable_block");
     log_warning("treating block_address={} as corrupt: {}", offset / kBlockBytes, get_message(block.status()));
     unreadable_offsets_.insert(offset);
@@ -40,11 +50,12 @@ Task<Result<Buffer>> RecoveryDevice::read_block(uint64_t offset) {
   co_return replacement;
 }
 
-Task<bool> is_superblock_readable(Device& device) {
-  for (BlockAddress address = 0; address < kSuperblockCount; ++address) {
-    if ((co_await read_run(device, {address, 1})).ok()) co_return true;
+Task<Result<std::optional<Buffer>>> retry_read(Device& device, BlockRun run, Status error) {
+  for (int retry_index = 0; retry_index < kReadRetryCount; ++retry_index) {
+    if (!co_await is_superblock_readable(device)) co_return error;
+    if (Result<Buffer> blocks = co_await read_run(device, run); blocks.ok()) co_return *std::move(blocks);
   }
-  co_return false;
+  co_return std::nullopt;
 }
 
 }  // namespace fedpool::store

@@ -2,12 +2,16 @@
 
 #include <absl/container/btree_set.h>
 
+#include <optional>
+
 #include "runtime/device.h"
+#include "store/format/geometry.h"
 
 namespace fedpool::store {
 
-// Tells an unreadable block from a device that fails as a whole.
-Task<bool> is_superblock_readable(Device& device);
+// Repeats a read that has failed with `error`. Returns nullopt if `run` has an unreadable block, and `error` if the
+// device fails as a whole, because its data may then be intact.
+Task<Result<std::optional<Buffer>>> retry_read(Device& device, BlockRun run, Status error);
 
 // Returns invalid contents for an unreadable block, so that recovery handles it as a corrupt one. A read still fails
 // if the device fails as a whole or has many unreadable blocks, because its data may be intact.

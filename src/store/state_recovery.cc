@@ -19,6 +19,7 @@ Task<Status> convert_format(Scheduler& scheduler, Device& device, Superblock& su
   FEDPOOL_CO_RETURN_IF_ERROR(checkpoint.status());
   const Result<JournalEnd> end = co_await replay_journal(scheduler, device, geometry, superblock, *checkpoint->state);
   FEDPOOL_CO_RETURN_IF_ERROR(end.status());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_in_order(device, end->unconfirmed_blocks));
   co_return co_await migrate_state(device, superblock, *checkpoint->state, end->next_page_number);
 }
 
@@ -46,10 +47,9 @@ Task<Result<std::unique_ptr<StoreState>>> recover_state(Scheduler& scheduler, De
   FEDPOOL_CO_RETURN_IF_ERROR(end.status());
   superblock.first_page_number = end->next_page_number;
   state->index.take_block_conflict();
+  std::ranges::copy(end->unconfirmed_blocks, std::back_inserter(writes));
   std::ranges::copy(end->pages, std::back_inserter(writes));
-  for (const DeviceWrite& write : writes) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device, write.address, write.data));
-  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_in_order(device, writes));
   co_return std::move(state);
 }
 

@@ -37,10 +37,9 @@ class DeviceStore final : public Store {
       : geometry_(compute_geometry(superblock.device_bytes, superblock.format_version)),
         server_id_(superblock.server_id),
         is_newly_formatted_(is_newly_formatted),
+        keyed_checksum_(superblock.checksum_key),
         state_(std::move(state)),
         pipeline_(scheduler, device, geometry_, superblock, *state_, std::move(options)),
-        reader_(scheduler, device, state_->index, pipeline_.get_cache(), pipeline_.get_reclaimer(),
-                pipeline_.get_page_loader()),
         index_reader_(scheduler, state_->index, pipeline_.get_page_loader()) {}
 
   [[nodiscard]] ServerId get_server_id() const override { return server_id_; }
@@ -51,7 +50,10 @@ class DeviceStore final : public Store {
   Task<Status> write_blocks(BlockWrite write) override {
     if (Status status = validate_write(write); !status.ok()) return return_status(std::move(status));
     WriteRecord record{write.object_id, write.blocks, write.version, write.watermark, write.is_repair};
-    if (!write.data.empty()) record.checksums = std::move(write.checksums);
+    for (size_t index = 0; index < write.data.size() / kBlockBytes; ++index) {
+      const ByteSpan block = ByteSpan(write.data).subspan(to_byte_count(index), kBlockBytes);
+      record.checksums.push_back(keyed_checksum_.compute_checksum(block, write.checksums[index]));
+    }
     return pipeline_.submit_change(std::move(record), std::move(write.data));
   }
 
@@ -60,7 +62,7 @@ class DeviceStore final : public Store {
   }
 
   Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) override {
-    return reader_.read_blocks(object_id, blocks);
+    return pipeline_.get_block_reader().read_blocks(object_id, blocks, BlockReader::ChecksumType::kCrc32c);
   }
 
   Task<Result<ExtentList>> read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
@@ -135,19 +137,20 @@ class DeviceStore final : public Store {
   const Geometry geometry_;
   const ServerId server_id_;
   const bool is_newly_formatted_;
+  const KeyedChecksum keyed_checksum_;
   const std::unique_ptr<StoreState> state_;
   CommitPipeline pipeline_;
-  BlockReader reader_;
   IndexReader index_reader_;
 };
 
 }  // namespace
 
 Task<Result<std::optional<StoreLabel>>> read_label(Device& device) {
-  const Result<std::optional<Superblock>> superblock = co_await read_superblock(device);
+  uint32_t intact_copy_count = 0;
+  const Result<std::optional<Superblock>> superblock = co_await read_superblock(device, &intact_copy_count);
   FEDPOOL_CO_RETURN_IF_ERROR(superblock.status());
   if (!*superblock) co_return std::nullopt;
-  co_return StoreLabel{(*superblock)->server_id, (*superblock)->device_bytes};
+  co_return StoreLabel{(*superblock)->server_id, (*superblock)->device_bytes, intact_copy_count < kSuperblockCount};
 }
 
 Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device, StoreOptions options) {
@@ -169,6 +172,8 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
     state = std::make_unique<StoreState>(compute_geometry(device_bytes), options.memory_limit_bytes);
     superblock.server_id = runtime.get_random().draw_id<ServerId>();
   }
+  if ((superblock.required_features & kKeyedChecksumsFeature) == 0) runtime.fill_secure_random(superblock.checksum_key);
+  superblock.required_features = kSupportedFeatures;
   // The new key invalidates whatever the previous run wrote past the end of its journal.
   runtime.fill_secure_random(superblock.journal_key);
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(device, superblock));

@@ -17,8 +17,9 @@ inline constexpr uint64_t kMaxDeviceBytes = 16 * kTiB - kMiB;
 uint64_t get_min_memory_bytes(uint64_t device_bytes);
 
 struct StoreOptions {
-  // Called at most once, from the event loop, when a device write or sync fails or an index page is lost. The
-  // server must stop: every pending and later change fails with kUnavailable. The callback may destroy the store.
+  // Called at most once, from the event loop, when a device write or sync fails, all reads keep failing, or an index
+  // page is lost. The server must stop: every pending and later change fails with kUnavailable. The callback may
+  // destroy the store.
   std::function<void(const Status&)> handle_fatal_error;
   BackgroundPacing pacing;
   // The declared performance of the device. The default is that of an NVMe drive.
@@ -58,6 +59,7 @@ class Store : public BlockStore, public MetadataStore {
 struct StoreLabel {
   ServerId server_id;
   uint64_t size_bytes;  // Of the device when it was formatted. A store uses no more than this.
+  bool is_damaged;      // A copy of the superblock is corrupt, or another program has overwritten it.
 };
 
 // Returns nullopt if open_store() would format `device`. Reads only the start of it, and fails as open_store() does.

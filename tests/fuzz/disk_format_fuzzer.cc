@@ -95,8 +95,8 @@ void write_packed_block(FuzzedDataProvider& input, BlockAddress address, const P
   const std::vector<uint8_t> bytes = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange(0, 3900));
   const uint64_t position = input.ConsumeBool() ? input.ConsumeIntegral<uint64_t>()
                                                 : tail.page_number * kPagePayloadBytes + tail.payload_bytes;
-  Buffer block = start_packed_block(Buffer::allocate_zeroed(kBlockBytes), bytes.size()).value();
-  finish_packed_block({tail.key, position, bytes}, block);
+  Buffer block = start_packed_block(Buffer::allocate_zeroed(kBlockBytes), /*data_checksum=*/0, bytes.size()).value();
+  finish_packed_block({tail.key, position, bytes}, KeyedChecksum({}), block);
   image.write_bytes(to_byte_count(address), block);
 }
 

@@ -117,6 +117,26 @@ def test_foreign_data_is_refused_and_left_unchanged(
     assert device.read_bytes() == expected_contents
 
 
+def make_swap_area(device: Path) -> None:
+    subprocess.run(["/sbin/mkswap", "--quiet", device], check=True)
+
+
+def make_partition_table(device: Path) -> None:
+    """Write a DOS partition table with one partition, which changes only the end of the first sector."""
+    with device.open("r+b") as file:
+        file.seek(446)
+        file.write(struct.pack("<4xB3xII48xH", 0x83, 2048, 4096, 0xAA55))
+
+
+@pytest.mark.parametrize("write_foreign_data", [make_swap_area, make_partition_table])
+def test_foreign_data_over_a_store_is_refused_and_left_unchanged(
+    server: SingleServer, device: Path, write_foreign_data: Callable[[Path], None]
+) -> None:
+    with server.run_process("--device", device, *PROFILE_FLAGS):
+        pass
+    test_foreign_data_is_refused_and_left_unchanged(server, device, write_foreign_data)
+
+
 def test_data_file_is_exclusive_and_keeps_its_size(server: SingleServer) -> None:
     flags = ("--capacity=32MiB", *PROFILE_FLAGS)
     with server.run_process(*flags), pytest.raises(CommandError, match=r"exited 1.*in use"):

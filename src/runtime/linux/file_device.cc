@@ -37,7 +37,10 @@ struct Operation : boost::intrusive_ref_counter<Operation, boost::thread_unsafe_
 using OperationPtr = boost::intrusive_ptr<Operation>;
 
 // Whether the negated errno `result` means that the kernel lacked a resource, and not that the device has failed.
-bool is_transient_error(ssize_t result) { return result == -EAGAIN || result == -EINTR || result == -ENOMEM; }
+// io_uring cancels a request for which it cannot start a worker thread.
+bool is_transient_error(ssize_t result) {
+  return result == -EAGAIN || result == -EINTR || result == -ENOMEM || result == -ECANCELED;
+}
 
 class FileDevice final : public Device {
  public:
@@ -208,6 +211,10 @@ class FileDevice final : public Device {
       operation->data.remove_prefix(result);
       if (!operation->data.empty()) return enqueue_operation(std::move(operation));
     }
+    if (operation->type == OperationType::kSync || operation->write_flags == RWF_DSYNC) {
+      sync_status_.Update(operation->status);
+      operation->status = sync_status_;
+    }
     operation->completed.notify_one();
   }
 
@@ -215,6 +222,8 @@ class FileDevice final : public Device {
   DeviceFile file_;
   std::deque<OperationPtr> queue_;
   BatchedFlush flush_;
+  // The first failure of a sync. Linux reports it to only one caller, although it may lose the writes of all others.
+  Status sync_status_;
   size_t immediate_read_bytes_ = 0;
   io_uring ring_{};
   unsigned in_flight_count_ = 0;

@@ -28,8 +28,8 @@ ObjectRange extend_to_window_end(ObjectRange range) {
 
 }  // namespace
 
-Defragmenter::Defragmenter(Scheduler& scheduler, Device& device, const BlockIndex& index, BlockAllocator& allocator,
-                           BlockReclaimer& reclaimer, PageLoader& loader, WriteBackController& write_back,
+Defragmenter::Defragmenter(Scheduler& scheduler, const BlockIndex& index, BlockAllocator& allocator,
+                           BlockReader& reader, PageLoader& loader, WriteBackController& write_back,
                            const StoreOptions& options)
     : scheduler_(scheduler),
       index_(index),
@@ -37,7 +37,7 @@ Defragmenter::Defragmenter(Scheduler& scheduler, Device& device, const BlockInde
       loader_(loader),
       write_back_(write_back),
       pacing_(options.pacing),
-      reader_(scheduler, device, index, write_back.get_cache(), reclaimer, loader),
+      reader_(reader),
       last_write_time_(scheduler.get_time()),
       write_budget_(kMaxBlocksPerIo * options.profile.iops, kMaxBlocksPerIo * options.profile.iops),
       written_block_count_(index.get_data_block_count()),
@@ -195,7 +195,8 @@ Task<std::vector<WriteBackCache::Block>> Defragmenter::read_window(const Window&
       const BlockRange piece = stored.blocks.intersect({begin, begin + WriteBackCache::kMaxWriteBlocks});
       const BackgroundPermit permit =
           co_await pacing_.acquire_permit(to_byte_count(piece.size()), BackgroundPriority::kOptional);
-      const Result<BlockData> result = co_await reader_.read_blocks(window.object_id, piece);
+      const Result<BlockData> result =
+          co_await reader_.read_blocks(window.object_id, piece, BlockReader::ChecksumType::kStored);
       if (!result.ok()) continue;
       for (const Extent& extent : result->extents) {
         for (uint64_t index = extent.blocks.begin; index < extent.blocks.end && !extent.is_zero; ++index) {

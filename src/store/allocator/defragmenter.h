@@ -16,9 +16,8 @@ namespace fedpool::store {
 // It runs only where the result lasts: while there are no writes, or few of the kind that write-back serves.
 class Defragmenter {
  public:
-  Defragmenter(Scheduler& scheduler, Device& device, const BlockIndex& index, BlockAllocator& allocator,
-               BlockReclaimer& reclaimer, PageLoader& loader, WriteBackController& write_back,
-               const StoreOptions& options);
+  Defragmenter(Scheduler& scheduler, const BlockIndex& index, BlockAllocator& allocator, BlockReader& reader,
+               PageLoader& loader, WriteBackController& write_back, const StoreOptions& options);
 
   // Call after applying a write with data.
   void handle_write(uint64_t block_count);
@@ -52,7 +51,7 @@ class Defragmenter {
   PageLoader& loader_;
   WriteBackController& write_back_;
   const BackgroundPacing& pacing_;
-  BlockReader reader_;
+  BlockReader& reader_;
   TimePoint last_write_time_;
   TokenBucket write_budget_;
   TimePoint busy_until_;

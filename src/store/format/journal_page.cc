@@ -15,7 +15,7 @@ uint32_t compute_header_checksum(const PageHeader& header) {
 
 void encode_page(PageHeader& header, ByteSpan payload, uint8_t* output) {
   header.payload_bytes = payload.size();
-  header.payload_checksum = compute_crc32c(payload);
+  header.payload_checksum = KeyedChecksum(header.key).compute_checksum(payload);
   header.header_checksum = compute_header_checksum(header);
   std::memcpy(output, &header, sizeof(header));
   std::fill(std::copy(payload.begin(), payload.end(), output + sizeof(header)), output + kBlockBytes, 0);
@@ -29,7 +29,9 @@ std::optional<JournalPage> decode_page(const Buffer& block) {
     return std::nullopt;
   }
   Buffer payload = block.get_slice(sizeof(page.header), page.header.payload_bytes);
-  if (compute_crc32c(payload) == page.header.payload_checksum) page.payload = std::move(payload);
+  if (KeyedChecksum(page.header.key).verify_checksum(payload, page.header.payload_checksum)) {
+    page.payload = std::move(payload);
+  }
   return page;
 }
 

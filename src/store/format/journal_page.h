@@ -14,8 +14,8 @@ inline constexpr size_t kMaxTailAreas = 64;
 //
 // The header lies within the first sector, so a torn write damages only the payload.
 struct PageHeader {
-  uint32_t header_checksum = 0;  // Of the remaining fields.
-  uint32_t payload_checksum = 0;
+  uint32_t header_checksum = 0;   // Of the remaining fields.
+  uint32_t payload_checksum = 0;  // With `key`, because a torn tail ends with the former data of a tenant.
   JournalKey key{};
   uint64_t page_number = 0;
   // The commit that wrote the page, from 1 in each run.

@@ -17,14 +17,15 @@ struct JournalFragment {
 };
 
 // Returns a block for finish_packed_block(), or nullopt if compressing `data` does not free `fragment_bytes`.
-std::optional<Buffer> start_packed_block(ByteSpan data, size_t fragment_bytes);
-// Ensures that the CRC-32C of `block` differs from that of its data, which distinguishes it from a plain block.
-void finish_packed_block(const JournalFragment& fragment, Buffer& block);
+std::optional<Buffer> start_packed_block(ByteSpan data, uint32_t data_checksum, size_t fragment_bytes);
+// Ensures that `block` does not match the checksum of its data, which distinguishes it from a plain block.
+void finish_packed_block(const JournalFragment& fragment, const KeyedChecksum& keyed_checksum, Buffer& block);
 
 // Returns nullopt unless `block` is an intact packed block. Tenant data can pass for one, but lacks the key. The result
 // refers to `block`.
 std::optional<JournalFragment> decode_fragment(ByteSpan block);
-// Returns whether `block` holds data with `data_checksum`, and decompresses that in place if it is packed.
-bool verify_and_unpack_block(std::span<uint8_t> block, uint32_t data_checksum);
+// If `block` holds data with `data_checksum`, returns its CRC-32C, and decompresses it in place if it is packed.
+std::optional<uint32_t> verify_and_unpack_block(std::span<uint8_t> block, uint32_t data_checksum,
+                                                const KeyedChecksum& keyed_checksum);
 
 }  // namespace fedpool::store

@@ -22,7 +22,7 @@ struct WriteRecord {
   Version watermark;
   bool is_repair = false;
   RunList runs;               // The location of the data, in block order. Empty for zeros.
-  BlockChecksums checksums;   // Empty for zeros.
+  BlockChecksums checksums;   // See KeyedChecksum. Empty for zeros.
   StoredExtentList previous;  // What `blocks` held before, without checksums.
 
   [[nodiscard]] bool has_data() const { return !checksums.empty(); }

@@ -35,7 +35,7 @@ Status check_compatibility(const Superblock& superblock, uint64_t device_bytes) 
         fmt::format("the store has format_version={}, but this program supports only versions {} to {}",
                     superblock.format_version, kMinFormatVersion, kFormatVersion));
   }
-  if (superblock.required_features != 0) {
+  if ((superblock.required_features & ~kSupportedFeatures) != 0) {
     return absl::FailedPreconditionError(fmt::format(
         "the store has required_features={:#x}, which need a later version of fedpool", superblock.required_features));
   }
@@ -68,9 +68,10 @@ Buffer encode_superblock(Superblock superblock) {
   return block;
 }
 
-Task<Result<std::optional<Superblock>>> read_superblock(Device& device) {
+Task<Result<std::optional<Superblock>>> read_superblock(Device& device, uint32_t* intact_copy_count) {
   if (device.get_size_bytes() < kMinDeviceBytes) co_return check_size(device.get_size_bytes());
   std::optional<Superblock> latest;
+  uint32_t copy_count = 0;
   Status damage;
   for (BlockAddress address = 0; address < kSuperblockCount; ++address) {
     const Result<Buffer> block = co_await read_run(device, {address, 1});
@@ -85,7 +86,9 @@ Task<Result<std::optional<Superblock>>> read_superblock(Device& device) {
     }
     FEDPOOL_CO_RETURN_IF_ERROR(check_compatibility(superblock, device.get_size_bytes()));
     if (!latest || superblock.revision > latest->revision) latest = superblock;
+    ++copy_count;
   }
+  if (intact_copy_count != nullptr) *intact_copy_count = copy_count;
   if (!latest) {
     FEDPOOL_CO_RETURN_IF_ERROR(damage);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await check_device_is_empty(device));

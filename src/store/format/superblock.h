@@ -6,12 +6,17 @@
 #include "base/ids.h"
 #include "runtime/device.h"
 #include "store/format/geometry.h"
+#include "store/format/keyed_checksum.h"
 
 namespace fedpool::store {
 
 // A secret that is drawn each time the store is opened and that marks the journal pages of that run. It never leaves
 // the device, so tenant data cannot contain it.
-using JournalKey = std::array<uint8_t, 16>;
+using JournalKey = SecretKey;
+
+// The bits of Superblock::required_features.
+inline constexpr uint64_t kKeyedChecksumsFeature = 1;
+inline constexpr uint64_t kSupportedFeatures = kKeyedChecksumsFeature;
 
 struct CheckpointLocation {
   uint64_t region_index = 0;
@@ -35,12 +40,15 @@ struct Superblock {
   JournalKey journal_key{};
   // The first journal page with journal_key. All earlier pages are complete and in the journal region.
   uint64_t first_page_number = 0;
-  // One bit for each extension of the format that the device uses, such as shared blocks. None is defined yet.
+  // One bit for each extension of the format that the device uses.
   uint64_t required_features = 0;
+  // For the checksums of data blocks. It is drawn once, when kKeyedChecksumsFeature is set.
+  SecretKey checksum_key{};
 };
 
 // Returns the latest intact copy, or nullopt if the device is empty. Fails as open_store() does.
-Task<Result<std::optional<Superblock>>> read_superblock(Device& device);
+// Sets `*intact_copy_count` unless it is null.
+Task<Result<std::optional<Superblock>>> read_superblock(Device& device, uint32_t* intact_copy_count = nullptr);
 // Increments the revision, and durably writes one copy after the other.
 Task<Status> write_superblock(Device& device, Superblock& superblock);
 

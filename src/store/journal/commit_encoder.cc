@@ -9,14 +9,15 @@ namespace {
 // In a larger commit, the tail is a small part of the cost.
 constexpr size_t kMaxPackedChanges = 8;
 
-// Calls `visitor` with each run of the changes with data, and with the data for it.
+// Calls `visitor` with each run of the changes with data, and with the data and the first checksum for it.
 template <typename Visitor>
 void visit_runs(std::span<Change> changes, Visitor visitor) {
   for (Change& change : changes) {
     if (change.data.empty()) continue;
     uint32_t first_block = 0;
-    for (BlockRun& run : std::get<WriteRecord>(change.record).runs) {
-      visitor(run, slice_blocks(change.data, first_block, run.block_count));
+    auto& write = std::get<WriteRecord>(change.record);
+    for (BlockRun& run : write.runs) {
+      visitor(run, slice_blocks(change.data, first_block, run.block_count), write.checksums[first_block]);
       first_block += run.block_count;
     }
   }
@@ -24,7 +25,7 @@ void visit_runs(std::span<Change> changes, Visitor visitor) {
 
 bool shares_request(BlockRun run, std::span<Change> changes) {
   bool has_neighbor = false;
-  visit_runs(changes, [&](BlockRun other, const Buffer& /*data*/) {
+  visit_runs(changes, [&](BlockRun other, const Buffer& /*data*/, uint32_t /*checksum*/) {
     has_neighbor |= other.get_end() == run.address || run.get_end() == other.address;
   });
   return has_neighbor;
@@ -39,9 +40,9 @@ std::optional<DeviceWrite> CommitEncoder::pack_block(std::span<Change> changes) 
   if (scratch_.size() > journal_.get_max_fragment_bytes()) return std::nullopt;
 
   std::optional<DeviceWrite> packed;
-  visit_runs(changes, [&](BlockRun& run, const Buffer& data) {
+  visit_runs(changes, [&](BlockRun& run, const Buffer& data, uint32_t checksum) {
     if (packed || run.block_count > 1 || shares_request(run, changes)) return;
-    std::optional<Buffer> block = start_packed_block(data, scratch_.size());
+    std::optional<Buffer> block = start_packed_block(data, checksum, scratch_.size());
     if (block && allocator_.try_move_to_tail_area(run.address)) packed = {run.address, *std::move(block)};
   });
   return packed;
@@ -58,7 +59,7 @@ CommitLayout CommitEncoder::encode_commit(std::span<Change> changes, Options opt
   std::optional<DeviceWrite> packed;
   if (layout.inline_tail == kNoAddress && !records.empty() && options.may_pack) packed = pack_block(changes);
 
-  visit_runs(changes, [&](BlockRun run, Buffer data) {
+  visit_runs(changes, [&](BlockRun run, Buffer data, uint32_t /*checksum*/) {
     if (!packed || run.address != packed->address) writes.push_back({run.address, std::move(data)});
   });
   for (const Change& change : changes) journal_.append_record(change.record);

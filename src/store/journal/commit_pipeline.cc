@@ -55,11 +55,13 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
                     std::bind_front(&CommitPipeline::handle_background_result, this)),
       write_back_(scheduler, device, geometry, state.index, allocator_, reclaimer_, options_,
                   std::bind_front(&CommitPipeline::handle_background_result, this)),
+      reader_(scheduler, device, state.index, get_cache(), reclaimer_, loader_, superblock.checksum_key,
+              std::bind_front(&CommitPipeline::fail_permanently, this)),
       maintenance_(
           scheduler, geometry, state.index, allocator_.get_page_space(), loader_, options_,
           [this](JournalRecord record) { return submit_change(std::move(record)); }, commit_timer_) {
   if (options_.defragments) {
-    defragmenter_.emplace(scheduler, device, state.index, allocator_, reclaimer_, loader_, write_back_, options_);
+    defragmenter_.emplace(scheduler, state.index, allocator_, reader_, loader_, write_back_, options_);
   }
   if (!state.index.get_garbage().empty()) commit_timer_.post();
 }

@@ -29,9 +29,8 @@ class CommitPipeline {
   [[nodiscard]] uint64_t get_max_record_bytes() const { return journal_.get_capacity_bytes(); }
   void mirror_position(uint64_t* mirror) { position_mirror_ = mirror; }
 
-  BlockReclaimer& get_reclaimer() { return reclaimer_; }
+  BlockReader& get_block_reader() { return reader_; }
   PageLoader& get_page_loader() { return loader_; }
-  const WriteBackCache& get_cache() { return write_back_.get_cache(); }
 
  private:
   struct Commit {
@@ -44,6 +43,7 @@ class CommitPipeline {
     size_t pending_write_count = 0;
   };
 
+  const WriteBackCache& get_cache() { return write_back_.get_cache(); }
   void advance_commits();
   void fail_changes();
   [[nodiscard]] bool can_start_commit() const;
@@ -102,6 +102,7 @@ class CommitPipeline {
   Timer failure_timer_;
   Checkpointer checkpointer_;
   WriteBackController write_back_;
+  BlockReader reader_;
   IndexMaintenance maintenance_;
   std::optional<Defragmenter> defragmenter_;
   TaskScope tasks_;

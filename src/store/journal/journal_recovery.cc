@@ -32,6 +32,7 @@ class JournalReplay {
         geometry_(geometry),
         superblock_(superblock),
         state_(state),
+        keyed_checksum_(superblock.checksum_key),
         durable_position_(
             std::max(superblock.checkpoint.end_position, superblock.first_page_number * kPagePayloadBytes)),
         applied_position_(superblock.checkpoint.start_position) {}
@@ -93,16 +94,16 @@ class JournalReplay {
     const Buffer first = slice_blocks(read_ahead_, 0, 1);
     const Buffer last = slice_blocks(read_ahead_, copy_count - 1, 1);
     read_ahead_.remove_prefix(to_byte_count(copy_count));
-    Buffer payload = decode_payload(first, page_number);
-    if (to_text(first) != to_text(last)) {
-      const Buffer& intact = decode_payload(last, page_number).size() > payload.size() ? last : first;
-      payload = decode_payload(intact, page_number);
-      if (!payload.empty()) {
-        FEDPOOL_COVER("store.journal_page_repaired");
-        repairs_.push_back({address, repeat_block(intact, copy_count)});
-      }
-    }
-    co_return payload.empty() ? tail_by_page_number_[page_number] : payload;
+    const bool do_copies_differ = to_text(first) != to_text(last);
+    const bool is_last_longer =
+        do_copies_differ && decode_payload(last, page_number).size() > decode_payload(first, page_number).size();
+    const Buffer& intact = is_last_longer ? last : first;
+    const Buffer payload = decode_payload(intact, page_number);
+    if (payload.empty()) co_return tail_by_page_number_[page_number];
+    if (do_copies_differ) FEDPOOL_COVER("store.journal_page_repaired");
+    const bool is_unconfirmed = page_number >= durable_position_ / kPagePayloadBytes;
+    if (do_copies_differ || is_unconfirmed) page_writes_.push_back({address, repeat_block(intact, copy_count)});
+    co_return payload;
   }
 
   // Returns an empty buffer unless `block` is an intact copy of the page.
@@ -134,8 +135,10 @@ class JournalReplay {
   Task<Status> apply_records(uint64_t page_number, const Buffer& payload) {
     for (auto& [record, end_position] : take_records(page_number * kPagePayloadBytes + payload.size())) {
       if (record && end_position > durable_position_) {
-        FEDPOOL_CO_RETURN_IF_ERROR(co_await detect_torn_blocks(*record));
+        std::vector<DeviceWrite> blocks;
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await detect_torn_blocks(*record, blocks));
         if (has_torn_data_) break;
+        std::ranges::move(blocks, std::back_inserter(unconfirmed_blocks_));
       }
       if (!record ||
           !(geometry_.is_legacy() ? apply_legacy_record(*record, state_) : state_.apply_record(*record, freed_runs_))) {
@@ -148,35 +151,42 @@ class JournalReplay {
     co_return absl::OkStatus();
   }
 
-  Task<Status> detect_torn_blocks(const JournalRecord& record) {
+  // Appends the blocks of `record`, as they were read, to `writes`.
+  Task<Status> detect_torn_blocks(const JournalRecord& record, std::vector<DeviceWrite>& writes) {
     const auto* write = std::get_if<WriteRecord>(&record);
-    if (write != nullptr && !FEDPOOL_PLANTED_BUG("store.accept_torn_data")) co_return co_await detect_torn_data(*write);
+    if (write != nullptr && !FEDPOOL_PLANTED_BUG("store.accept_torn_data")) {
+      co_return co_await detect_torn_data(*write, writes);
+    }
     const auto* flush = std::get_if<FlushRecord>(&record);
     if (flush == nullptr || FEDPOOL_PLANTED_BUG("store.paged_accept_torn_page")) co_return absl::OkStatus();
     for (const FlushRecord::Page& page : flush->pages) {
       const Result<Buffer> blocks = co_await read_joined_runs(scheduler_, device_, page.location.runs);
       FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
       has_torn_data_ |= !are_page_blocks_intact(*blocks, page.location);
+      append_writes(page.location.runs, *blocks, writes);
     }
     if (has_torn_data_) FEDPOOL_COVER("store.torn_page_dropped");
     co_return absl::OkStatus();
   }
 
-  Task<Status> detect_torn_data(const WriteRecord& write) {
-    Result<std::vector<Buffer>> contents = co_await read_runs(scheduler_, device_, write.runs);
-    FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
-    const uint32_t* checksum = write.checksums.data();
-    for (Buffer& run : *contents) {
-      for (size_t offset = 0; offset < run.size(); offset += kBlockBytes) {
-        has_torn_data_ |= !verify_and_unpack_block({run.data() + offset, kBlockBytes}, *checksum++);
-      }
+  Task<Status> detect_torn_data(const WriteRecord& write, std::vector<DeviceWrite>& writes) {
+    if (!write.has_data()) co_return absl::OkStatus();
+    const Result<Buffer> blocks = co_await read_joined_runs(scheduler_, device_, write.runs);
+    FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
+    for (size_t index = 0; index < write.checksums.size(); ++index) {
+      Buffer block = Buffer::copy_from(slice_blocks(*blocks, index, 1));
+      has_torn_data_ |= !verify_and_unpack_block(block, write.checksums[index], keyed_checksum_);
     }
+    append_writes(write.runs, *blocks, writes);
     if (has_torn_data_) FEDPOOL_COVER("store.torn_data_dropped");
     co_return absl::OkStatus();
   }
 
   [[nodiscard]] JournalEnd make_journal_end() const {
-    JournalEnd end{.next_page_number = divide_rounding_up(applied_position_, kPagePayloadBytes), .pages = repairs_};
+    JournalEnd end{.next_page_number = divide_rounding_up(applied_position_, kPagePayloadBytes),
+                   .unconfirmed_blocks = unconfirmed_blocks_,
+                   .pages = page_writes_};
+    coalesce_writes(end.unconfirmed_blocks);
     if (const size_t payload_bytes = applied_position_ % kPagePayloadBytes; payload_bytes > 0) {
       // This may replace a longer copy of the page. The remainder of its payload stays, so that only the header sector
       // changes and a torn write leaves one of the two intact.
@@ -195,6 +205,7 @@ class JournalReplay {
   const Geometry& geometry_;
   const Superblock& superblock_;
   StoreState& state_;
+  const KeyedChecksum keyed_checksum_;
 
   // Up to here the records and their data are known to have been durable.
   uint64_t durable_position_;
@@ -203,7 +214,8 @@ class JournalReplay {
   // No completed commit wrote this page or a later one to the journal region.
   uint64_t end_page_number_ = 0;
   Buffer read_ahead_;
-  std::vector<DeviceWrite> repairs_;
+  std::vector<DeviceWrite> unconfirmed_blocks_;
+  std::vector<DeviceWrite> page_writes_;
   RecordSplitter splitter_;
   // Of the page that contains applied_position_.
   Buffer last_payload_;

@@ -10,8 +10,12 @@ namespace fedpool::store {
 struct JournalEnd {
   // Where the next run continues.
   uint64_t next_page_number = 0;
-  // The pages whose copies differ, and then the last page, cut after the last applied record. They must become durable
-  // in this order before a superblock names next_page_number, from when on their keys are no longer checked.
+  // A failed write may be readable from a cache that will never store it, and no sync repeats it. All that the applied
+  // records need and that is not confirmed must therefore be written again. These are their data and index pages.
+  std::vector<DeviceWrite> unconfirmed_blocks;
+  // The pages that are unconfirmed or whose copies differ, and then the last page, cut after the last applied record.
+  // They must become durable in this order before a superblock names next_page_number, from when on their keys are no
+  // longer checked.
   std::vector<DeviceWrite> pages;
 };
 

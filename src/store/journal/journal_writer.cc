@@ -7,6 +7,7 @@ namespace fedpool::store {
 JournalWriter::JournalWriter(const Geometry& geometry, const Superblock& superblock)
     : geometry_(geometry),
       key_(superblock.journal_key),
+      keyed_checksum_(superblock.checksum_key),
       start_position_(superblock.checkpoint.start_position),
       page_number_(superblock.first_page_number),
       durable_commit_{.end_position = get_end_position()} {}
@@ -60,7 +61,7 @@ CommitMark JournalWriter::commit_packed(DeviceWrite block, std::vector<DeviceWri
   ++commit_count_;
   finish_packed_block(
       {key_, page_number_ * kPagePayloadBytes + committed_bytes_, unwritten_.get_bytes().subspan(committed_bytes_)},
-      block.data);
+      keyed_checksum_, block.data);
   writes.push_back(std::move(block));
   return end_commit();
 }

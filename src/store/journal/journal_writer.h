@@ -52,6 +52,7 @@ class JournalWriter {
 
   const Geometry& geometry_;
   JournalKey key_;
+  KeyedChecksum keyed_checksum_;
   uint64_t start_position_;
   // The stream from the start of page_number_, which is the first page not yet sent to the journal region.
   uint64_t page_number_;

@@ -78,6 +78,7 @@ void SimulatedDevice::corrupt_bytes(uint64_t offset, uint64_t length) {
   durable_image_.read_bytes(byte_offset, {&byte, 1});
   byte ^= mask;
   durable_image_.write_bytes(byte_offset, {&byte, 1});
+  erase_failed_writes(byte_offset - byte_offset % kBlockBytes, kBlockBytes);
   const auto [first, last] = cache_.equal_range(byte_offset - byte_offset % kBlockBytes);
   std::for_each(first, last, [&](auto& entry) { entry.second.block.data()[byte_offset % kBlockBytes] ^= mask; });
 }
@@ -85,6 +86,7 @@ void SimulatedDevice::corrupt_bytes(uint64_t offset, uint64_t length) {
 void SimulatedDevice::restore_image(DiskImage image) {
   abandon_operations();
   cache_.clear();
+  failed_writes_.clear();
   unreadable_offsets_.clear();
   durable_image_ = std::move(image);
 }
@@ -96,7 +98,9 @@ void SimulatedDevice::handle_crash(CrashKind kind) {
     }
   }
   abandon_operations();
-  if (kind == CrashKind::kPowerLoss) flush_cache(cached_write_count_, draw_survival_probability());
+  if (kind != CrashKind::kPowerLoss) return;
+  flush_cache(cached_write_count_, draw_survival_probability());
+  failed_writes_.clear();
 }
 
 void SimulatedDevice::check_range(uint64_t offset, size_t length) const {
@@ -142,6 +146,9 @@ Status SimulatedDevice::apply_read(Operation& operation) {
   }
   uint8_t* const output = operation.data.data();
   durable_image_.read_bytes(operation.offset, {output, operation.data.size()});
+  std::for_each(failed_writes_.lower_bound(operation.offset),
+                failed_writes_.lower_bound(operation.offset + operation.data.size()),
+                [&](const auto& entry) { std::ranges::copy(entry.second, output + (entry.first - operation.offset)); });
   std::for_each(cache_.lower_bound(operation.offset), cache_.lower_bound(operation.offset + operation.data.size()),
                 [&](const auto& entry) {
                   std::copy_n(entry.second.block.data(), kBlockBytes, output + (entry.first - operation.offset));
@@ -154,12 +161,14 @@ Status SimulatedDevice::apply_write(Operation& operation) {
   const bool is_durable = operation.write_durability == Durability::kOnCompletion;
   if (options_.fails_writes || (is_durable && options_.fails_syncs)) {
     write_partially(operation.offset, data, draw_survival_probability());
+    if (!options_.fails_writes) add_failed_write(operation.offset, data);
     return make_io_error("write");
   }
   unreadable_offsets_.erase(unreadable_offsets_.lower_bound(operation.offset),
                             unreadable_offsets_.lower_bound(operation.offset + data.size()));
   if (is_durable) {
     cache_.erase(cache_.lower_bound(operation.offset), cache_.lower_bound(operation.offset + data.size()));
+    erase_failed_writes(operation.offset, data.size());
     durable_image_.write_bytes(operation.offset, data);
   } else {
     add_to_cache(operation.offset, data);
@@ -168,6 +177,11 @@ Status SimulatedDevice::apply_write(Operation& operation) {
 }
 
 Status SimulatedDevice::apply_sync(Operation& operation) {
+  for (const auto& [offset, write] : cache_) {
+    if (write.sequence > operation.last_synced_sequence) continue;
+    erase_failed_writes(offset, kBlockBytes);
+    if (options_.fails_syncs) add_failed_write(offset, write.block);
+  }
   flush_cache(operation.last_synced_sequence, options_.fails_syncs ? draw_survival_probability() : 1);
   return options_.fails_syncs ? make_io_error("sync") : absl::OkStatus();
 }
@@ -178,6 +192,16 @@ void SimulatedDevice::add_to_cache(uint64_t offset, const Buffer& data) {
   for (size_t position = 0; position < copy.size(); position += kBlockBytes) {
     cache_.insert({offset + position, {cached_write_count_, copy.get_slice(position, kBlockBytes)}});
   }
+}
+
+void SimulatedDevice::add_failed_write(uint64_t offset, const Buffer& data) {
+  for (size_t position = 0; position < data.size() && options_.caches_failed_syncs; position += kBlockBytes) {
+    failed_writes_[offset + position] = Buffer::copy_from(data.get_slice(position, kBlockBytes));
+  }
+}
+
+void SimulatedDevice::erase_failed_writes(uint64_t offset, uint64_t length) {
+  failed_writes_.erase(failed_writes_.lower_bound(offset), failed_writes_.lower_bound(offset + length));
 }
 
 void SimulatedDevice::flush_cache(uint64_t last_sequence, double survival_probability) {

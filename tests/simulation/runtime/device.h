@@ -20,6 +20,8 @@ struct DeviceOptions {
   bool fails_writes = false;
   // Also fails writes with Durability::kOnCompletion. A failed sync loses or tears the writes that it covers.
   bool fails_syncs = false;
+  // Reads return the writes of a failed sync until a power loss, as from the page cache of Linux. No sync repeats them.
+  bool caches_failed_syncs = false;
 };
 
 // Operations count from their submission.
@@ -78,6 +80,8 @@ class SimulatedDevice final : public Device, private ProcessResource {
   Status apply_write(Operation& operation);
   Status apply_sync(Operation& operation);
   void add_to_cache(uint64_t offset, const Buffer& data);
+  void add_failed_write(uint64_t offset, const Buffer& data);
+  void erase_failed_writes(uint64_t offset, uint64_t length);
   void flush_cache(uint64_t last_sequence, double survival_probability);
   double draw_survival_probability();
   void write_partially(uint64_t offset, ByteSpan data, double survival_probability);
@@ -91,6 +95,8 @@ class SimulatedDevice final : public Device, private ProcessResource {
   std::set<uint64_t> unreadable_offsets_;
   // The completed, unsynced writes by block offset, oldest first.
   absl::btree_multimap<uint64_t, CachedWrite> cache_;
+  // By block offset; see DeviceOptions::caches_failed_syncs. They are older than the writes in cache_.
+  absl::btree_map<uint64_t, Buffer> failed_writes_;
   uint64_t cached_write_count_ = 0;
   std::list<std::shared_ptr<Operation>> operations_;
 };

@@ -95,6 +95,11 @@ Task<> fail_reads(Fault fault) {
   if (try_damage_disk(fault.context, fault.server)) co_await fail_operations<&DeviceOptions::fails_reads>(fault);
 }
 
+Task<> fail_syncs(Fault fault) {
+  fault.server.get_device().get_options().caches_failed_syncs = fault.context.random.draw_bool(0.5);
+  co_await fail_operations<&DeviceOptions::fails_syncs>(fault);
+}
+
 Task<> stall_disk(Fault fault) {
   fault.server.get_device().set_stalled(true);
   co_await fault.wait_for_end();
@@ -248,7 +253,7 @@ std::vector<FaultKind> list_disk_faults() {
       {"unreadable_blocks", kOneServer, corrupt_disk<BlockDamage::kReadError>},
       {"failed_reads", kOneServer, fail_reads},
       {"failed_writes", kOneServer, fail_operations<&DeviceOptions::fails_writes>},
-      {"failed_syncs", kOneServer, fail_operations<&DeviceOptions::fails_syncs>},
+      {"failed_syncs", kOneServer, fail_syncs},
       {"stalled_disk", kOneServer, stall_disk},
       {"slow_disk", kOneServer, slow_down_disk},
       {"full_disk", kOneServer, fill_disk},

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/checksum.h"
+
 namespace fedpool::simulation {
 
 SectorCodec::SectorCodec(Random& random) {
@@ -17,9 +19,14 @@ Buffer SectorCodec::encode_sectors(uint64_t first_sector, std::span<const uint64
   uint8_t* output = data.data();
   for (uint64_t sector = first_sector; const uint64_t value : values) {
     const uint64_t word = value == 0 ? 0 : value | (~sector << 32);
-    const uint8_t* const end = data.data() + (get_offset(++sector) - get_offset(first_sector));
+    const uint8_t* const begin = output;
+    uint8_t* const end = data.data() + (get_offset(++sector) - get_offset(first_sector));
     for (; end - output >= 8; output += sizeof(word)) std::memcpy(output, &word, sizeof(word));
     output = std::copy_n(get_object_bytes(word).data(), end - output, output);
+    uint8_t* const checksum = end - sizeof(uint32_t);
+    if (value != 0 && checksum >= begin + sizeof(word)) {
+      std::ranges::copy(get_object_bytes(compute_crc32c({begin, checksum})), checksum);
+    }
   }
   return data;
 }

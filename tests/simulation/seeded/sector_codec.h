@@ -10,7 +10,8 @@
 namespace fedpool::simulation {
 
 // Converts between the values of a history and volume contents. Each block is cut into kSectorsPerBlock sectors, in
-// some runs of unequal lengths, so that requests have any alignment.
+// some runs of unequal lengths, so that requests have any alignment. A sector ends with its own CRC-32C, so
+// that most blocks, and their torn mixes, have the same one.
 class SectorCodec {
  public:
   explicit SectorCodec(Random& random);

@@ -9,14 +9,14 @@
 #include "unit/runtime/temporary_directory.h"
 
 namespace {
-int transient_error_count = 0;  // How many of the next calls of fdatasync() fail.
+std::vector<int> sync_errors;  // The values of errno with which the next calls of fdatasync() fail, the last first.
 }  // namespace
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int fdatasync(int descriptor) {
-  if (transient_error_count == 0) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
-  --transient_error_count;
-  errno = EAGAIN;
+  if (sync_errors.empty()) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  errno = sync_errors.back();
+  sync_errors.pop_back();
   return -1;
 }
 
@@ -85,9 +85,19 @@ TEST(FileDevice, RetriesATransientError) {
   const TemporaryDirectory directory("/dev/shm");
   const std::unique_ptr<LinuxRuntime> runtime = *LinuxRuntime::create();
   const std::unique_ptr<Device> device = runtime->open_device({directory.get_path("device"), kMiB}).value();
-  transient_error_count = 3;
+  sync_errors = {EAGAIN, ECANCELED, EAGAIN};
   EXPECT_OK(runtime->run(device->sync()));
-  EXPECT_EQ(std::exchange(transient_error_count, 0), 0);
+  EXPECT_THAT(std::exchange(sync_errors, {}), testing::IsEmpty());
+}
+
+TEST(FileDevice, ReportsNoWriteAsDurableAfterAFailedSync) {
+  const TemporaryDirectory directory("/dev/shm");
+  const std::unique_ptr<LinuxRuntime> runtime = *LinuxRuntime::create();
+  const std::unique_ptr<Device> device = runtime->open_device({directory.get_path("device"), kMiB}).value();
+  sync_errors = {EIO};
+  for (int count = 0; count < 2; ++count) EXPECT_THAT(runtime->run(device->sync()), has_error(StatusCode::kInternal));
+  EXPECT_THAT(runtime->run(device->write(0, Buffer::allocate_zeroed(kBlockBytes), Device::Durability::kOnCompletion)),
+              has_error(StatusCode::kInternal));
 }
 
 TEST_P(FileDeviceTest, RefusesASecondUser) {

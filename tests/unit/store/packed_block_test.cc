@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/test_hooks.h"
+#include "simulation/runtime/planted_bug.h"
 #include "unit/store/store_harness.h"
 
 namespace fedpool::store {
@@ -18,11 +19,15 @@ constexpr uint64_t kBarelyCompressibleEpoch = 3;
 
 uint64_t get_coverage_count(const std::string& name) { return test_hooks::get_coverage_counts().at(name); }
 
-Buffer make_packed_block(const Buffer& data) {
-  Buffer block = start_packed_block(data, 6).value();
-  finish_packed_block({.position = 9, .bytes = to_bytes("record")}, block);
+const KeyedChecksum kKeyedChecksum({1});
+
+Buffer make_packed_block(const Buffer& data, uint32_t data_checksum) {
+  Buffer block = start_packed_block(data, data_checksum, 6).value();
+  finish_packed_block({.position = 9, .bytes = to_bytes("record")}, kKeyedChecksum, block);
   return block;
 }
+
+Buffer make_packed_block(const Buffer& data) { return make_packed_block(data, kKeyedChecksum.compute_checksum(data)); }
 
 TEST(PackedBlockTest, ReturnsTheOriginalContentsOrAnErrorAfterAnyChangedByte) {
   const Buffer data = make_data(kObject, {0, 1}, {kBarelyCompressibleEpoch, 1});
@@ -33,23 +38,31 @@ TEST(PackedBlockTest, ReturnsTheOriginalContentsOrAnErrorAfterAnyChangedByte) {
     block.data()[offset] ^= 0x81;
     const std::optional<JournalFragment> fragment = decode_fragment(block);
     ASSERT_TRUE(!fragment || (fragment->position == 9 && to_text(fragment->bytes) == "record"));
-    ASSERT_EQ(verify_and_unpack_block(block, compute_crc32c(data)), fragment.has_value());
+    ASSERT_EQ(verify_and_unpack_block(block, kKeyedChecksum.compute_checksum(data), kKeyedChecksum).has_value(),
+              fragment.has_value());
     ASSERT_TRUE(!fragment || to_text(block) == to_text(data));
     intact_count += fragment ? 1 : 0;
   }
   EXPECT_THAT(intact_count, testing::AllOf(testing::Gt(0), testing::Lt(256))) << "only the padding is unprotected";
-  EXPECT_FALSE(start_packed_block(make_data(kObject, {0, 1}, {kIncompressibleEpoch, 1}), 6));
+  EXPECT_FALSE(start_packed_block(make_data(kObject, {0, 1}, {kIncompressibleEpoch, 1}), 0, 6));
 }
 
 TEST(PackedBlockTest, NeverHasTheChecksumOfItsData) {
   const Buffer data = make_data(kObject, {0, 1}, {kCompressibleEpoch, 1});
-  const uint32_t colliding_checksum = compute_crc32c(make_packed_block(data));
-  // An unfinished block starts with the checksum of its data.
-  Buffer block = start_packed_block(data, 6).value();
-  std::ranges::copy(get_object_bytes(colliding_checksum), block.data());
-  finish_packed_block({.position = 9, .bytes = to_bytes("record")}, block);
-  EXPECT_NE(compute_crc32c(block), colliding_checksum);
-  EXPECT_TRUE(decode_fragment(block));
+  const Buffer packed = make_packed_block(data);
+  for (const uint32_t colliding_checksum : {compute_crc32c(packed), kKeyedChecksum.compute_checksum(packed)}) {
+    const Buffer block = make_packed_block(data, colliding_checksum);
+    EXPECT_FALSE(kKeyedChecksum.verify_checksum(block, colliding_checksum));
+    EXPECT_TRUE(decode_fragment(block));
+  }
+}
+
+TEST(PackedBlockTest, DoesNotPassForOtherDataWithTheSameCrc) {
+  const Buffer freed_data = make_data(kObject, {0, 1}, {kMaxPlainEpoch + kCompressibleEpoch, 1});
+  const Buffer data = make_data(kObject, {0, 1}, {kMaxPlainEpoch + kCompressibleEpoch, 2});
+  ASSERT_EQ(compute_crc32c(freed_data), compute_crc32c(data));
+  Buffer block = make_packed_block(freed_data);
+  EXPECT_FALSE(verify_and_unpack_block(block, kKeyedChecksum.compute_checksum(data), kKeyedChecksum));
 }
 
 // A device that is 85% full. The fixture file depends on this workload.
@@ -88,6 +101,23 @@ class PackedStoreTest : public testing::Test, public StoreHarness {
     }
   }
 
+  // Each commit overwrites one hot block and one other, whose data may take an address that the hot one has freed.
+  // Returns after how many of the commits a power loss would lose an acknowledged write.
+  int count_losses_with_a_hot_block() {
+    StoreHarness restarted(kMinDeviceBytes);
+    int loss_count = 0;
+    for (int commit_index = 0; commit_index < 300; ++commit_index) {
+      for (const BlockWrite& block_write : {make_write({0, 1}, {kCompressibleEpoch, ++sequence}), make_next_write()}) {
+        tasks.spawn([this, block_write]() -> Task<> { EXPECT_OK(co_await store->write_blocks(block_write)); });
+      }
+      EXPECT_TRUE(simulation.wait_until([&] { return tasks.is_empty(); }, 10s));
+      restarted.device.restore_image(device.get_image());
+      EXPECT_OK(restarted.restart());
+      loss_count += restarted.list_extents() == list_extents() ? 0 : 1;
+    }
+    return loss_count;
+  }
+
   Random random{1};
   uint64_t sequence = 1;
   std::vector<Version> versions = std::vector<Version>(kBlockCount, {kCompressibleEpoch, 1});
@@ -107,6 +137,16 @@ TEST_F(PackedStoreTest, PowerLossKeepsEveryAcknowledgedWrite) {
     ASSERT_OK(restart());
     expect_current_blocks();
   }
+}
+
+TEST_F(PackedStoreTest, ReusesNoBlockBeforeATailConfirmsItsReplacement) {
+  open_fragmented_store();
+  // A hot block is packed only if no two free blocks are adjacent.
+  const uint64_t capacity_blocks = store->get_capacity_bytes() / kBlockBytes;
+  ASSERT_OK(write(make_write({kBlockCount, capacity_blocks}, {kCompressibleEpoch, 1})));
+  EXPECT_EQ(count_losses_with_a_hot_block(), 0);
+  const auto bug = simulation::enable_planted_bug("store.packed_block_confirms");
+  EXPECT_GT(count_losses_with_a_hot_block(), 0);
 }
 
 TEST_F(PackedStoreTest, DamageAfterTheConfirmationDelayIsReportedAsCorruption) {

@@ -119,17 +119,31 @@ TEST_F(StoreReadErrorTest, RefusesTwoUnreadableBlocksOfOneGroupAndWritesNothing)
   }
 }
 
-TEST_F(StoreReadErrorTest, OutageOfTheWholeDeviceCountsAsDataLossOnlyAfterAMinute) {
-  ASSERT_OK(restart_from(confirmed_image, {}));
-  for (int outage_index = 0; outage_index < 2; ++outage_index) {
+TEST_F(StoreReadErrorTest, OutageOfTheWholeDeviceStopsTheStoreAfterAMinuteAndIsNeverDataLoss) {
+  crash();
+  Status fatal_error;
+  ASSERT_OK(open({.handle_fatal_error = [&](const Status& status) { fatal_error = status; }}));
+  for (const Duration outage_duration : {1s, 1s, 1s, 55s, 55s, 90s}) {
     device.get_options().fails_reads = true;
-    for (Duration elapsed_time = 0s; elapsed_time < 90s; elapsed_time += 7s) {
-      EXPECT_THAT(read({0, 1}), has_error(elapsed_time < 1min ? StatusCode::kInternal : StatusCode::kDataLoss));
+    for (Duration elapsed_time = 0s; elapsed_time < outage_duration; elapsed_time += 7s) {
+      EXPECT_THAT(read({0, 1}), has_error(StatusCode::kInternal));
       simulation.advance_time(7s);
+      EXPECT_EQ(fatal_error.ok(), elapsed_time < 1min);
     }
     device.get_options().fails_reads = false;
     EXPECT_EQ(count_failing_reads(kBlockCount), 0);
-    simulation.advance_time(2min);
+    simulation.advance_time(30s);
+  }
+  ASSERT_OK(restart());
+  EXPECT_EQ(count_failing_reads(kBlockCount), 0);
+}
+
+TEST_F(StoreReadErrorTest, FailuresThatAlternateWithSuccessfulReadsAreNoDataLoss) {
+  for (uint64_t failure_count = 1; failure_count <= 6; ++failure_count) {
+    for (uint64_t index = 0; index < failure_count; ++index) {
+      faults.failing_read_indices.insert(faults.read_count + 2 * index);
+    }
+    EXPECT_TRUE(has_data({0, 1}, {1, 1})) << failure_count;
   }
 }
 

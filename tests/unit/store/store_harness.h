@@ -14,9 +14,11 @@ namespace fedpool::store {
 inline constexpr ObjectId kObject{GrantId{7}, VolumeId{1}};
 // Large enough for two copies of each journal page.
 inline constexpr uint64_t kMirroredDeviceBytes = kGiB;
+inline constexpr uint64_t kMaxPlainEpoch = UINT32_MAX;
 
 // Returns data that differs for each object, block and version, in every sector. The epoch modulo 3 selects whether it
-// is barely compressible (0), mostly zeros (1) or incompressible (2).
+// is barely compressible (0), mostly zeros (1) or incompressible (2). Above kMaxPlainEpoch, each sector
+// ends with its own CRC-32C, which gives the same one to all blocks and to their torn mixes.
 inline Buffer make_data(ObjectId object_id, BlockRange blocks, Version version) {
   constexpr std::array<size_t, 3> kPlainBytesPerSector{32, 512, 0};
   Buffer data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
@@ -29,6 +31,9 @@ inline Buffer make_data(ObjectId object_id, BlockRange blocks, Version version) 
       word ^= state;
     }
     std::memcpy(data.data() + offset, words.data(), sizeof(words));
+    if (version.epoch <= kMaxPlainEpoch) continue;
+    const uint32_t checksum = compute_crc32c(get_object_bytes(words).first(sizeof(words) - sizeof(checksum)));
+    std::memcpy(data.data() + offset + sizeof(words) - sizeof(checksum), &checksum, sizeof(checksum));
   }
   return data;
 }

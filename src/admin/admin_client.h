@@ -172,7 +172,7 @@ class AdminClient {
   Task<Status> set_drain(proto::ServerRef server, bool is_draining);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
-  Task<Result<uint32_t>> get_gateway_generation(std::string gateway_name);
+  Task<Result<uint32_t>> get_gateway_generation(std::string gateway_name, bool is_for_credential);
   // Calls every server. Raises `generation` to the highest one that any of them has.
   Task<Result<GatewayRevocation>> broadcast_gateway_generation(std::string gateway_name, uint32_t& generation);
   Task<Result<uint64_t>> count_fitting_pools(proto::PoolTarget target);

@@ -17,11 +17,12 @@ constexpr size_t kMaxListedNameCount = 8;
 
 }  // namespace
 
-Task<Result<uint32_t>> AdminClient::get_gateway_generation(std::string gateway_name) {
+Task<Result<uint32_t>> AdminClient::get_gateway_generation(std::string gateway_name, bool is_for_credential) {
   const auto contact = co_await fleet_.get_cluster_record();
   if (!contact.ok()) co_return contact.status();
   proto::SetGatewayGenerationRequest request;
   request.set_name(gateway_name);
+  request.set_is_for_credential(is_for_credential);
   const auto response = co_await endpoint_.call(contact->server().address(), request, kServerTimeout);
   if (!response.ok()) co_return response.status();
   co_return response->generation();
@@ -57,7 +58,7 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
 
 Task<Result<GatewayCredential>> AdminClient::issue_gateway_credential(std::string gateway_name,
                                                                       rpc::ClusterSecret secret) {
-  Result<uint32_t> generation = co_await get_gateway_generation(gateway_name);
+  Result<uint32_t> generation = co_await get_gateway_generation(gateway_name, /*is_for_credential=*/true);
   if (!generation.ok()) co_return generation.status();
   while (membership::is_revoked_generation(*generation)) {
     FEDPOOL_CO_RETURN_IF_ERROR((co_await broadcast_gateway_generation(gateway_name, ++*generation)).status());
@@ -66,19 +67,32 @@ Task<Result<GatewayCredential>> AdminClient::issue_gateway_credential(std::strin
 }
 
 Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_name) {
-  Result<uint32_t> generation = co_await get_gateway_generation(gateway_name);
+  Result<uint32_t> generation = co_await get_gateway_generation(gateway_name, /*is_for_credential=*/false);
   if (!generation.ok()) co_return generation.status();
-  // Repeats if the first server had missed a later credential.
-  while (true) {
+  uint64_t closed_link_count = 0;
+  // Repeats if the first server had missed a later credential, or if a silent server may know one.
+  for (bool covers_silent_servers = false;;) {
     if (!membership::is_revoked_generation(*generation)) ++*generation;
     Result<GatewayRevocation> result = co_await broadcast_gateway_generation(gateway_name, *generation);
-    if (!result.ok() || membership::is_revoked_generation(*generation)) co_return result;
+    if (!result.ok()) co_return result;
+    closed_link_count += result->closed_link_count;
+    result->closed_link_count = closed_link_count;
+    if (!result->silent_servers.empty() && !std::exchange(covers_silent_servers, true)) {
+      *generation = membership::get_revocation_generation(*generation, runtime_.get_wall_time());
+    } else if (membership::is_revoked_generation(*generation)) {
+      co_return result;
+    }
   }
 }
 
 Task<Status> AdminClient::check_secret_rollout(rpc::ClusterSecret secret) {
   const Result<std::vector<proto::ServerRecord>> servers = co_await fleet_.list_servers();
   if (!servers.ok()) co_return servers.status();
+  if (secret.get_keys().size() == 1) {
+    // Version 0.3.0 cannot read a secret file with two keys, and does not serve this query either.
+    uint32_t generation = 0;
+    FEDPOOL_CO_RETURN_IF_ERROR((co_await broadcast_gateway_generation("any", generation)).status());
+  }
   std::vector<uint32_t> expected_fingerprints;
   if (secret.get_keys().size() > 1)
     std::ranges::transform(secret.get_keys(), std::back_inserter(expected_fingerprints),

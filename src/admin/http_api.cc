@@ -147,9 +147,7 @@ std::optional<HttpResponse> refuse_unauthorized(const rpc::ClusterSecret& secret
   return response;
 }
 
-}  // namespace
-
-Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request) {
+Task<HttpResponse> route_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request) {
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   const auto& [path, query] = target;
   if (const auto file = find_static_file(path); file && request.method == "GET") co_return *file;
@@ -162,10 +160,6 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSec
     if (names) allowed_methods.push_back(route.method);
     if (!names || route.method != request.method) continue;
     Result<HttpResponse> response = co_await call_route(route, {admin, secret, *names}, query, request.body);
-    if (request.method != "GET") {
-      log_info("audit: caller=http address={} requests: {} {:.300}: {}", request.peer_address, request.method,
-               request.target, absl::StatusCodeToString(response.status().code()));
-    }
     if (!response.ok())
       co_return make_error_response(get_http_status_code(response.status()), replace_flag_names(response.status()));
     co_return *std::move(response);
@@ -176,6 +170,17 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSec
   HttpResponse response = make_error_response(
       405, absl::UnimplementedError("this path does not support the method " + quote_text(request.method)));
   response.headers["Allow"] = fmt::to_string(fmt::join(allowed_methods, ", "));
+  co_return response;
+}
+
+}  // namespace
+
+Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request) {
+  HttpResponse response = co_await route_request(admin, secret, request);
+  if (request.method != "GET") {
+    log_info("audit: caller=http address={} requests: {:.20} {:.300}: status_code={}", request.peer_address,
+             request.method, request.target, response.status_code);
+  }
   co_return response;
 }
 

@@ -18,7 +18,6 @@ namespace http = boost::beast::http;
 
 using RequestParser = http::request_parser<http::string_body>;
 
-constexpr size_t kMaxBufferedBytes = HttpServer::kMaxHeaderBytes + HttpServer::kMaxBodyBytes;
 constexpr Duration kLingerTimeout = 250ms;
 
 HttpResponse make_parse_error_response(boost::beast::error_code error) {
@@ -61,7 +60,8 @@ class HttpServer::Connection final : public StreamHandler {
     RequestParser parser;
     parser.header_limit(kMaxHeaderBytes);
     parser.body_limit(kMaxBodyBytes);
-    const boost::beast::error_code error = co_await read_request(parser);
+    std::string authorization;
+    const boost::beast::error_code error = co_await read_request(parser, authorization);
     if (error == http::error::end_of_stream) co_return false;
     if (error) {
       co_await write_response(make_parse_error_response(error), /*is_keep_alive=*/false, /*has_body=*/true);
@@ -71,9 +71,8 @@ class HttpServer::Connection final : public StreamHandler {
     const auto& request = parser.get();
     const bool is_head = request.method() == http::verb::head;
     is_idle_ = false;
-    const HttpResponse response =
-        co_await handler({is_head ? "GET" : request.method_string(), request.target(),
-                          request[http::field::authorization], request.body(), stream_->get_peer_address()});
+    const HttpResponse response = co_await handler({is_head ? "GET" : request.method_string(), request.target(),
+                                                    authorization, request.body(), stream_->get_peer_address()});
     const bool is_sent = co_await write_response(response, request.keep_alive(), !is_head);
     is_idle_ = true;
     co_return is_sent&& request.keep_alive();
@@ -108,23 +107,33 @@ class HttpServer::Connection final : public StreamHandler {
     co_return co_await changed_.wait_until(deadline);
   }
 
-  // Returns end_of_stream after a close or a timeout.
-  Task<boost::beast::error_code> read_request(RequestParser& parser) {
+  // Returns end_of_stream after a close or a timeout. Stores the header's field in `authorization`, because the parser
+  // adds the fields of a trailer to those of the header.
+  Task<boost::beast::error_code> read_request(RequestParser& parser, std::string& authorization) {
     const TimePoint deadline = runtime_.get_time() + kTransferTimeout;
-    while (!parser.is_done()) {
+    for (size_t header_bytes = 0; !parser.is_done();) {
       const bool was_header_done = parser.is_header_done();
+      // The parser's own header_limit covers only one call and no trailer, and it throws for a field of 64 KiB.
+      const size_t max_input_bytes = kMaxHeaderBytes - (was_header_done ? 0 : header_bytes);
+      const bool is_at_limit = input_.size() >= max_input_bytes;
       boost::beast::error_code error = http::error::need_more;
+      size_t consumed_bytes = 0;
       if (!input_.empty()) {
         error = {};
-        input_.erase(0, parser.put(boost::asio::buffer(input_), error));
+        consumed_bytes = parser.put(boost::asio::buffer(input_, max_input_bytes), error);
+        input_.erase(0, consumed_bytes);
+        if (!was_header_done) header_bytes += consumed_bytes;
       }
       if (error == http::error::need_more) {
-        if (input_.size() > kMaxBufferedBytes) co_return http::error::body_limit;
-        if (!co_await wait_for_input(deadline)) co_return http::error::end_of_stream;
+        if (is_at_limit && consumed_bytes == 0) co_return http::error::header_limit;
+        if (!is_at_limit && !co_await wait_for_input(deadline)) co_return http::error::end_of_stream;
       } else if (error) {
         co_return error;
-      } else if (!was_header_done && boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
-        stream_->write_copy(to_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
+      } else if (!was_header_done) {
+        authorization = parser.get()[http::field::authorization];
+        if (boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+          stream_->write_copy(to_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
+        }
       }
     }
     co_return boost::beast::error_code();

@@ -29,13 +29,17 @@ Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments) {
 Task<> follow_secret_file(Runtime& runtime, std::string path, rpc::ClusterSecret secret, rpc::Endpoint* endpoint) {
   constexpr Duration kPollInterval = 1s;
   // A pipe can be read only once.
-  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) co_return;
+  std::error_code error;
+  const bool is_regular_file = std::filesystem::is_regular_file(path, error);
   for (Status previous_status;; co_await sleep_until(runtime, runtime.get_next_tick(kPollInterval))) {
-    const Result<rpc::ClusterSecret> loaded = rpc::read_secret_file(path);
+    const Result<rpc::ClusterSecret> loaded = is_regular_file ? rpc::read_secret_file(path) : secret;
     Status status = loaded.status();
-    if (loaded.ok() && loaded->get_keys() != secret.get_keys()) {
-      status = secret.replace_keys(*loaded);
-      if (status.ok()) log_info("loaded the changed secret file {}", path);
+    if (loaded.ok() && loaded->get_subject().has_value() != secret.get_subject().has_value()) {
+      status = absl::FailedPreconditionError("a change between a secret and a gateway credential needs a restart");
+    } else if (loaded.ok() && loaded->get_keys() != secret.get_keys()) {
+      // A paused process can miss every step of a rotation, so the file need not share a key with `secret`.
+      secret.replace_keys(*loaded);
+      log_info("loaded the changed secret file {}", path);
     }
     if (status != std::exchange(previous_status, status) && !status.ok()) {
       log_warning("keeping the present secret instead of {}: {}", path, get_message(status));

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -15,18 +17,28 @@
 namespace fedpool::cli {
 namespace {
 
+// Returns the ASCII value at `region`, which lies within one line. Its columns count UTF-8 characters from 1.
+std::string get_source_text(const toml::source_region& region, const std::vector<std::string>& lines) {
+  std::string line = lines[region.begin.line - 1];
+  std::erase_if(line, [](char byte) { return (byte & 0xC0) == 0x80; });
+  return line.substr(region.begin.column - 1, region.end.column - region.begin.column);
+}
+
 // Returns `node` as it would be typed on the command line.
-std::string format_node(const toml::node& node) {
+std::string format_node(const toml::node& node, const std::vector<std::string>& lines) {
+  // The racks 3.1 and 3.10 are the same number.
+  if (node.is_floating_point()) return get_source_text(node.source(), lines);
   if (node.is_string()) return node.as_string()->get();
   if (!node.is_array()) return (std::ostringstream() << toml::node_view(node)).str();
   std::vector<std::string> items;
-  for (const toml::node& item : *node.as_array()) items.push_back(format_node(item));
+  for (const toml::node& item : *node.as_array()) items.push_back(format_node(item, lines));
   return fmt::to_string(fmt::join(items, ","));
 }
 
 class ConfigReader {
  public:
-  ConfigReader(std::string path, const std::vector<CommandGroup>& groups) : path_(std::move(path)) {
+  ConfigReader(std::string path, const std::string& text, const std::vector<CommandGroup>& groups)
+      : path_(std::move(path)), lines_(absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"), '\n')) {
     parameters_by_group_[""] = make_global_parameters();
     for (const CommandGroup& group : groups) {
       const auto command = std::ranges::find(group.commands, "run", &Command::name);
@@ -40,7 +52,7 @@ class ConfigReader {
       const std::string name = absl::StrReplaceAll(absl::AsciiStrToLower(std::string(key.str())), {{"_", "-"}});
       const std::string origin = fmt::format("{}:{}: {}", path_, node.source().begin.line, quote_text(key.str()));
       if (!node.is_table()) {
-        FEDPOOL_RETURN_IF_ERROR(add_setting(settings, group_name, "--" + name, {format_node(node), origin}));
+        FEDPOOL_RETURN_IF_ERROR(add_setting(settings, group_name, "--" + name, {format_node(node, lines_), origin}));
       } else if (group_name.empty() && parameters_by_group_.contains(name)) {
         FEDPOOL_RETURN_IF_ERROR(read_table(*node.as_table(), name, ""));
       } else if (!group_name.empty() && instance.empty()) {
@@ -70,6 +82,7 @@ class ConfigReader {
   }
 
   std::string path_;
+  std::vector<std::string> lines_;
   std::map<std::string, std::vector<Parameter>> parameters_by_group_;
   std::map<std::string, Settings> settings_by_table_;
 };
@@ -80,7 +93,7 @@ Result<std::map<std::string, Settings>> read_config_file(const std::string& path
                                                          const std::vector<CommandGroup>& groups) {
   const Result<std::string> text = read_small_file(path);
   if (!text.ok()) return text.status();
-  ConfigReader reader(path, groups);
+  ConfigReader reader(path, *text, groups);
   try {
     FEDPOOL_RETURN_IF_ERROR(reader.read_table(toml::parse(*text), "", ""));
   } catch (const toml::parse_error& error) {

@@ -35,17 +35,35 @@ Task<Status> serve_http(Session session) {
 }
 
 // Runs `function` with its own event loop and links. Its failure stops the process.
-std::future<Status> start_thread(const Arguments& arguments, std::function<Task<Status>(Session)> function,
-                                 std::optional<std::string> gateway_name) {
+std::future<Status> start_thread(const Session& parent, std::function<Task<Status>(Session)> function,
+                                 rpc::PeerIdentity identity) {
   return std::async(std::launch::async,
-                    [&arguments, function = std::move(function), gateway_name = std::move(gateway_name)] {
-                      Status status = run_session(arguments, function, gateway_name);
+                    [&arguments = parent.arguments, known_servers = parent.endpoint.get_known_servers(),
+                     function = std::move(function), identity = std::move(identity)] {
+                      Status status = run_session(arguments, function, identity, known_servers);
                       if (!status.ok()) kill(getpid(), SIGTERM);
                       return status;
                     });
 }
 
-// All that the threads share. Otherwise each is a gateway of its own to the cluster.
+rpc::PeerIdentity make_gateway_identity(const Arguments& arguments) {
+  return {.name = arguments.get_text("--name"), .is_gateway = true};
+}
+
+// Keeps the known servers current while no volume is attached. The directory's voters follow the fleet's turnover.
+Task<> follow_directory_voters(Session session) {
+  constexpr Duration kPollInterval = 5s;
+  membership::FleetClient fleet(session.runtime, session.endpoint, session.arguments.get_items("--join"));
+  for (;; co_await sleep_for(session.runtime, kPollInterval)) {
+    const auto record = co_await fleet.get_cluster_record();
+    if (!record.ok()) continue;
+    for (const proto::ServerRef& voter : record->cluster().directory_voters()) {
+      session.endpoint.get_known_servers()->add_address(voter.address());
+    }
+  }
+}
+
+// With the known servers, all that the threads share. Otherwise each is a gateway of its own to the cluster.
 struct PoolLimits {
   client::BudgetRegistry budgets;
   SharedRegistry<std::string, nbd::Usage> usage_by_pool;
@@ -112,16 +130,19 @@ Task<Status> serve_volumes(Session session) {
   std::list<std::future<Status>> threads;
   for (Mailbox& mailbox : mailboxes) {
     threads.push_back(start_thread(
-        arguments, [&limits, &mailbox](Session own) { return serve_transferred_connections(own, limits, mailbox); },
-        arguments.get_text("--name")));
+        session, [&limits, &mailbox](Session own) { return serve_transferred_connections(own, limits, mailbox); },
+        make_gateway_identity(arguments)));
   }
   // HTTP has its own thread, so that a listing of a large fleet does not delay block I/O.
   if (arguments.contains("--http-listen")) {
-    threads.push_back(start_thread(arguments, serve_http, std::nullopt));
+    threads.push_back(
+        start_thread(session, serve_http, {.name = arguments.get_text("--name"), .is_gateway_api = true}));
   } else {
     notify_service_manager("READY=1");
   }
 
+  TaskScope tasks;
+  tasks.spawn(follow_directory_voters(session));
   co_await termination;
   co_await service.server->shut_down(kShutdownTimeout);
   Status status;
@@ -142,7 +163,8 @@ Status run_gateway(const Arguments& given_arguments) {
   arguments.set_default("--threads", {.number = std::max(default_thread_count, 1U)});
   arguments.set_default("--io-threads", {.number = default_thread_count});
   arguments.set_default("--name", {.text = get_host_name()});
-  return run_session(arguments, serve_volumes, arguments.get_text("--name"));
+  rpc::KnownServers known_servers;
+  return run_session(arguments, serve_volumes, make_gateway_identity(arguments), &known_servers);
 }
 
 }  // namespace

@@ -22,11 +22,12 @@ std::string get_caller_name() {
 }  // namespace
 
 Status run_session(const Arguments& arguments, const std::function<Task<Status>(Session)>& function,
-                   const std::optional<std::string>& gateway_name) {
+                   const std::optional<rpc::PeerIdentity>& identity, rpc::KnownServers* known_servers) {
   FEDPOOL_RETURN_IF_ERROR(require_join_addresses(arguments));
   Result<rpc::EndpointOptions> options = load_endpoint_options(arguments);
   if (!options.ok()) return options.status();
-  options->identity = {.name = gateway_name.value_or(get_caller_name()), .is_gateway = gateway_name.has_value()};
+  options->identity = identity.value_or(rpc::PeerIdentity{.name = get_caller_name()});
+  options->known_servers = known_servers;
   const Result<std::unique_ptr<LinuxRuntime>> runtime =
       LinuxRuntime::create(arguments.get_duration("--busy-poll"), arguments.get_number("--io-threads"));
   if (!runtime.ok()) return runtime.status();

@@ -32,10 +32,11 @@ struct Session {
   }
 };
 
-// Connects to the cluster that --join and --secret-file name, and runs `function` to completion. With a
-// `gateway_name`, the servers permit only what a gateway may do.
+// Connects to the cluster that --join and --secret-file name, and runs `function` to completion. `identity` defaults to
+// the user. For `known_servers`, see rpc::EndpointOptions.
 Status run_session(const Arguments& arguments, const std::function<Task<Status>(Session)>& function,
-                   const std::optional<std::string>& gateway_name = std::nullopt);
+                   const std::optional<rpc::PeerIdentity>& identity = std::nullopt,
+                   rpc::KnownServers* known_servers = nullptr);
 
 // Adapts a coroutine to Command::run.
 template <Task<Status> (*kFunction)(Session)>

@@ -28,11 +28,17 @@ constexpr rpc::HedgeOptions kRackOptions = {.delay = 700ms, .timeout = 1400ms};
 constexpr Duration kMirrorTimeout = 300ms;
 constexpr rpc::HedgeOptions kLocateOptions = {.delay = 100ms, .timeout = 500ms, .priority = rpc::Priority::kBackground};
 
+std::vector<Address> add_known_servers(const rpc::Endpoint& endpoint, std::vector<Address> join_addresses) {
+  if (const rpc::KnownServers* servers = endpoint.get_known_servers()) servers->append_addresses(join_addresses);
+  return join_addresses;
+}
+
 template <typename Request>
 Task<Result<typename Request::Response>> call_join_address(Runtime& runtime, rpc::Endpoint& endpoint,
                                                            std::vector<Address> addresses, Request request,
                                                            rpc::HedgeOptions options = kJoinOptions) {
-  auto response = co_await rpc::call_any(runtime, endpoint, addresses, std::move(request), options);
+  auto response =
+      co_await rpc::call_any(runtime, endpoint, add_known_servers(endpoint, addresses), std::move(request), options);
   if (response.ok()) co_return response;
   co_return rpc::make_no_answer_error(addresses, response.status());
 }
@@ -103,7 +109,7 @@ class RackCollector {
 
   // Keeps the longest of the listings that the rack's mirrors and a join address hold.
   Task<> fetch_last_listing(size_t rack_index) {
-    std::vector<std::vector<Address>> sources = {join_addresses_};
+    std::vector<std::vector<Address>> sources = {add_known_servers(endpoint_, join_addresses_)};
     for (size_t distance = 1; distance <= kMirrorRackCount; ++distance) {
       for (const Address& address : listings_[(rack_index + distance) % listings_.size()].mirror_addresses()) {
         sources.push_back({address});

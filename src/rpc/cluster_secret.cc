@@ -79,14 +79,4 @@ ClusterSecret::ClusterSecret(std::string_view text, std::string_view accepted_te
   if (!accepted_text.empty()) state_->keys.emplace_back(accepted_text);
 }
 
-Status ClusterSecret::replace_keys(const ClusterSecret& successor) {
-  const bool is_rotation_step = std::ranges::count(get_keys(), successor.get_primary_key()) > 0 &&
-                                std::ranges::count(successor.get_keys(), get_primary_key()) > 0;
-  if (!is_rotation_step && !(get_subject() && successor.get_subject())) {
-    return absl::FailedPreconditionError("the new secret is not the next step of a rotation");
-  }
-  *state_ = *successor.state_;
-  return absl::OkStatus();
-}
-
 }  // namespace fedpool::rpc

@@ -64,8 +64,7 @@ class ClusterSecret {
     return get_primary_key().compute_mac(purpose, parts);
   }
 
-  // Fails with kFailedPrecondition if the change would disconnect this process from those that have not made it yet.
-  Status replace_keys(const ClusterSecret& successor);
+  void replace_keys(const ClusterSecret& successor) { *state_ = *successor.state_; }
 
  private:
   struct State {

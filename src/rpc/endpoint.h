@@ -13,6 +13,7 @@
 #include "base/units.h"
 #include "rpc/attached_data.h"
 #include "rpc/connection_budget.h"
+#include "rpc/known_servers.h"
 #include "runtime/condition.h"
 
 namespace fedpool::rpc {
@@ -34,6 +35,8 @@ struct PeerIdentity {
   std::string name;  // Empty for a server.
   bool is_gateway = false;
   std::optional<uint32_t> credential_generation;
+  // The HTTP API of the gateway `name`, which may administer the cluster until that gateway is revoked.
+  bool is_gateway_api = false;
 };
 
 struct LinkReview {
@@ -97,6 +100,9 @@ class Endpoint {
   // Closes the links whose key or peer is no longer accepted, and some outgoing ones that do not use the primary key.
   // Call it about once a second if either can change.
   virtual LinkReview review_links() { return {}; }
+
+  // Returns EndpointOptions::known_servers.
+  [[nodiscard]] virtual KnownServers* get_known_servers() const { return nullptr; }
 
   RoundTripEstimator& get_round_trip() { return round_trip_; }
 

@@ -44,12 +44,16 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   }
   void set_frame_handler(FrameHandler* handler) override { frame_handler_ = handler; }
 
+  KnownServers* get_known_servers() const override { return options_.known_servers; }
+
   LinkReview review_links() override {
     LinkReview review;
     size_t reconnection_count = 0;
     for (const auto& [link_id, link] : links_) {
       const uint32_t fingerprint = link->get_key_fingerprint();
       if (fingerprint == 0 || link->is_closed()) continue;
+      if (link->is_outgoing() && get_known_servers() != nullptr)
+        get_known_servers()->add_address(link->get_peer_address());
       if (std::ranges::count(options_.secret.get_keys(), fingerprint, &SecretKey::get_fingerprint) == 0 ||
           !check_peer(*link).ok()) {
         link->close(absl::StatusCode::kUnavailable, "the peer is no longer accepted");
@@ -133,13 +137,15 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     proto::IdentifyRequest request;
     request.set_name(options_.identity.name);
     request.set_is_gateway(options_.identity.is_gateway);
+    request.set_is_gateway_api(options_.identity.is_gateway_api);
     link.send_notification(get_method_id<proto::IdentifyRequest>(), to_bytes(request.SerializeAsString()));
   }
 
   static void accept_identity(PeerLink& link, const Frame& frame) {
     proto::IdentifyRequest request;
     if (request.ParseFromArray(frame.payload.data(), static_cast<int>(frame.payload.size()))) {
-      link.set_declared_identity({request.name(), request.is_gateway()});
+      link.set_declared_identity(
+          {.name = request.name(), .is_gateway = request.is_gateway(), .is_gateway_api = request.is_gateway_api()});
     }
     link.send_response(frame.get_call_header().call_id, SerializedMessage());
   }

@@ -39,6 +39,8 @@ struct EndpointOptions {
   PeerIdentity identity;
   // nullptr admits everything. Must outlive the endpoint.
   const AccessPolicy* access_policy = nullptr;
+  // Unless nullptr, review_links() adds the peers of the open outgoing links. Must outlive the endpoint.
+  KnownServers* known_servers = nullptr;
 };
 
 // Fails if listen_address cannot be bound. Calls to a peer with another secret fail with kUnauthenticated, and calls to

@@ -30,7 +30,7 @@ bool is_gateway_method(uint32_t method_id) {
 }  // namespace
 
 Status ServerAccessPolicy::admit_peer(const rpc::PeerIdentity& peer) const {
-  if (!peer.is_gateway) return absl::OkStatus();
+  if (!peer.is_gateway && !peer.is_gateway_api) return absl::OkStatus();
   const uint32_t generation = get_generation_(peer.name);
   const bool is_revoked = peer.credential_generation ? *peer.credential_generation < generation
                                                      : membership::is_revoked_generation(generation);

@@ -32,7 +32,7 @@ Description describe_request(const proto::ForgetServersRequest& request) {
 }
 
 Description describe_request(const proto::SetGatewayGenerationRequest& request) {
-  if (request.generation() == 0) return std::nullopt;
+  if (request.generation() == 0 && !request.is_for_credential()) return std::nullopt;
   return fmt::format("gateway {} name={}",
                      membership::is_revoked_generation(request.generation()) ? "revoke" : "credential", request.name());
 }

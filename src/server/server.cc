@@ -57,6 +57,7 @@ class StorageServer final : public Server {
         options_(fill_defaults(std::move(options))),
         incarnation_(runtime.get_random().draw_id<Incarnation>()),
         offer_timer_(runtime, [this] {
+          reviewed_keys_ = options_.secret.get_keys();
           secondary_secret_peer_ = endpoint_->review_links().secondary_key_peer.substr(0, kMaxNameLength);
           publish_offer();
         }) {}
@@ -223,8 +224,8 @@ class StorageServer final : public Server {
     offer.set_granted_capacity_bytes(bid.granted_bytes());
     offer.set_granted_iops(static_cast<uint64_t>(std::ceil(bid.granted_iops())));
     offer.set_latency_us(bid.device_latency_us());
-    if (const std::vector<rpc::SecretKey>& keys = options_.secret.get_keys(); keys.size() > 1) {
-      for (const rpc::SecretKey& key : keys) offer.add_secret_fingerprints(key.get_fingerprint());
+    if (reviewed_keys_.size() > 1) {
+      for (const rpc::SecretKey& key : reviewed_keys_) offer.add_secret_fingerprints(key.get_fingerprint());
     }
     offer.set_secondary_secret_peer(secondary_secret_peer_);
     offer.set_disk_condition(agent_ ? agent_->get_disk_condition() : proto::DISK_CONDITION_NORMAL);
@@ -259,6 +260,7 @@ class StorageServer final : public Server {
   uint64_t published_used_bytes_ = 0;
   DiskWitness witness_;
   std::string secondary_secret_peer_;
+  std::vector<rpc::SecretKey> reviewed_keys_;  // The keys for which secondary_secret_peer_ was determined.
   ServerAccessPolicy access_policy_{
       [this](const std::string& name) { return membership_->get_gateway_generation(name); },
       [this](PoolId pool_id) { return get_pool_name(pool_id); }};

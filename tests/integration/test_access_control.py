@@ -1,5 +1,7 @@
 """Gateway credentials, rotation of the cluster secret, and the audit log."""
 
+import http.client
+import signal
 import socket
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -10,9 +12,10 @@ import pytest
 
 from harness.cli import Cli, CommandError
 from harness.load import make_nbd_uri
-from harness.local_cluster import LocalCluster
+from harness.local_cluster import LocalCluster, run_local_cluster
 from harness.logs import wait_for_log_text
 from harness.nbd_clients import connect_libnbd
+from harness.ports import reserve_ports
 from harness.waiting import wait_until
 
 BLOCK_BYTES = 4096
@@ -132,6 +135,78 @@ def test_secret_rotation_fails_no_request(start_cluster: Callable[..., LocalClus
             "the old secret to be refused",
         )
     assert cluster.wait_for_healthy_pool("db")["counters"]["started_move_count"] == 0
+
+
+def test_paused_processes_load_the_secret_after_missing_every_step(start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(4, 4)
+    uri = cluster.create_volume("db")
+    paused_names = ("server-3", "gateway")
+    for name in paused_names:
+        cluster.send_signal(name, signal.SIGSTOP)
+    for _ in range(3):
+        cluster.cli.run("secret", "rotate", "--force")
+        wait_until(lambda: cluster.cli.run_unchecked("pool", "list").returncode == 0, "the servers to load the step")
+    for name in paused_names:
+        cluster.send_signal(name, signal.SIGCONT)
+        wait_for_log_text(cluster.directory / f"logs/{name}.log", "loaded the changed secret file")
+    wait_until(lambda: cluster.cli.list_servers()["server-3"]["state"] == "up", "server-3 to rejoin")
+    with connect_libnbd(uri) as handle:
+        handle.pwrite(b"a", 0)
+
+
+def test_rotation_is_refused_beside_version_0_3_0(binary: Path, get_release_binary: Callable[[str], Path]) -> None:
+    with run_local_cluster(get_release_binary("0.3.0"), 3, 3, "--uncapped", "--capacity=64MiB") as cluster:
+        cli = Cli(binary, cluster.cli.environment["FEDPOOL_JOIN"], cluster.directory / "secret")
+        with pytest.raises(CommandError, match=r"server-\d' must be upgraded"):
+            cli.run("secret", "rotate")
+
+
+def test_revocation_covers_a_credential_that_only_silent_servers_know(
+    start_cluster: Callable[..., LocalCluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(3, 3)
+    cluster.kill_processes("server-2")
+    # A server of another cluster with the same secret issues the credential that server-2 could have issued.
+    with reserve_ports(1) as port:
+        other_cli = Cli(cluster.cli.binary, f"127.0.0.1:{port}", cluster.directory / "secret")
+        command = f"server run --rack=a --listen=127.0.0.1:{port} --data-dir={tmp_path}/data --capacity=64MiB"
+        command += " --iops=100 --bandwidth=10MB/s --latency=1ms"
+        with other_cli.start_process(tmp_path / "log", *command.split()) as server:
+            try:
+                wait_until(lambda: other_cli.run_unchecked("gateway", "revoke", "host-6").returncode == 0, "the server")
+                (tmp_path / "credential").write_text(other_cli.run("gateway", "credential", "host-6"))
+            finally:
+                server.kill()
+    cli = Cli(cluster.cli.binary, cluster.cli.environment["FEDPOOL_JOIN"], tmp_path / "credential")
+    assert cli.list_servers()
+    cluster.cli.run("gateway", "revoke", "host-6")
+    with pytest.raises(CommandError, match="'host-6' is revoked"):
+        cli.list_servers()
+
+
+def test_revocation_cuts_off_the_http_api_and_refusals_are_audited(cluster: LocalCluster, tmp_path: Path) -> None:
+    token = cluster.cli.run("secret", "token").strip()
+    with (
+        reserve_ports(1) as port,
+        run_gateway(cluster.cli, tmp_path, "--name=host-4", f"--http-listen=127.0.0.1:{port}"),
+    ):
+        wait_for_log_text(tmp_path / "gateway.log", "serving the dashboard")
+        connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
+
+        def request_credential(token: str) -> int:
+            connection.request(
+                "PUT", "/api/v1/gateways/host-5/credential", headers={"Authorization": f"Bearer {token}"}
+            )
+            response = connection.getresponse()
+            response.read()
+            return response.status
+
+        assert request_credential(token) == 200
+        assert any("gateway credential name=host-5" in path.read_text() for path in cluster.directory.glob("logs/*"))
+        assert request_credential("wrong") == 401
+        wait_for_log_text(tmp_path / "gateway.log", "PUT /api/v1/gateways/host-5/credential: status_code=401")
+        cluster.cli.run("gateway", "revoke", "host-4")
+        assert request_credential(token) == 403
 
 
 def test_attached_volume_is_deleted_only_by_force(cluster: LocalCluster) -> None:

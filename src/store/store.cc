@@ -172,10 +172,10 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
     state = std::make_unique<StoreState>(compute_geometry(device_bytes), options.memory_limit_bytes);
     superblock.server_id = runtime.get_random().draw_id<ServerId>();
   }
-  if ((superblock.required_features & kKeyedChecksumsFeature) == 0) runtime.fill_secure_random(superblock.checksum_key);
-  superblock.required_features = kSupportedFeatures;
   // The new key invalidates whatever the previous run wrote past the end of its journal.
   runtime.fill_secure_random(superblock.journal_key);
+  if ((superblock.required_features & kKeyedChecksumsFeature) == 0) superblock.checksum_key = superblock.journal_key;
+  superblock.required_features = kSupportedFeatures;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(device, superblock));
   co_return std::make_unique<DeviceStore>(runtime, device, superblock, !existing->has_value(), *std::move(state),
                                           std::move(options));

@@ -112,7 +112,7 @@ def test_foreign_data_is_refused_and_left_unchanged(
 ) -> None:
     write_foreign_data(device)
     expected_contents = device.read_bytes()
-    with pytest.raises(CommandError, match=r"exited 1.*foreign data"):
+    with pytest.raises(CommandError, match=r"(?s)exited 1.*foreign data"):
         server.cli.run(*server.command, "--device", device)
     assert device.read_bytes() == expected_contents
 

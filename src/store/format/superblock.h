@@ -42,7 +42,7 @@ struct Superblock {
   uint64_t first_page_number = 0;
   // One bit for each extension of the format that the device uses.
   uint64_t required_features = 0;
-  // For the checksums of data blocks. It is drawn once, when kKeyedChecksumsFeature is set.
+  // For the checksums of data blocks. It is the journal key of the run that has set kKeyedChecksumsFeature.
   SecretKey checksum_key{};
 };
 

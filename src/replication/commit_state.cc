@@ -6,10 +6,39 @@
 #include "replication/wire.h"
 
 namespace fedpool::replication {
+namespace {
 
-bool CommitState::is_void(Version version) const {
+void merge_ranges(std::vector<VersionRange>& ranges) {
+  std::ranges::sort(ranges);
+  for (const VersionRange range : std::exchange(ranges, {})) {
+    if (range.through <= range.after) continue;
+    if (!ranges.empty() && range.after <= ranges.back().through) {
+      ranges.back().through = std::max(ranges.back().through, range.through);
+    } else {
+      ranges.push_back(range);
+    }
+  }
+}
+
+}  // namespace
+
+Version CommitState::skip_void_versions(Version version) const {
   const auto seal = std::ranges::lower_bound(seals_, version, {}, &VersionRange::through);
-  return seal != seals_.end() && seal->contains(version);
+  return seal != seals_.end() && seal->contains(version) ? seal->after : version;
+}
+
+bool CommitState::may_have_incomplete(Version converged_through, VersionRange versions) const {
+  const auto is_covering = [&](VersionRange range) {
+    return range.after <= versions.after && versions.through <= range.through;
+  };
+  return incomplete_through_ >= converged_through && incomplete_through_ > versions.after &&
+         versions.through > complete_through_ && std::ranges::none_of(complete_ranges_, is_covering);
+}
+
+void CommitState::mark_complete(VersionRange versions) {
+  if (versions.after == Version{}) complete_through_ = std::max(complete_through_, versions.through);
+  complete_ranges_.push_back(versions);
+  normalize_seals();
 }
 
 void CommitState::add_seal(VersionRange seal) {
@@ -25,7 +54,9 @@ void CommitState::drop_seals(Version floor) {
 void CommitState::merge(const proto::CommitState& other) {
   advance_watermark(decode_object<Version>(to_bytes(other.watermark())));
   mark_incomplete(decode_object<Version>(to_bytes(other.incomplete_through())));
-  mark_complete(decode_object<Version>(to_bytes(other.complete_through())));
+  complete_through_ = std::max(complete_through_, decode_object<Version>(to_bytes(other.complete_through())));
+  std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.complete_ranges())),
+                    std::back_inserter(complete_ranges_));
   std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.seals())), std::back_inserter(seals_));
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
 }
@@ -37,20 +68,18 @@ proto::CommitState CommitState::to_message() const {
   *message.mutable_seals() = to_text(get_array_bytes(seals_));
   *message.mutable_incomplete_through() = to_text(get_object_bytes(incomplete_through_));
   *message.mutable_complete_through() = to_text(get_object_bytes(complete_through_));
+  *message.mutable_complete_ranges() = to_text(get_array_bytes(complete_ranges_));
   return message;
 }
 
 void CommitState::normalize_seals() {
-  std::ranges::sort(seals_);
-  for (VersionRange seal : std::exchange(seals_, {})) {
-    seal.after = std::max(seal.after, seal_floor_);
-    if (seal.through <= seal.after) continue;
-    if (!seals_.empty() && seal.after <= seals_.back().through) {
-      seals_.back().through = std::max(seals_.back().through, seal.through);
-    } else {
-      seals_.push_back(seal);
-    }
-  }
+  for (VersionRange& seal : seals_) seal.after = std::max(seal.after, seal_floor_);
+  merge_ranges(seals_);
+  // A stored seal has no watermark. With a lower one, the next seal would cover the settled versions below it.
+  if (!seals_.empty()) advance_watermark(seals_.back().after);
+  std::erase_if(complete_ranges_,
+                [&](VersionRange range) { return range.through <= complete_through_ || !is_void(range.through); });
+  merge_ranges(complete_ranges_);
 }
 
 }  // namespace fedpool::replication

@@ -17,20 +17,21 @@ class CommitState {
   [[nodiscard]] Version get_watermark() const { return watermark_; }
   // Sorted and disjoint.
   [[nodiscard]] const std::vector<VersionRange>& get_seals() const { return seals_; }
-  [[nodiscard]] bool is_void(Version version) const;
+  [[nodiscard]] bool is_void(Version version) const { return skip_void_versions(version) != version; }
+  // Returns the highest version up to `version` that is not void.
+  [[nodiscard]] Version skip_void_versions(Version version) const;
   [[nodiscard]] bool is_settled(Version version) const { return version <= watermark_ && !is_void(version); }
 
   // No settled version above this one lacks a write quorum.
   [[nodiscard]] Version get_incomplete_through() const { return incomplete_through_; }
-  // Whether a settled version between the last convergence and `version` may lack a write quorum.
-  [[nodiscard]] bool may_have_incomplete(Version converged_through, Version version) const {
-    return incomplete_through_ >= converged_through && version > complete_through_;
-  }
+  // Whether a settled version within `versions` and since the last convergence may lack a write quorum.
+  [[nodiscard]] bool may_have_incomplete(Version converged_through, VersionRange versions) const;
 
-  // Requires !may_have_incomplete(..., version). Keeps that result when higher versions become incomplete.
-  void mark_complete(Version version) { complete_through_ = std::max(complete_through_, version); }
+  // Requires !may_have_incomplete(..., versions). Keeps that result when higher versions become incomplete.
+  void mark_complete(VersionRange versions);
   void mark_incomplete(Version version) { incomplete_through_ = std::max(incomplete_through_, version); }
   void advance_watermark(Version watermark) { watermark_ = std::max(watermark_, watermark); }
+  // Requires that every version up to seal.after is settled or void, and advances the watermark to it.
   void add_seal(VersionRange seal);
   // Requires that a majority has overwritten every void version up to `floor` that any member holds.
   void drop_seals(Version floor);
@@ -45,6 +46,7 @@ class CommitState {
   Version seal_floor_;
   Version incomplete_through_;
   Version complete_through_;
+  std::vector<VersionRange> complete_ranges_;  // Sorted and disjoint. Each ends within a seal.
   std::vector<VersionRange> seals_;
 };
 

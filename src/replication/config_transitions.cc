@@ -78,10 +78,12 @@ void limit_history(proto::ShardConfig& config) {
     if (oldest == config.standbys().end()) break;
     config.mutable_standbys()->erase(oldest);
     config.set_has_dropped_member(true);
+    config.clear_full_history_number();
   }
   if (config.cancelled_moves_size() > kMaxCancelledMoveCount) {
     config.mutable_cancelled_moves()->DeleteSubrange(0, 1);
     config.set_has_dropped_member(true);
+    config.clear_full_history_number();
   }
 }
 
@@ -98,7 +100,10 @@ void record_cancelled_move(proto::ShardConfig& config) {
     add_former_member(config, replica, ShardMember::DESTINATION);
   }
   // Members of version 0.3.0 would assume that every write has config.copies holders.
-  if (move.copies() < config.copies()) config.set_has_dropped_member(true);
+  if (move.copies() < config.copies() && !config.has_dropped_member()) {
+    config.set_has_dropped_member(true);
+    config.set_full_history_number(config.number());
+  }
   config.clear_next_replicas();
   config.clear_next_copies();
   config.clear_move_start_number();
@@ -138,6 +143,10 @@ proto::ShardConfig make_initial_config(PoolId pool_id, uint32_t shard_index, con
 
 proto::ShardConfig renew_config(proto::ShardConfig config, uint64_t increment) {
   if (has_learners(config)) config.set_learning_number(config.number() + increment);
+  // A higher increment stands for lost configs.
+  if (config.full_history_number() == config.number() && increment == 1) {
+    config.set_full_history_number(config.number() + 1);
+  }
   config.set_number(config.number() + increment);
   return config;
 }
@@ -292,6 +301,7 @@ proto::ShardConfig complete_sync(proto::ShardConfig config) {
   erase_members(*config.mutable_standbys(),
                 [&](const ShardMember& member) { return is_former_member(config, member); });
   config.clear_cancelled_moves();
+  config.clear_full_history_number();
   config.set_has_lost_majority(false);
   update_members(config, [](ShardMember& member) {
     if (!is_removed(member)) member.clear_disk_state();

@@ -36,7 +36,7 @@ class SyncPass {
     if (!sources_.can_sync() && !can_become_current && !is_new_replica) co_return make_quorum_error();
     FEDPOOL_CO_RETURN_IF_ERROR(co_await merge_volumes());
     if (!member_.has_config(sources_.quorum->get_config().number())) co_return absl::AbortedError("the config changed");
-    if (can_become_current && sources_.is_copy_count_falling()) {
+    if (can_become_current && !is_new_replica && sources_.is_replica_leaving()) {
       member_.mark_recovered();
       co_return absl::AbortedError("the replica has recovered, and its next pass checks for hidden blocks");
     }
@@ -90,7 +90,7 @@ class SyncPass {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.persist_seals(volume_id));
       VolumeSync volume(member_, sources_, volume_id);
       // A void version of this replica may lie beyond the last block of every source.
-      const uint64_t local_end_block = sources_.is_copy_count_falling() ? get_sync_end_block(member_, volume_id) : 0;
+      const uint64_t local_end_block = sources_.is_replica_leaving() ? get_sync_end_block(member_, volume_id) : 0;
       FEDPOOL_CO_RETURN_IF_ERROR(co_await volume.sync_range({0, std::max(end_block, local_end_block)}));
       postponed_status.Update(volume.get_postponed_status());
     }

@@ -28,8 +28,8 @@ struct SyncSources {
   // Whether those could be a majority that holds a version.
   [[nodiscard]] bool may_omit_majority() const;
   // The remaining replicas may then all have a void version of a block.
-  [[nodiscard]] bool is_copy_count_falling() const {
-    return quorum->get_next_replicas().count() < quorum->get_replicas().count();
+  [[nodiscard]] bool is_replica_leaving() const {
+    return (quorum->get_replicas() & ~quorum->get_next_replicas()).any();
   }
   // Returns these sources as if only `selected` had answered.
   [[nodiscard]] SyncSources select_members(MemberSet selected) const;

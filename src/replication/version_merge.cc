@@ -24,7 +24,8 @@ MemberSet select_members_at_least(const VersionReports& reports, uint64_t block,
 
 enum class VoidVerdict { kIgnore, kUndecided, kAccept };
 
-// `judge_void(highest void version, highest other version, members without a higher version)` returns a VoidVerdict.
+// `judge_void(block, highest void version, highest other version, members without a higher version)` returns a
+// VoidVerdict.
 template <typename VoidPredicate, typename VerdictFunction>
 MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, VoidPredicate is_void,
                              VerdictFunction judge_void) {
@@ -44,7 +45,7 @@ MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, V
       // A lower void version has overwritten nothing that `highest` does not supersede.
       const MemberSet hiding_members = select_members_at_least(reports, piece.begin, highest.version) & void_members;
       const VoidVerdict verdict =
-          judge_void(highest_void.version, highest.version, reports.get_members() & ~hiding_members);
+          judge_void(piece.begin, highest_void.version, highest.version, reports.get_members() & ~hiding_members);
       if (verdict != VoidVerdict::kIgnore) highest = highest_void;
       highest.is_undecided = verdict == VoidVerdict::kUndecided;
       highest.void_holders = verdict == VoidVerdict::kAccept ? highest_void.holders : hiding_members;
@@ -65,8 +66,8 @@ bool has_previous_contents(Version void_version, Version reported_version, Membe
   if (void_version < converged_through && (trusted & quorum.get_replicas()).any()) return true;
   // A version overwrites only lower ones, which the quorums of a later move have not acknowledged.
   const WriteHistory history(quorum, get_config_number(void_version.epoch));
-  const bool may_hide_incomplete = commit_state.may_have_incomplete(converged_through, void_version) &&
-                                   commit_state.get_incomplete_through() > reported_version;
+  const bool may_hide_incomplete =
+      commit_state.may_have_incomplete(converged_through, {reported_version, void_version});
   return quorum.is_sync_quorum(trusted) || history.is_recovery_quorum(members, current) ||
          (!may_hide_incomplete && history.intersects_every_write_quorum(members, current));
 }
@@ -79,7 +80,7 @@ MergedExtents merge_highest_versions(BlockRange blocks, const VersionReports& re
 
 MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports, const CommitState& commit_state,
                                const ShardQuorum& quorum, MemberSet current, MemberSet unreadable) {
-  const auto judge_void = [&](Version version, Version reported_version, MemberSet others) {
+  const auto judge_void = [&](uint64_t block, Version version, Version reported_version, MemberSet others) {
     FEDPOOL_COVER("replication.void_version_reported");
     if (has_previous_contents(version, reported_version, others, current, commit_state, quorum))
       return VoidVerdict::kIgnore;
@@ -88,8 +89,12 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
                              ~quorum.select_members(&proto::ShardMember::is_replaced);
     // A restarted replica catches up by itself, but other members only with the convergence that this verdict delays.
     const MemberSet later_current = current | absent | quorum.get_replicas();
+    // An absent member may report any version that is not void. Lower void versions then hide nothing.
+    const Version later_version = absent.any() ? commit_state.skip_void_versions(version) : reported_version;
+    const MemberSet later_others =
+        others | absent | (reports.get_members() & ~select_members_at_least(reports, block, later_version));
     const bool can_decide_later =
-        has_previous_contents(version, reported_version, others | absent, later_current, commit_state, quorum);
+        has_previous_contents(version, later_version, later_others, later_current, commit_state, quorum);
     return can_decide_later && !FEDPOOL_PLANTED_BUG("accept_void_version") ? VoidVerdict::kUndecided
                                                                            : VoidVerdict::kAccept;
   };

@@ -51,16 +51,22 @@ Task<Status> VolumeSync::sync_range(BlockRange blocks) {
                                        step == kRegionBlocks ? kMaxConcurrentRegions : 1, sync_part);
 }
 
+// Equal digests then do not suffice, because the equal versions may be void.
+bool VolumeSync::may_release_previous_contents() const {
+  return sources_.is_replica_leaving() && !commit_state_.get_seals().empty();
+}
+
 // Returns false if the range must be divided. A standby lists just the writes that a replica missed, and once these
 // are copied, the second comparison finds the other replicas equal.
 Task<Result<bool>> VolumeSync::try_sync_whole_range(BlockRange blocks) {
-  if (sources_.is_copy_count_falling()) {
+  if (may_release_previous_contents()) {
     const Result<ExtentList> tail = co_await read_tail(member_, volume_id_, blocks.begin);
     if (!tail.ok()) co_return tail.status();
     const auto is_void = [&](const Extent& extent) {
       return extent.blocks.overlaps(blocks) && commit_state_.is_void(extent.version);
     };
-    if (std::ranges::any_of(*tail, is_void)) co_return false;
+    const bool is_truncated = tail->size() == kMaxListedExtents && tail->back().blocks.end < blocks.end;
+    if (is_truncated || std::ranges::any_of(*tail, is_void)) co_return false;
   }
   for (int attempt = 0; attempt < 2; ++attempt) {
     const Result<Comparison> comparison = co_await compare_range(blocks, sources_.members);
@@ -122,7 +128,7 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
   const Result<Comparison> comparison = co_await compare_range(blocks, members);
   if (!comparison.ok()) co_return comparison.status();
   MergedExtents missing;
-  if (std::ranges::all_of(comparison->extents, &ExtentList::empty) && !sources_.is_copy_count_falling())
+  if (std::ranges::all_of(comparison->extents, &ExtentList::empty) && !may_release_previous_contents())
     co_return missing;
   co_await member_.get_context().sync_steps.admit_work(2 * kListingCpuTime);
   // Read last, so that it includes the tenant writes that the sources had already stored.
@@ -136,7 +142,7 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
   const bool can_wait = sources_.current[sources_.own_index] || !sources_.quorum->get_replicas()[sources_.own_index];
   // Two remaining replicas that cannot reach each other may both have a void version.
   MemberSet remaining = sources_.quorum->get_next_replicas();
-  if (sources_.is_copy_count_falling()) remaining &= reports.get_members();
+  if (sources_.is_replica_leaving()) remaining &= reports.get_members();
   for (const MergedExtent& extent : resolve_versions(blocks, reports, commit_state_, *sources_.quorum, sources_.current,
                                                      sources_.members & ~members)) {
     // The convergence would release the last copies. The next gateway replaces the void version.

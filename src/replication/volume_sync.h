@@ -25,6 +25,7 @@ class VolumeSync {
     [[nodiscard]] VersionReports make_reports() const;
   };
 
+  [[nodiscard]] bool may_release_previous_contents() const;
   Task<Result<bool>> try_sync_whole_range(BlockRange blocks);
   Task<Result<Comparison>> compare_range(BlockRange blocks, MemberSet members);
   Task<Result<MergedExtents>> select_newer_extents(BlockRange blocks, const Comparison& comparison);

@@ -50,7 +50,7 @@ bool WriteHistory::may_be_majority(MemberSet members) const {
 bool WriteHistory::may_be_only_holders(MemberSet members) const {
   if ((replicas_ & ~members).none()) return true;
   if (!may_be_majority(members)) return false;
-  return quorum_.get_config().has_dropped_member() || std::ranges::any_of(rules_, [&](const WriteRule& rule) {
+  return has_partial_history(quorum_.get_config()) || std::ranges::any_of(rules_, [&](const WriteRule& rule) {
            const MemberSet holders = members & rule.copy_holders;
            if (FEDPOOL_PLANTED_BUG("recovery_ignores_racks")) return holders.count() >= rule.copies;
            return count_possible_racks(holders) >= rule.copies;

@@ -74,7 +74,18 @@ UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceRes
   return {merge_overlapping_ranges(std::move(tail)), merge_overlapping_ranges(std::move(void_ranges))};
 }
 
-Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, bool were_writes_complete,
+// Returns versions of earlier epochs among which every settled one has a write quorum.
+VersionRange find_complete_versions(const Ownership& ownership) {
+  const replication::CommitState& commit_state = ownership.get_state().commit_state;
+  const Version converged_through =
+      replication::get_config_start(ownership.get_route().get_config().converged_number());
+  VersionRange versions{Version{}, replication::get_epoch_start(ownership.get_epoch())};
+  if (commit_state.may_have_incomplete(converged_through, versions))
+    versions.after = commit_state.get_incomplete_through();
+  return versions;
+}
+
+Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, VersionRange complete_versions,
                           bool are_void_versions_replaced) {
   replication::CommitState& commit_state = ownership.get_state().commit_state;
   replication::CommitState sealed = commit_state;
@@ -88,7 +99,7 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, bool w
   } else if (!is_clean_handover && !FEDPOOL_PLANTED_BUG("no_seal")) {
     FEDPOOL_COVER("client.seal_added");
     sealed.add_seal({sealed.get_watermark(), epoch_start});
-    if (were_writes_complete) sealed.mark_complete(epoch_start);
+    sealed.mark_complete(complete_versions);
   }
   // A rewrite without a write quorum must be on record before the watermark passes it.
   if (sealed.get_seals() == commit_state.get_seals() && sealed.get_incomplete_through() <= sealed.get_watermark()) {
@@ -104,9 +115,7 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, bool w
 Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult& fence) {
   if (sent_writes_.empty()) own_epochs_.clear();
   own_epochs_.insert(ownership->get_epoch());
-  const bool were_writes_complete = !ownership->get_state().commit_state.may_have_incomplete(
-      replication::get_config_start(ownership->get_route().get_config().converged_number()),
-      replication::get_epoch_start(ownership->get_epoch()));
+  const VersionRange complete_versions = find_complete_versions(*ownership);
   auto [ranges, void_ranges] = list_unsettled_ranges(*ownership, fence, std::exchange(void_ranges_, {}));
   const size_t rewrite_count = FEDPOOL_PLANTED_BUG("no_restamp_on_read") ? 0 : ranges.size();
   for (const SentWrite& write : sent_writes_) {
@@ -116,7 +125,7 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
   // A void version may stay under its seal, so an unreadable one does not stop the shard.
   const Status cleanup = co_await settle_ranges(ownership, void_ranges, void_ranges.size());
   if (!absl::IsUnavailable(cleanup) && !absl::IsDataLoss(cleanup)) FEDPOOL_CO_RETURN_IF_ERROR(cleanup);
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await update_seals(*ownership, fence, were_writes_complete, cleanup.ok()));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await update_seals(*ownership, fence, complete_versions, cleanup.ok()));
   ownership->mark_settled();
   co_return absl::OkStatus();
 }

@@ -140,6 +140,7 @@ void Manager::record_steps(Steps steps) {
   ShardQueue& queue = context_.shard_queue;
   for (const ShardVisit& visit : steps.visits) {
     ShardProgress& progress = context_.observations.shards[visit.shard_index];
+    if (visit.has_converged) progress.converged_time = progress.config_time;
     if (visit.is_reconfigured) progress.config_time = context_.observations.now;
     if (visit.is_satisfied) {
       progress.replica_auctions = {};

@@ -81,6 +81,7 @@ struct Problems {
   Problem unreadable;
   Problem unwritable;
   std::map<size_t, Problem> by_copy_count;
+  Problem unmerged;
   Problem unplaced;
   Problem undersized;
 };
@@ -106,7 +107,11 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
       outage.add_servers(records, observations);
     }
   }
-  if (copy_count >= state.get_target().copies()) return;
+  if (copy_count >= state.get_target().copies()) {
+    const RecordList standbys = observations.list_unmerged_standbys(shard);
+    if (!standbys.empty()) ++problems.unmerged.shard_count;
+    return problems.unmerged.add_servers(standbys, observations);
+  }
   Problem& problem = problems.by_copy_count[copy_count];
   problem.add_shard(shard, observations);
   problem.lacks_replicas |= quorum.get_replicas().count() < state.get_target().copies();
@@ -146,6 +151,9 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
                 fmt::format("have {} of {} copies: {}{}", copy_count, status.target().copies(),
                             problem.describe_servers(), copy_count == 0 ? "" : problem.describe_repair()));
   }
+  add_problem(problems.unmerged, proto::POOL_STATE_DEGRADED,
+              fmt::format("may have lost a copy of recent writes with a standby: {}; the replicas are synchronizing",
+                          problems.unmerged.describe_servers()));
   add_problem(problems.unplaced, proto::POOL_STATE_DEGRADED, "are not placed: " + describe_growth(problems.unplaced));
   add_problem(problems.undersized, proto::POOL_STATE_DEGRADED,
               "have grants below the target: " + describe_growth(problems.undersized));

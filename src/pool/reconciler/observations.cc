@@ -56,6 +56,18 @@ uint64_t Observations::count_copied_bytes(const proto::ShardRecord& shard) const
   return copied_bytes;
 }
 
+RecordList Observations::list_unmerged_standbys(const proto::ShardRecord& shard) const {
+  RecordList standbys;
+  for (const proto::ShardMember& member : shard.config().standbys()) {
+    const health::PeerState& peer = members.at(get_server_id(member.server())).peer;
+    if (member.former_role() == proto::ShardMember::STANDBY && !peer.is_responsive &&
+        peer.silent_since >= shards[shard.shard_index()].converged_time) {
+      standbys.push_back(&get_record(shard, GrantId{member.grant_id()}));
+    }
+  }
+  return standbys;
+}
+
 replication::MemberSet Observations::select_usable(const replication::ShardQuorum& quorum) const {
   return quorum.select_members([&](const auto& member) { return find_member_report(*this, member) != nullptr; });
 }

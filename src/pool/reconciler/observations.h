@@ -61,6 +61,7 @@ struct ShardProgress {
   Backoff replica_auctions;  // Shortfalls and rejected awards.
   Backoff standby_auctions;
   TimePoint config_time = TimePoint::min();     // When this manager last changed the config.
+  TimePoint converged_time = TimePoint::min();  // The config_time of the last config under which the shard converged.
   TimePoint move_time = TimePoint::min();       // When it last saw a move in progress.
   std::optional<TimePoint> repair_time;         // When it decided on the repair for which no grant is held yet.
   std::optional<MoveSample> first_move_sample;  // Of the move in progress.
@@ -116,6 +117,10 @@ struct Observations {
   void update_used_bytes(const proto::ShardRecord& shard);
   // Returns what the new replicas of the move in progress have fetched.
   [[nodiscard]] uint64_t count_copied_bytes(const proto::ShardRecord& shard) const;
+
+  // Returns the standbys and former members that have become silent since ShardProgress::converged_time. Only such a
+  // member knows whether it has a copy of a write that a replica lacks.
+  [[nodiscard]] RecordList list_unmerged_standbys(const proto::ShardRecord& shard) const;
 
   // Both consider only the incarnation that the config names.
   [[nodiscard]] replication::MemberSet select_usable(const replication::ShardQuorum& quorum) const;

@@ -53,6 +53,7 @@ struct ShardVisit {
   uint32_t shard_index = 0;
   TimePoint check_time = TimePoint::max();  // When the shard needs another visit even if nothing changes.
   bool is_reconfigured = false;
+  bool has_converged = false;
   bool is_postponed = false;  // Waits for Steps::voluntary_move_budget.
   bool is_satisfied = false;  // No longer needs a new replica, so its backoff ends.
   // Both only while the header has a previous target.

@@ -187,6 +187,7 @@ Demand& ShardEditor::add_demand(std::vector<Vacancy> vacancies, const RecordList
 
 void ShardEditor::add_to_command() && {
   visit_.is_reconfigured = get_config().number() != committed_.config().number();
+  visit_.has_converged = get_config().converged_number() != committed_.config().converged_number();
   if (changed_) *context_.steps.command.add_shards() = *std::move(changed_);
 }
 

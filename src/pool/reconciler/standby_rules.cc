@@ -6,6 +6,8 @@
 namespace fedpool::pool {
 namespace {
 
+constexpr Duration kSilentStandbySyncInterval = 1min;
+
 // Returns one candidate in a further rack or, if there is none, the first one beside each replica.
 RecordList select_standbys(const RecordList& candidates, const RecordList& replicas) {
   RecordList selected;
@@ -71,9 +73,29 @@ bool order_for_hand_over(const proto::ShardConfig& config, const RecordList& sel
   return true;
 }
 
+// A silent standby cannot request the synchronization that gives its writes to the replicas. Gateways may still reach
+// it, so the synchronization is repeated.
+void sync_for_silent_standbys(ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const proto::ShardRecord& shard = editor.get_shard();
+  const uint64_t committed_number = editor.get_state().get_shards()[editor.get_index()].config().number();
+  if (shard.config().number() != committed_number || replication::is_sync_pending(shard.config())) return;
+  const auto is_silent = [&](const proto::GrantRecord* standby) {
+    return observations.get_member(*standby).is_silent();
+  };
+  if (std::ranges::none_of(list_standbys(shard), is_silent)) return;
+  const TimePoint repeat_time = editor.get_progress().config_time + kSilentStandbySyncInterval;
+  if (observations.now < repeat_time && observations.list_unmerged_standbys(shard).empty()) {
+    return editor.schedule_check(repeat_time);
+  }
+  FEDPOOL_COVER("pool.sync_for_silent_standby");
+  editor.set_config(replication::renew_config(shard.config()));
+}
+
 }  // namespace
 
 void update_standbys(ShardEditor& editor) {
+  sync_for_silent_standbys(editor);
   const Observations& observations = editor.get_observations();
   const RecordList replicas = list_final_replicas(editor.get_shard());
   const RecordList present = list_standbys(editor.get_shard());

@@ -66,6 +66,16 @@ Status check_shard(RunContext& context, const proto::ShardConfig& config) {
   return absl::OkStatus();
 }
 
+// A change of a server's rack has then destroyed a copy that no move has restored yet.
+bool do_replicas_share_rack(const RunContext& context) {
+  return std::ranges::any_of(context.control_plane.get_layouts(), [](const auto& entry) {
+    return std::ranges::any_of(entry.second.shards(), [](const proto::ShardConfig& config) {
+      const replication::ShardQuorum quorum(config);
+      return quorum.count_racks(quorum.get_replicas()) < quorum.get_replicas().count();
+    });
+  });
+}
+
 Status check_pool_health(RunContext& context, PoolId pool_id, const PoolOptions& pool) {
   const proto::PoolStatus status = context.cluster.get_pool_status(pool_id);
   if (status.target().SerializeAsString() != pool.to_target().SerializeAsString()) {
@@ -217,7 +227,8 @@ Status check_recovery(RunContext& context) {
 Task<> track_recovery(RunContext& context) {
   while (true) {
     co_await sleep_for(context.simulation, 250ms);
-    if (!context.durability.get_lost_copies().empty() && check_recovery(context).ok()) {
+    if (!context.durability.get_lost_copies().empty() && check_recovery(context).ok() &&
+        !do_replicas_share_rack(context)) {
       context.durability.clear_lost_copies();
     }
     for (const auto& [pool_id, pool] : context.pools) {

@@ -33,5 +33,31 @@ TEST(CommitState, MergeDoesNotRestoreDroppedSeals) {
   EXPECT_EQ(cleaned.get_seals(), (std::vector<VersionRange>{{{4, 1}, {5, 0}}}));
 }
 
+TEST(CommitState, SealWithoutAWatermarkSettlesTheVersionsBelowIt) {
+  CommitState sealed;
+  sealed.add_seal({{1, 5}, {2, 0}});
+  proto::CommitState stored = sealed.to_message();
+  stored.clear_watermark();
+  CommitState restarted;
+  restarted.merge(stored);
+  EXPECT_TRUE(restarted.is_settled({1, 5}));
+}
+
+TEST(CommitState, CompleteRangeOutlastsALaterIncompleteWrite) {
+  CommitState sealed;
+  sealed.mark_incomplete({1, 2});
+  sealed.add_seal({{1, 5}, {2, 0}});
+  sealed.mark_complete({{1, 2}, {2, 0}});
+  CommitState state;
+  state.mark_incomplete({2, 1});
+  state.merge(sealed.to_message());
+  EXPECT_FALSE(state.may_have_incomplete({1, 0}, {{1, 2}, {1, 6}}));
+  EXPECT_TRUE(state.may_have_incomplete({1, 0}, {{1, 1}, {1, 6}}));
+  EXPECT_TRUE(state.may_have_incomplete({1, 0}, {{1, 2}, {2, 2}}));
+
+  state.drop_seals({3, 0});
+  EXPECT_TRUE(state.to_message().complete_ranges().empty());
+}
+
 }  // namespace
 }  // namespace fedpool::replication

@@ -59,6 +59,26 @@ TEST(VersionMerge, VoidVersionBelowAReportedVersionHidesNothing) {
   EXPECT_EQ(resolve_block(make_config(2, 1), {kAcknowledged, kVoid, kLowerVoid}).version, kAcknowledged);
 }
 
+TEST(VersionMerge, WaitsForAnAbsentMemberThatMayHaveAVersionBetweenTwoVoidOnes) {
+  EXPECT_TRUE(resolve_block(make_config(2, 1), {kVoid, kLowerVoid, std::nullopt}).is_undecided);
+  // No such version lies within one seal.
+  EXPECT_FALSE(resolve_block(make_config(2, 1), {kVoid, kHigherVoid, std::nullopt}).is_undecided);
+}
+
+TEST(VersionMerge, WaitsForAnAbsentMemberThatMayHaveAVersionAboveEveryIncompleteOne) {
+  EXPECT_TRUE(resolve_block(make_config(3, 0), {kVoid, kVoid, std::nullopt}, kEarlier).is_undecided);
+}
+
+TEST(VersionMerge, CancelledMoveToFewerCopiesDoesNotSelectAnEarlierVoidVersion) {
+  proto::ShardConfig config = renew_config(cancel_move(make_config_with_falling_copy_count()));
+  EXPECT_TRUE(config.has_dropped_member());
+  EXPECT_EQ(resolve_block(config, {kVoid, kHigherVoid, kAcknowledged, Version{}}).version, kAcknowledged);
+
+  // A manager of an earlier version may have dropped a member in this change.
+  config.set_number(config.number() + 1);
+  EXPECT_EQ(resolve_block(config, {kVoid, kHigherVoid, kAcknowledged, Version{}}).version, kHigherVoid);
+}
+
 TEST(VersionMerge, LaterMoveToFewerCopiesDoesNotSelectAVoidVersion) {
   const proto::ShardConfig config = make_config_with_falling_copy_count();
   EXPECT_EQ(resolve_block(config, {kVoid, kVoid, kAcknowledged, Version{}}).version, kAcknowledged);

@@ -1,0 +1,38 @@
+// Only a standby knows of the writes that it has stored in place of a replica.
+
+#include <absl/strings/match.h>
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+TEST(SilentStandby, DegradesThePoolUntilEveryReplicaHasItsWrites) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10});
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  SimulatedServer& skipped = cluster.get_server(config.replicas(0).server().name());
+  SimulatedServer& standby = cluster.get_server(config.standbys(0).server().name());
+  SimulatedProcess& gateway = cluster.get_gateways().front().get_process();
+  ASSERT_OK(cluster.read_block(pool_id, 0));
+  cluster.get_simulation().get_network().partition({&gateway}, {&skipped.get_process()});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  gateway.pause();
+  standby.crash();
+
+  const auto has_write = [&] {
+    return skipped.get_instance()->get_store().get_used_bytes(GrantId{config.replicas(0).grant_id()}) > 0;
+  };
+  ASSERT_FALSE(has_write());
+  const auto is_reported = [&] {
+    const proto::PoolStatus status = cluster.get_pool_status(pool_id);
+    return status.state() == proto::POOL_STATE_DEGRADED &&
+           absl::StrContains(status.DebugString(), "may have lost a copy");
+  };
+  ASSERT_TRUE(cluster.wait_until(is_reported, 10s, 1ms));
+  ASSERT_TRUE(cluster.wait_until([&] { return !is_reported(); }, 10s, 1ms));
+  EXPECT_TRUE(has_write());
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

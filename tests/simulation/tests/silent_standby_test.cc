@@ -26,8 +26,7 @@ TEST(SilentStandby, DegradesThePoolUntilEveryReplicaHasItsWrites) {
   ASSERT_FALSE(has_write());
   const auto is_reported = [&] {
     const proto::PoolStatus status = cluster.get_pool_status(pool_id);
-    return status.state() == proto::POOL_STATE_DEGRADED &&
-           absl::StrContains(status.DebugString(), "may have lost a copy");
+    return status.state() == proto::POOL_STATE_DEGRADED && absl::StrContains(status.reasons(0), "may have lost a copy");
   };
   ASSERT_TRUE(cluster.wait_until(is_reported, 10s, 1ms));
   ASSERT_TRUE(cluster.wait_until([&] { return !is_reported(); }, 10s, 1ms));

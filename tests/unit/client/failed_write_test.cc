@@ -50,7 +50,7 @@ TEST_F(FailedWrite, MoveWaitsWhileEveryNextReplicaHasTheVoidVersion) {
   create_shard(2, 1);
   Gateway& writer = add_gateway();
   ASSERT_OK(write_blocks(writer, 1, 1));
-  ASSERT_OK(write_blocks(writer, 0, 1));
+  ASSERT_OK(write_blocks(writer, kVolumeBytes / kBlockBytes - 1, 1));
   cut_links(writer, {1, 2});
   start_write(writer, 1, 2);
   simulation.advance_time(5ms);
@@ -70,7 +70,7 @@ TEST_F(FailedWrite, MoveWaitsWhileEveryNextReplicaHasTheVoidVersion) {
   ASSERT_LT(std::min(servers[0].get_status().synced_number, servers[3].get_status().synced_number), config.number());
 
   Gateway& gateway = add_gateway();
-  EXPECT_EQ(read_block(gateway, 0), 1);
+  EXPECT_EQ(read_block(gateway, 0), 0);
   simulation.advance_time(5s);
   converge_shard();
   EXPECT_EQ(read_block(gateway, 1), 1);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/admin_client.h"
+#include "base/name_list.h"
 #include "base/quantity.h"
 #include "membership/server_record.h"
 #include "pool/status_relay.h"
@@ -15,6 +16,7 @@ namespace {
 using ServerRecords = std::vector<proto::ServerRecord>;
 
 constexpr size_t kRemovalWindowSize = 8;
+constexpr size_t kMaxListedNameCount = 8;
 constexpr Duration kMaxMaintenanceDuration = 24h;
 constexpr Duration kHedgeDelay = 200ms;
 
@@ -78,8 +80,18 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelect
   if (!selection.rack.empty()) {
     const Result<ServerRecords> records = co_await select_servers({.rack = selection.rack});
     if (!records.ok()) co_return records.status();
+    std::set<std::string> silent_names;
     for (const proto::ServerRecord& record : *records) {
-      if (membership::is_alive(record)) servers.push_back(record.server());
+      if (membership::is_alive(record)) {
+        servers.push_back(record.server());
+      } else if (record.offer().state() != (is_draining ? proto::ServerOffer::DRAINED : proto::ServerOffer::UP)) {
+        silent_names.insert(record.server().name());
+      }
+    }
+    if (!servers.empty() && !silent_names.empty()) {
+      co_return absl::UnavailableError(fmt::format(
+          "these servers of rack '{}' do not answer: {}; start them, or name the others instead of the rack",
+          selection.rack, format_name_list(silent_names, kMaxListedNameCount)));
     }
     if (servers.empty())
       co_return absl::UnavailableError(fmt::format("no server of rack '{}' answers", selection.rack));

@@ -17,6 +17,9 @@ using ServerList = std::vector<proto::ServerRef>;
 constexpr Duration kServerTimeout = 5s;
 constexpr int kMaxProbeAttemptCount = 3;
 constexpr Duration kProbeTimeout = 1s;
+// For gossip to notice that a server has stopped.
+constexpr Duration kSilenceTimeout = 30s;
+constexpr Duration kSilencePollInterval = 250ms;
 constexpr size_t kLayoutWindowSize = 32;
 
 ServerList list_refs(const Result<std::vector<proto::ServerRecord>>& records) {
@@ -80,7 +83,7 @@ Task<Result<proto::ServerRef>> ServerResolver::find_running_server(std::string s
   const Result<std::vector<proto::ServerRecord>> records = co_await fleet_.find_servers_by_name(server_name);
   ServerList servers = list_refs(records);
   // After a cold start, gossip lacks the servers that have not yet joined.
-  if (absl::IsNotFound(records.status())) servers = co_await find_referenced_identities(server_name);
+  if (absl::IsNotFound(records.status())) servers = co_await find_referenced_identities(server_name, {});
   if (servers.empty()) co_return records.status();
   ServerList running;
   for (const Identity& identity : co_await probe_identities(servers)) {
@@ -99,8 +102,8 @@ Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::
   const Result<std::vector<proto::ServerRecord>> records = co_await fleet_.find_servers_by_name(server_name);
   if (!records.ok() && !absl::IsNotFound(records.status())) co_return records.status();
   // Gossip may lack a running identity that a pool or the directory refers to.
-  ServerList holders = co_await find_referenced_identities(server_name);
   ServerList servers = list_refs(records);
+  ServerList holders = co_await find_referenced_identities(server_name, servers);
   servers.insert(servers.end(), holders.begin(), holders.end());
   // The references of an unavailable pool are unknown.
   for (const proto::ServerRecord& record : records.value_or(std::vector<proto::ServerRecord>())) {
@@ -115,6 +118,7 @@ Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::
       if (!drain.ok() || (!drain->is_draining() && !drain->is_drained())) continue;
       if (drain->is_drained()) server_ids.insert(get_server_id(server));
     } else {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_silence(server));
       server_ids.insert(get_server_id(server));
       may_lose_data |= std::ranges::count(holders, server.server_id(), &proto::ServerRef::server_id) > 0;
     }
@@ -125,6 +129,20 @@ Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::
   FEDPOOL_CO_RETURN_IF_ERROR(records.status());
   co_return absl::FailedPreconditionError(
       fmt::format("server '{}' is running and not drained: drain it first", server_name));
+}
+
+Task<Status> ServerResolver::wait_for_silence(proto::ServerRef server) {
+  for (const TimePoint deadline = runtime_.get_time() + kSilenceTimeout;;
+       co_await sleep_for(runtime_, kSilencePollInterval)) {
+    const Result<std::vector<proto::ServerRecord>> records = co_await fleet_.find_live_records(server);
+    if (!records.ok() || records->empty()) co_return records.status();
+    if (runtime_.get_time() < deadline) continue;
+    const proto::ServerRef& running = records->front().server();
+    co_return absl::FailedPreconditionError(fmt::format(
+        "server '{}' does not answer this host, but other servers report it as running at {}; if it has just stopped, "
+        "repeat the command",
+        running.name(), running.address()));
+  }
 }
 
 auto ServerResolver::probe_identities(ServerList servers) -> Task<std::vector<Identity>> {
@@ -148,14 +166,15 @@ Task<bool> ServerResolver::probe_server(proto::ServerRef server) {
   co_return false;
 }
 
-Task<std::vector<proto::ServerRef>> ServerResolver::find_referenced_identities(std::string server_name) {
-  std::vector<proto::ServerRef> matches;
-  std::set<std::string> serialized_matches;
-  const auto add_matches = [&](const auto& servers) {
+Task<std::vector<proto::ServerRef>> ServerResolver::find_referenced_identities(std::string server_name,
+                                                                               ServerList known_servers) {
+  ServerList references;
+  std::set<std::string> serialized_references;
+  const auto add_references = [&](const auto& servers) {
     for (const proto::ServerRef& server : servers) {
-      if (has_name_or_id(server, server_name) && serialized_matches.insert(server.SerializeAsString()).second) {
-        matches.push_back(server);
-      }
+      if (!serialized_references.insert(server.SerializeAsString()).second) continue;
+      references.push_back(server);
+      if (has_name_or_id(server, server_name)) known_servers.push_back(server);
     }
   };
   std::map<consensus::GroupId, std::vector<proto::ServerRef>> voters_by_group;
@@ -178,16 +197,19 @@ Task<std::vector<proto::ServerRef>> ServerResolver::find_referenced_identities(s
     add_voters(consensus::GroupId{layout->pool_id()}, layout->voters());
     for (const proto::ShardConfig& shard : layout->shards()) {
       for (const auto* members : {&shard.replicas(), &shard.next_replicas(), &shard.standbys()}) {
-        add_matches(*members | std::views::transform(&proto::ShardMember::server));
+        add_references(*members | std::views::transform(&proto::ShardMember::server));
       }
     }
   });
   auto next_group = voters_by_group.begin();
   co_await run_paced_queries(runtime_, voters_by_group.size(), kLayoutWindowSize, [&](size_t /*index*/) -> Task<> {
     const auto group = next_group++;
-    add_matches(co_await consensus::collect_voters(runtime_, endpoint_, group->first, group->second));
+    add_references(co_await consensus::collect_voters(runtime_, endpoint_, group->first, group->second));
   });
-  co_return matches;
+  std::erase_if(references, [&](const proto::ServerRef& server) {
+    return std::ranges::count(known_servers, server.server_id(), &proto::ServerRef::server_id) == 0;
+  });
+  co_return references;
 }
 
 }  // namespace fedpool::admin

@@ -32,7 +32,7 @@ class ServerResolver {
 
   // Fails with kUnavailable if no identity answers.
   Task<Result<proto::ServerRef>> find_running_server(std::string server_name);
-  // Returns the identities that are drained or do not answer. Fails if there is none.
+  // Returns the identities that are drained, or answer neither the caller nor other servers. Fails if there is none.
   Task<Result<std::set<ServerId>>> find_removable_identities(std::string server_name);
   // A server whose disk is stalled can release nothing, and counts as drained once no shard has a replica on it.
   Task<Result<proto::GetDrainStatusRequest::Response>> get_drain_status(proto::ServerRef server);
@@ -47,8 +47,12 @@ class ServerResolver {
   Task<std::vector<Identity>> probe_identities(std::vector<proto::ServerRef> servers);
   // Returns whether this identity answers at its address.
   Task<bool> probe_server(proto::ServerRef server);
-  // Returns the identities that the directory and the pools refer to; gossip may not know them.
-  Task<std::vector<proto::ServerRef>> find_referenced_identities(std::string server_name);
+  // Fails if the other servers keep reporting this identity as alive.
+  Task<Status> wait_for_silence(proto::ServerRef server);
+  // Returns the references of the directory and the pools to the identities with this name, which gossip may not know,
+  // and to `known_servers`. A clone gives one identity several names.
+  Task<std::vector<proto::ServerRef>> find_referenced_identities(std::string server_name,
+                                                                 std::vector<proto::ServerRef> known_servers);
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;

@@ -326,7 +326,8 @@ class HeartbeatMonitor final : public PeerMonitor {
       }
       // The server may have both a new disk and a new address.
       const auto successor = membership_.find_server_by_name(peer.state.server.name());
-      if (successor && successor->server().server_id() != peer.state.server.server_id() && !peer.state.is_replaced) {
+      if (successor && successor->server().server_id() != peer.state.server.server_id() &&
+          successor->server().rack() == peer.state.server.rack() && !peer.state.is_replaced) {
         start_heartbeat(peer, successor->server().address());
       }
     }

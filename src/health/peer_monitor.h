@@ -20,7 +20,7 @@ struct PeerState {
   TimePoint silent_since;  // Valid while is_responsive is false.
   // The part of the silence that a stall of this process or an overload explains. Its growth does not call listeners.
   Duration unobserved_time{};
-  bool is_replaced = false;  // A server with the same name and another identity answers instead.
+  bool is_replaced = false;  // Another identity with the same name answers at its address or in its rack.
   bool is_removed = false;   // The operator has declared it permanently gone. Implies !is_responsive.
   bool is_draining = false;
 };

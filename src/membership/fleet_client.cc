@@ -238,6 +238,20 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::s
   co_return identities;
 }
 
+Task<Result<std::vector<ServerRecord>>> FleetClient::find_live_records(proto::ServerRef server) {
+  const auto listings = co_await RackCollector(runtime_, endpoint_, join_addresses_, false).collect_listings();
+  FEDPOOL_CO_RETURN_IF_ERROR(listings.status());
+  const RecordPointers listed = list_all_records(*listings);
+  std::vector<ServerRecord> records = co_await search_views(runtime_, endpoint_, listed, format_server_id(server));
+  const auto listed_record = std::ranges::find(listed, ServerId{server.server_id()},
+                                               [](const auto* record) { return get_server_id(*record); });
+  if (listed_record != listed.end()) records.push_back(**listed_record);
+  std::erase_if(records, [&](const ServerRecord& record) {
+    return !is_alive(record) || record.server().server_id() != server.server_id();
+  });
+  co_return records;
+}
+
 Task<std::vector<Address>> FleetClient::locate_servers(std::vector<proto::ServerRef> servers) {
   const auto fleet =
       (co_await call_join_address(runtime_, endpoint_, join_addresses_, GetRacksRequest(), kLocateOptions))

@@ -32,6 +32,9 @@ class FleetClient {
   Task<Result<std::vector<proto::RackSummary>>> list_gossiped_racks();
   // Returns every known identity with this name or format_server_id(), the newest first, or kNotFound.
   Task<Result<std::vector<proto::ServerRecord>>> find_servers_by_name(std::string name);
+  // Returns the records of this identity that call it alive: that of its rack, and that of another server's gossip,
+  // which also covers a rack that only the caller cannot reach.
+  Task<Result<std::vector<proto::ServerRecord>>> find_live_records(proto::ServerRef server);
   // Returns the address of each of `servers` that its rack knows, or else the given one. Calls only these racks.
   Task<std::vector<Address>> locate_servers(std::vector<proto::ServerRef> servers);
   // Returns the number of servers that a join address knows of. Calls no other server.

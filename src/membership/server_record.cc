@@ -1,6 +1,7 @@
 #include "membership/server_record.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "base/names.h"
@@ -64,9 +65,14 @@ RecordPointers select_newest_identities(RecordPointers records) {
   });
   RecordPointers selected;
   for (const proto::ServerRecord* record : records) {
-    if (selected.empty() || is_alive(*record) || selected.back()->server().name() != record->server().name()) {
-      selected.push_back(record);
-    }
+    const proto::ServerRef& server = record->server();
+    const auto namesakes = selected | std::views::reverse | std::views::take_while([&](const auto* other) {
+                             return other->server().name() == server.name();
+                           });
+    const auto is_successor = [&](const auto* other) {
+      return other->server().rack() == server.rack() || other->server().address() == server.address();
+    };
+    if (is_alive(*record) || std::ranges::none_of(namesakes, is_successor)) selected.push_back(record);
   }
   return selected;
 }

@@ -29,7 +29,7 @@ bool is_valid_summary(const proto::RackSummary& summary);
 bool is_newer_record(const proto::ServerRecord& left, const proto::ServerRecord& right);
 // Compares the records of two servers with the same name. A running server is newer than a silent one.
 bool is_newer_identity(const proto::ServerRecord& left, const proto::ServerRecord& right);
-// Returns the newest identity of each name and every identity that is alive, sorted by name.
+// Omits each silent server that has a newer namesake in its rack or at its address, and sorts the others by name.
 RecordPointers select_newest_identities(RecordPointers records);
 
 // Omits a silent server whose name has a newer identity. A suspected server counts as down.

@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 
+#include "base/name_list.h"
+#include "pool/reconciler/salvage_rules.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::pool {
@@ -61,11 +63,30 @@ bool has_searched_usable_replicas(const ReplicatedState& state, const Observatio
                              });
 }
 
+// Returns the names of the absent members and salvage sources, which may have intact copies of the reported blocks.
+std::set<std::string> list_unsearched_servers(const ReplicatedState& state, const Observations& observations,
+                                              const proto::GrantReport& report) {
+  const proto::ShardRecord& shard = state.get_shards()[static_cast<int>(report.grant().shard_index())];
+  std::set<std::string> names;
+  for (const proto::GrantRecord& record : shard.grants()) {
+    const MemberView& member = observations.get_member(record);
+    const bool may_store_blocks =
+        record.state() == proto::GrantRecord::ACTIVE || is_salvage_source(shard, observations, record);
+    if (may_store_blocks && !member.is_reachable() && !member.peer.is_removed &&
+        std::ranges::count(report.searched_grant_ids(), record.grant().grant_id()) == 0) {
+      names.insert(member.peer.server.name());
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& state, const Observations& observations) {
   std::vector<CorruptionReason> reasons;
   VolumeBlocks lost_blocks;
+  VolumeBlocks salvageable_blocks;
+  std::set<std::string> unsearched_servers;
   VolumeBlocks hidden_blocks;
   for (const auto& [server_id, member] : observations.members) {
     if (!member.is_reachable()) continue;
@@ -76,8 +97,13 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
         hidden_blocks.add_range(state, report.grant().shard_index(), report.hidden_range());
       corrupt_count += report.corrupt_block_count();
       for (const proto::CorruptRange& range : report.corrupt_ranges()) {
-        const bool is_lost = range.is_lost() && has_searched_usable_replicas(state, observations, report);
-        (is_lost ? lost_blocks : repairable_blocks).add_range(state, report.grant().shard_index(), range);
+        VolumeBlocks* blocks = &repairable_blocks;
+        if (range.is_lost() && has_searched_usable_replicas(state, observations, report)) {
+          std::set<std::string> names = list_unsearched_servers(state, observations, report);
+          blocks = names.empty() ? &lost_blocks : &salvageable_blocks;
+          unsearched_servers.merge(names);
+        }
+        blocks->add_range(state, report.grant().shard_index(), range);
       }
     }
     if (corrupt_count == 0) continue;
@@ -90,6 +116,12 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
     reasons.push_back(
         {proto::POOL_STATE_UNAVAILABLE,
          "blocks with no intact copy fail reads until they are overwritten: " + lost_blocks.format_ranges()});
+  }
+  if (!salvageable_blocks.is_empty()) {
+    reasons.push_back(
+        {proto::POOL_STATE_UNAVAILABLE,
+         fmt::format("corrupt blocks fail reads, but absent servers may have intact copies; restart {}: {}",
+                     format_name_list(unsearched_servers, kMaxListedRanges), salvageable_blocks.format_ranges())});
   }
   if (!hidden_blocks.is_empty()) {
     reasons.push_back({proto::POOL_STATE_DEGRADED,

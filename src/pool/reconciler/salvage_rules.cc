@@ -17,7 +17,8 @@ const proto::ShardMember* find_source(const proto::ShardRecord& shard, const pro
 bool may_have_needed_blocks(const proto::ShardRecord& shard, const Observations& observations,
                             const proto::GrantRecord& record) {
   const MemberView& member = observations.get_member(record);
-  if (member.is_gone() || (member.is_reachable() && !observations.is_usable(record))) return false;
+  // A namesake that answers does not prove that the disk is gone.
+  if (member.peer.is_removed || (member.is_reachable() && !observations.is_usable(record))) return false;
   return std::ranges::any_of(list_replicas(shard), [&](const proto::GrantRecord* replica) {
     const proto::GrantReport* report = observations.find_report(*replica);
     if (report == nullptr) return find_source(shard, record) != nullptr;

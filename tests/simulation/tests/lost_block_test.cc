@@ -80,5 +80,27 @@ TEST_F(LostBlock, RepairEndsWithoutASilentReplicaAndTakesItsCopyWhenItReturns) {
       cluster.wait_until([&] { return silent_server.get_instance()->get_store().get_used_bytes() == 0; }, 1min));
 }
 
+TEST_F(LostBlock, StatusNamesASilentReplicaWhoseNameAnotherServerHas) {
+  create_pool(2);
+  const auto copies = find_copies();
+  ASSERT_EQ(copies.size(), 2);
+  SimulatedServer& silent_server = *copies[1].first;
+  // In the rack of the silent server, the namesake looks like its successor.
+  SimulatedServer& namesake = cluster.add_server(silent_server.get_rack());
+  cluster.create_pool({.name = "other", .iops = 100, .p99 = 60s, .copy_count = 2});
+  cluster.advance_time(10s);
+  silent_server.get_options().name = namesake.get_name();
+  restart_server(silent_server);
+  cluster.advance_time(10s);
+  copies[0].first->get_device().corrupt_bytes(copies[0].second, 1);
+  silent_server.crash();
+  cluster.advance_time(5min);
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "restart " + namesake.get_name(), 1s));
+
+  silent_server.start();
+  cluster.advance_time(1min);
+  EXPECT_EQ(cluster.read_block(pool_id, kBlockIndex).value_or(Block()), make_block(2));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

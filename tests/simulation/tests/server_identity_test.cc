@@ -152,5 +152,17 @@ TEST_F(DuplicateNameWithData, RemovalOfTheDrainedOneSparesTheSilentOne) {
   EXPECT_FALSE(second_.get_instance()->get_membership().is_removed(get_server_id(second)));
 }
 
+TEST_F(DuplicateNameWithData, SilentOneIsListedAsDown) {
+  const uint64_t second_id = second_.get_instance()->get_ref().server_id();
+  second_.crash();
+  cluster_.advance_time(10s);
+
+  const auto servers = cluster_.run_task(cluster_.get_admin().list_servers()).value();
+  const auto record =
+      std::ranges::find(servers, second_id, [](const auto& record) { return record.server().server_id(); });
+  ASSERT_NE(record, servers.end());
+  EXPECT_EQ(membership::get_state_name(*record), "down");
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -1,0 +1,9 @@
+# A rack's drain skips a silent server
+
+- **Found by:** an independent tester.
+- **How it showed:** `server drain --rack --wait` succeeded while a restarting server kept its replicas.
+- **Cause:** silent servers were left out of the selection.
+- **Fix:** the command changes nothing and names them, unless they were last seen in the requested state. Cost: a dead
+  server must be removed first, or the others named.
+- **Tests:** `RackDrain.ChangesNothingWhileAServerOfTheRackIsSilent`,
+  `tests/reproductions/rack_drain_skips_silent_server.py`.

@@ -22,6 +22,8 @@ updated.
 This is the one rule that depends on a clock. A client that sends `DISC` with writes outstanding, does not wait, and
 overwrites the same blocks elsewhere within 10 s may see them applied in either order.
 
+Over TCP a missing hang-up proves nothing; see [bug-paused-gateway-stale-write.md](bug-paused-gateway-stale-write.md).
+
 ## Memory bounds
 
 A write may wait 25 s for a quorum, and a read behind it on the same socket is seen only while the server keeps reading.

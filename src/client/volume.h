@@ -10,6 +10,7 @@
 #include "base/export_name.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "base/units.h"
 
 namespace fedpool::client {
 
@@ -23,6 +24,17 @@ class RequestOrigin {
   // Requires is_disconnected(). Returns once that answer is final: unread input may show that the tenant has only
   // stopped sending, and awaits its replies.
   virtual Task<> wait_for_final_input() const { co_return; }
+
+  // Over a network, the news of a disconnection can be late. Returns whether it cannot be older than the gateway's
+  // fence `fence_number`, nor than a later connection to the volume.
+  [[nodiscard]] virtual bool is_confirmed(uint64_t /*fence_number*/) const { return true; }
+  // Asks the tenant's host until is_confirmed(fence_number). `fence_count` is the number of the gateway's latest fence.
+  // Fails with kDeadlineExceeded if the host has been silent for `timeout`, which includes the time before this call,
+  // or with kAborted if the connection must close.
+  virtual Task<Status> wait_for_confirmation(uint64_t /*fence_number*/, uint64_t /*fence_count*/,
+                                             std::optional<Duration> /*timeout*/) const {
+    co_return absl::OkStatus();
+  }
 
   // As is_disconnected(), but asks the connection only once per value of the gateway's `fence_count`.
   [[nodiscard]] bool is_disconnected_after_fence(uint64_t fence_count) const {

@@ -9,6 +9,8 @@ constexpr size_t kMaxExtentCount = 16384;
 // Zeroing has no payload, but keeps the state of a write for each shard that it covers.
 constexpr uint64_t kZeroingBytesPerMiB = 4 * kKiB;
 constexpr uint64_t kMaxZeroingBytes = 512 * kKiB;
+// The magic, and the highest byte of the error or the flags.
+constexpr size_t kConstantReplyBytes = 5;
 
 }  // namespace
 
@@ -147,7 +149,7 @@ bool CommandExecutor::finish_request(const Request& request, const Status& statu
 
 void CommandExecutor::send_completion(const Request& request, ErrorCode error) {
   const bool returns_data = request.command == kCommandRead || request.command == kCommandBlockStatus;
-  if (!returns_data || !attachment_.has_structured_replies) {
+  if (!std::exchange(requires_chunk_, false) && !(returns_data && attachment_.has_structured_replies)) {
     channel_.write_value(SimpleReply{.error = error, .cookie = request.cookie});
   } else if (error == kSuccess) {
     send_chunk_header(request, kChunkNone, 0);
@@ -155,6 +157,14 @@ void CommandExecutor::send_completion(const Request& request, ErrorCode error) {
     send_chunk_header(request, kChunkError, sizeof(ErrorChunk));
     channel_.write_value(ErrorChunk{.error = error});
   }
+}
+
+bool CommandExecutor::send_probe() {
+  static const SimpleReply kSimpleReply;
+  static const ChunkHeader kChunkHeader;
+  requires_chunk_ = attachment_.has_structured_replies;
+  const ByteSpan reply = requires_chunk_ ? get_object_bytes(kChunkHeader) : get_object_bytes(kSimpleReply);
+  return channel_.get_stream().send_probe(reply.first(kConstantReplyBytes));
 }
 
 void CommandExecutor::send_chunk_header(const Request& request, ChunkType type, size_t length) {

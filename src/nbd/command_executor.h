@@ -30,6 +30,8 @@ class CommandExecutor {
   Task<bool> execute_part(SplitRequest& whole, uint64_t offset, uint64_t length, Buffer payload);
   // Sends a reply without data.
   void send_completion(const Request& request, ErrorCode error);
+  // Calls Stream::send_probe() with the bytes that all replies start with. No reply may be partly written.
+  bool send_probe();
 
  private:
   [[nodiscard]] std::optional<uint16_t> get_permitted_flags(uint16_t command) const;
@@ -44,6 +46,7 @@ class CommandExecutor {
   Channel& channel_;
   Attachment attachment_;
   const client::RequestOrigin& origin_;
+  bool requires_chunk_ = false;  // A probe may have begun the next reply as a structured one.
   FirstExtentFinder first_extent_finder_{*attachment_.volume};
   Throttle failure_log_{10s};
 };

@@ -59,42 +59,56 @@ Task<> Connection::run_connection(bool requires_tls) {
 }
 
 Task<> Connection::run_adopted_connection(Attachment attachment) {
-  const size_t connection_count = pool_.emplace(context_, attachment.name.pool_name).get_usage().connection_count;
-  Result<std::shared_ptr<client::Volume>> volume = absl::ResourceExhaustedError("the pool has too many connections");
-  if (!credential_ || connection_count <= context_.options.max_connections_per_pool) {
-    volume = co_await context_.catalog.reopen_volume(attachment.name, attachment.size_bytes);
-  }
-  if (volume.ok()) {
-    attachment.volume = *std::move(volume);
-    co_await run_transmission(std::move(attachment));
-  } else if (context_.refusal_log.try_acquire(context_.runtime.get_time())) {
-    log_warning("closing an NBD connection to export={}: {}", attachment.name.to_string(),
-                get_message(volume.status()));
-  }
+  co_await run_transmission(std::move(attachment));
   close_now();
 }
 
 Task<> Connection::run_transmission(Attachment attachment) {
+  const std::string export_name = attachment.name.to_string();
+  const auto entry = context_.connections_by_export.emplace(export_name, this);
+  const absl::Cleanup erase_entry = [&] { context_.connections_by_export.erase(entry); };
   if (!pool_) pool_.emplace(context_, attachment.name.pool_name);
-  const client::Volume* volume = attachment.volume.get();
+  if (!attachment.volume) {
+    Result<std::shared_ptr<client::Volume>> volume = co_await reopen_volume(attachment);
+    if (!volume.ok()) {
+      if (context_.refusal_log.try_acquire(context_.runtime.get_time())) {
+        log_warning("closing an NBD connection to export={}: {}", export_name, get_message(volume.status()));
+      }
+      co_return;
+    }
+    attachment.volume = *std::move(volume);
+  }
   attachment.volume->add_connection();
-  const absl::Cleanup remove_connection = [attached = attachment.volume] { attached->remove_connection(); };
-  co_await wait_for_orphaned_requests(volume);
+  const absl::Cleanup remove_connection = [&] { attachment.volume->remove_connection(); };
   channel_.allow_offload(context_.runtime);
-  transmission_.emplace(context_.runtime, channel_, std::move(attachment), context_.options, pool_->get_usage());
-  const auto entry = context_.transmissions_by_volume.emplace(volume, &*transmission_);
-  const absl::Cleanup erase_entry = [&] { context_.transmissions_by_volume.erase(entry); };
+  transmission_.emplace(context_.runtime, channel_, attachment, context_.options, pool_->get_usage());
+  co_await wait_for_earlier_connections(export_name);
+  is_serving_ = true;
   co_await transmission_->serve_requests();
 }
 
+Task<Result<std::shared_ptr<client::Volume>>> Connection::reopen_volume(const Attachment& attachment) {
+  if (credential_ && pool_->get_usage().connection_count > context_.options.max_connections_per_pool) {
+    co_return absl::ResourceExhaustedError("the pool has too many connections");
+  }
+  co_return co_await context_.catalog.reopen_volume(attachment.name, attachment.size_bytes);
+}
+
 // A client may close after DISC without waiting for its replies, and connect again. Its new requests must not overtake
-// the old ones.
-Task<> Connection::wait_for_orphaned_requests(const client::Volume* volume) {
-  while (true) {
-    const auto [first, last] = context_.transmissions_by_volume.equal_range(volume);
-    if (std::none_of(first, last, [](const auto& entry) { return entry.second->has_orphaned_requests(); })) co_return;
+// the old ones, which may themselves still wait here.
+Task<> Connection::wait_for_earlier_connections(const std::string& export_name) {
+  const auto get_earlier_connections = [&] {
+    const auto [first, last] = context_.connections_by_export.equal_range(export_name);
+    const auto own_entry = std::find_if(first, last, [this](const auto& entry) { return entry.second == this; });
+    return std::ranges::subrange(first, own_entry);
+  };
+  const auto must_precede = [](const auto& entry) {
+    return !entry.second->is_serving_ || entry.second->transmission_->has_orphaned_requests();
+  };
+  while (std::ranges::any_of(get_earlier_connections(), must_precede)) {
     co_await sleep_for(context_.runtime, kOrphanPollInterval);
   }
+  for (const auto& [name, earlier] : get_earlier_connections()) earlier->transmission_->handle_later_connection();
 }
 
 Task<> Connection::transfer_connection(Attachment attachment, TransferFunction transfer) {

@@ -13,8 +13,8 @@ struct ListenerContext {
   Runtime& runtime;
   client::VolumeCatalog& catalog;
   ServerOptions options;
-  IntrusiveList<Connection> unauthenticated;  // The oldest first.
-  std::multimap<const client::Volume*, const Transmission*> transmissions_by_volume;
+  IntrusiveList<Connection> unauthenticated;                      // The oldest first.
+  std::multimap<std::string, Connection*> connections_by_export;  // Each export's in the order of their handshakes.
   Throttle refusal_log{10s};
 };
 
@@ -36,8 +36,10 @@ class Connection : public ListHook {
  private:
   Task<> run_connection(bool requires_tls);
   Task<> run_adopted_connection(Attachment attachment);
+  // Opens the volume if that of `attachment` is null.
   Task<> run_transmission(Attachment attachment);
-  Task<> wait_for_orphaned_requests(const client::Volume* volume);
+  Task<Result<std::shared_ptr<client::Volume>>> reopen_volume(const Attachment& attachment);
+  Task<> wait_for_earlier_connections(const std::string& export_name);
   Task<> transfer_connection(Attachment attachment, TransferFunction transfer);
   Task<std::optional<Attachment>> run_handshake(bool requires_tls);
   // Returns the pool of the client's credential.
@@ -66,6 +68,7 @@ class Connection : public ListHook {
   std::optional<Credential> credential_;
   std::optional<PoolReference> pool_;
   std::optional<Transmission> transmission_;
+  bool is_serving_ = false;
   Timer destroy_timer_;
   TaskScope tasks_;
 };

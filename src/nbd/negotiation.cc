@@ -52,6 +52,11 @@ Status make_missing_export_error(std::string_view export_name) {
                                          quote_text(export_name)));
 }
 
+// Clients report kReplyUnknown as a missing export. kReplyShutdown is the protocol's only temporary error.
+OptionReplyType get_lookup_error(const Status& status) {
+  return absl::IsNotFound(status) ? kReplyUnknown : kReplyShutdown;
+}
+
 }  // namespace
 
 Task<bool> Negotiation::exchange_greeting() {
@@ -159,11 +164,13 @@ Task<Result<Attachment>> Negotiation::open_export(std::string export_name) {
   if (!volume.ok())
     co_return absl::IsNotFound(volume.status()) ? make_missing_export_error(export_name) : volume.status();
   name->unique_id = (*volume)->get_unique_id();
+  const TimePoint now = scheduler_.get_time();
   co_return Attachment{.name = *std::move(name),
                        .volume = *volume,
                        .size_bytes = (*volume)->get_size_bytes(),
                        .has_structured_replies = has_structured_replies_,
-                       .has_allocation_context = allocation_export_ == export_name};
+                       .has_allocation_context = allocation_export_ == export_name,
+                       .open_time = channel_.is_peer_closed() ? TimePoint::min() : now};
 }
 
 // Omits a pool that is unavailable, unless all are.
@@ -204,7 +211,7 @@ Task<std::optional<Attachment>> Negotiation::handle_info() {
   }
   Result<Attachment> attachment = co_await open_export(std::string(export_name));
   if (!attachment.ok()) {
-    send_error(kReplyUnknown, get_message(attachment.status()));
+    send_error(get_lookup_error(attachment.status()), get_message(attachment.status()));
     co_return std::nullopt;
   }
   send_reply(kReplyInfo, get_object_bytes(ExportInfo{.description = describe_export(*attachment)}));
@@ -216,7 +223,8 @@ Task<std::optional<Attachment>> Negotiation::handle_info() {
 Task<> Negotiation::handle_list() {
   if (!payload_.empty()) co_return send_error(kReplyInvalid, "LIST takes no payload");
   const Result<std::vector<std::string>> export_names = co_await wait_for_catalog(list_exports());
-  if (!export_names.ok()) co_return send_error(kReplyUnknown, get_message(export_names.status()));
+  if (!export_names.ok())
+    co_return send_error(get_lookup_error(export_names.status()), get_message(export_names.status()));
   for (const std::string& name : *export_names) send_reply(kReplyServer, get_object_bytes(Big32(name.size())), name);
   send_reply(kReplyAck);
 }

@@ -13,6 +13,8 @@ struct Attachment {
   uint64_t size_bytes = 0;  // As announced to the client.
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  // When the client was last seen connected. It cannot have sent a request before, because it awaited the last reply.
+  TimePoint open_time = TimePoint::min();
 };
 
 // The handshake of one connection. After any failure the caller closes the connection. The channel's deadline applies,

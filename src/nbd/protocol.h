@@ -54,6 +54,7 @@ enum OptionReplyType : uint32_t {
   kReplyInvalid = 0x80000003,
   kReplyTlsRequired = 0x80000005,
   kReplyUnknown = 0x80000006,
+  kReplyShutdown = 0x80000007,
   kReplyTooBig = 0x80000009,
 };
 

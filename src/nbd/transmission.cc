@@ -39,13 +39,15 @@ bool contains_disconnect_request(ByteQueue input, uint64_t payload_bytes) {
 
 }  // namespace
 
-Transmission::Transmission(Scheduler& scheduler, Channel& channel, Attachment attachment, const ServerOptions& options,
-                           Usage& pool_usage)
+Transmission::Transmission(Scheduler& scheduler, Channel& channel, const Attachment& attachment,
+                           const ServerOptions& options, Usage& pool_usage)
     : scheduler_(scheduler),
       channel_(channel),
       options_(options),
-      executor_(scheduler, channel, std::move(attachment), *this),
-      last_open_time_(scheduler.get_time()),
+      executor_(scheduler, channel, attachment, *this),
+      prober_(
+          scheduler, channel.get_stream(), [this] { return executor_.send_probe(); }, attachment.open_time),
+      last_open_time_(attachment.open_time),
       poll_timer_(scheduler, [this] { poll_peer(); }),
       memory_(options.memory_limit_bytes, *options.gateway_usage, pool_usage) {
   channel_.set_deadline(TimePoint::max());
@@ -75,7 +77,7 @@ bool Transmission::is_within_grace_period() const {
 }
 
 bool Transmission::has_orphaned_requests() const {
-  return state_ != State::kAborted && (request_count_ > 0 || !channel_.get_input().empty()) &&
+  return (state_ == State::kReading || (state_ == State::kFinishing && request_count_ > 0)) &&
          channel_.is_peer_closed();
 }
 
@@ -84,10 +86,25 @@ Task<> Transmission::wait_for_final_input() const {
   while (state_ == State::kReading && !has_disconnect_request_) co_await sleep_for(scheduler_, kMaxOpenCheckAge);
 }
 
+// A DISC that was delayed in the network starts no grace period.
+bool Transmission::is_confirmed(uint64_t fence_number) const {
+  return prober_.has_proof(fence_number) ||
+         (prober_.was_reset_within(kDisconnectGracePeriod) && is_within_grace_period());
+}
+
+Task<Status> Transmission::wait_for_confirmation(uint64_t fence_number, uint64_t fence_count,
+                                                 std::optional<Duration> timeout) const {
+  const Status status = co_await prober_.wait_for_proof(fence_number, fence_count, timeout);
+  if (!absl::IsCancelled(status)) co_return status;
+  co_await wait_for_final_input();
+  co_return is_confirmed(fence_number) ? absl::OkStatus() : absl::AbortedError(status.message());
+}
+
 // Keeps last_open_time_ current on an idle connection, which distinguishes it from one in a paused process.
 void Transmission::poll_peer() {
   poll_timer_.start_after(kIdlePollInterval);
   update_charge();
+  prober_.update_proof();
   const TimePoint now = scheduler_.get_time();
   if (!channel_.is_peer_closed()) {
     last_open_time_ = now;

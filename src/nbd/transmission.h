@@ -3,6 +3,7 @@
 #include "base/serial_client_detector.h"
 #include "base/task_scope.h"
 #include "nbd/command_executor.h"
+#include "nbd/peer_prober.h"
 #include "nbd/server.h"
 
 namespace fedpool::nbd {
@@ -13,7 +14,7 @@ namespace fedpool::nbd {
 // Its requests are cancelled, unless it ended with a DISC request and they have made progress ever since.
 class Transmission final : private client::RequestOrigin {
  public:
-  Transmission(Scheduler& scheduler, Channel& channel, Attachment attachment, const ServerOptions& options,
+  Transmission(Scheduler& scheduler, Channel& channel, const Attachment& attachment, const ServerOptions& options,
                Usage& pool_usage);
 
   // Returns when the connection is to be closed. Destruction then cancels the remaining requests.
@@ -22,12 +23,17 @@ class Transmission final : private client::RequestOrigin {
   void stop_reading();
   // Whether the client has closed the connection, but some of its requests may still take effect.
   [[nodiscard]] bool has_orphaned_requests() const;
+  // Reports that a later connection to the volume starts, which may be the same client's after an undetected close.
+  void handle_later_connection() { prober_.invalidate_proof(); }
 
  private:
   enum class State { kReading, kFinishing, kAborted };
 
   [[nodiscard]] bool is_disconnected() const override;
   Task<> wait_for_final_input() const override;
+  [[nodiscard]] bool is_confirmed(uint64_t fence_number) const override;
+  Task<Status> wait_for_confirmation(uint64_t fence_number, uint64_t fence_count,
+                                     std::optional<Duration> timeout) const override;
   [[nodiscard]] bool is_within_grace_period() const;
   void poll_peer();
   [[nodiscard]] bool check_peer_closed();
@@ -53,6 +59,7 @@ class Transmission final : private client::RequestOrigin {
   Channel& channel_;
   const ServerOptions& options_;
   CommandExecutor executor_;
+  mutable PeerProber prober_;
   State state_ = State::kReading;
 
   bool has_disconnect_request_ = false;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/buffer.h"
 #include "base/ids.h"
@@ -30,6 +31,13 @@ class Stream;
 // Continues a connection on the event loop of the given runtime, on any thread. Call it at most once.
 using DetachedStream = std::function<std::unique_ptr<Stream>(Runtime&)>;
 
+// The output of a TCP connection since it was established.
+struct DeliveryProgress {
+  uint64_t sent_bytes = 0;  // Passed to the kernel.
+  uint64_t acknowledged_bytes = 0;
+  bool is_reset = false;  // No further byte will be acknowledged.
+};
+
 // A connected byte stream. Destruction closes it and discards pending writes.
 class Stream {
  public:
@@ -43,9 +51,15 @@ class Stream {
   virtual void write(Buffer data) = 0;
   virtual void write_copy(ByteSpan data) = 0;
   [[nodiscard]] virtual size_t get_pending_write_bytes() const = 0;
-  // Whether the peer has closed its end by now, even if reading is paused or unread data remains. May cost a system
-  // call.
+  // Whether the peer is known to have closed its end, even if reading is paused or unread data remains. Over TCP, that
+  // can take any time. May cost a system call.
   [[nodiscard]] virtual bool is_peer_closed() const = 0;
+  // Returns nullopt if is_peer_closed() has no delay. Costs system calls.
+  [[nodiscard]] virtual std::optional<DeliveryProgress> get_delivery_progress() const { return std::nullopt; }
+  // Sends a fragment of `next_bytes` ahead of the next write, which must extend them, so that TCP has something to
+  // acknowledge. Sends nothing once all fragments are used. Requires that no write is pending. Returns false if the
+  // call must be repeated later.
+  virtual bool send_probe(ByteSpan /*next_bytes*/) { return true; }
   // Whether the connection stays on this host.
   [[nodiscard]] virtual bool is_local() const = 0;
   [[nodiscard]] virtual Address get_peer_address() const = 0;

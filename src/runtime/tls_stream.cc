@@ -21,6 +21,9 @@ namespace {
 constexpr size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 // Reading from the transport pauses while this much input cannot be processed.
 constexpr size_t kMaxBufferedInputBytes = 128 * kKiB;
+// Padding lets a TLS 1.3 record of one byte provide this many probes. A TLS 1.2 record provides 22 or 30.
+constexpr size_t kPaddedProbeRecordBytes = 8 * kKiB;
+constexpr size_t kUnpaddedProbeRecordCount = 2;
 
 std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
@@ -92,6 +95,25 @@ class TlsStream final : public Stream, private StreamHandler {
     return plaintext_output_.size() + transport_->get_pending_write_bytes();
   }
   [[nodiscard]] bool is_peer_closed() const override { return close_status_ || transport_->is_peer_closed(); }
+  [[nodiscard]] std::optional<DeliveryProgress> get_delivery_progress() const override {
+    return transport_->get_delivery_progress();
+  }
+
+  // Each of `next_bytes` gets its own record, of which each probe sends one byte. The first record is sent whole,
+  // because libnbd stops sending if its socket becomes readable between two replies and yields no plaintext.
+  bool send_probe(ByteSpan next_bytes) override {
+    if (probe_.unsent_ciphertext.empty() && probe_.plaintext_bytes < next_bytes.size()) {
+      const size_t index = probe_.plaintext_bytes++;
+      probe_.is_capturing = index > 0;
+      SSL_set_block_padding(session_.get(), index < kUnpaddedProbeRecordCount ? 0 : kPaddedProbeRecordBytes);
+      encrypt_record(next_bytes.subspan(index, 1));
+      SSL_set_block_padding(session_.get(), 0);
+      probe_.is_capturing = false;
+    }
+    send_probe_ciphertext(1);
+    return true;
+  }
+
   [[nodiscard]] bool is_local() const override { return transport_->is_local(); }
   [[nodiscard]] Address get_peer_address() const override { return transport_->get_peer_address(); }
   [[nodiscard]] int get_descriptor() const override { return transport_->get_descriptor(); }
@@ -100,15 +122,24 @@ class TlsStream final : public Stream, private StreamHandler {
     const DetachedStream transport = transport_->detach_connection();
     if (!transport) return nullptr;
     const std::string input(to_text(ciphertext_input_.take_bytes(ciphertext_input_.size())));
-    return [transport, input, session = std::move(session_), record_count = sent_record_count_](Runtime& runtime) {
+    return [transport, input, session = std::move(session_), record_count = sent_record_count_,
+            probe = probe_](Runtime& runtime) {
       auto stream = std::make_unique<TlsStream>(runtime, transport(runtime), Duration::zero(), session);
       stream->ciphertext_input_.push_copy(to_bytes(input));
       stream->sent_record_count_ = record_count;
+      stream->probe_ = probe;
       return stream;
     };
   }
 
  private:
+  // What send_probe() has encrypted ahead of the next write.
+  struct ProbeState {
+    size_t plaintext_bytes = 0;
+    std::string unsent_ciphertext;
+    bool is_capturing = false;  // OpenSSL's output goes to unsent_ciphertext.
+  };
+
   static SSL_CTX* create_context() {
     SSL_CTX* context = SSL_CTX_new(TLS_method());
     // X25519 comes first because a handshake with P-384, which some systems prefer, takes milliseconds of CPU.
@@ -150,7 +181,13 @@ class TlsStream final : public Stream, private StreamHandler {
   }
 
   static int write_ciphertext(BIO* bio, const char* data, size_t size, size_t* byte_count) {
-    static_cast<TlsStream*>(BIO_get_data(bio))->transport_->write_copy(to_bytes({data, size}));
+    TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+    if (stream.probe_.is_capturing) {
+      stream.probe_.unsent_ciphertext.append(data, size);
+    } else {
+      stream.send_probe_ciphertext(SIZE_MAX);
+      stream.transport_->write_copy(to_bytes({data, size}));
+    }
     *byte_count = size;
     return 1;
   }
@@ -316,14 +353,24 @@ class TlsStream final : public Stream, private StreamHandler {
   }
 
   void encrypt_output() {
+    if (!plaintext_output_.empty()) plaintext_output_.drop_bytes(std::exchange(probe_.plaintext_bytes, 0));
     while (!plaintext_output_.empty()) {
-      const Buffer record = plaintext_output_.take_bytes(std::min(plaintext_output_.size(), kMaxRecordBytes));
-      maybe_update_key();
-      if (SSL_write(session_.get(), record.data(), static_cast<int>(record.size())) <= 0) {
-        plaintext_output_.clear();
-        handle_close(absl::UnavailableError("cannot encrypt a TLS record: " + take_openssl_error()));
-      }
+      encrypt_record(plaintext_output_.take_bytes(std::min(plaintext_output_.size(), kMaxRecordBytes)));
     }
+  }
+
+  void encrypt_record(ByteSpan plaintext) {
+    maybe_update_key();
+    if (SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0) {
+      plaintext_output_.clear();
+      handle_close(absl::UnavailableError("cannot encrypt a TLS record: " + take_openssl_error()));
+    }
+  }
+
+  void send_probe_ciphertext(size_t max_bytes) {
+    if (probe_.unsent_ciphertext.empty()) return;
+    transport_->write_copy(to_bytes(std::string_view(probe_.unsent_ciphertext).substr(0, max_bytes)));
+    probe_.unsent_ciphertext.erase(0, max_bytes);
   }
 
   void maybe_update_key() {
@@ -349,6 +396,7 @@ class TlsStream final : public Stream, private StreamHandler {
   ByteQueue ciphertext_input_;
   size_t readable_bytes_ = 0;  // How much of it OpenSSL may read: one record at a time during the handshake.
   ByteQueue plaintext_output_;
+  ProbeState probe_;
   uint64_t sent_record_count_ = 0;
   uint64_t records_per_key_ = kTlsRecordsPerKey;
 

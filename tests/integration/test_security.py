@@ -6,7 +6,9 @@ import os
 import random
 import socket
 import stat
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +18,7 @@ import nbd
 import pytest
 
 from harness.cli import Cli
+from harness.load import make_nbd_uri
 from harness.local_cluster import LocalCluster
 from harness.logs import wait_for_log_text
 from harness.nbd_clients import connect_libnbd, run_client
@@ -42,12 +45,12 @@ class Tenant:
             f"nbds://{quote(self.identity)}@127.0.0.1:{self.port}/{export_name}?tls-psk-file={self.directory}/keys.psk"
         )
 
-    def make_qemu_io_command(self, export_name: str, priority: str = "NORMAL") -> list[str]:
+    def make_qemu_io_command(self, export_name: str, priority: str = "NORMAL", size: str = "2M") -> list[str]:
         return [
             "qemu-io",
             f"--object=tls-creds-psk,id=tls,endpoint=client,dir={self.directory},username={self.identity},priority={priority}",
-            "--cmd=write -P 9 0 2M",
-            "--cmd=read -P 9 0 2M",
+            f"--cmd=write -P 9 0 {size}",
+            f"--cmd=read -P 9 0 {size}",
             "--image-opts",
             f"driver=nbd,host=127.0.0.1,port={self.port},export={export_name},tls-creds=tls",
         ]
@@ -86,6 +89,46 @@ def tenant(cluster: LocalCluster, gateway_port: int, tmp_path: Path) -> Tenant:
 def test_qemu_attaches_over_tls(tenant: Tenant, tls_version: str) -> None:
     output = run_client(*tenant.make_qemu_io_command("own/disk", f"NORMAL:-VERS-ALL:+VERS-TLS{tls_version}"))
     assert "read 2097152/2097152" in output
+
+
+@contextmanager
+def take_over_shards(cluster: LocalCluster) -> Iterator[None]:
+    """Keep taking the shards of own/disk through another gateway."""
+    is_finished = threading.Event()
+
+    def query_extents() -> None:
+        with connect_libnbd(make_nbd_uri(cluster.nbd_socket, "own/disk")) as handle:
+            while not is_finished.wait(0.005):
+                handle.block_status(handle.get_size(), 0, lambda *_: 0)
+
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(query_extents)
+        try:
+            yield
+        finally:
+            is_finished.set()
+        future.result()
+
+
+# After each takeover, the gateway probes the connection with a fragment of the next reply.
+@pytest.mark.parametrize(("tls_version", "size"), [("1.2", "64K"), ("1.3", "16M")])
+def test_qemu_writes_over_tls_during_takeovers(
+    cluster: LocalCluster, tenant: Tenant, tls_version: str, size: str
+) -> None:
+    with take_over_shards(cluster):
+        output = run_client(*tenant.make_qemu_io_command("own/disk", f"NORMAL:-VERS-ALL:+VERS-TLS{tls_version}", size))
+    assert "failed" not in output
+
+
+@pytest.mark.parametrize("has_structured_replies", [False, True])
+def test_libnbd_writes_over_tls_during_takeovers(
+    cluster: LocalCluster, tenant: Tenant, has_structured_replies: bool
+) -> None:
+    data = random.Random(has_structured_replies).randbytes(16 * MIB)
+    uri = tenant.make_uri("own/disk")
+    with take_over_shards(cluster), connect_libnbd(uri, request_structured_replies=has_structured_replies) as handle:
+        handle.pwrite(data, 0)
+        assert handle.pread(len(data), 0) == data
 
 
 def test_client_without_tls_is_refused(gateway_port: int) -> None:

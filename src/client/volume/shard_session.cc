@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kUnreachableSilence = 500ms;
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 50ms;
+// A write whose client's host is silent for this long stops delaying the next epoch and the other writes of its blocks.
+constexpr Duration kConfirmationTimeout = 1s;
+// A write that cannot release its blocks then closes its connection, well before the writes behind it time out.
+constexpr Duration kMaxLockedSilence = 10s;
 
 // A new admission lets the epoch be handed over in between.
 bool should_repeat_read(const Status& status) { return absl::IsCancelled(status) || absl::IsUnavailable(status); }
@@ -57,27 +61,38 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
 Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
   const GatewayContext& gateway = locator_.get_pool().gateway;
   const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
-  RangeLock lock(gateway.runtime, write_locks_, origin, begin_byte,
-                 write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size());
-  if (!lock.is_granted()) {
-    co_await lock.wait_until(options.deadline);
-    if (lock.is_overwritten()) co_return absl::OkStatus();
-    if (!lock.is_granted())
-      co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
-  }
+  const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
+  std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
   while (true) {
+    if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte).is_granted()) {
+      co_await lock->wait_until(options.deadline);
+      if (lock->is_overwritten()) co_return absl::OkStatus();
+      if (!lock->is_granted())
+        co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
+    }
     if (!is_write_quorum_reachable()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum(options.deadline));
-    const Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
+    Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
     if (!admission.ok()) co_return admission.status();
+    may_be_stored |= attempt && attempt->may_be_stored();
+    if (const uint64_t fence_number = get_fence_number(*admission->ownership); !origin.is_confirmed(fence_number)) {
+      Status status = co_await origin.wait_for_confirmation(fence_number, gateway.fence_count, kConfirmationTimeout);
+      if (absl::IsDeadlineExceeded(status)) {
+        admission = status;
+        // A later write must not pass one that may be stored, which would then take effect twice.
+        if (!may_be_stored) lock.reset();
+        status = co_await wait_for_silent_origin(origin, fence_number, lock.has_value(), options);
+      }
+      FEDPOOL_CO_RETURN_IF_ERROR(status);
+      if (!admission.ok() || admission->ownership->has_ended()) continue;
+    }
     if (origin.is_disconnected_after_fence(gateway.fence_count)) {
       co_await origin.wait_for_final_input();
       if (origin.is_disconnected()) co_return absl::AbortedError("the client disconnected");
       continue;
     }
-    may_be_stored |= attempt && attempt->may_be_stored();
     if (may_be_stored && !can_send_again(sent, *admission->ownership)) {
       FEDPOOL_COVER("client.write_conflict");
       co_return absl::AbortedError("another gateway wrote the same block; the outcome of the write is unknown");
@@ -94,7 +109,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
-    if (status.ok()) lock.mark_durable();
+    if (status.ok()) lock->mark_durable();
     if (!absl::IsCancelled(status)) co_return status;
   }
 }
@@ -122,6 +137,23 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
   }
   std::copy(write.data.begin(), write.data.end(), data.data() + write.first_byte);
   co_return data;
+}
+
+Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number, bool holds_lock,
+                                                  RequestOptions& options) {
+  const GatewayContext& gateway = locator_.get_pool().gateway;
+  const TimePoint start_time = gateway.runtime.get_time();
+  const Status status = co_await origin.wait_for_confirmation(
+      fence_number, gateway.fence_count, holds_lock ? std::optional(kMaxLockedSilence) : std::nullopt);
+  options.deadline += gateway.runtime.get_time() - start_time + kConfirmationTimeout;
+  co_return absl::IsDeadlineExceeded(status) ? absl::AbortedError(status.message()) : status;
+}
+
+uint64_t ShardSession::get_fence_number(const Ownership& ownership) {
+  if (std::exchange(numbered_epoch_, ownership.get_epoch()) != ownership.get_epoch()) {
+    fence_number_ = locator_.get_pool().gateway.fence_count;
+  }
+  return fence_number_;
 }
 
 bool ShardSession::is_write_quorum_reachable() const {

@@ -32,12 +32,19 @@ class ShardSession {
                                             const RequestOptions& options);
   Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
                                            const RequestOptions& options);
+  // Waits for the confirmation of `origin`, and extends the deadline of `options` by that time.
+  Task<Status> wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number, bool holds_lock,
+                                      RequestOptions& options);
+  // Returns a value of the gateway's fence_count that includes the fence of `ownership`.
+  uint64_t get_fence_number(const Ownership& ownership);
   [[nodiscard]] bool is_write_quorum_reachable() const;
   Task<Status> wait_for_write_quorum(TimePoint deadline);
 
   ShardLocator& locator_;
   RangeLock::Queue write_locks_;
   EpochController epochs_;
+  uint64_t numbered_epoch_ = 0;
+  uint64_t fence_number_ = 0;  // Of numbered_epoch_.
 };
 
 }  // namespace fedpool::client

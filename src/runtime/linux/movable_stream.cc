@@ -10,6 +10,7 @@ constexpr size_t kInputWindowBytes = 2 * kMiB;
 // The interval between checks of the relay's pending output doubles while the peer reads nothing.
 constexpr Duration kMinProgressInterval = 5ms;
 constexpr Duration kMaxProgressInterval = 100ms;
+constexpr Duration kProbeProgressDelay = 100us;
 
 // A detached stream would lose a close that it has not yet reported.
 bool can_detach(const Stream& stream) { return stream.get_pending_write_bytes() == 0 && !stream.is_peer_closed(); }
@@ -39,6 +40,13 @@ class MovableStream::Relay final : private StreamHandler {
       stream_->write(channel_.borrow_buffer(std::move(foreign)));
     }
     if (!progress_timer_.is_pending()) progress_timer_.start_after(progress_interval_);
+  }
+
+  // The owner counts the probe as one pending byte.
+  void send_probe(ByteSpan next_bytes) {
+    ++unreported_output_bytes_;
+    stream_->send_probe(next_bytes);
+    progress_timer_.start_after(kProbeProgressDelay);
   }
 
   void add_input_credit(int64_t byte_count) {
@@ -185,6 +193,18 @@ size_t MovableStream::get_pending_write_bytes() const {
 // The relay keeps descriptor_ open until destroy_relay().
 bool MovableStream::is_peer_closed() const {
   return stream_ ? stream_->is_peer_closed() : queues_->close_status || is_socket_peer_closed(descriptor_);
+}
+
+std::optional<DeliveryProgress> MovableStream::get_delivery_progress() const {
+  return get_socket_delivery_progress(descriptor_);
+}
+
+bool MovableStream::send_probe(ByteSpan next_bytes) {
+  if (stream_) return stream_->send_probe(next_bytes);
+  if (is_moving_back_) return false;
+  ++queues_->relay_bytes;
+  call_relay([bytes = std::string(to_text(next_bytes))](Relay& relay) { relay.send_probe(to_bytes(bytes)); });
+  return true;
 }
 
 void MovableStream::send_output() {

@@ -1,10 +1,14 @@
 #include "runtime/linux/socket_stream.h"
 
+#include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <cstring>
+
+#include "base/check.h"
 
 namespace fedpool {
 namespace {
@@ -14,6 +18,15 @@ constexpr int kUnixSendBufferBytes = 2 * kMiB;
 // Behind a peer that does not read, a smaller slice is copied, because it may keep a whole arena block alive.
 constexpr size_t kMinRetainedSliceBytes = 32 * kKiB;
 constexpr size_t kMaxBuffersPerSend = 512;
+// TCP_CLOSE of <netinet/tcp.h>, whose tcp_info lacks tcpi_bytes_acked.
+constexpr uint8_t kTcpStateClosed = 7;
+
+std::optional<tcp_info> get_tcp_info(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
+  return info;
+}
 
 void configure_tcp_socket(int socket) {
   set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -63,6 +76,21 @@ void SocketStream::write_copy(ByteSpan data) {
 bool is_socket_peer_closed(int socket) {
   pollfd request{.fd = socket, .events = POLLRDHUP};
   return TEMP_FAILURE_RETRY(poll(&request, 1, 0)) > 0;
+}
+
+// Repeats until no acknowledgment has arrived between the two queries.
+std::optional<DeliveryProgress> get_socket_delivery_progress(int socket) {
+  std::optional<uint64_t> previous_acknowledged_bytes;
+  int unacknowledged_bytes = 0;
+  while (const std::optional<tcp_info> info = get_tcp_info(socket)) {
+    if (std::exchange(previous_acknowledged_bytes, info->tcpi_bytes_acked) == info->tcpi_bytes_acked) {
+      return DeliveryProgress{.sent_bytes = info->tcpi_bytes_acked + unacknowledged_bytes,
+                              .acknowledged_bytes = info->tcpi_bytes_acked,
+                              .is_reset = info->tcpi_state == kTcpStateClosed};
+    }
+    FEDPOOL_CHECK(ioctl(socket, SIOCOUTQ, &unacknowledged_bytes) == 0, "SIOCOUTQ failed: errno={}", errno);
+  }
+  return std::nullopt;
 }
 
 bool SocketStream::try_call_before_send(std::function<void()> produce_output) {

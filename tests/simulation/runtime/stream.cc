@@ -40,6 +40,7 @@ class Pipe {
     traffic.byte_count += data.size();
     source_.charge_segment(data.size());
     unread_bytes_ += data.size();
+    sent_bytes_ += data.size();
     send_segment({.data = std::move(data)});
   }
 
@@ -52,6 +53,7 @@ class Pipe {
     received_.clear();
     arrival_timer_.cancel();
     close_status_ = make_reset_error();
+    is_reset_ = true;
     if (reader_ != nullptr) reader_->post();
   }
 
@@ -62,6 +64,8 @@ class Pipe {
 
   [[nodiscard]] bool has_data() const { return !received_.empty(); }
   [[nodiscard]] const std::optional<Status>& get_close_status() const { return close_status_; }
+
+  [[nodiscard]] DeliveryProgress get_progress() const { return {sent_bytes_, delivered_bytes_, reverse_.is_reset_}; }
 
   Buffer take_data() {
     Buffer data = std::move(received_.front().data);
@@ -129,9 +133,11 @@ class Pipe {
     const Segment& segment = in_flight_.front();
     if (segment.data.empty()) {
       if (!close_status_) close_status_ = segment.close_status;
+      is_reset_ |= !segment.close_status.ok();
     } else if (reader_ == nullptr) {
       reverse_.send_close(make_reset_error());
     } else if (!close_status_) {
+      delivered_bytes_ += segment.data.size();
       received_.splice(received_.end(), in_flight_, in_flight_.begin());
       return;
     }
@@ -148,6 +154,9 @@ class Pipe {
   std::list<Segment> in_flight_;
   std::list<Segment> received_;
   size_t unread_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
+  uint64_t delivered_bytes_ = 0;
+  bool is_reset_ = false;
   std::optional<Status> close_status_;
   Timer* reader_ = nullptr;
   Timer* blocked_writer_ = nullptr;
@@ -163,6 +172,7 @@ struct Connection {
 
   Pipe to_server;
   Pipe to_client;
+  bool is_tcp = true;
 };
 
 class SimulatedStream final : public Stream, public ProcessResource {
@@ -201,6 +211,9 @@ class SimulatedStream final : public Stream, public ProcessResource {
 
   [[nodiscard]] size_t get_pending_write_bytes() const override { return output_.size() - output_offset_; }
   [[nodiscard]] bool is_peer_closed() const override { return incoming_.get_close_status().has_value(); }
+  [[nodiscard]] std::optional<DeliveryProgress> get_delivery_progress() const override {
+    return connection_->is_tcp ? std::optional(outgoing_.get_progress()) : std::nullopt;
+  }
   [[nodiscard]] bool is_local() const override { return simulation_.get_network().get_conditions().is_local; }
   [[nodiscard]] Address get_peer_address() const override { return peer_address_; }
 
@@ -273,7 +286,8 @@ class SimulatedStream final : public Stream, public ProcessResource {
 StreamPair make_stream_pair(SimulatedProcess& client, SimulatedProcess& server, const Address& server_address,
                             SegmentSize segment_size) {
   const auto connection = std::make_shared<Connection>(client, server, segment_size);
-  auto& [to_server, to_client] = *connection;
+  auto& [to_server, to_client, is_tcp] = *connection;
+  is_tcp = !server_address.starts_with("unix:");
   const Address client_address =
       fmt::format("{}:{}", client.get_name(), client.get_simulation().get_network().allocate_port());
   return {std::make_unique<SimulatedStream>(client, connection, to_client, to_server, server_address),

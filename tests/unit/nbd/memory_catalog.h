@@ -24,8 +24,12 @@ struct MemoryVolume final : client::Volume {
 
   Task<Status> write(uint64_t offset, Buffer data, const client::RequestOrigin& origin) override {
     start_request(offset, data.size());
+    if (request_count % writes_per_fence == 0) ++fence_count;
     co_await sleep_for(scheduler, write_latency);
     FEDPOOL_CO_RETURN_IF_ERROR(error);
+    if (checks_origin && !origin.is_confirmed(fence_count)) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await origin.wait_for_confirmation(fence_count, fence_count, std::nullopt));
+    }
     if (checks_origin && origin.is_disconnected()) co_return absl::CancelledError("the client has disconnected");
     content.replace(offset, data.size(), to_text(data));
     co_return absl::OkStatus();
@@ -59,6 +63,8 @@ struct MemoryVolume final : client::Volume {
   Duration write_latency = 200us;
   Status error;
   bool checks_origin = false;
+  uint64_t fence_count = 1;
+  uint64_t writes_per_fence = UINT64_MAX;
   size_t request_count = 0;
   uint64_t requested_bytes = 0;
   uint64_t max_requested_bytes = UINT64_MAX;  // Beyond it, `error` is set.
@@ -72,6 +78,7 @@ struct MemoryCatalog final : client::VolumeCatalog {
   }
 
   Task<Result<std::shared_ptr<client::Volume>>> open_volume(ExportName name) override {
+    FEDPOOL_CO_RETURN_IF_ERROR(lookup_error);
     if (name.volume_name != "disk" || !volume_by_pool.contains(name.pool_name)) {
       co_return absl::NotFoundError("no such volume");
     }
@@ -93,6 +100,7 @@ struct MemoryCatalog final : client::VolumeCatalog {
   std::map<std::string, std::shared_ptr<MemoryVolume>> volume_by_pool;
   std::map<std::pair<std::string, std::string>, std::string> keys;  // By pool and identity.
   Status credential_error;
+  Status lookup_error;
 };
 
 }  // namespace fedpool::nbd

@@ -83,14 +83,15 @@ struct ServerFixture : testing::Test {
   static constexpr size_t kVolumeBytes = 40 * kMiB;
 
   // The first call starts the server with `options`.
-  TestClient& connect_client(const Address& address = kUnixAddress, const std::string& flags = encode_client_flags()) {
+  TestClient& connect_client(const Address& address = kUnixAddress, const std::string& flags = encode_client_flags(),
+                             simulation::SimulatedProcess* host = nullptr) {
     if (!server) {
       server = create_server(gateway, catalog, options);
       EXPECT_OK(server->listen(kUnixAddress));
       EXPECT_OK(server->listen(kTcpAddress));
     }
-    TestClient& client = clients.emplace_back(tenant);
-    client.attach_stream(simulation.run_task(tenant.get_network().connect(address, 1s)).value());
+    TestClient& client = clients.emplace_back(host != nullptr ? *host : tenant);
+    client.attach_stream(simulation.run_task(client.process.get_network().connect(address, 1s)).value());
     EXPECT_EQ(client.receive_bytes(sizeof(Greeting)), std::string("NBDMAGICIHAVEOPT\0\3", sizeof(Greeting)));
     client.send_bytes(flags);
     return client;

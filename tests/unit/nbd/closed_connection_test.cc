@@ -1,0 +1,135 @@
+#include "unit/nbd/server_fixture.h"
+
+namespace fedpool::nbd {
+namespace {
+
+struct ClosedConnectionTest : ServerFixture {
+  static constexpr const char* kIdentity = "a+host";
+  static constexpr const char* kKey = "0123456789abcdef0123456789abcdef";
+
+  ClosedConnectionTest() {
+    catalog.keys[{"a", kIdentity}] = kKey;
+    volume.checks_origin = true;
+  }
+
+  // The client runs on remote_host.
+  TestClient& attach_tls_client(bool has_structured_replies = false) {
+    TestClient& client = connect_client(kTcpAddress, encode_client_flags(), &remote_host);
+    EXPECT_OK(client.start_tls(kIdentity, kKey));
+    if (has_structured_replies) EXPECT_EQ(client.run_option(encode_option(kOptionStructuredReply)).type, kReplyAck);
+    EXPECT_EQ(client.run_option(encode_go("a/disk")).type, kReplyAck);
+    return client;
+  }
+
+  // Returns with a write of offset=0 that starts in 5 s, and whose client has closed its socket behind a partition.
+  void abandon_write_in_partition(bool sends_disconnect) {
+    TestClient& client = attach_tls_client();
+    ASSERT_EQ(client.run_request(kCommandWrite, 1, 1), kSuccess);
+    volume.write_latency = 5s;
+    client.send_request(kCommandWrite, 0, 1);
+    if (sends_disconnect) client.send_request(kCommandDisconnect, 0, 0);
+    simulation.advance_time(10ms);
+    simulation.get_network().isolate({&remote_host});
+    client.stream.reset();
+  }
+
+  void heal_after(Duration delay) {
+    simulation.advance_time(delay);
+    simulation.get_network().heal_all();
+    simulation.advance_time(1min);
+  }
+
+  void send_write_and_close(TestClient& client, uint64_t offset) {
+    client.send_request(kCommandWrite, offset, 1);
+    client.send_request(kCommandDisconnect, 0, 0);
+    simulation.advance_time(5ms);
+    client.stream.reset();
+  }
+
+  simulation::SimulatedProcess& remote_host = simulation.add_process("remote");
+};
+
+TEST_F(ClosedConnectionTest, DelayedCloseStopsWriteAfterFence) {
+  abandon_write_in_partition(false);
+  ++volume.fence_count;
+  heal_after(8s);
+  EXPECT_EQ(volume.content[0], 0);
+  EXPECT_EQ(server->get_connection_count(), 0);
+}
+
+TEST_F(ClosedConnectionTest, DelayedCloseAfterDisconnectRequestStartsNoGracePeriod) {
+  abandon_write_in_partition(true);
+  ++volume.fence_count;
+  heal_after(30s);
+  EXPECT_EQ(volume.content[0], 0);
+}
+
+TEST_F(ClosedConnectionTest, DelayedCloseStopsWriteAfterLaterConnection) {
+  for (const bool sends_disconnect : {false, true}) {
+    volume.write_latency = 0s;
+    abandon_write_in_partition(sends_disconnect);
+    attach_client();
+    heal_after(6s);
+    EXPECT_EQ(volume.content[0], 0) << "sends_disconnect=" << sends_disconnect;
+  }
+}
+
+TEST_F(ClosedConnectionTest, TlsWriteBeforeDisconnectRequestAndCloseIsApplied) {
+  volume.write_latency = 1s;
+  send_write_and_close(attach_tls_client(), 0);
+  simulation.advance_time(1min);
+  EXPECT_EQ(volume.content[0], 'x');
+}
+
+TEST_F(ClosedConnectionTest, OpenClientCompletesWriteAfterPartition) {
+  TestClient& client = attach_tls_client(true);
+  volume.write_latency = 1s;
+  client.send_request(kCommandWrite, 0, 1);
+  simulation.advance_time(10ms);
+  simulation.get_network().isolate({&remote_host});
+  heal_after(40s);
+  EXPECT_EQ(client.input, encode_value(ChunkHeader{.type = kChunkNone, .cookie = client.last_cookie}));
+  EXPECT_EQ(volume.content[0], 'x');
+}
+
+TEST_F(ClosedConnectionTest, OneWriteSurvivesAThousandFences) {
+  options.memory_limit_bytes = 4 * kKiB;  // Each block is written separately.
+  volume.writes_per_fence = 1;
+  TestClient& client = attach_tls_client();
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(client.run_request(kCommandWrite, 0, 1000 * kBlockBytes), kSuccess);
+  EXPECT_GT(volume.fence_count, 2000);
+}
+
+TEST_F(ClosedConnectionTest, ConnectionWaitsForOneThatIsItselfWaiting) {
+  volume.write_latency = 1s;
+  for (uint64_t round = 0; round < 10; ++round) {
+    send_write_and_close(attach_client(), 100);
+    send_write_and_close(attach_client(), round);
+    simulation.advance_time(round * 100us);  // Varies the phases in which the two connections poll.
+    TestClient& client = attach_client();
+    ASSERT_EQ(client.run_request(kCommandRead, round, 1), kSuccess);
+    EXPECT_EQ(client.receive_bytes(1), "x") << "round=" << round;
+  }
+}
+
+TEST_F(ClosedConnectionTest, PauseOfWaitingConnectionCountsTowardItsGracePeriod) {
+  volume.write_latency = 1s;
+  send_write_and_close(attach_client(), 100);
+  TestClient& client = attach_client();
+  gateway.pause();
+  send_write_and_close(client, 0);
+  simulation.advance_time(30s);
+  gateway.resume();
+  simulation.advance_time(1min);
+  EXPECT_EQ(volume.content[0], 0);
+}
+
+TEST_F(ClosedConnectionTest, UnreachableClusterIsNotReportedAsMissingExport) {
+  catalog.lookup_error = absl::UnavailableError("no server answers");
+  const OptionResult result = connect_client().run_option(encode_go("a/disk"));
+  EXPECT_EQ(result.type, kReplyShutdown);
+  EXPECT_EQ(result.payloads.back(), "no server answers");
+}
+
+}  // namespace
+}  // namespace fedpool::nbd

@@ -84,6 +84,7 @@ inline constexpr uint32_t kDefaultWritePercent = 50;
 // Returns the target with these fields, and with the defaults for absent copies and write_percent.
 proto::PoolTarget make_target(const TargetChange& fields);
 
+Status validate_maintenance_duration(Duration duration);
 // Fails with kFailedPrecondition unless `effects`, a result of AdminClient::check_maintenance(), is empty.
 Status refuse_harmful_maintenance(const std::vector<std::string>& effects);
 
@@ -109,7 +110,9 @@ class AdminClient {
   // Returns a line "POOL: EFFECT" for each pool that would lose reads or writes without these servers, or cannot tell.
   Task<Result<std::vector<std::string>>> check_maintenance(ServerSelection selection);
   // For `duration`, pools do not replace the replicas of these servers unless writes need that. 0 cancels it.
-  Task<Status> set_maintenance(ServerSelection selection, Duration duration);
+  // Unless `is_forced`, it withdraws a new window that a pool cannot afford together with a concurrent or recent one,
+  // which check_maintenance() may have missed.
+  Task<Status> set_maintenance(ServerSelection selection, Duration duration, bool is_forced = false);
   // Declares that the server and its disk are permanently gone. Refuses a server that is running and not drained.
   Task<Status> remove_server(std::string server_name);
   // Removes no server if one of them is refused.
@@ -172,6 +175,9 @@ class AdminClient {
   Task<Status> set_drain(proto::ServerRef server, bool is_draining);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
+  Task<Result<std::vector<std::string>>> list_outage_effects(std::set<uint64_t> server_ids);
+  // Returns the IDs of those of `servers` that are in maintenance afterwards.
+  Task<Result<std::set<uint64_t>>> send_maintenance(const std::vector<proto::ServerRecord>& servers, proto::SetMaintenanceRequest request);
   Task<Result<uint32_t>> get_gateway_generation(std::string gateway_name, bool is_for_credential);
   // Calls every server. Raises `generation` to the highest one that any of them has.
   Task<Result<GatewayRevocation>> broadcast_gateway_generation(std::string gateway_name, uint32_t& generation);

@@ -31,7 +31,29 @@ std::vector<std::vector<Address>> list_live_addresses_by_rack(const ServerRecord
   return racks;
 }
 
+std::set<uint64_t> list_server_ids(const ServerRecords& servers) {
+  std::set<uint64_t> server_ids;
+  for (const proto::ServerRecord& record : servers) server_ids.insert(record.server().server_id());
+  return server_ids;
+}
+
+proto::SetMaintenanceRequest make_maintenance_request(const std::string& rack, const ServerRecords& servers, Duration duration) {
+  proto::SetMaintenanceRequest request;
+  request.set_rack(rack);
+  request.set_duration_ms(duration / 1ms);
+  for (const proto::ServerRecord& record : servers) {
+    if (record.server().rack() != rack) request.add_server_ids(record.server().server_id());
+  }
+  return request;
+}
+
 }  // namespace
+
+Status validate_maintenance_duration(Duration duration) {
+  if (duration <= kMaxMaintenanceDuration) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("--duration must be at most {}; drain the servers for a longer absence",
+                    format_duration(kMaxMaintenanceDuration)));
+}
 
 Status refuse_harmful_maintenance(const std::vector<std::string>& effects) {
   if (effects.empty()) return absl::OkStatus();
@@ -104,10 +126,14 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelect
 Task<Result<std::vector<std::string>>> AdminClient::check_maintenance(ServerSelection selection) {
   const Result<ServerRecords> servers = co_await select_servers(selection);
   if (!servers.ok()) co_return servers.status();
+  co_return co_await list_outage_effects(list_server_ids(*servers));
+}
+
+Task<Result<std::vector<std::string>>> AdminClient::list_outage_effects(std::set<uint64_t> server_ids) {
   const Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
   if (!pools.ok()) co_return pools.status();
   proto::PlannedOutage outage;
-  for (const proto::ServerRecord& record : *servers) outage.add_server_ids(record.server().server_id());
+  outage.mutable_server_ids()->Assign(server_ids.begin(), server_ids.end());
   std::vector<std::string> effects;
   for (const proto::PoolStatus& pool :
        co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.planned_outage = outage})) {
@@ -117,29 +143,50 @@ Task<Result<std::vector<std::string>>> AdminClient::check_maintenance(ServerSele
   co_return effects;
 }
 
-Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration duration) {
-  if (duration > kMaxMaintenanceDuration) {
-    co_return absl::InvalidArgumentError(
-        fmt::format("--duration must be at most {}; drain the servers for a longer absence",
-                    format_duration(kMaxMaintenanceDuration)));
-  }
+Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration duration, bool is_forced) {
+  FEDPOOL_CO_RETURN_IF_ERROR(validate_maintenance_duration(duration));
   const Result<ServerRecords> servers = co_await fleet_.list_servers();
   if (!servers.ok()) co_return servers.status();
-  const Result<ServerRecords> selected = admin::select_servers(*servers, selection);
+  Result<ServerRecords> selected = admin::select_servers(*servers, selection);
   if (!selected.ok()) co_return selected.status();
-  proto::SetMaintenanceRequest request;
-  request.set_rack(selection.rack);
-  request.set_duration_ms(duration / 1ms);
-  for (const proto::ServerRecord& record : *selected) {
-    if (record.server().rack() != selection.rack) request.add_server_ids(record.server().server_id());
+  const Result<std::set<uint64_t>> maintained_ids =
+      co_await send_maintenance(*servers, make_maintenance_request(selection.rack, *selected, duration));
+  if (!maintained_ids.ok() || is_forced || duration == 0s) co_return maintained_ids.status();
+
+  // Of two concurrent commands, at least one has seen the other's window by now.
+  const bool is_extension = std::erase_if(*selected, [](const auto& record) { return record.maintenance_ms() > 0; }) > 0;
+  std::set<uint64_t> other_ids = *maintained_ids;
+  for (const uint64_t server_id : list_server_ids(*selected)) other_ids.erase(server_id);
+  if (selected->empty() || other_ids.empty()) co_return absl::OkStatus();
+  Result<std::vector<std::string>> effects = co_await list_outage_effects(*maintained_ids);
+  if (effects.ok() && !effects->empty()) {
+    const auto other_effects = (co_await list_outage_effects(other_ids)).value_or(std::vector<std::string>());
+    std::erase_if(*effects, [&](const std::string& effect) { return std::ranges::count(other_effects, effect) > 0; });
   }
+  const Status refusal = effects.ok() ? refuse_harmful_maintenance(*effects) : effects.status();
+  if (refusal.ok()) co_return refusal;
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      (co_await send_maintenance(*servers, make_maintenance_request(is_extension ? "" : selection.rack, *selected, 0s))).status());
+  co_return refusal;
+}
+
+Task<Result<std::set<uint64_t>>> AdminClient::send_maintenance(const ServerRecords& servers, proto::SetMaintenanceRequest request) {
   // Every rack gets the request, because the one that is stopped next may not have gossiped it.
-  const std::vector<std::vector<Address>> racks = list_live_addresses_by_rack(*servers);
-  co_return co_await run_until_failure(runtime_, racks.size(), racks.size(), [&](size_t index) -> Task<Status> {
-    co_return (co_await rpc::call_any(runtime_, endpoint_, racks[index], request,
-                                      {.delay = kHedgeDelay, .timeout = kServerTimeout}))
-        .status();
-  });
+  const std::vector<std::vector<Address>> racks = list_live_addresses_by_rack(servers);
+  std::set<uint64_t> server_ids;
+  std::set<std::string> rack_names;
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(runtime_, racks.size(), racks.size(), [&](size_t index) -> Task<Status> {
+    const auto response = co_await rpc::call_any(runtime_, endpoint_, racks[index], request,
+                                      {.delay = kHedgeDelay, .timeout = kServerTimeout});
+    FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+    server_ids.insert(response->server_ids().begin(), response->server_ids().end());
+    rack_names.insert(response->racks().begin(), response->racks().end());
+    co_return absl::OkStatus();
+  }));
+  for (const proto::ServerRecord& record : servers) {
+    if (rack_names.contains(record.server().rack())) server_ids.insert(record.server().server_id());
+  }
+  co_return server_ids;
 }
 
 Task<Status> AdminClient::remove_server(std::string server_name) { return remove_servers({std::move(server_name)}); }

@@ -163,6 +163,7 @@ Status LocalFleet::load_settings(const Arguments& arguments) {
   settings_.set_default("--secret-file", {.text = directory_ / "secret"});
   settings_.set_value("--log-level", arguments.get_value("--log-level"));
 
+  const size_t saved_server_count = settings_.get_number("--servers");
   for (const Parameter& parameter : make_parameters()) {
     const std::string& name = parameter.name;
     if (!arguments.contains(name)) continue;
@@ -176,6 +177,10 @@ Status LocalFleet::load_settings(const Arguments& arguments) {
           fmt::format("{} {} contradicts {}: omit the flag, or choose another --dir", name, value.text, path.string()));
     }
     settings_.set_value(name, value);
+  }
+  // Once saved, --servers cannot be lowered again.
+  for (size_t index = saved_server_count; index < settings_.get_number("--servers"); ++index) {
+    FEDPOOL_RETURN_IF_ERROR(check_address_is_free(get_server_address(index)));
   }
   return absl::OkStatus();
 }

@@ -56,15 +56,17 @@ Task<Status> set_maintenance(Session session) {
   if (arguments.is_enabled("--cancel")) {
     co_return print_on_success(co_await session.admin.set_maintenance(*selection, {}), "Maintenance cancelled");
   }
+  const Duration duration = arguments.get_duration("--duration");
+  FEDPOOL_CO_RETURN_IF_ERROR(admin::validate_maintenance_duration(duration));
   const Result<std::vector<std::string>> effects = co_await session.admin.check_maintenance(*selection);
   if (!effects.ok()) co_return effects.status();
-  print_text(effects->empty() ? "Every pool can serve reads and writes without these servers\n"
-                              : format_text(*effects));
-  if (!arguments.is_enabled("--force")) FEDPOOL_CO_RETURN_IF_ERROR(admin::refuse_harmful_maintenance(*effects));
-  if (is_dry_run) co_return absl::OkStatus();
-  const Duration duration = arguments.get_duration("--duration");
-  co_return print_on_success(co_await session.admin.set_maintenance(*selection, duration), "Maintenance ends in {}",
-                             format_duration(duration));
+  if (!effects->empty()) print_text(format_text(*effects));
+  const bool is_forced = arguments.is_enabled("--force");
+  if (!is_forced) FEDPOOL_CO_RETURN_IF_ERROR(admin::refuse_harmful_maintenance(*effects));
+  if (!is_dry_run) FEDPOOL_CO_RETURN_IF_ERROR(co_await session.admin.set_maintenance(*selection, duration, is_forced));
+  if (effects->empty()) print_line("Every pool can serve reads and writes without these servers");
+  if (!is_dry_run) print_line("Maintenance ends in {}", format_duration(duration));
+  co_return absl::OkStatus();
 }
 
 Task<Status> remove_servers(Session session) {

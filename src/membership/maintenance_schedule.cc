@@ -42,6 +42,14 @@ uint64_t MaintenanceSchedule::get_remaining_ms(const proto::ServerRef& server, u
   return latest.second - std::min(latest.second, now);
 }
 
+std::vector<proto::MaintenanceWindow> MaintenanceSchedule::list_open_windows(uint64_t now) const {
+  std::vector<proto::MaintenanceWindow> open_windows;
+  for (const auto& [scope, window] : windows_) {
+    if (window.end_time() > now) open_windows.push_back(window);
+  }
+  return open_windows;
+}
+
 void MaintenanceSchedule::write_windows(proto::GossipState& state) const {
   for (const auto& [scope, window] : windows_) *state.add_maintenance_windows() = window;
 }

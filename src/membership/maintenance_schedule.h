@@ -17,6 +17,7 @@ class MaintenanceSchedule {
   bool merge_window(const proto::MaintenanceWindow& window);
   // Follows the later of the server's own window and that of its rack. Returns 0 outside a window.
   [[nodiscard]] uint64_t get_remaining_ms(const proto::ServerRef& server, uint64_t now) const;
+  [[nodiscard]] std::vector<proto::MaintenanceWindow> list_open_windows(uint64_t now) const;
   // A window with a later start_time wins over all present ones.
   [[nodiscard]] uint64_t get_latest_start_time() const { return latest_start_time_; }
   [[nodiscard]] uint32_t get_checksum() const { return checksum_; }

@@ -11,6 +11,7 @@ constexpr size_t kSavedSampleSize = 256;  // Over all other racks.
 constexpr std::string_view kRemovedPrefix = "membership/removed/";
 constexpr int kMaxDelayCount = 10;
 constexpr Duration kRetryInterval = 30s;
+constexpr Duration kClockSaveInterval = 1min;
 
 }  // namespace
 
@@ -36,7 +37,16 @@ Status ViewStorage::load_view() {
     }
     FEDPOOL_RETURN_IF_ERROR(view_.merge_state(state, FleetView::Rotation::kKeepSample));
   }
+  schedule_clock_save();
   return absl::OkStatus();
+}
+
+void ViewStorage::schedule_clock_save() {
+  const uint64_t now = view_.get_time();
+  const std::vector<proto::MaintenanceWindow> windows = view_.get_cluster().get_maintenance().list_open_windows(now);
+  if (windows.empty()) return;
+  const uint64_t end_time = std::ranges::min(windows, {}, &proto::MaintenanceWindow::end_time).end_time();
+  clock_timer_.start_after(std::min<Duration>(kClockSaveInterval, std::chrono::milliseconds(end_time - now)));
 }
 
 void ViewStorage::schedule_save(Entry& entry) {
@@ -72,6 +82,7 @@ Task<Status> ViewStorage::wait_for_cluster_save() {
 Task<Status> ViewStorage::commit_entry(const Entry& entry) {
   // These come first, because on a disk of an earlier version the entry holds the removed servers.
   if (&entry == &cluster_) FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_removed_servers());
+  schedule_clock_save();
   std::vector<store::MetadataChange> changes = {{entry.key, encode_entry(entry)}};
   co_return co_await metadata_.commit_metadata(std::move(changes));
 }

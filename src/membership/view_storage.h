@@ -28,6 +28,8 @@ class ViewStorage {
     TaskScope writer;
   };
 
+  // After a restart of all servers, the gossip clock continues from the last save, and with it each maintenance window.
+  void schedule_clock_save();
   void schedule_save(Entry& entry);
   Task<> save_entry(Entry& entry);
   Task<Status> commit_entry(const Entry& entry);
@@ -41,6 +43,7 @@ class ViewStorage {
   Condition saved_{runtime_};
   Entry cluster_{.key = "membership/cluster", .delay = 0s};
   Entry racks_{.key = "membership/racks", .delay = 1s};
+  Timer clock_timer_{runtime_, [this] { schedule_cluster_save(); }};
 };
 
 }  // namespace fedpool::membership

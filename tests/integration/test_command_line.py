@@ -110,6 +110,7 @@ def test_flag_overrides_environment_overrides_config_file(cli: Cli, tmp_path: Pa
         ("[server.a]\ncapacity = '4T'", "config.toml:2: 'capacity': '4T' is ambiguous"),
         ("[server.a]\ncapacity = 4TB", "config.toml:2: "),
         ("[server.a]\ncapacity = 3.10", "config.toml:2: 'capacity': '3.10'"),
+        ("[gateway.a]", "config.toml:1: 'a': unknown table"),
         ("[server.b]", "has no table 'server.a'"),
     ],
 )

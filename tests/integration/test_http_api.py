@@ -210,3 +210,8 @@ def test_pages_cover_the_list_once(api: ApiClient, cluster: LocalCluster) -> Non
 def test_errors_name_fields_instead_of_flags(api: ApiClient) -> None:
     error = api.send_request("PUT", "pools/invalid", TARGET | {"write_percent": 101}, expected_status=400)
     assert error["error"]["message"].startswith("write_percent must")
+
+
+def test_dry_run_of_a_maintenance_validates_the_duration(cluster: LocalCluster) -> None:
+    body = {"duration_ms": 48 * 3_600_000}
+    ApiClient(cluster).send_request("PUT", "servers/server-0/maintenance?dry_run=true", body, expected_status=400)

@@ -97,3 +97,11 @@ def test_down_stops_every_process_of_a_killed_up(cli: Cli, tmp_path: Path, serve
             process.kill()
         assert "Stopped 0 " not in cli.run("cluster", "down", "--dir", directory)
         assert "Stopped 0 " in cli.run("cluster", "down", "--dir", directory)
+
+
+def test_failed_growth_is_not_saved(start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(3, 3)
+    # The port of the fourth server is that of the gateway's HTTP listener.
+    with pytest.raises(CommandError, match="cannot listen"):
+        cluster.start_processes("--servers=4")
+    cluster.start_processes("--servers=3")

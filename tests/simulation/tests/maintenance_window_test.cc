@@ -1,0 +1,37 @@
+#include "runtime/parallel.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+uint64_t count_maintained_servers(LoadedCluster& cluster) {
+  const auto servers = cluster.run_task(cluster.get_admin().list_servers()).value();
+  return std::ranges::count_if(servers, [](const auto& record) { return record.maintenance_ms() > 0; });
+}
+
+TEST(MaintenanceWindow, TwoRacksThatAPoolNeedsAreNotAdmittedTogether) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 2});
+  const proto::ShardConfig config = cluster.get_pool_layout(cluster.create_pool(kLaxPool)).shards(0);
+  uint64_t admitted_count = 0;
+  cluster.run_task(run_in_parallel(cluster.get_admin_process(), 2, 2, [&](size_t index) -> Task<> {
+    const std::string rack = config.replicas(static_cast<int>(index)).server().rack();
+    admitted_count += (co_await cluster.get_admin().set_maintenance({.rack = rack}, 1h)).ok() ? 1 : 0;
+  }));
+  EXPECT_LE(admitted_count, 1);
+  cluster.advance_time(10s);
+  EXPECT_EQ(count_maintained_servers(cluster), 2 * admitted_count);
+}
+
+TEST(MaintenanceWindow, StaysExpiredAfterAllServersRestart) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 2});
+  cluster.advance_time(1min);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = "rack-3"}, 80s)));
+  cluster.advance_time(82s);
+  for (SimulatedServer& server : cluster.get_servers()) server.crash();
+  for (SimulatedServer& server : cluster.get_servers()) server.start();
+  cluster.advance_time(10s);
+  EXPECT_EQ(count_maintained_servers(cluster), 0);
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

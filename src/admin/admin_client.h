@@ -177,7 +177,8 @@ class AdminClient {
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   Task<Result<std::vector<std::string>>> list_outage_effects(std::set<uint64_t> server_ids);
   // Returns the IDs of those of `servers` that are in maintenance afterwards.
-  Task<Result<std::set<uint64_t>>> send_maintenance(const std::vector<proto::ServerRecord>& servers, proto::SetMaintenanceRequest request);
+  Task<Result<std::set<uint64_t>>> send_maintenance(const std::vector<proto::ServerRecord>& servers,
+                                                    proto::SetMaintenanceRequest request);
   Task<Result<uint32_t>> get_gateway_generation(std::string gateway_name, bool is_for_credential);
   // Calls every server. Raises `generation` to the highest one that any of them has.
   Task<Result<GatewayRevocation>> broadcast_gateway_generation(std::string gateway_name, uint32_t& generation);

@@ -37,7 +37,8 @@ std::set<uint64_t> list_server_ids(const ServerRecords& servers) {
   return server_ids;
 }
 
-proto::SetMaintenanceRequest make_maintenance_request(const std::string& rack, const ServerRecords& servers, Duration duration) {
+proto::SetMaintenanceRequest make_maintenance_request(const std::string& rack, const ServerRecords& servers,
+                                                      Duration duration) {
   proto::SetMaintenanceRequest request;
   request.set_rack(rack);
   request.set_duration_ms(duration / 1ms);
@@ -52,7 +53,7 @@ proto::SetMaintenanceRequest make_maintenance_request(const std::string& rack, c
 Status validate_maintenance_duration(Duration duration) {
   if (duration <= kMaxMaintenanceDuration) return absl::OkStatus();
   return absl::InvalidArgumentError(fmt::format("--duration must be at most {}; drain the servers for a longer absence",
-                    format_duration(kMaxMaintenanceDuration)));
+                                                format_duration(kMaxMaintenanceDuration)));
 }
 
 Status refuse_harmful_maintenance(const std::vector<std::string>& effects) {
@@ -154,7 +155,8 @@ Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration du
   if (!maintained_ids.ok() || is_forced || duration == 0s) co_return maintained_ids.status();
 
   // Of two concurrent commands, at least one has seen the other's window by now.
-  const bool is_extension = std::erase_if(*selected, [](const auto& record) { return record.maintenance_ms() > 0; }) > 0;
+  const bool is_extension =
+      std::erase_if(*selected, [](const auto& record) { return record.maintenance_ms() > 0; }) > 0;
   std::set<uint64_t> other_ids = *maintained_ids;
   for (const uint64_t server_id : list_server_ids(*selected)) other_ids.erase(server_id);
   if (selected->empty() || other_ids.empty()) co_return absl::OkStatus();
@@ -166,23 +168,26 @@ Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration du
   const Status refusal = effects.ok() ? refuse_harmful_maintenance(*effects) : effects.status();
   if (refusal.ok()) co_return refusal;
   FEDPOOL_CO_RETURN_IF_ERROR(
-      (co_await send_maintenance(*servers, make_maintenance_request(is_extension ? "" : selection.rack, *selected, 0s))).status());
+      (co_await send_maintenance(*servers, make_maintenance_request(is_extension ? "" : selection.rack, *selected, 0s)))
+          .status());
   co_return refusal;
 }
 
-Task<Result<std::set<uint64_t>>> AdminClient::send_maintenance(const ServerRecords& servers, proto::SetMaintenanceRequest request) {
+Task<Result<std::set<uint64_t>>> AdminClient::send_maintenance(const ServerRecords& servers,
+                                                               proto::SetMaintenanceRequest request) {
   // Every rack gets the request, because the one that is stopped next may not have gossiped it.
   const std::vector<std::vector<Address>> racks = list_live_addresses_by_rack(servers);
   std::set<uint64_t> server_ids;
   std::set<std::string> rack_names;
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(runtime_, racks.size(), racks.size(), [&](size_t index) -> Task<Status> {
-    const auto response = co_await rpc::call_any(runtime_, endpoint_, racks[index], request,
-                                      {.delay = kHedgeDelay, .timeout = kServerTimeout});
-    FEDPOOL_CO_RETURN_IF_ERROR(response.status());
-    server_ids.insert(response->server_ids().begin(), response->server_ids().end());
-    rack_names.insert(response->racks().begin(), response->racks().end());
-    co_return absl::OkStatus();
-  }));
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await run_until_failure(runtime_, racks.size(), racks.size(), [&](size_t index) -> Task<Status> {
+        const auto response = co_await rpc::call_any(runtime_, endpoint_, racks[index], request,
+                                                     {.delay = kHedgeDelay, .timeout = kServerTimeout});
+        FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+        server_ids.insert(response->server_ids().begin(), response->server_ids().end());
+        rack_names.insert(response->racks().begin(), response->racks().end());
+        co_return absl::OkStatus();
+      }));
   for (const proto::ServerRecord& record : servers) {
     if (rack_names.contains(record.server().rack())) server_ids.insert(record.server().server_id());
   }

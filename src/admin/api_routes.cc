@@ -89,9 +89,9 @@ Reply get_server(const ApiCall& call) {
 
 template <auto kSelect>
 Reply start_maintenance(const ApiCall& call) {
-    const Duration duration =
-        std::chrono::microseconds(std::min<uint64_t>(call.fields.at("duration_ms"), Duration::max() / 1us));
-FEDPOOL_CO_RETURN_IF_ERROR(validate_maintenance_duration(duration));
+  const Duration duration =
+      std::chrono::microseconds(std::min<uint64_t>(call.fields.at("duration_ms"), Duration::max() / 1us));
+  FEDPOOL_CO_RETURN_IF_ERROR(validate_maintenance_duration(duration));
   const Result<std::vector<std::string>> effects = co_await call.admin.check_maintenance(kSelect(call));
   if (!effects.ok()) co_return effects.status();
   if (!call.is_dry_run) {

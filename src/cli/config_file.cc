@@ -55,7 +55,8 @@ class ConfigReader {
         FEDPOOL_RETURN_IF_ERROR(add_setting(settings, group_name, "--" + name, {format_node(node, lines_), origin}));
       } else if (group_name.empty() && parameters_by_group_.contains(name)) {
         FEDPOOL_RETURN_IF_ERROR(read_table(*node.as_table(), name, ""));
-      } else if (instance.empty() && std::ranges::count(parameters_by_group_.at(group_name), "--instance", &Parameter::name) > 0) {
+      } else if (instance.empty() &&
+                 std::ranges::count(parameters_by_group_.at(group_name), "--instance", &Parameter::name) > 0) {
         FEDPOOL_RETURN_IF_ERROR(read_table(*node.as_table(), group_name, std::string(key.str())));
       } else {
         return absl::InvalidArgumentError(origin + ": unknown table");

@@ -157,14 +157,8 @@ Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration du
   // Of two concurrent commands, at least one has seen the other's window by now.
   const bool is_extension =
       std::erase_if(*selected, [](const auto& record) { return record.maintenance_ms() > 0; }) > 0;
-  std::set<uint64_t> other_ids = *maintained_ids;
-  for (const uint64_t server_id : list_server_ids(*selected)) other_ids.erase(server_id);
-  if (selected->empty() || other_ids.empty()) co_return absl::OkStatus();
-  Result<std::vector<std::string>> effects = co_await list_outage_effects(*maintained_ids);
-  if (effects.ok() && !effects->empty()) {
-    const auto other_effects = (co_await list_outage_effects(other_ids)).value_or(std::vector<std::string>());
-    std::erase_if(*effects, [&](const std::string& effect) { return std::ranges::count(other_effects, effect) > 0; });
-  }
+  if (selected->empty() || std::ranges::includes(list_server_ids(*selected), *maintained_ids)) co_return absl::OkStatus();
+  const Result<std::vector<std::string>> effects = co_await list_outage_effects(*maintained_ids);
   const Status refusal = effects.ok() ? refuse_harmful_maintenance(*effects) : effects.status();
   if (refusal.ok()) co_return refusal;
   FEDPOOL_CO_RETURN_IF_ERROR(

@@ -175,7 +175,8 @@ class AdminClient {
   Task<Status> set_drain(proto::ServerRef server, bool is_draining);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
-  Task<Result<std::vector<std::string>>> list_outage_effects(std::set<uint64_t> server_ids);
+  Task<Result<std::vector<std::string>>> list_outage_effects(const std::vector<proto::ServerRecord>& servers,
+                                                             std::set<uint64_t> server_ids);
   // Returns the IDs of those of `servers` that are in maintenance afterwards.
   Task<Result<std::set<uint64_t>>> send_maintenance(const std::vector<proto::ServerRecord>& servers,
                                                     proto::SetMaintenanceRequest request);

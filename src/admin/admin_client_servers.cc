@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/admin_client.h"
+#include "admin/fleet_summary.h"
 #include "base/name_list.h"
 #include "base/quantity.h"
 #include "membership/server_record.h"
@@ -35,6 +36,20 @@ std::set<uint64_t> list_server_ids(const ServerRecords& servers) {
   std::set<uint64_t> server_ids;
   for (const proto::ServerRecord& record : servers) server_ids.insert(record.server().server_id());
   return server_ids;
+}
+
+// Summarizes the servers that are neither in `stopped_ids` nor in maintenance.
+std::vector<proto::RackSummary> summarize_other_servers(const ServerRecords& servers,
+                                                        const std::set<uint64_t>& stopped_ids) {
+  std::map<std::string, membership::RecordPointers> records_by_rack;
+  for (const proto::ServerRecord& record : servers) {
+    if (!stopped_ids.contains(record.server().server_id()) && record.maintenance_ms() == 0)
+      records_by_rack[record.server().rack()].push_back(&record);
+  }
+  std::vector<proto::RackSummary> racks;
+  racks.reserve(records_by_rack.size());
+  for (const auto& [rack, records] : records_by_rack) racks.push_back(membership::summarize_rack(rack, records));
+  return racks;
 }
 
 proto::SetMaintenanceRequest make_maintenance_request(const std::string& rack, const ServerRecords& servers,
@@ -125,21 +140,31 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelect
 }
 
 Task<Result<std::vector<std::string>>> AdminClient::check_maintenance(ServerSelection selection) {
-  const Result<ServerRecords> servers = co_await select_servers(selection);
+  const Result<ServerRecords> servers = co_await fleet_.list_servers();
   if (!servers.ok()) co_return servers.status();
-  co_return co_await list_outage_effects(list_server_ids(*servers));
+  const Result<ServerRecords> selected = admin::select_servers(*servers, selection);
+  if (!selected.ok()) co_return selected.status();
+  co_return co_await list_outage_effects(*servers, list_server_ids(*selected));
 }
 
-Task<Result<std::vector<std::string>>> AdminClient::list_outage_effects(std::set<uint64_t> server_ids) {
+Task<Result<std::vector<std::string>>> AdminClient::list_outage_effects(const ServerRecords& servers,
+                                                                        std::set<uint64_t> server_ids) {
   const Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
   if (!pools.ok()) co_return pools.status();
   proto::PlannedOutage outage;
   outage.mutable_server_ids()->Assign(server_ids.begin(), server_ids.end());
   std::vector<std::string> effects;
-  for (const proto::PoolStatus& pool :
-       co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.planned_outage = outage})) {
+  const ClusterStatus remainder{
+      .racks = summarize_other_servers(servers, server_ids),
+      .pools = co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.planned_outage = outage})};
+  for (const proto::PoolStatus& pool : remainder.pools) {
     const std::string effect = pool.has_outage_effect() ? pool.outage_effect() : "no manager can tell the effect";
     if (!effect.empty()) effects.push_back(pool.name() + ": " + effect);
+  }
+  if (const uint64_t missing_bytes = compute_missing_bytes(remainder); missing_bytes > 0 && effects.empty()) {
+    effects.push_back(
+        fmt::format("writes would fail once the standbys are full, because the other servers are short of {}",
+                    format_size(missing_bytes)));
   }
   co_return effects;
 }
@@ -157,8 +182,9 @@ Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration du
   // Of two concurrent commands, at least one has seen the other's window by now.
   const bool is_extension =
       std::erase_if(*selected, [](const auto& record) { return record.maintenance_ms() > 0; }) > 0;
-  if (selected->empty() || std::ranges::includes(list_server_ids(*selected), *maintained_ids)) co_return absl::OkStatus();
-  const Result<std::vector<std::string>> effects = co_await list_outage_effects(*maintained_ids);
+  if (selected->empty() || std::ranges::includes(list_server_ids(*selected), *maintained_ids))
+    co_return absl::OkStatus();
+  const Result<std::vector<std::string>> effects = co_await list_outage_effects(*servers, *maintained_ids);
   const Status refusal = effects.ok() ? refuse_harmful_maintenance(*effects) : effects.status();
   if (refusal.ok()) co_return refusal;
   FEDPOOL_CO_RETURN_IF_ERROR(

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "base/quantity.h"
 
 namespace fedpool::admin {
@@ -10,8 +12,61 @@ namespace {
 // Above this fraction of the advertised resources, the reserve and fragmentation may keep a repair from fitting.
 constexpr double kMaxGrantedFraction = 0.9;
 
-uint64_t compute_shortfall(uint64_t granted, uint64_t advertised) {
-  return granted - std::min(granted, static_cast<uint64_t>(kMaxGrantedFraction * static_cast<double>(advertised)));
+struct Resource {
+  uint64_t (*get_usable)(const proto::RackSummary&);
+  uint64_t (proto::RackSummary::*get_granted)() const;
+  // Of all copies.
+  uint64_t (*get_required)(const proto::PoolTarget&);
+};
+
+constexpr Resource kCapacity{get_usable_bytes, &proto::RackSummary::granted_capacity_bytes,
+                             [](const proto::PoolTarget& target) { return target.capacity_bytes() * target.copies(); }};
+constexpr Resource kIops{get_usable_iops, &proto::RackSummary::granted_iops, get_device_iops};
+
+// Returns how much of `resource` is missing if all pools of `status` must fit in `max_fraction` of `racks`.
+uint64_t compute_shortfall(const ClusterStatus& status, const std::vector<proto::RackSummary>& racks,
+                           const Resource& resource, double max_fraction) {
+  std::vector<uint64_t> amounts;
+  std::ranges::transform(racks, std::back_inserter(amounts), resource.get_usable);
+  std::erase(amounts, 0);
+  std::ranges::sort(amounts, std::greater());
+  uint64_t shortfall = 0;
+  // The k largest racks hold at most k copies of each pool, so the others must hold the rest.
+  for (uint32_t skipped_count = 0; skipped_count < std::max<size_t>(1, amounts.size()); ++skipped_count) {
+    uint64_t required = 0;
+    for (const proto::PoolStatus& pool : status.pools) {
+      const uint32_t copies = pool.target().copies();
+      if (copies > skipped_count) required += resource.get_required(pool.target()) * (copies - skipped_count) / copies;
+    }
+    // The grants on servers that are down are missing from the rack sums, but their pools still need them.
+    if (skipped_count == 0) required = std::max(required, std::invoke(resource.get_granted, sum_racks(status.racks)));
+    if (required == 0) break;
+    const auto usable = static_cast<double>(std::reduce(amounts.begin() + skipped_count, amounts.end()));
+    shortfall = std::max(shortfall, required - std::min(required, static_cast<uint64_t>(max_fraction * usable)));
+  }
+  return shortfall;
+}
+
+// Assesses the loss of the rack that has the most of `resource`.
+RackLossAssessment assess_largest_rack(const ClusterStatus& status, const Resource& resource) {
+  std::vector<proto::RackSummary> racks = status.racks;
+  const auto largest = std::ranges::max_element(racks, {}, resource.get_usable);
+  RackLossAssessment assessment{.rack = largest->rack()};
+  racks.erase(largest);
+
+  int64_t missing_rack_count = 0;
+  for (const proto::PoolStatus& pool : status.pools) {
+    missing_rack_count = std::max<int64_t>(missing_rack_count, pool.target().copies());
+  }
+  missing_rack_count -= std::ranges::count_if(racks, [](const auto& rack) { return get_usable_bytes(rack) > 0; });
+  if (missing_rack_count > 0) {
+    assessment.shortfalls.push_back(fmt::format("{} rack{}", missing_rack_count, missing_rack_count > 1 ? "s" : ""));
+  }
+  const uint64_t missing_bytes = compute_shortfall(status, racks, kCapacity, kMaxGrantedFraction);
+  if (missing_bytes > 0) assessment.shortfalls.push_back(format_size(missing_bytes) + " of capacity");
+  const uint64_t missing_iops = compute_shortfall(status, racks, kIops, kMaxGrantedFraction);
+  if (missing_iops > 0) assessment.shortfalls.push_back(format_count(missing_iops) + " IOPS");
+  return assessment;
 }
 
 }  // namespace
@@ -44,6 +99,8 @@ proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks) {
     sum.set_maintenance_down_count(sum.maintenance_down_count() + rack.maintenance_down_count());
     sum.set_advertised_capacity_bytes(sum.advertised_capacity_bytes() + rack.advertised_capacity_bytes());
     sum.set_advertised_iops(sum.advertised_iops() + rack.advertised_iops());
+    sum.set_closed_capacity_bytes(sum.closed_capacity_bytes() + rack.closed_capacity_bytes());
+    sum.set_closed_iops(sum.closed_iops() + rack.closed_iops());
     sum.set_granted_capacity_bytes(sum.granted_capacity_bytes() + rack.granted_capacity_bytes());
     sum.set_granted_iops(sum.granted_iops() + rack.granted_iops());
     sum.set_used_bytes(sum.used_bytes() + rack.used_bytes());
@@ -73,38 +130,13 @@ StateCounts count_pools_by_state(const std::vector<proto::PoolStatus>& pools) {
 RackLossAssessment assess_rack_loss(const ClusterStatus& status) {
   const proto::RackSummary fleet = sum_racks(status.racks);
   if (fleet.advertised_capacity_bytes() == 0 || fleet.advertised_iops() == 0) return {"", {"running servers"}};
-  const proto::RackSummary& largest = *std::ranges::max_element(status.racks, {}, [&](const proto::RackSummary& rack) {
-    return std::max(static_cast<double>(rack.advertised_capacity_bytes()) / fleet.advertised_capacity_bytes(),
-                    static_cast<double>(rack.advertised_iops()) / fleet.advertised_iops());
-  });
-  RackLossAssessment assessment{.rack = largest.rack()};
+  const RackLossAssessment by_capacity = assess_largest_rack(status, kCapacity);
+  const RackLossAssessment by_iops = assess_largest_rack(status, kIops);
+  return by_iops.shortfalls.size() > by_capacity.shortfalls.size() ? by_iops : by_capacity;
+}
 
-  int64_t missing_rack_count = 0;
-  for (const proto::PoolStatus& pool : status.pools) {
-    missing_rack_count = std::max<int64_t>(missing_rack_count, pool.target().copies());
-  }
-  missing_rack_count -= std::ranges::count_if(
-      status.racks, [&](const proto::RackSummary& rack) { return rack.up_count() > 0 && &rack != &largest; });
-  if (missing_rack_count > 0) {
-    assessment.shortfalls.push_back(fmt::format("{} rack{}", missing_rack_count, missing_rack_count > 1 ? "s" : ""));
-  }
-
-  // The grants on servers that are down are missing from the rack sums, but their pools still need them.
-  uint64_t target_bytes = 0;
-  uint64_t target_iops = 0;
-  for (const proto::PoolStatus& pool : status.pools) {
-    const proto::PoolTarget& target = pool.target();
-    target_bytes += target.capacity_bytes() * target.copies();
-    target_iops += get_device_iops(target);
-  }
-  const uint64_t missing_bytes =
-      compute_shortfall(std::max(target_bytes, fleet.granted_capacity_bytes()),
-                        fleet.advertised_capacity_bytes() - largest.advertised_capacity_bytes());
-  if (missing_bytes > 0) assessment.shortfalls.push_back(format_size(missing_bytes) + " of capacity");
-  const uint64_t missing_iops = compute_shortfall(std::max(target_iops, fleet.granted_iops()),
-                                                  fleet.advertised_iops() - largest.advertised_iops());
-  if (missing_iops > 0) assessment.shortfalls.push_back(format_count(missing_iops) + " IOPS");
-  return assessment;
+uint64_t compute_missing_bytes(const ClusterStatus& status) {
+  return compute_shortfall(status, status.racks, kCapacity, 1);
 }
 
 }  // namespace fedpool::admin

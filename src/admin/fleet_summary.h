@@ -10,6 +10,11 @@ inline constexpr std::array kPoolStates{proto::POOL_STATE_HEALTHY, proto::POOL_S
 // If false, only the name, target, voters and members are known.
 inline bool is_from_voter(const proto::PoolStatus& pool) { return pool.has_counters(); }
 
+// The manager learns the size of a shard only from its reachable replicas.
+inline bool has_used_bytes(const proto::PoolStatus& pool) {
+  return !pool.manager().empty() && pool.min_copy_count() > 0;
+}
+
 // Returns "healthy", "degraded" or "unavailable".
 std::string get_state_name(proto::PoolState state);
 
@@ -18,6 +23,12 @@ std::set<std::string> find_duplicate_names(const std::vector<proto::ServerRecord
 
 // Returns the sums of the counts and resources of `racks`.
 proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks);
+
+// Both count only the servers that accept grants.
+inline uint64_t get_usable_bytes(const proto::RackSummary& rack) {
+  return rack.advertised_capacity_bytes() - rack.closed_capacity_bytes();
+}
+inline uint64_t get_usable_iops(const proto::RackSummary& rack) { return rack.advertised_iops() - rack.closed_iops(); }
 
 // Pairs of a state name and a count, for every state, the normal one first.
 using StateCounts = std::vector<std::pair<std::string, uint64_t>>;
@@ -38,5 +49,8 @@ inline uint64_t get_device_iops(const proto::PoolTarget& target) {
 
 // Estimates from the sums per rack; it does not consider latency targets.
 RackLossAssessment assess_rack_loss(const ClusterStatus& status);
+
+// Returns the capacity that the racks lack for all copies of the pools, even if they are filled completely.
+uint64_t compute_missing_bytes(const ClusterStatus& status);
 
 }  // namespace fedpool::admin

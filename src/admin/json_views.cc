@@ -26,6 +26,7 @@ Json make_state_counts(const StateCounts& counts) { return Json::object_t(counts
 Json make_rack_totals(const proto::RackSummary& rack) {
   return {{"server_counts", make_state_counts(count_servers_by_state(rack))},
           {"advertised", make_resources(rack.advertised_capacity_bytes(), rack.advertised_iops())},
+          {"usable", make_resources(get_usable_bytes(rack), get_usable_iops(rack))},
           {"granted", make_resources(rack.granted_capacity_bytes(), rack.granted_iops())},
           {"used_bytes", rack.used_bytes()}};
 }
@@ -119,9 +120,9 @@ Json make_json(const proto::PoolStatus& pool) {
       {"moves", make_array(pool.moves(), [](const proto::MoveStatus& move) { return make_json(move); })},
       {"counters", make_counters(pool.counters())}};
   if (pool.manager().empty()) {
-    for (const char* key : {"delivered", "used_bytes", "min_copy_count", "move_count", "moves"})
-      document[key] = nullptr;
+    for (const char* key : {"delivered", "min_copy_count", "move_count", "moves"}) document[key] = nullptr;
   }
+  if (!has_used_bytes(pool)) document["used_bytes"] = nullptr;
   if (!is_from_voter(pool)) {
     for (const char* key : {"standbys", "granted", "volumes", "shard_count", "counters"}) document[key] = nullptr;
   }

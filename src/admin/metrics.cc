@@ -91,7 +91,8 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   add_slo_metrics(metrics, labels, pool.slo());
   // Only a manager measures the remaining values.
   if (pool.manager().empty()) return;
-  metrics.add_sample("pool_used_bytes", "Stored tenant data, counted once.", labels, pool.used_bytes());
+  if (has_used_bytes(pool))
+    metrics.add_sample("pool_used_bytes", "Stored tenant data, counted once.", labels, pool.used_bytes());
   metrics.add_sample("pool_delivered_iops", "Recent I/O units per second.", labels, pool.delivered_iops());
   metrics.add_sample("pool_delivered_latency_seconds", "Recent p99 latency; 0 without traffic.", labels,
                      pool.delivered_p99_us() / 1e6);

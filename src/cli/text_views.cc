@@ -69,7 +69,7 @@ std::string format_copy_count(const proto::PoolStatus& pool) {
 }
 
 std::string format_used_size(const proto::PoolStatus& pool) {
-  return format_measurement(pool, format_size(pool.used_bytes()));
+  return admin::has_used_bytes(pool) ? format_size(pool.used_bytes()) : "?";
 }
 
 std::string format_delivered_iops(const proto::PoolStatus& pool) {
@@ -158,11 +158,11 @@ std::string format_text(const admin::ClusterStatus& status) {
   if (!maintenance.empty()) summary.add_row({"Maintenance", format_names(maintenance)});
   summary.add_row(
       {"Capacity", fmt::format("{} of {} granted ({})", format_size(fleet.granted_capacity_bytes()),
-                               format_size(fleet.advertised_capacity_bytes()),
-                               format_percentage(fleet.granted_capacity_bytes(), fleet.advertised_capacity_bytes()))});
+                               format_size(admin::get_usable_bytes(fleet)),
+                               format_percentage(fleet.granted_capacity_bytes(), admin::get_usable_bytes(fleet)))});
   summary.add_row({"IOPS", fmt::format("{} of {} granted ({})", format_count(fleet.granted_iops()),
-                                       format_count(fleet.advertised_iops()),
-                                       format_percentage(fleet.granted_iops(), fleet.advertised_iops()))});
+                                       format_count(admin::get_usable_iops(fleet)),
+                                       format_percentage(fleet.granted_iops(), admin::get_usable_iops(fleet)))});
   summary.add_row({"Headroom", describe_rack_loss(admin::assess_rack_loss(status))});
   summary.add_row({"Pools", format_state_counts(admin::count_pools_by_state(status.pools))});
   summary.add_row({"Moves", summarize_moves(status.pools)});

@@ -218,7 +218,7 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
   request.rack_limit = choose_rack_limit(request);
   const size_t rack_count = std::max(kMinRackLimit, membership_.get_rack_summaries().size());
   request.avoided_rack_fraction = 1 - static_cast<double>(kMinRackLimit) / static_cast<double>(rack_count);
-  BidCollector collector(runtime_, endpoint_, request);
+  BidCollector collector(runtime_, endpoint_, membership_, request);
   size_t grant_count = 0;
   for (ShardDemand& shard : request.shards) {
     shard.grant.set_may_borrow_capacity(request.may_borrow_capacity);
@@ -252,6 +252,9 @@ Task<Placement> Auction::plan_placement(PlacementRequest request) {
     if (collector.get_bids().size() > bid_count) plan = make_plan(request, collector.get_bids(), random);
   }
 
+  if (!plan.placement.shortfall.empty() && collector.has_bid_in_maintenance())
+    plan.placement.shortfall += "; servers in maintenance accept only repairs";
+
   if (plan.missing_count > 0 && request.purpose == Purpose::kGrowth && may_move_others(request)) {
     plan.placement.evictions = co_await plan_repacking(runtime_, request, collector.get_bids(), plan.missing_count);
   }
@@ -281,7 +284,7 @@ Task<std::vector<Eviction>> Auction::reclaim_capacity(proto::ServerRef server, s
                                  .escalation = Escalation::kReclaim,
                                  .destination = server,
                                  .evictions = std::move(evictions)};
-  BidCollector collector(runtime_, endpoint_, request);
+  BidCollector collector(runtime_, endpoint_, membership_, request);
   collector.add_candidate(server);
   collector.add_sample(membership_,
                        {.count = kMaxFirstSampleSize, .weighting = CandidateQuery::Weighting::kSpareResources});

@@ -25,9 +25,12 @@ bool may_admit(const proto::ServerOffer& offer, const proto::Grant& grant) {
 
 }  // namespace
 
-BidCollector::BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, const PlacementRequest& request)
+BidCollector::BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, const membership::Membership& membership,
+                           const PlacementRequest& request)
     : scheduler_(scheduler),
       endpoint_(endpoint),
+      membership_(membership),
+      is_repair_(request.purpose == Purpose::kRepair),
       request_(make_bid_request(request)),
       known_servers_(request.excluded_servers),
       suspected_racks_(request.suspected_racks) {
@@ -76,6 +79,11 @@ Task<> BidCollector::request_bid(proto::ServerRef server, bool is_expected) {
   auto response = co_await endpoint_.call(
       server.address(), request_, endpoint_.get_round_trip().extend_delay(kBidTimeout, rpc::kTimeoutRoundTripCount));
   if (response.ok() && response->bid().server().server_id() == server.server_id() && is_valid_bid(response->bid())) {
+    // A window is admitted for the replicas that the server has at that time.
+    if (!is_repair_ && membership_.is_in_maintenance(server)) {
+      response->mutable_bid()->set_is_closed(true);
+      has_bid_in_maintenance_ = true;
+    }
     bids_.push_back(*std::move(response));
   }
   --pending_count_;

@@ -16,7 +16,8 @@ inline constexpr Duration kBidTimeout = 400ms;
 // Accumulates the bids of one auction. Asks each server once.
 class BidCollector {
  public:
-  BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, const PlacementRequest& request);
+  BidCollector(Scheduler& scheduler, rpc::Endpoint& endpoint, const membership::Membership& membership,
+               const PlacementRequest& request);
 
   void add_candidate(const proto::ServerRef& server);
 
@@ -31,12 +32,16 @@ class BidCollector {
   Task<> collect_bids();
 
   Task<> wait_for_bids(TimePoint deadline);
+  [[nodiscard]] bool has_bid_in_maintenance() const { return has_bid_in_maintenance_; }
 
  private:
   Task<> request_bid(proto::ServerRef server, bool is_expected);
 
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;
+  const membership::Membership& membership_;
+  bool is_repair_;
+  bool has_bid_in_maintenance_ = false;
   proto::BidRequest request_;
   std::set<ServerId> known_servers_;
   std::set<std::string> suspected_racks_;

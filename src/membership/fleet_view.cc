@@ -150,9 +150,10 @@ void FleetView::merge_record(const ServerRecord& record, Rotation rotation) {
   if (known == nullptr) known = own_rack_.find_record(server_id);
   if (known == nullptr) {
     if (rotation == Rotation::kKeepSample && named_rack != nullptr && is_full(*named_rack)) return;
-    // The server may have moved from another rack. A sample drops the old record by its rotation.
-    for (auto rack = racks_.begin(); known == nullptr && rack != racks_.end(); ++rack) {
-      if (!rack->second.is_sampled()) known = rack->second.find_record(server_id);
+    // The server may have moved from another rack. The full sample of a live rack drops the old record by its rotation.
+    for (auto entry = racks_.begin(); known == nullptr && entry != racks_.end(); ++entry) {
+      const Rack& rack = entry->second;
+      if (!rack.is_sampled() || !is_full(rack) || rack.is_silent()) known = rack.find_record(server_id);
     }
   }
   if (known != nullptr && is_newer_record(*known, record)) return;

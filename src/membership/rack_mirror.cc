@@ -22,7 +22,9 @@ RecordPointers RackMirror::list_mirrored_records(const std::string& rack) const 
   const auto mirror = mirrors_.find(rack);
   if (mirror == mirrors_.end()) return records;
   for (const proto::ServerRecord& record : mirror->second.records()) {
-    if (!view_.get_cluster().is_removed(get_server_id(record))) records.push_back(&record);
+    const proto::ServerRecord* known = view_.find_record(get_server_id(record));
+    const bool has_moved = known != nullptr && known->server().rack() != rack && is_newer_record(*known, record);
+    if (!has_moved && !view_.get_cluster().is_removed(get_server_id(record))) records.push_back(&record);
   }
   return records;
 }

@@ -26,6 +26,11 @@ void add_to_summary(const proto::ServerOffer& offer, proto::RackSummary& summary
     summary.set_stalled_count(summary.stalled_count() + (offer.disk_condition() == proto::DISK_CONDITION_STALLED));
     summary.set_cloned_count(summary.cloned_count() + (offer.disk_condition() == proto::DISK_CONDITION_CLONED));
   }
+  if (offer.state() != proto::ServerOffer::UP || offer.disk_condition() == proto::DISK_CONDITION_STALLED ||
+      offer.disk_condition() == proto::DISK_CONDITION_CLONED) {
+    summary.set_closed_capacity_bytes(summary.closed_capacity_bytes() + offer.advertised_capacity_bytes());
+    summary.set_closed_iops(summary.closed_iops() + offer.advertised_iops());
+  }
   summary.set_advertised_capacity_bytes(summary.advertised_capacity_bytes() + offer.advertised_capacity_bytes());
   summary.set_advertised_iops(summary.advertised_iops() + offer.advertised_iops());
   summary.set_granted_capacity_bytes(summary.granted_capacity_bytes() + offer.granted_capacity_bytes());

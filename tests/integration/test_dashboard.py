@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import threading
 from collections.abc import Callable, Iterator
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
@@ -87,6 +88,66 @@ def test_shows_why_a_drain_is_blocked(start_cluster: Callable[..., LocalCluster]
     wait_for_text(browser, "servers", "All servers are up")
     cluster.cli.run("server", "drain", "server-1")
     wait_for_text(browser, "servers", "The drain is blocked for 1 pool. db:")
+
+
+def test_sign_in_refuses_a_token_above_the_header_limit(cluster: LocalCluster, browser: Chrome) -> None:
+    browser.get(f"http://{cluster.http_address}/")
+    field = browser.find_element(By.ID, "token")
+    browser.execute_script("arguments[0].value = 'a'.repeat(40000)", field)
+    field.send_keys("\n")
+    wait_for_text(browser, "error", "Cannot update")
+    assert field.is_displayed()
+    assert "the token is not valid" in browser.find_element(By.ID, "error").text
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "Object.defineProperty(document, 'hidden', {value: true}).dispatchEvent(new Event('visibilitychange'))",
+        "sessionStorage.setItem('token', 'outdated')",
+    ],
+    ids=["hidden", "signed_out"],
+)
+def test_title_is_neutral_without_updates(cluster: LocalCluster, browser: Chrome, script: str) -> None:
+    browser.get(cluster.get_dashboard_url())
+    wait_until(lambda: browser.title.startswith("fedpool: "), "a state in the title", 60)
+    browser.execute_script(script)
+    wait_until(lambda: browser.title == "fedpool", "a neutral title", 30)
+
+
+def test_paused_gateway_leaves_no_health_report(start_cluster: Callable[..., LocalCluster], browser: Chrome) -> None:
+    cluster = start_cluster(3, 3)
+    cluster.create_volume("db")
+    browser.get(cluster.get_dashboard_url())
+    wait_for_text(browser, "summary", "1 healthy")
+    cluster.send_signal("gateway", signal.SIGSTOP)
+    try:
+        wait_for_text(browser, "health", "state unknown")
+        assert "healthy" not in "".join(list_texts(browser, "#summary, #pools"))
+        assert "may be outdated" in browser.find_element(By.ID, "error").text
+    finally:
+        cluster.send_signal("gateway", signal.SIGCONT)
+
+
+def test_values_of_an_unreachable_pool_are_unknown(start_cluster: Callable[..., LocalCluster], browser: Chrome) -> None:
+    cluster = start_cluster(5, 5)
+    cluster.cli.run("pool", "create", "db", "--capacity", "1MiB", "--iops", "10", "--p99", "1s", "--copies", "1")
+    cluster.kill_processes(*cluster.cli.run_json("pool", "show", "db")["members"])
+    browser.get(cluster.get_dashboard_url())
+    wait_for_text(browser, "pools", "0 of 1")
+    cells = list_texts(browser, "tr.pool td")
+    assert [cells[3], cells[7]] == ["?of 1 MiB", "?of 1 s"]
+    assert cluster.cli.run_json("pool", "show", "db")["used_bytes"] is None
+
+
+def test_shows_drains_and_maintenance(start_cluster: Callable[..., LocalCluster], browser: Chrome) -> None:
+    cluster = start_cluster(4, 4)
+    server_iops = cluster.cli.list_servers()["server-0"]["advertised"]["iops"]
+    cluster.cli.run("server", "drain", "server-3")
+    cluster.cli.run("server", "maintenance", "server-2", "--duration", "1h")
+    browser.get(cluster.get_dashboard_url())
+    wait_for_text(browser, "summary", f"0 of {3 * server_iops:,}")
+    wait_for_text(browser, "servers", "Maintenance ends in")
 
 
 class SyntheticApi:
@@ -223,3 +284,18 @@ def test_outage_of_the_api_is_an_unknown_state_and_a_gap(api: SyntheticApi, brow
     wait_for_text(browser, "health", "92 pools degraded")
     chart = browser.find_element(By.CSS_SELECTOR, ".chart")
     assert len(chart.find_elements(By.TAG_NAME, "polyline")) >= 2
+
+
+def test_counts_servers_without_the_directory(api: SyntheticApi, browser: Chrome) -> None:
+    (api.api_directory / "cluster").unlink()
+    api.servers[0]["state"] = "down"
+    api.write_document("servers", api.servers)
+    wait_for_text(browser, "summary", "401 down")
+    assert "healthy" not in browser.find_element(By.ID, "summary").text
+
+
+def test_unreadable_events_affect_only_their_card(api: SyntheticApi, browser: Chrome) -> None:
+    (api.api_directory / "pools/pool-1200/events").unlink()
+    browser.find_element(By.CSS_SELECTOR, "tr.pool button").click()
+    wait_for_text(browser, "events", "Cannot read the events")
+    assert not browser.find_element(By.ID, "error").is_displayed()

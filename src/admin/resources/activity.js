@@ -36,8 +36,9 @@ function createEventEntry(event) {
 }
 
 // A null `poolName` hides the log.
-export function renderEvents(poolName, events) {
+export function renderEvents(poolName, events, errorMessage = null) {
   getElement("event-card").hidden = poolName === null;
   updateChildren(getElement("event-title"), `Events of ${poolName}`);
-  updateChildren(getElement("events"), ...events.slice(-MAX_ENTRY_COUNT).reverse().map(createEventEntry));
+  const notes = errorMessage === null ? [] : [createElement("li", "degraded", `Cannot read the events: ${errorMessage}`)];
+  updateChildren(getElement("events"), ...notes, ...events.slice(-MAX_ENTRY_COUNT).reverse().map(createEventEntry));
 }

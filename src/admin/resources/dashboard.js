@@ -6,7 +6,7 @@ import { handlePointerEvent, renderHeatMap } from "./heat_map.js";
 import { PagedList } from "./paged_list.js";
 import { recordPoolHistory, renderPools } from "./pools.js";
 import { renderServers } from "./servers.js";
-import { renderHealth, renderSummary } from "./summary.js";
+import { renderSummary, renderUnknownSummary } from "./summary.js";
 import { updateChildren } from "./update.js";
 
 const MIN_POLL_DELAY_MS = 1000;
@@ -15,11 +15,15 @@ const SERVER_POLL_DELAY_MS_PER_SERVER = 0.25;
 const REQUEST_TIMEOUT_MS = 30e3;
 // The state counts as unknown once a request for it has been pending this long.
 const MAX_STATE_DELAY_MS = 5e3;
+// A much longer token would exceed the gateway's header limit, and get no 401.
+const MAX_TOKEN_LENGTH = 1024;
+const NO_RESPONSE_MESSAGE = "the gateway does not answer";
 const POOL_PAGE_SIZE = 25;
 const SERVER_PAGE_SIZE = 5;
 
 let pools = [];
 let servers = [];
+let serverUpdateTime = -Infinity;
 let selectedPoolName = null;
 let listedServers = [];
 let drainsByName = new Map();
@@ -30,6 +34,7 @@ const serverList = new PagedList("server", SERVER_PAGE_SIZE, renderFleet);
 function showLogin(isVisible) {
   getElement("login").hidden = !isVisible;
   getElement("dashboard").hidden = getElement("health").hidden = isVisible;
+  if (isVisible) document.title = "fedpool";
 }
 
 function setToken(token) {
@@ -38,32 +43,43 @@ function setToken(token) {
   showLogin(false);
 }
 
-// Returns the document, or null after showing the error.
-async function fetchDocument(path) {
+function rejectToken() {
+  sessionStorage.removeItem("token");
+  showLogin(true);
+  throw new Error("the token is not valid");
+}
+
+// Returns the document, or null after showing the error. `handleError` replaces the error banner.
+async function fetchDocument(path, handleError = null) {
   const token = sessionStorage.getItem("token");
   if (token === null) return null;
   const resource = path.split("/").at(-1);
   try {
+    if (token.length > MAX_TOKEN_LENGTH) rejectToken();
     const response = await fetch(`api/v1/${path}`, {
       headers: { Authorization: `Bearer ${encodeURIComponent(token)}` },
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
-    if (response.status === 401) {
-      sessionStorage.removeItem("token");
-      showLogin(true);
-      throw new Error("the token is not valid");
-    }
+    if (response.status === 401) rejectToken();
     const body = await response.json();
     if (!response.ok) throw new Error(body.error.message);
     errorsByResource.delete(resource);
     return body;
   } catch (error) {
-    errorsByResource.set(resource, error.message);
+    // fetch() reports a network error as a TypeError.
+    const message = ["TimeoutError", "TypeError"].includes(error.name) ? NO_RESPONSE_MESSAGE : error.message;
+    if (handleError) handleError(message);
+    else errorsByResource.set(resource, message);
     return null;
   } finally {
-    getElement("error").hidden = errorsByResource.size === 0;
-    updateChildren(getElement("error"), `Cannot update: ${[...new Set(errorsByResource.values())].join("; ")}`);
+    renderErrors();
   }
+}
+
+function renderErrors() {
+  const note = getElement("login").hidden ? ". The data below may be outdated." : "";
+  getElement("error").hidden = errorsByResource.size === 0;
+  updateChildren(getElement("error"), `Cannot update: ${[...new Set(errorsByResource.values())].join("; ")}${note}`);
 }
 
 function renderPoolTable() {
@@ -80,7 +96,8 @@ function renderFleet() {
 }
 
 async function refreshServers() {
-  servers = (await fetchDocument("servers")) ?? servers;
+  const latestServers = await fetchDocument("servers");
+  if (latestServers !== null) [servers, serverUpdateTime] = [latestServers, performance.now()];
   renderFleet();
 }
 
@@ -101,16 +118,21 @@ function setPools(latestPools) {
 }
 
 function showUnknownState() {
-  renderHealth("state unknown", "unavailable");
+  if (!getElement("login").hidden) return;
+  renderUnknownSummary(performance.now() < serverUpdateTime + MAX_STATE_DELAY_MS ? servers : null);
   if (pools.length > 0) setPools(pools.map((pool) => ({ ...pool, state: "unknown", manager: null, delivered: null })));
 }
 
 async function refreshCluster() {
-  const timer = setTimeout(showUnknownState, MAX_STATE_DELAY_MS);
+  const timer = setInterval(() => {
+    if (!errorsByResource.has("cluster")) errorsByResource.set("cluster", "the status request is still pending");
+    renderErrors();
+    showUnknownState();
+  }, MAX_STATE_DELAY_MS);
   const cluster = await fetchDocument("cluster");
-  clearTimeout(timer);
+  clearInterval(timer);
   if (cluster === null) {
-    if (getElement("login").hidden) showUnknownState();
+    showUnknownState();
     return;
   }
   renderSummary(cluster);
@@ -120,15 +142,17 @@ async function refreshCluster() {
 
 async function refreshEvents() {
   const poolName = selectedPoolName;
-  const events = poolName === null ? [] : await fetchDocument(`pools/${poolName}/events`);
-  if (poolName === null) errorsByResource.delete("events");
-  if (poolName === selectedPoolName) renderEvents(poolName, events ?? []);
+  let errorMessage = null;
+  const handleError = (message) => { errorMessage = message; };
+  const events = poolName === null ? [] : await fetchDocument(`pools/${poolName}/events`, handleError);
+  if (poolName === selectedPoolName) renderEvents(poolName, events ?? [], errorMessage);
 }
 
 function selectPool(poolName) {
   selectedPoolName = poolName;
   renderPoolTable();
   renderFleet();
+  renderEvents(poolName, []);
   refreshEvents();
 }
 
@@ -162,6 +186,8 @@ getElement("pools").onclick = (event) => {
 getElement("racks").onpointermove = getElement("racks").onpointerleave = handlePointerEvent;
 getElement("heat-metric").onchange = renderFleet;
 addEventListener("resize", renderFleet);
+// A hidden page does not poll.
+document.addEventListener("visibilitychange", () => { if (document.hidden) showUnknownState(); });
 addEventListener("hashchange", readTokenFromUrl);
 
 readTokenFromUrl();

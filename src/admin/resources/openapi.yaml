@@ -531,6 +531,7 @@ components:
         name: {type: string}
         server_counts: {$ref: "#/components/schemas/Counts"}
         advertised: {$ref: "#/components/schemas/Resources"}
+        usable: {$ref: "#/components/schemas/Resources"}
         granted: {$ref: "#/components/schemas/Resources"}
         used_bytes: {type: integer, format: int64}
     RackLoss:
@@ -546,6 +547,7 @@ components:
       properties:
         server_counts: {$ref: "#/components/schemas/Counts"}
         advertised: {$ref: "#/components/schemas/Resources"}
+        usable: {$ref: "#/components/schemas/Resources"}
         granted: {$ref: "#/components/schemas/Resources"}
         used_bytes: {type: integer, format: int64}
         pool_counts: {$ref: "#/components/schemas/Counts"}

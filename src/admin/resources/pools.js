@@ -67,15 +67,18 @@ function createRows(pool, isSelected) {
   const { target, delivered } = pool;
   const createNote = (text) => createElement("small", "", text);
   const formatMeasurement = (formatValue) => (pool.manager === null ? "?" : formatValue());
+  // Requests that wait for an unavailable shard have no latency yet.
+  const textWithoutLatency = pool.state === "unavailable" ? "?" : "idle";
   const cells = [
     [Object.assign(createElement("button", "", pool.name), { title: pool.name })],
     [createElement("span", `badge ${pool.state}`, pool.state)],
     [`${formatMeasurement(() => pool.min_copy_count)} of ${target.copies}`],
-    [formatMeasurement(() => formatSize(pool.used_bytes)), createNote(`of ${formatSize(target.capacity_bytes)}`)],
+    [formatMeasurement(() => pool.used_bytes === null ? "?" : formatSize(pool.used_bytes)),
+      createNote(`of ${formatSize(target.capacity_bytes)}`)],
     [createChart(pool, "iops")],
     [formatMeasurement(() => formatCount(delivered.iops)), createNote(`of ${formatCount(target.iops)}`)],
     [createChart(pool, "p99_ms")],
-    [formatMeasurement(() => delivered.p99_ms ? formatDuration(delivered.p99_ms) : "idle"),
+    [formatMeasurement(() => delivered.p99_ms ? formatDuration(delivered.p99_ms) : textWithoutLatency),
       createNote(`of ${formatDuration(target.p99_ms)}`)],
   ];
   const row = createElement("tr", isSelected ? "pool selected" : "pool",

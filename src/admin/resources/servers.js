@@ -1,8 +1,8 @@
-// The list of the servers that match the filter, or of those that are not up.
+// The list of the servers that match the filter, or of those that are not up or are in maintenance.
 
 import {
-  compareNames, createElement, createEntry, formatCount, formatPercentage, formatPlural, formatSize, getElement,
-  getFraction, setKey,
+  compareNames, createElement, createEntry, formatCount, formatDuration, formatPercentage, formatPlural, formatSize,
+  getElement, getFraction, setKey,
 } from "./elements.js";
 import { updateChildren } from "./update.js";
 
@@ -23,6 +23,7 @@ export function describeServer(server) {
     `${server.rack}, ${server.address}`,
     `${formatSize(server.advertised.capacity_bytes)}: ${formatMetric("capacity")} granted, ${formatMetric("used")} used`,
     `${formatCount(server.advertised.iops)} IOPS: ${formatMetric("iops")} granted`,
+    ...(server.maintenance_ms > 0 ? [`Maintenance ends in ${formatDuration(server.maintenance_ms)}`] : []),
   ];
 }
 
@@ -44,7 +45,8 @@ function createServerEntry(server, drain) {
 
 // Returns the servers that match the filter, and those of them on the present page.
 export function renderServers(list, servers, drainsByName) {
-  const candidates = list.filter === "" ? servers.filter((server) => server.state !== "up") : servers;
+  const isListed = (server) => list.filter !== "" || server.state !== "up" || server.maintenance_ms > 0;
+  const candidates = servers.filter(isListed);
   const matches = list.findMatches(candidates, compareServers);
   const page = list.selectPage(matches);
   const entries = page.map((server) => createServerEntry(server, drainsByName.get(server.name)));

@@ -18,10 +18,10 @@ function createStateCard(title, counts) {
     createElement("small", "", exceptions.join(", ") || `of ${formatCount(total)}`));
 }
 
-function createResourceCard(title, granted, advertised, formatAmount) {
-  const fraction = getFraction(granted, advertised);
+function createResourceCard(title, granted, usable, formatAmount) {
+  const fraction = getFraction(granted, usable);
   return createCard(title, formatPercentage(fraction), "", createBar(fraction),
-    createElement("small", "", `${formatAmount(granted)} of ${formatAmount(advertised)}`));
+    createElement("small", "", `${formatAmount(granted)} of ${formatAmount(usable)}`));
 }
 
 function createHeadroomCard({ rack, absorbable, shortfalls }) {
@@ -32,22 +32,34 @@ function createHeadroomCard({ rack, absorbable, shortfalls }) {
     absorbable ? "healthy" : "degraded", createElement("small", "", details));
 }
 
-export function renderHealth(text, className) {
+function renderHealth(text, className) {
   getElement("health").className = `badge ${className}`;
   updateChildren(getElement("health"), text);
-  document.title = `fedpool: ${text}`;
+  document.title = document.hidden ? "fedpool" : `fedpool: ${text}`;
+}
+
+// `servers` is null unless their list is current.
+export function renderUnknownSummary(servers) {
+  renderHealth("state unknown", "unavailable");
+  const serverCounts = { up: 0 };
+  for (const { state } of servers ?? []) serverCounts[state] = (serverCounts[state] ?? 0) + 1;
+  const createUnknownCard = (title) => createCard(title, "?", "");
+  updateChildren(getElement("summary"),
+    servers === null ? createUnknownCard("Servers") : createStateCard("Servers", serverCounts),
+    ...["Pools", "Capacity granted", "IOPS granted", "Headroom for a rack loss"].map(createUnknownCard),
+  );
 }
 
 export function renderSummary(cluster) {
-  const { granted, advertised, pool_counts: poolCounts } = cluster;
+  const { granted, usable, pool_counts: poolCounts } = cluster;
   const worstState = ["unavailable", "degraded"].find((state) => poolCounts[state] > 0);
   const health = worstState ? `${formatPlural(poolCounts[worstState], "pool")} ${worstState}` : "healthy";
   renderHealth(health, worstState ?? "healthy");
   updateChildren(getElement("summary"),
     createStateCard(`Servers in ${formatPlural(cluster.racks.length, "rack")}`, cluster.server_counts),
     createStateCard("Pools", poolCounts),
-    createResourceCard("Capacity granted", granted.capacity_bytes, advertised.capacity_bytes, formatSize),
-    createResourceCard("IOPS granted", granted.iops, advertised.iops, formatCount),
+    createResourceCard("Capacity granted", granted.capacity_bytes, usable.capacity_bytes, formatSize),
+    createResourceCard("IOPS granted", granted.iops, usable.iops, formatCount),
     createHeadroomCard(cluster.largest_rack_loss),
   );
 }

@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "market/bid.h"
+#include "membership/fleet_client.h"
 
 namespace fedpool::pool {
 namespace {
@@ -58,7 +59,10 @@ Task<> Rebalancer::run_arrival() {
   const membership::Membership& membership = context_.server.membership;
   for (Duration delay = kFirstJoinPollInterval;; delay = std::min(2 * delay, kMaxJoinPollInterval)) {
     if (sum_over_racks(membership, &proto::RackSummary::granted_capacity_bytes) > 0) break;
-    if (sum_over_racks(membership, &proto::RackSummary::up_count) > 1) co_return;
+    if (sum_over_racks(membership, &proto::RackSummary::up_count) > 1) {
+      if (!co_await are_grants_known_to_peers()) co_return;
+      break;
+    }
     co_await sleep_for(context_.server.runtime, delay);
   }
   co_await sleep_for(context_.server.runtime, kArrivalDelay);
@@ -69,6 +73,18 @@ Task<> Rebalancer::run_arrival() {
     }
   }
   co_await offer_capacity(0s);
+}
+
+// The first gossip reply shows only a part of the fleet.
+Task<bool> Rebalancer::are_grants_known_to_peers() const {
+  const ServerContext& server = context_.server;
+  std::vector<Address> addresses;
+  for (const proto::ServerRecord& record : server.membership.list_known_servers()) {
+    if (record.server().server_id() != server.get_local_server().server_id())
+      addresses.push_back(record.server().address());
+  }
+  const auto racks = co_await membership::FleetClient(server.runtime, server.endpoint, addresses).list_gossiped_racks();
+  co_return !racks.ok() || std::ranges::any_of(*racks, &proto::RackSummary::granted_capacity_bytes);
 }
 
 void Rebalancer::handle_abandonment() {

@@ -22,6 +22,7 @@ class Rebalancer {
   [[nodiscard]] uint64_t get_lent_bytes() const;
   Task<> reclaim_reserve();
   Task<> run_arrival();
+  [[nodiscard]] Task<bool> are_grants_known_to_peers() const;
   Task<> offer_capacity(Duration delay);
   // Returns the servers that a move to this one would relieve, the most loaded first.
   [[nodiscard]] std::vector<proto::ServerRecord> find_loaded_servers() const;

@@ -154,6 +154,10 @@ void MemberSession::handle_peer_change() {
     delivery_ = {};
     view_.rejections.clear();
   }
+  if (has_restarted && previous.incarnation != Incarnation{}) {
+    view_.restart_count = view_.count_recent_restarts(context_.get_time()) + 1;
+    view_.restart_time = context_.get_time();
+  }
   if (has_restarted || previous.is_responsive != view_.peer.is_responsive) {
     calls_.cancel_all();
     ledger_steps_.reset();

@@ -16,6 +16,7 @@ namespace {
 
 constexpr int kMaxListedMoveCount = 32;
 constexpr size_t kMaxListedNameCount = 4;
+constexpr uint32_t kCrashLoopRestartCount = 3;
 
 using NameSet = std::set<std::string>;
 
@@ -194,8 +195,11 @@ bool depends_on_one_rack(const proto::ShardRecord& shard, const Observations& ob
 
 void add_member_problems(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
   for (const auto& [server_id, member] : observations.members) {
-    if (!member.is_reachable()) continue;
     const std::string& name = member.peer.server.name();
+    if (const uint32_t count = member.count_recent_restarts(observations.now); count >= kCrashLoopRestartCount) {
+      add_reason(status, proto::POOL_STATE_DEGRADED, fmt::format("{} has restarted {} times in quick succession; see its log", name, count));
+    }
+    if (!member.is_reachable()) continue;
     if (member.is_draining || member.is_slow) {
       const std::string blocked_reason = get_evacuation_blocked_reason(state, observations, member.peer.server);
       const std::string_view condition = member.is_draining ? "draining" : "slow";

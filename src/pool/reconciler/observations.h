@@ -44,7 +44,12 @@ struct MemberView {
   // When the server last became responsive again, and how many recent silences were long enough to start moves.
   TimePoint return_time = TimePoint::min();
   uint32_t outage_count = 0;
+  // The last restart, and the length of the series of restarts that it ends.
+  TimePoint restart_time = TimePoint::min();
+  uint32_t restart_count = 0;
 
+  // A series of restarts ends once the server has run for 20 s.
+  [[nodiscard]] uint32_t count_recent_restarts(TimePoint now) const { return now < restart_time + 20s ? restart_count : 0; }
   [[nodiscard]] bool is_gone() const { return peer.is_removed || peer.is_replaced; }
   [[nodiscard]] bool is_silent() const { return !peer.is_responsive || is_gone(); }
   [[nodiscard]] bool is_reachable() const { return !is_silent() && has_report; }

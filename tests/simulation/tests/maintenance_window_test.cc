@@ -33,5 +33,25 @@ TEST(MaintenanceWindow, StaysExpiredAfterAllServersRestart) {
   EXPECT_EQ(count_maintained_servers(cluster), 0);
 }
 
+TEST(MaintenanceWindow, KeepsTheReplicasOfADrainAway) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  const auto pool = cluster.create_pool(kLaxPool);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool).shards(0);
+  std::set<std::string> unused_racks{"rack-0", "rack-1", "rack-2", "rack-3"};
+  for (const proto::ShardMember& replica : config.replicas()) unused_racks.erase(replica.server().rack());
+  const std::string rack = *unused_racks.begin();
+  const auto has_replica_in_rack = [&] {
+    const proto::PoolLayout layout = cluster.get_pool_layout(pool);
+    return std::ranges::any_of(layout.shards(0).replicas(),
+                               [&](const auto& replica) { return replica.server().rack() == rack; });
+  };
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = rack}, 2min)));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_drains({.names = {config.replicas(0).server().name()}}, true)));
+  cluster.advance_time(1min);
+  EXPECT_FALSE(has_replica_in_rack());
+  cluster.advance_time(3min);
+  EXPECT_TRUE(has_replica_in_rack());
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

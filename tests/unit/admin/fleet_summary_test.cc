@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "membership/server_record.h"
+
 namespace fedpool::admin {
 namespace {
 
@@ -38,6 +40,29 @@ TEST(RackLoss, NamesEachShortfall) {
               ElementsAre("30 GiB of capacity", "300 IOPS"));
   EXPECT_THAT(assess_rack_loss(make_status({1, 1, 1, 0}, kGiB, 1)).shortfalls, ElementsAre("1 rack"));
   EXPECT_THAT(assess_rack_loss(make_status({0}, kGiB, 1)).shortfalls, ElementsAre("running servers"));
+}
+
+TEST(RackLoss, CountsOneCopyPerRack) {
+  EXPECT_THAT(assess_rack_loss(make_status({4, 4, 4, 1}, 200 * kGiB, 1)).shortfalls,
+              ElementsAre("110 GiB of capacity"));
+}
+
+TEST(RackLoss, AssessesTheLargestRackOfEachResource) {
+  ClusterStatus status = make_status({5, 1, 1, 1, 1}, kGiB, 1250);
+  status.racks[0].set_advertised_iops(1000);
+  status.racks[1].set_advertised_iops(1300);
+  const RackLossAssessment assessment = assess_rack_loss(status);
+  EXPECT_EQ(assessment.rack, "rack-2");
+  EXPECT_THAT(assessment.shortfalls, ElementsAre("150 IOPS"));
+}
+
+TEST(RackLoss, DoesNotCountDrainedServers) {
+  ClusterStatus status = make_status({1, 1, 1, 1}, 100 * kGiB, 1);
+  proto::ServerRecord record;
+  record.mutable_offer()->set_advertised_capacity_bytes(100 * kGiB);
+  record.mutable_offer()->set_state(proto::ServerOffer::DRAINED);
+  status.racks.push_back(membership::summarize_rack("drained", {&record}));
+  EXPECT_THAT(assess_rack_loss(status).shortfalls, ElementsAre("30 GiB of capacity"));
 }
 
 }  // namespace

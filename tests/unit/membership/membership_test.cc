@@ -126,6 +126,19 @@ TEST_P(MembershipTest, ServerMovesToAnotherRackAndAddress) {
   }));
 }
 
+TEST_P(MembershipTest, RenamedRackLeavesNoDownServer) {
+  start_fleet(20, 5);
+  for (GossipServer* server : list_rack(4)) server->power_off();
+  for (GossipServer* server : list_rack(4)) {
+    server->options.server.set_rack("rack-8");
+    server->start_process();
+  }
+  simulation.advance_time(60s);
+  for (const GossipServer& server : servers) {
+    for (const auto& summary : server.membership->get_rack_summaries()) EXPECT_EQ(summary.down_count(), 0) << summary.rack();
+  }
+}
+
 TEST_P(MembershipTest, RunningCloneCausesBoundedTraffic) {
   start_fleet(12, 3);
   GossipServer& clone = add_server(2);

@@ -1,0 +1,23 @@
+#include "runtime/parallel.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+TEST(ServerRestart, CrashLoopDegradesThePoolUntilItEnds) {
+  LoadedCluster cluster({.rack_count = 3});
+  const PoolId pool_id = cluster.create_pool(kLaxPool);
+  auto& servers = cluster.get_servers();
+  SimulatedServer& server = cluster.find_manager(pool_id) == &servers[0] ? servers[1] : servers[0];
+  for (int count = 0; count < 4; ++count) {
+    server.crash();
+    server.start();
+    cluster.advance_time(3s);
+  }
+  EXPECT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_DEGRADED);
+  cluster.advance_time(25s);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_HEALTHY);
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

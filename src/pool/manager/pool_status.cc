@@ -197,7 +197,8 @@ void add_member_problems(proto::PoolStatus& status, const ReplicatedState& state
   for (const auto& [server_id, member] : observations.members) {
     const std::string& name = member.peer.server.name();
     if (const uint32_t count = member.count_recent_restarts(observations.now); count >= kCrashLoopRestartCount) {
-      add_reason(status, proto::POOL_STATE_DEGRADED, fmt::format("{} has restarted {} times in quick succession; see its log", name, count));
+      add_reason(status, proto::POOL_STATE_DEGRADED,
+                 fmt::format("{} has restarted {} times in quick succession; see its log", name, count));
     }
     if (!member.is_reachable()) continue;
     if (member.is_draining || member.is_slow) {

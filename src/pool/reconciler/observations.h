@@ -49,7 +49,9 @@ struct MemberView {
   uint32_t restart_count = 0;
 
   // A series of restarts ends once the server has run for 20 s.
-  [[nodiscard]] uint32_t count_recent_restarts(TimePoint now) const { return now < restart_time + 20s ? restart_count : 0; }
+  [[nodiscard]] uint32_t count_recent_restarts(TimePoint now) const {
+    return now < restart_time + 20s ? restart_count : 0;
+  }
   [[nodiscard]] bool is_gone() const { return peer.is_removed || peer.is_replaced; }
   [[nodiscard]] bool is_silent() const { return !peer.is_responsive || is_gone(); }
   [[nodiscard]] bool is_reachable() const { return !is_silent() && has_report; }

@@ -32,6 +32,8 @@ TEST(PoolJson, UnknownValuesAreNull) {
   EXPECT_THAT(list_null_keys(pool),
               UnorderedElementsAre("manager", "delivered", "used_bytes", "min_copy_count", "move_count", "moves"));
   pool.set_manager("server-1");
+  EXPECT_THAT(list_null_keys(pool), testing::ElementsAre("used_bytes"));
+  pool.set_min_copy_count(1);
   EXPECT_THAT(list_null_keys(pool), IsEmpty());
 }
 

@@ -135,7 +135,8 @@ TEST_P(MembershipTest, RenamedRackLeavesNoDownServer) {
   }
   simulation.advance_time(60s);
   for (const GossipServer& server : servers) {
-    for (const auto& summary : server.membership->get_rack_summaries()) EXPECT_EQ(summary.down_count(), 0) << summary.rack();
+    for (const auto& summary : server.membership->get_rack_summaries())
+      EXPECT_EQ(summary.down_count(), 0) << summary.rack();
   }
 }
 

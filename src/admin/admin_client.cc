@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "admin/manager_attempt.h"
 #include "base/credential_identity.h"
 #include "base/names.h"
 #include "base/quantity.h"
@@ -31,6 +32,39 @@ std::vector<VolumeInfo> make_volume_infos(const auto& pool) {
   return infos;
 }
 
+template <typename Request>
+Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                           directory::DirectoryClient& directory, proto::PoolRef pool,
+                                                           Request request) {
+  request.set_pool_id(pool.pool_id());
+  consensus::LeaderClient client(runtime, endpoint, consensus::GroupId{pool.pool_id()},
+                                 {pool.voters().begin(), pool.voters().end()});
+  Result<typename Request::Response> response;
+  const consensus::LeaderClient::Attempt attempt = [&](Address address, Duration timeout) -> Task<Status> {
+    response = co_await attempt_manager_call(runtime, endpoint, address, request, timeout);
+    co_return response.status();
+  };
+  const TimePoint deadline = runtime.get_time() + kManagerTimeout;
+  Status status = co_await client.run_attempts(attempt, kManagerTimeout);
+  // An early failure means that none of these servers has the group: they may be starting, or the directory's entry may
+  // lag behind its voters.
+  for (Duration delay = kRetryDelay;
+       absl::IsUnavailable(status) && runtime.get_time() + delay < deadline - kManagerTimeout / 2; delay *= 2) {
+    co_await sleep_for(runtime, delay);
+    const Result<proto::PoolLayout> layout = co_await directory.fetch_layout(pool.name());
+    if (absl::IsNotFound(layout.status())) break;
+    if (layout.ok() && runtime.get_time() < deadline) {
+      client.add_voters({layout->voters().begin(), layout->voters().end()});
+      status = co_await client.run_attempts(attempt, deadline - runtime.get_time());
+    }
+  }
+  if (status.ok()) co_return response;
+  if (!absl::IsUnavailable(status)) co_return status;
+  co_return absl::UnavailableError(
+      fmt::format("no manager of pool '{}' confirmed the change, which may still take effect: {}", pool.name(),
+                  get_message(status)));
+}
+
 }  // namespace
 
 proto::PoolTarget make_target(const TargetChange& fields) {
@@ -55,28 +89,7 @@ template <typename Request>
 Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  request.set_pool_id(pool->pool_id());
-  consensus::LeaderClient client(runtime_, endpoint_, consensus::GroupId{pool->pool_id()},
-                                 {pool->voters().begin(), pool->voters().end()});
-  const TimePoint deadline = runtime_.get_time() + kManagerTimeout;
-  auto response = co_await client.call_leader(request, kManagerTimeout);
-  // An early failure means that none of these servers has the group: they may be starting, or the directory's entry may
-  // lag behind its voters.
-  for (Duration delay = kRetryDelay;
-       absl::IsUnavailable(response.status()) && runtime_.get_time() + delay < deadline - kManagerTimeout / 2;
-       delay *= 2) {
-    co_await sleep_for(runtime_, delay);
-    const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_name);
-    if (absl::IsNotFound(layout.status())) break;
-    if (layout.ok() && runtime_.get_time() < deadline) {
-      client.add_voters({layout->voters().begin(), layout->voters().end()});
-      response = co_await client.call_leader(request, deadline - runtime_.get_time());
-    }
-  }
-  if (!absl::IsUnavailable(response.status())) co_return response;
-  co_return absl::UnavailableError(
-      fmt::format("no manager of pool '{}' confirmed the change, which may still take effect: {}", pool_name,
-                  get_message(response.status())));
+  co_return co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request));
 }
 
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
@@ -143,6 +156,7 @@ Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_na
   if (change.ByteSizeLong() == 0) {
     co_return absl::InvalidArgumentError("nothing to change: give the capacity, IOPS, p99, copies or write percentage");
   }
+  change.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   const auto response = co_await call_manager(pool_name, change);
   if (!response.ok()) co_return response.status();
   co_return response->target();
@@ -153,14 +167,22 @@ Task<Status> AdminClient::accept_loss(std::string pool_name) {
 }
 
 Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
+  const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
+  if (!pool.ok()) co_return pool.status();
   proto::DeletePoolRequest deletion;
   deletion.set_is_forced(is_forced);
-  const Status status = (co_await call_manager(pool_name, deletion)).status();
+  const Status status = (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion)).status();
   if (!absl::IsUnavailable(status)) co_return status;
+  if (!is_forced) {
+    co_return absl::UnavailableError(get_message(status) +
+                                     "; if all of its voters are removed, delete it with --force");
+  }
   const auto contact = co_await fleet_.get_cluster_record();
   if (!contact.ok()) co_return status;
   proto::DeleteVoterlessPoolRequest request;
   request.set_name(pool_name);
+  request.set_expected_pool_id(pool->pool_id());
+  request.set_is_forced(true);
   const auto response = co_await endpoint_.call(contact->server().address(), request, kServerTimeout);
   co_return response.ok() ? absl::OkStatus() : status;
 }
@@ -206,7 +228,7 @@ Task<Result<VolumeDetails>> AdminClient::get_volume_details(std::string pool_nam
   proto::ListAttachmentsRequest request;
   request.set_volume_name(volume_name);
   const auto response = co_await call_voter(pool_name, request);
-  if (response.ok() && (response->is_complete() || !response->attachments().empty())) {
+  if (response.ok() && response->is_complete()) {
     details.attachments.emplace(response->attachments().begin(), response->attachments().end());
   }
   co_return details;

@@ -48,6 +48,7 @@ class Group {
   virtual ~Group() = default;
 
   [[nodiscard]] virtual GroupId get_id() const = 0;
+  [[nodiscard]] virtual const proto::ServerRef& get_local_server() const = 0;
   [[nodiscard]] virtual StateMachine& get_state_machine() = 0;
   // True from start_leading() until stop_leading().
   [[nodiscard]] virtual bool is_leader() const = 0;
@@ -57,6 +58,8 @@ class Group {
   [[nodiscard]] virtual bool is_current() const = 0;
   // Whether the state machine has been current at any time since the start. Until then it may lack old commands.
   [[nodiscard]] virtual bool has_caught_up() const = 0;
+  // Whether this replica counts toward a majority, has applied every entry that it stores, and has no joint config.
+  [[nodiscard]] virtual bool has_applied_whole_log() const = 0;
   [[nodiscard]] virtual uint64_t get_term() const = 0;
   // During apply_command(), the index of that command.
   [[nodiscard]] virtual uint64_t get_applied_index() const = 0;

@@ -60,11 +60,18 @@ class GroupReplica final : public Group {
   [[nodiscard]] const RaftNode& get_node() const { return node_; }
 
   [[nodiscard]] GroupId get_id() const override { return group_id_; }
+  [[nodiscard]] const proto::ServerRef& get_local_server() const override {
+    return context_.monitor.get_local_state().server;
+  }
   StateMachine& get_state_machine() override { return *state_machine_; }
   [[nodiscard]] bool is_leader() const override { return leadership_ && leadership_->is_started; }
   [[nodiscard]] bool is_recovering() const override { return node_.is_recovering(); }
   [[nodiscard]] bool is_current() const override;
   [[nodiscard]] bool has_caught_up() const override { return has_caught_up_; }
+  [[nodiscard]] bool has_applied_whole_log() const override {
+    const RaftLog& log = node_.get_log();
+    return !is_recovering() && applied_index_ == log.get_last_index() && !is_joint(log.get_config());
+  }
   [[nodiscard]] uint64_t get_term() const override { return leadership_ ? leadership_->term : node_.get_term(); }
   [[nodiscard]] uint64_t get_applied_index() const override { return applied_index_; }
   [[nodiscard]] std::optional<proto::ServerRef> get_leader() const override { return node_.get_leader(); }

@@ -33,14 +33,16 @@ class LeaderClient {
     co_return response;
   }
 
+  using Attempt = std::function<Task<Status>(Address, Duration)>;
+
+  // As call_leader(), for an `attempt` that makes several calls to one leader.
+  Task<Status> run_attempts(const Attempt& attempt, Duration timeout);
+
   // Adds servers to ask, such as the voters from a newer source.
   void add_voters(const std::vector<proto::ServerRef>& voters);
   [[nodiscard]] const std::vector<proto::ServerRef>& get_voters() const { return voters_; }
 
  private:
-  using Attempt = std::function<Task<Status>(Address, Duration)>;
-
-  Task<Status> run_attempts(const Attempt& attempt, Duration timeout);
   Task<Status> run_until_leader_changes(const Attempt& attempt, Address address, TimePoint deadline);
   Task<Result<Address>> find_leader(TimePoint deadline, std::optional<Address> ignored_address);
 

@@ -6,8 +6,9 @@
 #include "consensus/leader_client.h"
 #include "directory/cluster_record.h"
 #include "directory/directory.pb.h"
+#include "directory/voter_answers.h"
 #include "membership/membership.h"
-#include "rpc/hedged_call.h"
+#include "rpc/gathered_call.h"
 #include "rpc/retry_policy.h"
 #include "runtime/timeout.h"
 
@@ -20,7 +21,22 @@ constexpr Duration kPromptTimeout = 300ms;
 constexpr Duration kMovedPoolSearchInterval = 10s;
 // A fleet search lists every server and may call each. It waits as long as that takes at this rate.
 constexpr double kSearchedServersPerSecond = 4000;
-constexpr rpc::HedgeOptions kStaleReadOptions = {.delay = rpc::kHedgeDelay, .timeout = 500ms};
+constexpr Duration kStaleReadTimeout = 500ms;
+// How long a lookup that waits for no election waits for further voters after the first answer.
+constexpr Duration kStaleReadGracePeriod = 100ms;
+
+template <typename Request>
+struct QueryResult {
+  Result<typename Request::Response> response;
+  bool is_current = false;        // `response` has every change that was committed before the query.
+  bool has_voter_answer = false;  // A voter has answered, although `response` may be an error.
+};
+
+Result<proto::PoolRef> get_pool(const QueryResult<proto::FindPoolRequest>& result, const std::string& pool_name) {
+  FEDPOOL_RETURN_IF_ERROR(result.response.status());
+  if (!result.response->has_pool()) return absl::NotFoundError(fmt::format("pool '{}' does not exist", pool_name));
+  return result.response->pool();
+}
 
 }  // namespace
 
@@ -81,6 +97,10 @@ class DirectoryClient::Implementation {
         name_only.set_name(pool_name);
         if (server_count.ok())
           answer = co_await finder_.search_fleet(make_fleet_client(), pool.value_or(name_only), query);
+        if (answer && !pool.ok() && !answer->is_from_manager()) {
+          // The next lookup may find a later pool of this name.
+          if (co_await forget_deleted_pool(pool_name)) co_return std::nullopt;
+        }
       }
       if (answer && answer->lacks_majority()) {
         LayoutAnswer other = co_await search_moved_pool(answer->layout(), query);
@@ -92,45 +112,83 @@ class DirectoryClient::Implementation {
     co_return error;
   }
 
-  // Returns the result of find_pool(). The answer of its voters replaces `answer`, unless it is older.
+  // Returns the pool that the directory lists. The answer of its voters replaces `answer`, unless it is older.
+  // A lagging voter may list a deleted pool, so only a current answer or a tombstone ends the use of the known pool.
   Task<Result<proto::PoolRef>> query_listed_voters(std::string pool_name, Duration timeout, LayoutQuery query,
                                                    LayoutAnswer& answer) {
-    Result<proto::PoolRef> pool = co_await find_pool(pool_name, timeout);
-    if (absl::IsNotFound(pool.status())) finder_.forget_pool(pool_name);
+    const QueryResult<proto::FindPoolRequest> listing = co_await find_pool(pool_name, timeout);
+    Result<proto::PoolRef> pool = get_pool(listing, pool_name);
+    const uint64_t listed_id = pool.ok() ? pool->pool_id() : 0;
+    if (listing.is_current) {
+      finder_.set_pool_id(pool_name, listed_id);
+    } else if (listing.has_voter_answer && listed_id != finder_.get_pool_id(pool_name)) {
+      co_await forget_deleted_pool(pool_name);
+    }
+    if (answer && !finder_.may_have_name(pool_name, answer->layout().pool_id())) answer.reset();
     if (!pool.ok()) co_return pool;
-    if (answer && answer->layout().pool_id() != pool->pool_id()) answer.reset();
+    if (!finder_.may_have_name(pool_name, listed_id)) {
+      co_return absl::UnavailableError("the directory is unavailable: its reachable voters are outdated");
+    }
     LayoutAnswer other = co_await finder_.query_voters(*pool, query);
     answer = merge_answers(std::move(other), std::move(answer));
     co_return pool;
   }
 
-  // Waits up to `timeout` for a leader if no voter that has caught up knows the pool.
-  Task<Result<proto::PoolRef>> find_pool(std::string pool_name, Duration timeout) {
+  // Returns whether a voter of the directory has a tombstone of the pool that is known under `pool_name`.
+  Task<bool> forget_deleted_pool(std::string pool_name) {
     proto::FindPoolRequest request;
-    request.set_name(pool_name);
-    const auto response = co_await run_query(request, timeout, [timeout](const auto& answer) {
-      return answer.has_pool() && (timeout == 0s || !answer.is_catching_up());
-    });
-    FEDPOOL_CO_RETURN_IF_ERROR(response.status());
-    if (!response->has_pool()) co_return absl::NotFoundError(fmt::format("pool '{}' does not exist", pool_name));
-    co_return response->pool();
+    request.set_pool_id(finder_.get_pool_id(pool_name));
+    if (request.pool_id() == 0) co_return false;
+    const auto answers = co_await query_directory_voters(request, kStaleReadGracePeriod);
+    if (std::ranges::none_of(answers.get_answers(), &proto::FindPoolRequest::Response::is_deleted)) co_return false;
+    if (finder_.get_pool_id(pool_name) == request.pool_id()) finder_.set_pool_id(pool_name, 0);
+    co_return true;
   }
 
-  // Returns a prompt answer of the leader, else a stale answer that satisfies `is_usable`, else the leader's answer
-  // within `timeout`.
+  Task<QueryResult<proto::FindPoolRequest>> find_pool(std::string pool_name, Duration timeout) {
+    proto::FindPoolRequest request;
+    request.set_name(pool_name);
+    return run_query(request, timeout, [timeout](const auto& answer) {
+      return answer.has_pool() && (timeout == 0s || !answer.is_catching_up());
+    });
+  }
+
+  // Returns a current answer if the leader or half of the voters give one promptly. Otherwise waits up to `timeout` for
+  // a leader, and then returns the newest answer if that satisfies `is_usable`. It returns that one at once if too few
+  // voters run for an election, or with `accepts_stale_answer`.
   template <typename Request, typename Predicate>
-  Task<Result<typename Request::Response>> run_query(Request request, Duration timeout, Predicate is_usable) {
+  Task<QueryResult<Request>> run_query(Request request, Duration timeout, Predicate is_usable,
+                                       bool accepts_stale_answer = false) {
     auto response = co_await call_leader(
         request, endpoint_.get_round_trip().extend_delay(kPromptTimeout, rpc::kTimeoutRoundTripCount));
-    if (!absl::IsUnavailable(response.status()) || !leader_client_) co_return response;
+    if (response.ok()) co_return {std::move(response), true};
+    if (!absl::IsUnavailable(response.status()) || !leader_client_) co_return {std::move(response)};
     FEDPOOL_COVER("directory.stale_read");
-    Request stale_request = request;
-    stale_request.set_is_stale_allowed(true);
-    auto stale = co_await rpc::call_any(runtime_, endpoint_, list_voter_addresses(), stale_request, kStaleReadOptions,
-                                        is_usable);
-    if (stale.ok()) co_return stale;
-    if (timeout > 0s) response = co_await call_leader(request, timeout);
-    co_return response;
+    const auto answers =
+        co_await query_directory_voters(request, timeout > 0s ? kStaleReadTimeout : kStaleReadGracePeriod);
+    if (const auto* current = answers.find_current()) co_return {*current, true};
+    const auto* newest = answers.find_newest();
+    const bool has_usable_answer = newest != nullptr && is_usable(*newest);
+    const bool expects_leader = !accepts_stale_answer && answers.has_majority(leader_client_->get_voters().size());
+    if (timeout > 0s && (expects_leader || !has_usable_answer)) {
+      response = co_await call_leader(request, timeout);
+      if (response.ok()) co_return {std::move(response), true};
+    }
+    if (has_usable_answer) response = *newest;
+    co_return {std::move(response), false, newest != nullptr};
+  }
+
+  template <typename Request>
+  Task<VoterAnswers<typename Request::Response>> query_directory_voters(Request request, Duration grace_period) {
+    request.set_is_stale_allowed(true);
+    VoterAnswers<typename Request::Response> answers;
+    const auto add_answer = [&](const typename Request::Response& answer) {
+      answers.add_answer(answer);
+      return answers.find_current() != nullptr;
+    };
+    const rpc::GatherOptions options{.grace_period = grace_period, .timeout = kStaleReadTimeout};
+    co_await rpc::gather_responses(runtime_, endpoint_, list_voter_addresses(), request, options, add_answer);
+    co_return answers;
   }
 
   template <typename Request>
@@ -271,7 +329,8 @@ Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accep
   std::vector<proto::PoolRef> pools;
   proto::ListDirectoryRequest request;
   while (true) {
-    auto page = co_await implementation_->run_query(request, kLeaderTimeout, is_usable);
+    auto result = co_await implementation_->run_query(request, kLeaderTimeout, is_usable, accepts_partial_list);
+    auto& page = result.response;
     FEDPOOL_CO_RETURN_IF_ERROR(page.status());
     for (proto::PoolRef& pool : *page->mutable_pools()) pools.push_back(std::move(pool));
     if (!page->has_more() || page->pools().empty()) co_return pools;
@@ -288,7 +347,7 @@ Task<Result<std::vector<std::string>>> DirectoryClient::list_pool_names() {
 }
 
 Task<Result<proto::PoolRef>> DirectoryClient::find_pool(std::string pool_name) {
-  return implementation_->find_pool(std::move(pool_name), kLeaderTimeout);
+  co_return get_pool(co_await implementation_->find_pool(pool_name, kLeaderTimeout), pool_name);
 }
 
 Task<Result<proto::PoolRef>> DirectoryClient::find_pool_by_id(PoolId pool_id) {

@@ -32,8 +32,8 @@ class DirectoryClient {
   Task<Status> wait_for_cluster(Duration timeout);
 
   // Returns the manager's layout if it answers promptly, otherwise the newest from a voter or member, which may lack
-  // committed changes. Needs no manager, pool quorum or directory. Fails with kNotFound only if the directory's leader
-  // confirms that there is no such pool.
+  // committed changes. Needs no manager, pool quorum or directory. Fails with kNotFound only if the directory
+  // confirms that there is no such pool. Never returns to a pool that it knows to be deleted.
   Task<LayoutResult> find_layout(std::string pool_name, LayoutQuery query);
   // As find_layout(), without confirmation. By default the layout has all shards and no volumes.
   Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name, proto::LayoutSelection selection = {});
@@ -46,11 +46,12 @@ class DirectoryClient {
   // As wait_for_current_layout(), with any layout sufficient.
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection = {});
 
-  // The next three prefer the leader's answer. If there is none within 0.3 s, they use that of a voter that has caught
-  // up since its start. Sorted by name. With `accepts_partial_list`, any voter's answer is used.
+  // The next three see every committed change while the directory can elect a leader. Otherwise they use the newest
+  // answer of a voter that has caught up since its start. Sorted by name. With `accepts_partial_list`, any voter's
+  // answer is used, without waiting for an election.
   Task<Result<std::vector<proto::PoolRef>>> list_pools(bool accepts_partial_list = false);
   Task<Result<std::vector<std::string>>> list_pool_names();
-  // kNotFound is always confirmed by the leader.
+  // kNotFound is never stale.
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
 
   // Fails with kNotFound only if unregister_pool(pool_id) was committed, so that its data may be deleted. An identifier

@@ -154,7 +154,15 @@ class Service final : public DirectoryService {
     const Result<const DirectoryState*> state = co_await read_state(request.is_stale_allowed());
     FEDPOOL_CO_RETURN_IF_ERROR(state.status());
     typename Request::Response response = (*state)->answer_query(request);
-    response.set_is_catching_up(!(*find_group())->has_caught_up());
+    const consensus::Group& group = **find_group();
+    response.set_is_catching_up(!group.has_caught_up());
+    if (request.is_stale_allowed()) {
+      proto::DirectoryProgress& progress = *response.mutable_progress();
+      progress.set_server_id(group.get_local_server().server_id());
+      progress.set_applied_index(group.get_applied_index());
+      progress.set_has_applied_whole_log(group.has_applied_whole_log());
+      for (const proto::ServerRef& voter : group.get_voters()) progress.add_voter_ids(voter.server_id());
+    }
     co_return response;
   }
 

@@ -74,13 +74,16 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
   request.set_pool_id(pool.pool_id());
   request.set_name(pool.name());
   request.set_requires_majority(requires_majority);
+  const auto is_usable = [&](const proto::GetPoolLayoutRequest::Response& response) {
+    return response.is_from_manager() || may_have_name(pool.name(), response.layout().pool_id());
+  };
   for (size_t index = 0; index < servers.size();) {
     std::vector<Address> batch;
     // The voters are then probably only late, and the caller asks them again.
     if (index > 0 && endpoint_.get_round_trip().is_overloaded()) break;
     while (index < servers.size() && batch.size() < kSearchBatchSize)
       batch.push_back(servers[index++].server().address());
-    auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions);
+    auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions, is_usable);
     if (!response.ok() || !response->has_layout()) continue;
     cache_location(pool.name(), response->layout(), {});
     LayoutAnswer answer = co_await query_known_servers(pool.name(), query);
@@ -96,16 +99,37 @@ Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location l
   const auto best =
       std::ranges::max_element(result.responses, {}, [](const auto& entry) { return get_rank(entry.second); });
   if (best == result.responses.end() || !best->second.has_layout()) co_return std::nullopt;
+  // A concurrent lookup may have found a later pool.
+  if (!best->second.is_from_manager() && !may_have_name(pool_name, location.pool_id)) co_return std::nullopt;
   cache_location(pool_name, best->second.layout(), best->first);
   LayoutAnswer answer;
   for (auto& [address, response] : result.responses) answer = merge_answers(std::move(answer), std::move(response));
   co_return answer;
 }
 
+uint64_t LayoutFinder::get_pool_id(const std::string& pool_name) const {
+  const auto entry = locations_by_name_.find(pool_name);
+  return entry != locations_by_name_.end() ? entry->second.pool_id : 0;
+}
+
+void LayoutFinder::set_pool_id(const std::string& pool_name, uint64_t pool_id) {
+  if (get_pool_id(pool_name) == pool_id) return;
+  if (const auto former = locations_by_name_.extract(pool_name)) former_pool_ids_.insert(former.mapped().pool_id);
+  if (pool_id == 0) return;
+  // A directory that was created anew lacks a pool until its manager registers it.
+  former_pool_ids_.erase(pool_id);
+  locations_by_name_[pool_name].pool_id = pool_id;
+}
+
+bool LayoutFinder::may_have_name(const std::string& pool_name, uint64_t pool_id) const {
+  const uint64_t known_id = get_pool_id(pool_name);
+  return known_id != 0 ? known_id == pool_id : !former_pool_ids_.contains(pool_id);
+}
+
 void LayoutFinder::cache_location(const std::string& pool_name, const proto::PoolLayout& layout,
                                   const Address& source_address) {
+  set_pool_id(pool_name, layout.pool_id());
   Location& location = locations_by_name_[pool_name];
-  if (location.pool_id != layout.pool_id()) location.members.clear();
   location = {.pool_id = layout.pool_id(), .members = std::move(location.members)};
   std::map<uint64_t, const proto::ServerRef*> members;
   for (const proto::ShardConfig& shard : layout.shards()) {

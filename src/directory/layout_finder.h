@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,10 +32,17 @@ class LayoutFinder {
   // Asks some members of that layout, and the voters for which their racks report a new address.
   Task<LayoutAnswer> query_located_servers(membership::FleetClient fleet, std::string pool_name, LayoutQuery query);
   Task<LayoutAnswer> query_voters(proto::PoolRef pool, LayoutQuery query);
-  // Asks every server until one knows the pool. pool.pool_id() may be 0.
+  // Asks every server until one knows the pool. pool.pool_id() may be 0. Only its manager can then introduce a pool for
+  // which may_have_name() is false.
   Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool, LayoutQuery query,
                                   bool requires_majority = false);
-  void forget_pool(const std::string& pool_name) { locations_by_name_.erase(pool_name); }
+
+  // Returns the pool that last had the name, or 0.
+  [[nodiscard]] uint64_t get_pool_id(const std::string& pool_name) const;
+  // Records that the name now belongs to `pool_id`, or with 0 to no known pool.
+  void set_pool_id(const std::string& pool_name, uint64_t pool_id);
+  // False if the pool has lost its name, or another pool is known under it.
+  [[nodiscard]] bool may_have_name(const std::string& pool_name, uint64_t pool_id) const;
 
  private:
   struct Location {
@@ -51,6 +59,7 @@ class LayoutFinder {
   rpc::Endpoint& endpoint_;
   Mutex search_mutex_{runtime_};
   std::map<std::string, Location> locations_by_name_;
+  std::set<uint64_t> former_pool_ids_;  // Servers that missed the deletion of these pools still answer for them.
 };
 
 }  // namespace fedpool::directory

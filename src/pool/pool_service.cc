@@ -39,15 +39,14 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
   group_kind_ = server.group_host.register_kind(consensus::GroupKind::kPool, [this](consensus::Group& group) {
     return std::make_unique<PoolVoter>(server_, group, voters_);
   });
-  registrations_ =
-      rpc::serve_methods<proto::CreatePoolRequest, proto::StartPoolRequest, proto::AwaitCreationRequest,
-                         proto::DeletePoolRequest, proto::DeleteVoterlessPoolRequest, proto::SetPoolTargetRequest,
-                         proto::AcceptLossRequest, proto::GetPoolStatusRequest, proto::ListPoolEventsRequest,
-                         proto::CreateVolumeRequest, proto::ResizeVolumeRequest, proto::DeleteVolumeRequest,
-                         proto::IssueCredentialRequest, proto::RevokeCredentialRequest, proto::GetPoolLayoutRequest,
-                         proto::GetPoolSloRequest, proto::ListAttachmentsRequest, proto::ReportMemberRequest,
-                         proto::MoveGrantRequest, proto::ReduceGrantsRequest>(
-          server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
+  registrations_ = rpc::serve_methods<
+      proto::CreatePoolRequest, proto::StartPoolRequest, proto::AwaitCreationRequest, proto::DeletePoolRequest,
+      proto::DeleteVoterlessPoolRequest, proto::SetPoolTargetRequest, proto::AcceptLossRequest,
+      proto::GetPoolStatusRequest, proto::ListPoolEventsRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
+      proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
+      proto::GetPoolLayoutRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest, proto::ReportMemberRequest,
+      proto::MoveGrantRequest, proto::ReduceGrantsRequest, proto::ResolveNamesRequest, proto::RelayAttachmentsRequest>(
+      server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
   registrations_.push_back(
       server.endpoint.serve<proto::ReportTrafficRequest>(std::bind_front(&PoolService::handle_report, this)));
 }
@@ -71,7 +70,7 @@ ResponseTask<proto::StartPoolRequest> PoolService::handle_request(proto::StartPo
 }
 
 ResponseTask<proto::DeleteVoterlessPoolRequest> PoolService::handle_request(proto::DeleteVoterlessPoolRequest request) {
-  return delete_voterless_pool(server_, request.name());
+  return delete_voterless_pool(server_, std::move(request));
 }
 
 Task<bool> PoolService::confirm_manager(PoolId pool_id) {
@@ -150,8 +149,30 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::Get
   co_return response;
 }
 
+// The gateway may be cut off from the manager, and still serve its clients.
+void PoolService::relay_attachments(const proto::ReportTrafficRequest& report, const rpc::Link& link) {
+  const PoolId pool_id{report.pool_id()};
+  if (report.connection_counts().empty() || find_manager(pool_id) != nullptr) return;
+  std::vector<proto::ServerRef> recipients;
+  if (const PoolVoter* voter = find_voter(pool_id)) {
+    if (const auto leader = voter->get_group().get_leader()) recipients.push_back(*leader);
+  } else {
+    const proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX);
+    recipients.assign(part.roster().voters().begin(), part.roster().voters().end());
+  }
+  proto::RelayAttachmentsRequest request;
+  request.set_pool_id(report.pool_id());
+  *request.mutable_session() = make_gateway_session(report, link);
+  for (const proto::ServerRef& recipient : recipients) {
+    relay_calls_.spawn([this, request, address = recipient.address()]() -> Task<> {
+      (co_await server_.endpoint.call(address, request)).IgnoreError();
+    });
+  }
+}
+
 ResponseTask<proto::ReportTrafficRequest> PoolService::handle_report(proto::ReportTrafficRequest request,
                                                                      rpc::LinkPtr link) {
+  relay_attachments(request, *link);
   const PoolVoter* voter = find_voter(PoolId{request.pool_id()});
   if (voter == nullptr) co_return make_no_voter_error();
   if (Manager* manager = voter->get_manager()) manager->record_traffic(request, link);

@@ -123,7 +123,22 @@ Task<bool> PoolSession::send_report(proto::ReportTrafficRequest report) {
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
     if (manager_address_ == address) co_return true;
   }
+  // A member relays the attachments, in case this gateway reaches no voter.
+  if (const Address address = report.connection_counts().empty() ? "" : draw_member_address(); !address.empty()) {
+    (co_await context_.gateway.endpoint.call(address, report, kReportTimeout)).IgnoreError();
+  }
   co_return false;
+}
+
+Address PoolSession::draw_member_address() const {
+  const size_t shard_count = locators_.size() + unused_configs_.size();
+  if (shard_count == 0) return "";
+  Random& random = get_runtime().get_random();
+  const size_t index = random.draw_below(shard_count);
+  const proto::ShardConfig& config = index < locators_.size()
+                                         ? std::next(locators_.begin(), index)->second.get_route()->get_config()
+                                         : std::next(unused_configs_.begin(), index - locators_.size())->second;
+  return config.replicas().empty() ? "" : config.replicas(random.draw_below(config.replicas_size())).server().address();
 }
 
 }  // namespace fedpool::client

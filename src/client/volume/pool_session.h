@@ -38,6 +38,8 @@ class PoolSession {
  private:
   Task<> refresh_layout();
   Task<bool> send_report(proto::ReportTrafficRequest report);
+  // Returns an empty address if no config is known.
+  [[nodiscard]] Address draw_member_address() const;
 
   SessionContext context_;
   proto::PoolLayout layout_;

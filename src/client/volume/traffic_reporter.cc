@@ -39,6 +39,7 @@ void TrafficReporter::add_connection(VolumeId volume_id) {
 void TrafficReporter::remove_connection(VolumeId volume_id) {
   if (--connection_counts_.at(volume_id) > 0) return;
   connection_counts_.erase(volume_id);
+  detachment_sequence_ = sequence_ + 1;
   request_prompt_report();
 }
 
@@ -54,7 +55,7 @@ Task<> TrafficReporter::run_reports() {
                                         ? TimePoint::max()
                                         : runtime_.get_time() + pool::kAttachmentReportInterval - kReportInterval;
     while (!had_requests && !is_report_urgent_ && meter_.is_empty() && blocking_grant_ids_.empty() &&
-           (was_delivered_ || connection_counts_.empty())) {
+           (was_delivered_ || (connection_counts_.empty() && delivered_sequence_ >= detachment_sequence_))) {
       if (!co_await changed_.wait_until(idle_end_time)) break;
     }
     const TimePoint start_time = runtime_.get_time();
@@ -109,6 +110,7 @@ Task<> TrafficReporter::deliver_report(proto::ReportTrafficRequest report) {
     (*request.add_undelivered_reports() = earlier.report).set_age_us((now - earlier.end_time) / 1us);
   was_delivered_ = co_await send_report_(std::move(request));
   if (was_delivered_) {
+    delivered_sequence_ = std::max(delivered_sequence_, report.sequence());
     if (!undelivered_.empty()) request_prompt_report();
     co_return;
   }

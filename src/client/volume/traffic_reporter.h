@@ -47,6 +47,8 @@ class TrafficReporter {
   Sender send_report_;
   uint64_t session_id_;
   uint64_t sequence_ = 0;
+  uint64_t delivered_sequence_ = 0;
+  uint64_t detachment_sequence_ = 0;  // Of the first report after the latest detachment.
   Duration target_p99_{};
   TrafficMeter meter_;
   double request_rate_ = 0;  // Within the budget, per second, in the previous report.

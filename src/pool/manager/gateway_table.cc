@@ -1,5 +1,6 @@
 #include "pool/manager/gateway_table.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "pool/manager/traffic_monitor.h"
@@ -9,8 +10,81 @@ namespace {
 
 // Several reports of a gateway under load.
 constexpr Duration kMinStallDuration = 4s;
+constexpr size_t kMaxChangeBytes = 2 * kKiB;
+
+bool has_same_volumes(const proto::GatewaySession& first, const proto::GatewaySession& second) {
+  return first.connection_counts().size() == second.connection_counts().size() &&
+         std::all_of(first.connection_counts().begin(), first.connection_counts().end(),
+                     [&](const auto& entry) { return second.connection_counts().contains(entry.first); });
+}
 
 }  // namespace
+
+proto::GatewaySession make_gateway_session(const proto::ReportTrafficRequest& report, const rpc::Link& link) {
+  proto::GatewaySession session;
+  session.set_session_id(report.session_id());
+  session.set_sequence(report.sequence());
+  *session.mutable_connection_counts() = report.connection_counts();
+  session.set_gateway_name(link.get_peer_identity().name);
+  session.set_address(link.get_peer_address());
+  return session;
+}
+
+GatewayTable::GatewayTable(TimePoint now, const SessionList& committed) {
+  for (const proto::GatewaySession& session : committed) update_attachments(now, session);
+}
+
+bool GatewayTable::update_attachments(TimePoint now, const proto::GatewaySession& session, const rpc::LinkPtr& link) {
+  if (session.sequence() == 0) return false;
+  Session& known = sessions_[session.session_id()];
+  // A report may arrive both through a relay and directly.
+  if (session.sequence() < known.attachments.sequence()) return false;
+  const bool is_changed = !has_same_volumes(session, known.attachments);
+  if (link || session.sequence() > known.attachments.sequence()) {
+    known.link = session.connection_counts().empty() ? nullptr : link;
+  }
+  known.attachments = session;
+  known.report_time = now;
+  known.expiry_time = now + kAttachmentLifetime;
+  if (!has_attachments()) expire_sessions(now);
+  return is_changed;
+}
+
+void GatewayTable::expire_sessions(TimePoint now) {
+  for (auto& [session_id, session] : sessions_) {
+    if (!session.link) continue;
+    session.expiry_time = now + kAttachmentLifetime;
+    if (session.link->is_closed()) session.link.reset();
+  }
+  std::erase_if(sessions_, [&](const auto& entry) { return now > entry.second.expiry_time; });
+}
+
+bool GatewayTable::has_attachments() const {
+  return std::ranges::any_of(sessions_,
+                             [](const auto& entry) { return !entry.second.attachments.connection_counts().empty(); });
+}
+
+GatewayTable::SessionList GatewayTable::list_changes(const SessionList& committed) const {
+  SessionList changes;
+  size_t byte_count = 0;
+  const auto add_change = [&](const proto::GatewaySession& session) {
+    if (byte_count < kMaxChangeBytes) byte_count += (*changes.Add() = session).ByteSizeLong();
+  };
+  std::map<uint64_t, const proto::GatewaySession*> committed_by_id;
+  for (const proto::GatewaySession& session : committed) {
+    committed_by_id[session.session_id()] = &session;
+    if (sessions_.contains(session.session_id())) continue;
+    proto::GatewaySession deletion;
+    deletion.set_session_id(session.session_id());
+    add_change(deletion);
+  }
+  for (const auto& [session_id, session] : sessions_) {
+    const auto entry = committed_by_id.find(session_id);
+    const auto& previous = entry != committed_by_id.end() ? *entry->second : proto::GatewaySession::default_instance();
+    if (!has_same_volumes(session.attachments, previous)) add_change(session.attachments);
+  }
+  return changes;
+}
 
 bool GatewayTable::Session::mark_received(uint64_t report_sequence) {
   if (report_sequence > sequence) received <<= report_sequence - std::exchange(sequence, report_sequence);
@@ -20,39 +94,26 @@ bool GatewayTable::Session::mark_received(uint64_t report_sequence) {
   return true;
 }
 
-std::vector<const proto::ReportTrafficRequest*> GatewayTable::add_report(TimePoint now,
-                                                                         const proto::ReportTrafficRequest& report,
-                                                                         const rpc::LinkPtr& link) {
+std::vector<const proto::ReportTrafficRequest*> GatewayTable::add_report(const proto::ReportTrafficRequest& report) {
   if (report.sequence() == 0) return {&report};
   Session& session = sessions_[report.session_id()];
-  if (report.sequence() > session.sequence) {
-    session.gateway_name = link->get_peer_identity().name;
-    session.address = link->get_peer_address();
-    session.link = link;
-    session.report_time = now;
-    session.has_requests = has_requests(report);
-    session.connection_counts.clear();
-    for (const auto& [volume_id, count] : report.connection_counts())
-      session.connection_counts[VolumeId{volume_id}] = count;
-  }
+  if (report.sequence() > session.sequence) session.has_requests = has_requests(report);
   std::vector<const proto::ReportTrafficRequest*> new_reports;
   for (const proto::ReportTrafficRequest& earlier : report.undelivered_reports()) {
     if (session.mark_received(earlier.sequence())) new_reports.push_back(&earlier);
   }
   if (session.mark_received(report.sequence())) new_reports.push_back(&report);
-  std::erase_if(sessions_, [&](const auto& entry) { return now > entry.second.report_time + kAttachmentLifetime; });
   return new_reports;
 }
 
 std::vector<proto::Attachment> GatewayTable::list_attachments(TimePoint now, std::optional<VolumeId> volume_id) const {
   std::map<std::string, proto::Attachment> attachments;
   for (const auto& [session_id, session] : sessions_) {
-    if (now > session.report_time + kAttachmentLifetime) continue;
-    for (const auto& [attached_id, count] : session.connection_counts) {
-      if (volume_id && attached_id != *volume_id) continue;
-      proto::Attachment& attachment = attachments[session.gateway_name];
-      attachment.set_gateway_name(session.gateway_name);
-      attachment.set_address(session.address);
+    for (const auto& [attached_id, count] : session.attachments.connection_counts()) {
+      if (volume_id && VolumeId{attached_id} != *volume_id) continue;
+      proto::Attachment& attachment = attachments[session.attachments.gateway_name()];
+      attachment.set_gateway_name(session.attachments.gateway_name());
+      attachment.set_address(session.attachments.address());
       attachment.set_connection_count(attachment.connection_count() + count);
       attachment.set_report_age_ms((now - session.report_time) / 1ms);
     }
@@ -65,11 +126,8 @@ std::vector<GatewayTable::Stall> GatewayTable::list_stalls(TimePoint now) const 
   std::vector<Stall> stalls;
   for (const auto& [session_id, session] : sessions_) {
     const Duration silence = now - session.report_time;
-    if (!session.has_requests || silence < kMinStallDuration || silence > kAttachmentLifetime ||
-        session.connection_counts.empty())
-      continue;
-    if (const rpc::LinkPtr link = session.link.lock(); link && !link->is_closed())
-      stalls.push_back({session.gateway_name, silence});
+    if (!session.has_requests || silence < kMinStallDuration || silence > kAttachmentLifetime) continue;
+    if (session.link && !session.link->is_closed()) stalls.push_back({session.attachments.gateway_name(), silence});
   }
   return stalls;
 }

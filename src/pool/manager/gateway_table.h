@@ -13,6 +13,8 @@ inline constexpr Duration kAttachmentReportInterval = 5s;
 // How many reports a gateway keeps for a manager that it cannot reach.
 inline constexpr size_t kMaxUndeliveredReportCount = 1024;
 
+proto::GatewaySession make_gateway_session(const proto::ReportTrafficRequest& report, const rpc::Link& link);
+
 // The gateways that report to one manager, and their attachments. Performs no I/O.
 class GatewayTable {
  public:
@@ -24,9 +26,23 @@ class GatewayTable {
     Duration duration{};
   };
 
+  using SessionList = google::protobuf::RepeatedPtrField<proto::GatewaySession>;
+
+  // The `committed` sessions count as reported at `now`.
+  GatewayTable(TimePoint now, const SessionList& committed);
+
+  // `link` is null for a relayed report. Returns whether the session's set of attached volumes has changed.
+  bool update_attachments(TimePoint now, const proto::GatewaySession& session, const rpc::LinkPtr& link = nullptr);
+  // Forgets the attachments of each gateway that has had neither a report nor an open link for kAttachmentLifetime.
+  // Call it every second while has_attachments().
+  void expire_sessions(TimePoint now);
+  [[nodiscard]] bool has_attachments() const;
+  // Returns sessions whose volumes differ from the `committed` ones, as many as fit in a small command.
+  [[nodiscard]] SessionList list_changes(const SessionList& committed) const;
+
   // Returns `report` and its undelivered reports, without those that have arrived before.
-  std::vector<const proto::ReportTrafficRequest*> add_report(TimePoint now, const proto::ReportTrafficRequest& report,
-                                                             const rpc::LinkPtr& link);
+  // Call update_attachments() first.
+  std::vector<const proto::ReportTrafficRequest*> add_report(const proto::ReportTrafficRequest& report);
   // Returns one entry per gateway: for one volume, or for all together.
   [[nodiscard]] std::vector<proto::Attachment> list_attachments(TimePoint now, std::optional<VolumeId> volume_id) const;
   // Returns the gateways that fell silent under load, without closing their links.
@@ -34,12 +50,12 @@ class GatewayTable {
 
  private:
   struct Session {
-    std::string gateway_name;
-    Address address;
-    std::weak_ptr<rpc::Link> link;
+    proto::GatewaySession attachments;
+    // Held while there are attachments. A paused gateway keeps it open, and a dead one does not.
+    rpc::LinkPtr link;
     TimePoint report_time;
+    TimePoint expiry_time;
     bool has_requests = false;
-    std::map<VolumeId, uint32_t> connection_counts;
     uint64_t sequence = 0;
     std::bitset<2 * kMaxUndeliveredReportCount> received;  // Bit i is for the report sequence - i.
 

@@ -32,6 +32,7 @@ Manager::Manager(const ServerContext& server, consensus::Group& group, const Rep
   tasks_.spawn(poll_members());
   tasks_.spawn(record_latency_state());
   tasks_.spawn(shift_grants());
+  tasks_.spawn(record_attachments());
 }
 
 void Manager::handle_command(const proto::PoolCommand& command) {

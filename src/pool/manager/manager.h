@@ -45,6 +45,8 @@ class Manager {
   ResponseTask<proto::DeletePoolRequest> handle_request(proto::DeletePoolRequest request);
   ResponseTask<proto::DeleteVolumeRequest> handle_request(proto::DeleteVolumeRequest request);
   ResponseTask<proto::ListAttachmentsRequest> handle_request(proto::ListAttachmentsRequest request);
+  ResponseTask<proto::RelayAttachmentsRequest> handle_request(proto::RelayAttachmentsRequest request);
+  ResponseTask<proto::ResolveNamesRequest> handle_request(proto::ResolveNamesRequest request);
   ResponseTask<proto::SetPoolTargetRequest> handle_request(proto::SetPoolTargetRequest request);
   ResponseTask<proto::AcceptLossRequest> handle_request(proto::AcceptLossRequest request);
   ResponseTask<proto::IssueCredentialRequest> handle_request(proto::IssueCredentialRequest request);
@@ -83,6 +85,7 @@ class Manager {
   Task<> record_latency_state();
   [[nodiscard]] bool has_inherited_latency_miss() const;
   Task<> shift_grants();
+  Task<> record_attachments();
   Task<> wait_for_capacity();
   // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached.
   Task<Status> wait_until_detached(std::optional<std::string> volume_name);
@@ -92,7 +95,8 @@ class Manager {
 
   ManagerContext context_;
   TrafficMonitor traffic_;
-  GatewayTable gateways_;
+  GatewayTable gateways_{context_.get_time(), context_.state.get_snapshot().gateway_sessions()};
+  Condition attachments_changed_{context_.server.runtime};
   TimePoint attachments_known_time_;  // By then, every gateway with an attachment has reported to this manager.
   SloRecorder slo_{context_.state.get_snapshot().slo()};
   TimePoint inherited_miss_end_time_ = TimePoint::min();

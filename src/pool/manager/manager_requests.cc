@@ -5,7 +5,6 @@
 #include "base/test_hooks.h"
 #include "pool/manager/manager.h"
 #include "pool/reconciler/shard_availability.h"
-#include "pool/state/validation.h"
 
 namespace fedpool::pool {
 namespace {
@@ -74,6 +73,7 @@ Task<Status> Manager::wait_until_detached(std::optional<std::string> volume_name
   const std::optional<VolumeId> volume_id = volume_name ? std::optional(VolumeId{volume->volume_id()}) : std::nullopt;
   const TimePoint deadline = context_.get_time() + kDetachmentTimeout;
   for (;; co_await sleep_for(context_.server.runtime, kDetachmentPollInterval)) {
+    if (volume_id && state.find_volume(*volume_id) == nullptr) co_return absl::OkStatus();
     const std::vector<proto::Attachment> attachments = gateways_.list_attachments(context_.get_time(), volume_id);
     if (attachments.empty() && context_.get_time() >= attachments_known_time_) co_return absl::OkStatus();
     if (attachments.empty() || context_.get_time() < deadline) continue;
@@ -98,7 +98,13 @@ ResponseTask<proto::ListAttachmentsRequest> Manager::handle_request(proto::ListA
 }
 
 ResponseTask<proto::DeleteVolumeRequest> Manager::handle_request(proto::DeleteVolumeRequest request) {
-  if (!request.is_forced()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(request.name()));
+  const proto::VolumeLayout* volume = context_.state.find_volume(request.name());
+  const uint32_t volume_id = volume != nullptr ? volume->volume_id() : 0;
+  // The name may pass to another volume during the wait.
+  if (!request.has_volume_id()) request.set_volume_id(volume_id);
+  if (!request.is_forced() && request.volume_id() == volume_id) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(request.name()));
+  }
   co_return co_await handle_request<proto::DeleteVolumeRequest>(std::move(request));
 }
 
@@ -108,18 +114,30 @@ ResponseTask<proto::DeletePoolRequest> Manager::handle_request(proto::DeletePool
   co_return proto::DeletePoolRequest::Response();
 }
 
+ResponseTask<proto::ResolveNamesRequest> Manager::handle_request(proto::ResolveNamesRequest request) {
+  const ReplicatedState& state = context_.state;
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([] { return proto::PoolCommand(); }));
+  proto::ResolveNamesRequest::Response response;
+  if (const auto* volume = state.find_volume(request.volume_name())) response.set_volume_id(volume->volume_id());
+  if (const std::optional<int> index = find_credential(state, request.credential_identity())) {
+    response.set_credential_key(state.get_header().credentials(*index).key());
+  }
+  response.set_target_change_count(state.get_header().target_change_count());
+  co_return response;
+}
+
 ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPoolTargetRequest request) {
-  proto::SetPoolTargetRequest::Response response;
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&]() -> Result<proto::PoolCommand> {
-    const proto::PoolTarget& target = *response.mutable_target() = merge_target(context_.state.get_target(), request);
-    FEDPOOL_RETURN_IF_ERROR(validate_target(target));
+  const auto choose_shard_count = [this](const proto::PoolTarget& target) -> uint32_t {
     // Another voter may have a smaller metadata map than this server.
     const uint64_t max_shard_count =
         std::ranges::count_if(context_.state.get_shards(), &proto::ShardRecord::has_config) +
         context_.group.get_free_bytes() / kMetadataBytesPerShard;
-    return make_target_command(context_.state, target,
-                               std::clamp<uint64_t>(max_shard_count, 1, context_.server.choose_shard_count(target)));
-  }));
+    return std::clamp<uint64_t>(max_shard_count, 1, context_.server.choose_shard_count(target));
+  };
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await commit_change([&] { return make_command(context_.state, request, choose_shard_count); }));
+  proto::SetPoolTargetRequest::Response response;
+  *response.mutable_target() = context_.state.get_target();
   for (auto& [server_id, member] : context_.observations.members) member.rejections.clear();
   for (ShardProgress& progress : context_.observations.shards) progress.replica_auctions = {};
   co_return response;

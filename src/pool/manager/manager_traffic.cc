@@ -16,6 +16,10 @@ constexpr Duration kMissEndTolerance = 500ms;
 constexpr Duration kSloReportDelay = 1500ms;
 constexpr uint64_t kMaxReportAgeUs = 24h / 1us;
 
+constexpr Duration kAttachmentCheckInterval = 1s;
+// A burst of attachments shares commits.
+constexpr Duration kMinAttachmentCommitInterval = 100ms;
+
 constexpr Duration kSkewSamplingPeriod = 30s;
 constexpr Duration kShiftAwardTime = 3s;
 // Skew matters only if the pool uses this much of its target, and is measurable only with this many units per shard.
@@ -148,9 +152,36 @@ Task<> Manager::shift_grants() {
   }
 }
 
+// A successor must know the attachments of a gateway that has died, or fails together with this manager.
+Task<> Manager::record_attachments() {
+  const auto make_command = [this] {
+    proto::PoolCommand command;
+    if (context_.state.get_phase() != proto::PoolHeader::ACTIVE || context_.needs_recovery()) return command;
+    *command.mutable_gateway_sessions() = gateways_.list_changes(context_.state.get_snapshot().gateway_sessions());
+    return command;
+  };
+  while (true) {
+    gateways_.expire_sessions(context_.get_time());
+    if (!make_command().gateway_sessions().empty()) {
+      (co_await context_.log.commit_command(make_command)).IgnoreError();
+      co_await sleep_for(context_.server.runtime, kMinAttachmentCommitInterval);
+    } else if (gateways_.has_attachments()) {
+      co_await attachments_changed_.wait_until(context_.server.runtime.get_next_tick(kAttachmentCheckInterval));
+    } else {
+      co_await attachments_changed_.wait();
+    }
+  }
+}
+
+ResponseTask<proto::RelayAttachmentsRequest> Manager::handle_request(proto::RelayAttachmentsRequest request) {
+  if (gateways_.update_attachments(context_.get_time(), request.session())) attachments_changed_.notify_all();
+  co_return proto::RelayAttachmentsRequest::Response();
+}
+
 void Manager::record_traffic(const proto::ReportTrafficRequest& report, const rpc::LinkPtr& link) {
   const TimePoint now = context_.get_time();
-  for (const proto::ReportTrafficRequest* added : gateways_.add_report(now, report, link)) {
+  if (gateways_.update_attachments(now, make_gateway_session(report, *link), link)) attachments_changed_.notify_all();
+  for (const proto::ReportTrafficRequest* added : gateways_.add_report(report)) {
     const Duration age = std::chrono::microseconds(std::min(added->age_us(), kMaxReportAgeUs));
     slo_.add_report(*added, context_.server.runtime.get_wall_time().time_since_epoch() - age,
                     find_miss_causes(context_, *added));

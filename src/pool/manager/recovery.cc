@@ -181,9 +181,14 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
 }
 
 ResponseTask<proto::DeleteVoterlessPoolRequest> delete_voterless_pool(const ServerContext& server,
-                                                                      std::string pool_name) {
+                                                                      proto::DeleteVoterlessPoolRequest request) {
+  const std::string& pool_name = request.name();
+  if (!request.is_forced()) {
+    co_return absl::FailedPreconditionError("deleting pool " + pool_name + " without its manager needs --force");
+  }
   const Result<proto::PoolRef> pool = co_await server.directory.find_pool(pool_name);
   FEDPOOL_CO_RETURN_IF_ERROR(pool.status());
+  if (pool->pool_id() != request.expected_pool_id()) co_return absl::NotFoundError("pool " + pool_name + " is deleted");
   if (!are_all_removed(server, pool->voters())) {
     co_return absl::FailedPreconditionError("pool " + pool_name + " has a voter that is not removed");
   }

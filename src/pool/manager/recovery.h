@@ -23,6 +23,6 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
 
 // Frees the name. Surviving members release their grants when the directory tells them that the pool is deleted.
 ResponseTask<proto::DeleteVoterlessPoolRequest> delete_voterless_pool(const ServerContext& server,
-                                                                      std::string pool_name);
+                                                                      proto::DeleteVoterlessPoolRequest request);
 
 }  // namespace fedpool::pool

@@ -37,6 +37,13 @@ void record_request(proto::PoolCommand& command, uint64_t request_id) {
   if (request_ids.size() > kRetainedRequestCount) request_ids.erase(request_ids.begin());
 }
 
+// Returns nullptr if the request names a volume that does not exist, or a predecessor of the present one.
+const proto::VolumeLayout* find_requested_volume(const ReplicatedState& state, const auto& request) {
+  const proto::VolumeLayout* volume = state.find_volume(request.name());
+  return volume != nullptr && (!request.has_volume_id() || request.volume_id() == volume->volume_id()) ? volume
+                                                                                                       : nullptr;
+}
+
 Status make_missing_volume_error(const ReplicatedState& state, const std::string& name) {
   return absl::NotFoundError(fmt::format("volume {}/{} does not exist", state.get_header().name(), name));
 }
@@ -125,8 +132,24 @@ Result<proto::PoolCommand> make_target_command(const ReplicatedState& state, con
   proto::PoolHeader& header = *command.mutable_header();
   if (!header.has_previous_target()) *header.mutable_previous_target() = header.target();
   *header.mutable_target() = target;
+  header.set_target_change_count(header.target_change_count() + 1);
   *command.mutable_plan() =
       plan_shards(target.capacity_bytes(), ideal_shard_count, get_min_shard_bytes(state, state.get_allocated_bytes()));
+  return command;
+}
+
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::SetPoolTargetRequest& request,
+                                        const std::function<uint32_t(const proto::PoolTarget&)>& choose_shard_count) {
+  if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
+  const proto::PoolTarget target = merge_target(state.get_target(), request);
+  FEDPOOL_RETURN_IF_ERROR(validate_target(target));
+  Result<proto::PoolCommand> command = make_target_command(state, target, choose_shard_count(target));
+  if (!command.ok() || !command->has_header()) return command;
+  if (request.has_target_change_count() && request.target_change_count() != state.get_header().target_change_count()) {
+    return absl::AbortedError(fmt::format(
+        "another request has changed the target of pool {} meanwhile; check the target", state.get_header().name()));
+  }
+  record_request(*command, request.request_id());
   return command;
 }
 
@@ -157,7 +180,7 @@ Result<proto::PoolCommand> make_credential_command(const ReplicatedState& state,
 
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::RevokeCredentialRequest& request) {
   const std::optional<int> index = find_credential(state, request.identity());
-  if (!index) {
+  if (!index || (request.has_key() && request.key() != state.get_header().credentials(*index).key())) {
     return absl::NotFoundError(
         fmt::format("pool {} has no credential {}", state.get_header().name(), request.identity()));
   }
@@ -206,7 +229,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
 }
 
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request) {
-  const proto::VolumeLayout* volume = state.find_volume(request.name());
+  const proto::VolumeLayout* volume = find_requested_volume(state, request);
   if (volume == nullptr) return make_missing_volume_error(state, request.name());
   const Result<uint64_t> size_bytes = round_volume_size(request.size_bytes());
   FEDPOOL_RETURN_IF_ERROR(size_bytes.status());
@@ -226,7 +249,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
 
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request) {
   if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
-  const proto::VolumeLayout* volume = state.find_volume(request.name());
+  const proto::VolumeLayout* volume = find_requested_volume(state, request);
   if (volume == nullptr) return make_missing_volume_error(state, request.name());
   proto::PoolCommand command = make_header_command(state, "volume_deleted", "deleted volume " + request.name());
   command.add_deleted_volume_ids(volume->volume_id());

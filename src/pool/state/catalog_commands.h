@@ -3,6 +3,7 @@
 // Translates the requests of administration tools into commands, as pure functions. An empty command means that the
 // request has already taken effect.
 
+#include <functional>
 #include <optional>
 
 #include "pool/pool.pb.h"
@@ -22,6 +23,8 @@ Result<proto::PoolCommand> make_credential_command(const ReplicatedState& state,
 // Enters the DELETING phase. `failure` is the error of a failed creation, or OK.
 proto::PoolCommand make_deletion_command(const ReplicatedState& state, const Status& failure);
 
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::SetPoolTargetRequest& request,
+                                        const std::function<uint32_t(const proto::PoolTarget&)>& choose_shard_count);
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::CreateVolumeRequest& request);
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request);
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request);

@@ -67,6 +67,12 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
   }
   // The members may have applied the lost commits.
   if (command.skipped_revision_count() > 0) volume_change_base_ = snapshot_.revision();
+  for (const proto::GatewaySession& session : command.gateway_sessions()) {
+    auto& sessions = *snapshot_.mutable_gateway_sessions();
+    const auto stored = std::ranges::find(sessions, session.session_id(), &proto::GatewaySession::session_id);
+    if (stored != sessions.end()) sessions.erase(stored);
+    if (!session.connection_counts().empty()) *sessions.Add() = session;
+  }
   append_events(command);
   if (command.has_slo()) append_slo_history(*snapshot_.mutable_slo(), command.slo());
   add_counters(*snapshot_.mutable_counters(), command.counters());

@@ -327,7 +327,10 @@ TEST(LostMajority, PoolThatLostEveryServerCanBeDeleted) {
   for (const proto::ServerRef& voter : initial.voters()) victims.insert(voter.name());
   remove_servers(cluster, victims);
   cluster.advance_time(10s);
-  EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db")),
+              has_error(absl::StatusCode::kUnavailable, "--force"));
+  EXPECT_EQ(cluster.run_task(cluster.get_admin().list_pools())->size(), 1);
+  EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)));
   EXPECT_TRUE(cluster.run_task(cluster.get_admin().list_pools())->empty());
 }
 

@@ -217,6 +217,66 @@ TEST_F(DirectoryTest, RecreatedPoolHidesLayoutOfDeletedPool) {
   EXPECT_EQ(simulation.run_task(client.fetch_layout("db")).value().pool_id(), 2);
 }
 
+// The pool "db" is deleted and created again while two voters are cut off, one of which stores the first pool.
+class LaggingVoters : public DirectoryTest {
+ protected:
+  void SetUp() override {
+    DirectoryTest::SetUp();
+    const proto::ClusterRecord cluster = run_init();
+    for (const proto::ServerRef& voter : cluster.directory_voters()) voters.push_back(&get_server(voter));
+    ASSERT_OK(simulation.run_task(register_pool(1, "db", {get_index(4)})));
+    simulation.advance_time(6s);
+    for (const size_t index : {4, 5}) isolate_voter(index);
+    ASSERT_OK(simulation.run_task(client.unregister_pool(PoolId{1})));
+    ASSERT_OK(simulation.run_task(register_pool(2, "db", {get_index(3)})));
+    store_layout(*voters[4], 1, 8);
+    store_layout(*voters[3], 2, 1);
+    simulation.advance_time(1s);
+  }
+
+  [[nodiscard]] size_t get_index(size_t voter_index) const {
+    const auto is_voter = [&](const TestServer& server) { return &server == voters[voter_index]; };
+    return std::ranges::find_if(servers, is_voter) - servers.begin();
+  }
+
+  // The client still reaches the voter.
+  void isolate_voter(size_t voter_index) {
+    for (const TestServer& server : servers) {
+      if (&server != voters[voter_index]) {
+        simulation.get_network().partition({&voters[voter_index]->process}, {&server.process});
+      }
+    }
+  }
+
+  std::vector<TestServer*> voters;  // The leader is first.
+};
+
+TEST_F(LaggingVoters, DoNotAnswerDuringAnElection) {
+  for (const size_t index : {0, 1}) voters[index]->process.pause();
+  for (const size_t index : {2, 3}) isolate_voter(index);
+  for (const TestServer* voter : {voters[4], voters[5]}) {
+    DirectoryClient new_client(client_process, *client_endpoint, {voter->reference.address()});
+    EXPECT_EQ(simulation.run_task(new_client.find_pool("db")).value().pool_id(), 2);
+    EXPECT_EQ(simulation.run_task(new_client.list_pools()).value().at(0).pool_id(), 2);
+  }
+}
+
+TEST_F(LaggingVoters, DoNotReplaceThePresentPool) {
+  ASSERT_EQ(simulation.run_task(client.fetch_layout("db")).value().pool_id(), 2);
+  for (const size_t index : {0, 1, 2, 3}) voters[index]->process.pause();
+  EXPECT_THAT(simulation.run_task(client.fetch_layout("db")), has_error(StatusCode::kUnavailable));
+  voters[3]->process.resume();
+  EXPECT_EQ(simulation.run_task(client.fetch_layout("db")).value().pool_id(), 2);
+}
+
+TEST_F(LaggingVoters, YieldToOneVoterThatKnowsTheDeletion) {
+  for (const size_t index : {0, 1, 2, 3}) voters[index]->process.pause();
+  DirectoryClient new_client(client_process, *client_endpoint, {voters[4]->reference.address()});
+  ASSERT_EQ(simulation.run_task(new_client.fetch_layout("db")).value().pool_id(), 1);
+  voters[3]->process.resume();
+  EXPECT_EQ(simulation.run_task(new_client.fetch_layout("db")).value().pool_id(), 2);
+}
+
 TEST_F(DirectoryTest, NewClientFindsLayoutOnMemberWithoutDirectory) {
   const proto::ClusterRecord cluster = run_init();
   for (const proto::ServerRef& voter : cluster.directory_voters()) get_server(voter).process.pause();

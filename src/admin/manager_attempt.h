@@ -1,0 +1,74 @@
+#pragma once
+
+// One attempt to send a change to a pool's manager. Attempts are repeated, and each may arrive late. So the first
+// resolves the names in the request, and all act only on what it has found.
+
+#include "pool/pool.pb.h"
+#include "rpc/endpoint.h"
+#include "runtime/runtime.h"
+
+namespace fedpool::admin {
+
+template <typename Request>
+bool needs_resolution(const Request& request) {
+  if constexpr (requires { request.volume_id(); }) {
+    return !request.has_volume_id();
+  } else if constexpr (requires { request.key(); }) {
+    return !request.has_key();
+  } else if constexpr (requires { request.target_change_count(); }) {
+    return request.request_id() != 0 && !request.has_target_change_count();
+  } else {
+    return false;
+  }
+}
+
+// Leaves `request` unchanged if the manager runs a version before 0.4.1.
+template <typename Request>
+Task<Status> resolve_names(rpc::Endpoint& endpoint, Address address, Request& request, Duration timeout) {
+  proto::ResolveNamesRequest query;
+  query.set_pool_id(request.pool_id());
+  if constexpr (requires { request.volume_id(); }) query.set_volume_name(request.name());
+  if constexpr (requires { request.key(); }) query.set_credential_identity(request.identity());
+  const auto names = co_await endpoint.call(address, query, timeout);
+  if (!names.ok()) co_return absl::IsUnimplemented(names.status()) ? absl::OkStatus() : names.status();
+  if constexpr (requires { request.volume_id(); }) request.set_volume_id(names->volume_id());
+  if constexpr (requires { request.key(); }) request.set_key(names->credential_key());
+  if constexpr (requires { request.target_change_count(); })
+    request.set_target_change_count(names->target_change_count());
+  co_return absl::OkStatus();
+}
+
+// A manager of version 0.3.0 knows no attachments, and treats every deletion as forced.
+inline Task<Status> require_delete_guard(rpc::Endpoint& endpoint, Address address, uint64_t pool_id, Duration timeout) {
+  proto::ListAttachmentsRequest query;
+  query.set_pool_id(pool_id);
+  const Status status = (co_await endpoint.call(address, query, timeout)).status();
+  if (!absl::IsUnimplemented(status)) co_return status;
+  co_return absl::FailedPreconditionError(
+      "the pool's manager runs version 0.3.0, and cannot tell whether a volume is attached; upgrade the server at " +
+      address + ", or delete with --force");
+}
+
+// Stores the resolved names in `request`, for the further attempts.
+template <typename Request>
+Task<Result<typename Request::Response>> attempt_manager_call(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                              Address address, Request& request, Duration timeout) {
+  const TimePoint deadline = runtime.get_time() + timeout;
+  if constexpr (requires { request.is_forced(); }) {
+    if (!request.is_forced()) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await require_delete_guard(endpoint, address, request.pool_id(), timeout));
+    }
+  }
+  // An earlier attempt may have taken effect if the names are resolved already.
+  const bool is_unresolved = needs_resolution(request);
+  while (true) {
+    if (is_unresolved) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await resolve_names(endpoint, address, request, deadline - runtime.get_time()));
+    }
+    auto response = co_await endpoint.call(address, request, deadline - runtime.get_time());
+    // kAborted means that a concurrent change of the target came first.
+    if (!is_unresolved || !absl::IsAborted(response.status()) || runtime.get_time() >= deadline) co_return response;
+  }
+}
+
+}  // namespace fedpool::admin

@@ -1,0 +1,125 @@
+// What a manager knows of attachments after failures, and when it deletes without force.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "admin/manager_attempt.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using absl::StatusCode;
+
+class DeleteGuard : public testing::Test {
+ protected:
+  void attach_volume() {
+    volume_->add_connection();
+    cluster_.advance_time(1s);
+  }
+
+  Status delete_volume() { return cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)); }
+  void expect_refusal() {
+    EXPECT_THAT(delete_volume(), has_error(StatusCode::kFailedPrecondition, "attached on gateway-0"));
+  }
+
+  // Also ends their links, as a timeout would.
+  void cut_off_gateway(const std::vector<SimulatedServer*>& servers) {
+    for (const SimulatedServer* server : servers) {
+      cluster_.get_network().partition({&gateway_.get_process()}, {&server->get_process()});
+    }
+    cluster_.get_network().reset_connections(gateway_.get_process());
+  }
+
+  LoadedCluster cluster_{{.rack_count = 6, .servers_per_rack = 3}};
+  PoolId pool_id_ = cluster_.create_pool();
+  SimulatedGateway& gateway_ = cluster_.get_gateways().front();
+  client::Volume* volume_ = cluster_.run_task(gateway_.get_open_volume("db", kDefaultVolumeName)).value();
+};
+
+TEST_F(DeleteGuard, OutlastsAGatewayThatDiesWithTheManager) {
+  attach_volume();
+  gateway_.crash();
+  cluster_.find_manager(pool_id_)->crash();
+  cluster_.advance_time(20s);
+  expect_refusal();
+  EXPECT_THAT(cluster_.run_task(cluster_.get_admin().delete_pool("db")), has_error(StatusCode::kFailedPrecondition));
+  cluster_.advance_time(15s);
+  EXPECT_OK(delete_volume());
+}
+
+TEST_F(DeleteGuard, EndsWithADetachmentDuringAnElection) {
+  attach_volume();
+  cluster_.find_manager(pool_id_)->crash();
+  volume_->remove_connection();
+  cluster_.advance_time(5s);
+  EXPECT_OK(delete_volume());
+}
+
+TEST_F(DeleteGuard, CoversAGatewayThatCannotReachTheManager) {
+  cut_off_gateway({cluster_.find_manager(pool_id_)});
+  attach_volume();
+  cluster_.advance_time(2min);
+  expect_refusal();
+}
+
+TEST_F(DeleteGuard, CoversAGatewayThatReachesOnlyMembers) {
+  attach_volume();
+  cut_off_gateway(list_voters(cluster_, pool_id_));
+  cluster_.advance_time(2min);
+  expect_refusal();
+}
+
+TEST_F(DeleteGuard, CoversAPausedGateway) {
+  attach_volume();
+  gateway_.get_process().pause();
+  cluster_.advance_time(5min);
+  expect_refusal();
+  gateway_.crash();
+  cluster_.advance_time(25s);
+  expect_refusal();
+  cluster_.advance_time(10s);
+  EXPECT_OK(delete_volume());
+}
+
+TEST_F(DeleteGuard, NewManagerListsAllAttachmentsOrNone) {
+  SimulatedGateway& other_gateway = cluster_.add_gateway();
+  client::Volume* other_volume = cluster_.run_task(other_gateway.get_open_volume("db", kDefaultVolumeName)).value();
+  attach_volume();
+  const PartitionId partition_id = cluster_.get_network().isolate({&other_gateway.get_process()});
+  other_volume->add_connection();
+  cluster_.find_manager(pool_id_)->crash();
+  cluster_.advance_time(4s);
+  const auto get_attachments = [&] {
+    return cluster_.run_task(cluster_.get_admin().get_volume_details("db", kDefaultVolumeName)).value().attachments;
+  };
+  EXPECT_FALSE(get_attachments().has_value());
+  cluster_.get_network().heal(partition_id);
+  cluster_.advance_time(10s);
+  EXPECT_EQ(get_attachments().value().size(), 2);
+}
+
+TEST(UnguardedManager, GetsOnlyForcedDeletions) {
+  Simulation simulation(1);
+  SimulatedProcess& process = simulation.add_process("manager");
+  const rpc::ClusterSecret secret("secret of a simulated cluster");
+  const auto manager = rpc::create_endpoint(process, {.secret = secret, .listen_address = "manager:1"}).value();
+  const auto client = rpc::create_endpoint(process, {.secret = secret}).value();
+  size_t deletion_count = 0;
+  const rpc::Registration method = manager->serve<proto::DeleteVolumeRequest>(
+      [&](proto::DeleteVolumeRequest) -> Task<Result<proto::DeleteVolumeRequest::Response>> {
+        ++deletion_count;
+        co_return proto::DeleteVolumeRequest::Response();
+      });
+  proto::DeleteVolumeRequest request;
+  const auto send_request = [&] {
+    return simulation.run_task(admin::attempt_manager_call(process, *client, "manager:1", request, 5s)).status();
+  };
+  EXPECT_THAT(send_request(), has_error(StatusCode::kFailedPrecondition, "--force"));
+  request.set_is_forced(true);
+  EXPECT_OK(send_request());
+  EXPECT_EQ(deletion_count, 1);
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -71,8 +71,10 @@ class HttpServer::Connection final : public StreamHandler {
     const auto& request = parser.get();
     const bool is_head = request.method() == http::verb::head;
     is_idle_ = false;
-    const HttpResponse response = co_await handler({is_head ? "GET" : request.method_string(), request.target(),
-                                                    authorization, request.body(), stream_->get_peer_address()});
+    Task<HttpResponse> call = handler({is_head ? "GET" : request.method_string(), request.target(), authorization,
+                                       request.body(), stream_->get_peer_address()});
+    if (!is_head && request.method() != http::verb::get) call = run_while_connected(std::move(call));
+    const HttpResponse response = co_await call;
     const bool is_sent = co_await write_response(response, request.keep_alive(), !is_head);
     is_idle_ = true;
     co_return is_sent&& request.keep_alive();
@@ -86,9 +88,27 @@ class HttpServer::Connection final : public StreamHandler {
   }
 
  private:
+  // A client that has given up repeats its change elsewhere, and may then reuse the name. A half-closed connection
+  // looks the same as a closed one.
+  Task<HttpResponse> run_while_connected(Task<HttpResponse> call) {
+    std::optional<HttpResponse> response;
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> {
+      response = co_await call;
+      changed_.notify_all();
+    });
+    while (!response && !is_input_closed_) {
+      stream_->set_reading(input_.size() < kMaxHeaderBytes);
+      co_await changed_.wait();
+    }
+    if (response) co_return *std::move(response);
+    co_return make_error_response(
+        503, absl::UnavailableError("the client closed its side of the connection, which cancels a change"));
+  }
+
   void handle_data(Buffer data) override {
     input_ += to_text(data);
-    // Also defers the end of stream from a half-closed client until the response is sent.
+    // Also defers the end of stream from a half-closed client until the response to a GET is sent.
     stream_->set_reading(false);
     changed_.notify_all();
   }

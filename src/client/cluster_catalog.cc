@@ -101,6 +101,7 @@ class ClusterCatalog final : public VolumeCatalog {
     if (!is_found(*lookup)) co_return absl::NotFoundError(fmt::format("volume '{}' does not exist", name.to_string()));
     // One answer completes many lookups, and each map takes time in proportion to the shards. Requests run in between.
     co_await map_steps_.admit_work(StepQueue::kStepBudget);
+    FEDPOOL_CO_RETURN_IF_ERROR(lookup->pool->check_revision(lookup->layout_revision));
     const auto known = volumes_.find({name.pool_name, name.volume_name});
     const bool is_open = known != volumes_.end() && known->second->get_unique_id() == get_unique_id(*lookup);
     if (is_open && known->second->get_size_bytes() >= lookup->volume->size_bytes()) co_return known->second;
@@ -110,8 +111,9 @@ class ClusterCatalog final : public VolumeCatalog {
       known->second->grow_map(*std::move(map));
       co_return known->second;
     }
-    co_return volumes_[{name.pool_name, name.volume_name}] = std::make_shared<StripedVolume>(
-        lookup->pool, VolumeId{lookup->volume->volume_id()}, *std::move(map), request_timeout_);
+    co_return volumes_[{name.pool_name, name.volume_name}] =
+        std::make_shared<StripedVolume>(lookup->pool, VolumeId{lookup->volume->volume_id()}, *std::move(map),
+                                        lookup->layout_revision, request_timeout_);
   }
 
   // Whether a later volume of the same name is known. An answer without a manager can be older than an earlier one.

@@ -41,6 +41,7 @@ Task<Result<PoolFinder::Answer>> PoolFinder::request_layout(std::string pool_nam
   FEDPOOL_CO_RETURN_IF_ERROR(response.status());
   proto::PoolLayout layout = std::move(*response->mutable_layout());
   Answer answer{.response = *std::move(response)};
+  answer.lookup.layout_revision = layout.revision();
   for (proto::VolumeLayout& volume : *layout.mutable_volumes()) answer.volumes[volume.name()].Swap(&volume);
   if (entry.pool && entry.pool->get_layout().pool_id() == layout.pool_id()) {
     entry.pool->apply_layout(std::move(layout));
@@ -50,6 +51,7 @@ Task<Result<PoolFinder::Answer>> PoolFinder::request_layout(std::string pool_nam
           return directory_.fetch_layout(pool_name, std::move(selection));
         });
   }
+  FEDPOOL_CO_RETURN_IF_ERROR(entry.pool->check_revision(answer.lookup.layout_revision));
   answer.lookup.pool = entry.pool;
   co_return answer;
 }

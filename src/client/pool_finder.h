@@ -16,6 +16,7 @@ class PoolFinder {
   struct Lookup {
     std::shared_ptr<PoolSession> pool;
     std::optional<proto::VolumeLayout> volume;
+    uint64_t layout_revision = 0;  // Of the layout that `volume` is from.
   };
 
   using Predicate = std::function<bool(const Lookup&)>;

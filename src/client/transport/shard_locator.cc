@@ -13,11 +13,19 @@ constexpr int kRoundTripCount = 8;
 
 }  // namespace
 
+bool SessionContext::admit_config(const proto::ShardConfig& config) {
+  if (config.rebuild_revision() <= verified_rebuild_revision) return true;
+  rebuild_revision = std::max(rebuild_revision, config.rebuild_revision());
+  request_layout();
+  return false;
+}
+
 ShardLocator::ShardLocator(SessionContext& pool, const proto::ShardConfig& config)
     : pool_(pool), route_(std::make_shared<const ShardRoute>(pool.gateway.router, config)) {}
 
 void ShardLocator::apply_config(const proto::ShardConfig& config) {
   if (config.number() <= route_->get_config().number() || !replication::validate_config(config).ok()) return;
+  if (!pool_.admit_config(config)) return;
   route_ = std::make_shared<const ShardRoute>(pool_.gateway.router, config);
   notify_listeners();
 }

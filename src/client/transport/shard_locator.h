@@ -19,6 +19,13 @@ struct SessionContext {
   std::function<void(GrantId)> report_blocking_member;
   // The latest answer of the directory lacks the pool. Requests then fail early, unless a member still serves them.
   bool is_unlisted = false;
+  // The highest ShardConfig.rebuild_revision seen, and the highest after which the volume maps were verified.
+  uint64_t rebuild_revision = 0;
+  uint64_t verified_rebuild_revision = 0;
+
+  [[nodiscard]] bool needs_map_verification() const { return rebuild_revision > verified_rebuild_revision; }
+  // Refuses a config from after a rebuild until the maps are verified, which it requests.
+  bool admit_config(const proto::ShardConfig& config);
 };
 
 class RouteListener : public ListHook {
@@ -36,7 +43,7 @@ class ShardLocator {
 
   [[nodiscard]] SessionContext& get_pool() const { return pool_; }
   [[nodiscard]] const RoutePtr& get_route() const { return route_; }
-  // Ignores a config that is invalid or not newer.
+  // Ignores a config that is invalid, not newer or not admitted.
   void apply_config(const proto::ShardConfig& config);
   // Ends the epochs of the present route, so that the next requests ask the members again.
   void notify_listeners();

@@ -1,9 +1,11 @@
 #include "client/volume/pool_session.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/log.h"
 #include "client/volume/late_servers.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::client {
 namespace {
@@ -14,6 +16,7 @@ constexpr int kReportAttemptCount = 3;
 // In an overload, in round trips.
 constexpr int kRefreshRoundTripCount = 32;
 constexpr Duration kErrorLogInterval = 5s;
+constexpr Duration kMapVerificationInterval = 50ms;
 
 }  // namespace
 
@@ -28,14 +31,26 @@ PoolSession::PoolSession(GatewayContext& gateway, proto::PoolLayout layout, Layo
     if (refresh_.is_empty()) refresh_.spawn(refresh_layout());
   };
   context_.report_blocking_member = [this](GrantId grant_id) { reporter_.record_blocking_member(grant_id); };
+  for (const proto::ShardConfig& config : layout.shards()) {
+    if (config.rebuild_revision() > layout.revision()) continue;
+    context_.rebuild_revision = std::max(context_.rebuild_revision, config.rebuild_revision());
+  }
+  context_.verified_rebuild_revision = context_.rebuild_revision;
   apply_layout(std::move(layout));
+}
+
+Status PoolSession::check_revision(uint64_t layout_revision) const {
+  if (!context_.needs_map_verification() && layout_revision >= context_.rebuild_revision) return absl::OkStatus();
+  context_.request_layout();
+  return absl::UnavailableError(
+      fmt::format("the layout of pool '{}' predates the rebuild of its group", layout_.name()));
 }
 
 void PoolSession::apply_layout(proto::PoolLayout layout) {
   for (proto::ShardConfig& config : *layout.mutable_shards()) {
     if (const auto locator = locators_.find(config.shard_index()); locator != locators_.end()) {
       locator->second.apply_config(config);
-    } else if (replication::validate_config(config).ok()) {
+    } else if (replication::validate_config(config).ok() && context_.admit_config(config)) {
       proto::ShardConfig& known = unused_configs_[config.shard_index()];
       if (config.number() > known.number()) known = std::move(config);
     }
@@ -89,8 +104,43 @@ Task<> PoolSession::refresh_layout() {
   } else if ((layout.ok() || absl::IsNotFound(layout.status())) && !std::exchange(context_.is_unlisted, true)) {
     for (auto& [shard_index, locator] : locators_) locator.notify_listeners();
   }
+  if (context_.needs_map_verification()) co_await verify_maps();
   co_await sleep_for(get_runtime(), context_.gateway.endpoint.get_round_trip().extend_delay(kMinRefreshInterval,
                                                                                             kRefreshRoundTripCount));
+}
+
+// Until this ends, the session keeps its configs from before the rebuild, under which the members accept no request.
+Task<> PoolSession::verify_maps() {
+  const uint64_t rebuild_revision = context_.rebuild_revision;
+  proto::LayoutSelection selection;
+  selection.set_has_all_volumes(true);
+  Result<proto::PoolLayout> layout = co_await fetch_layout_(selection);
+  if (!layout.ok() || layout->pool_id() != layout_.pool_id() || layout->revision() < rebuild_revision) co_return;
+  for (;; co_await sleep_for(get_runtime(), kMapVerificationInterval)) {
+    bool is_verified = true;
+    for (MapHolder& holder : map_holders_) is_verified &= holder.verify_map(*layout, rebuild_revision);
+    if (is_verified) break;
+  }
+  discard_unused_shards(*layout);
+  context_.verified_rebuild_revision = rebuild_revision;
+  shard_revision_ = 0;  // Some configs were refused.
+  apply_layout(*std::move(layout));
+}
+
+// The rebuild may have lost a shard, and a later one with that index starts at config number 1.
+void PoolSession::discard_unused_shards(const proto::PoolLayout& layout) {
+  std::set<uint32_t> used_indices;
+  for (const proto::VolumeLayout& volume : layout.volumes()) {
+    for (const proto::VolumeSegment& segment : volume.segments()) {
+      for (const uint32_t index : replication::list_shard_indices(segment)) used_indices.insert(index);
+    }
+  }
+  std::erase_if(unused_configs_, [&](const auto& entry) { return !used_indices.contains(entry.first); });
+  for (auto next = locators_.begin(); next != locators_.end();) {
+    if (const auto entry = next++; !used_indices.contains(entry->first)) {
+      discarded_locators_.push_back(locators_.extract(entry));
+    }
+  }
 }
 
 // A voter that is not the manager discards the report and names the manager.

@@ -10,6 +10,17 @@
 
 namespace fedpool::client {
 
+// An open volume. A rebuild of the pool's group may lose its creation or growth, and a later one may then map the same
+// blocks differently.
+class MapHolder : public ListHook {
+ public:
+  virtual ~MapHolder() = default;
+
+  // Compares the map with `layout`, which has all volumes and is from after the rebuild of `rebuild_revision`. Returns
+  // false while requests that use a lost map are in progress; call it again then.
+  virtual bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision) = 0;
+};
+
 // A gateway's state for one pool: its layout, its budget, and the reports to its manager.
 class PoolSession {
  public:
@@ -19,6 +30,9 @@ class PoolSession {
 
   // Ignores the parts of `layout` that are older than the known ones.
   void apply_layout(proto::PoolLayout layout);
+  void add_map_holder(MapHolder& holder) { map_holders_.push_back(holder); }
+  // Fails with kUnavailable if a rebuild may have lost the volumes of this layout, or of the open maps.
+  [[nodiscard]] Status check_revision(uint64_t layout_revision) const;
   // Selects the configs that the session may lack.
   [[nodiscard]] proto::LayoutSelection select_changed_shards() const;
   // Returns the layout without its shards and volumes.
@@ -37,6 +51,8 @@ class PoolSession {
 
  private:
   Task<> refresh_layout();
+  Task<> verify_maps();
+  void discard_unused_shards(const proto::PoolLayout& layout);
   Task<bool> send_report(proto::ReportTrafficRequest report);
   // Returns an empty address if no config is known.
   [[nodiscard]] Address draw_member_address() const;
@@ -48,6 +64,8 @@ class PoolSession {
   std::map<uint32_t, proto::ShardConfig>
       unused_configs_;  // Each becomes a locator with the first request to its shard.
   std::map<uint32_t, ShardLocator> locators_;
+  std::vector<decltype(locators_)::node_type> discarded_locators_;  // A ShardSession may still refer to one.
+  IntrusiveList<MapHolder> map_holders_;
   PoolBudget budget_;
   BulkWindow bulk_window_{get_runtime()};
   Address manager_address_;

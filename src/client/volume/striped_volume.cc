@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/byte_queue.h"
+#include "client/scoped_increment.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::client {
@@ -24,6 +25,22 @@ BlockRange get_covering_blocks(uint64_t offset, uint64_t length) {
 
 void StripedVolume::grow_map(VolumeMap map) {
   if (map.get_size_bytes() > map_.get_size_bytes()) map_ = std::move(map);
+}
+
+// No write to the lost part of a map was acknowledged, so the volume continues with the map that remains.
+bool StripedVolume::verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision) {
+  if (layout_revision_ >= rebuild_revision) return true;
+  const auto volume = std::ranges::find(layout.volumes(), to_number(volume_id_), &proto::VolumeLayout::volume_id);
+  Result<VolumeMap> map = volume != layout.volumes().end() ? VolumeMap::create(*volume) : Result<VolumeMap>();
+  is_map_lost_ = !map.ok() || !map_.is_prefix_of(*map);
+  if (is_map_lost_) {
+    if (request_count_ > 0) return false;
+    sessions_.clear();
+    is_map_lost_ = !map.ok();
+    if (map.ok()) map_ = *std::move(map);
+  }
+  layout_revision_ = layout.revision();
+  return true;
 }
 
 template <typename Operation>
@@ -107,6 +124,7 @@ Task<Result<Buffer>> StripedVolume::read(uint64_t offset, uint64_t length) {
 
 Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t length) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
+  const ScopedIncrement request(request_count_);
   BufferList buffers;
   const auto read_piece = [&](Piece piece, RequestOptions options) -> Task<Status> {
     const Result<BlockContents> contents = co_await read_shard(piece.target, QuorumRead::Mode::kData, options);
@@ -122,6 +140,7 @@ Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t l
 
 Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOrigin& origin) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, data.size()));
+  const ScopedIncrement request(request_count_);
   if (const BlockRange blocks = get_covering_blocks(offset, data.size());
       unwritten_shard_finder_.overlaps_pending_request(blocks)) {
     co_await unwritten_shard_finder_.wait_for_pending_requests(blocks);
@@ -145,6 +164,7 @@ Task<Result<bool>> StripedVolume::is_unwritten(ShardRange range, TimePoint deadl
 
 Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
+  const ScopedIncrement request(request_count_);
   const auto unwritten_shards = co_await unwritten_shard_finder_.find_shards(get_covering_blocks(offset, length));
   const uint64_t end = offset + length;
   const uint64_t head_end = std::min(end, round_up(offset, kBlockBytes));
@@ -175,6 +195,7 @@ Task<Status> StripedVolume::write_zero_blocks(std::vector<ShardRange> ranges, co
 
 Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64_t offset, uint64_t length) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
+  const ScopedIncrement request(request_count_);
   length = std::min(length, kMaxAllocationStripes * map_.get_stripe_blocks() * kBlockBytes);
   const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
   std::map<uint32_t, ExtentList> extents_by_shard;
@@ -210,6 +231,7 @@ Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64
 }
 
 Status StripedVolume::check_range(uint64_t offset, uint64_t length) const {
+  if (is_map_lost_) return absl::NotFoundError("a rebuild of the pool's group has lost the volume or its growth");
   if (length > 0 && offset <= get_size_bytes() && length <= get_size_bytes() - offset) return absl::OkStatus();
   return absl::OutOfRangeError(
       fmt::format("offset={} length={} is empty or outside size_bytes={}", offset, length, get_size_bytes()));

@@ -12,17 +12,25 @@
 namespace fedpool::client {
 
 // Splits tenant requests over the shards of a volume, and charges them to the pool's budget.
-class StripedVolume final : public Volume {
+class StripedVolume final : public Volume, public MapHolder {
  public:
-  // `request_timeout` starts when the budget admits a request.
-  StripedVolume(std::shared_ptr<PoolSession> pool, VolumeId volume_id, VolumeMap map, Duration request_timeout)
-      : pool_(std::move(pool)), volume_id_(volume_id), map_(std::move(map)), request_timeout_(request_timeout) {}
+  // `map` is from the pool's layout of `layout_revision`. `request_timeout` starts when the budget admits a request.
+  StripedVolume(std::shared_ptr<PoolSession> pool, VolumeId volume_id, VolumeMap map, uint64_t layout_revision,
+                Duration request_timeout)
+      : pool_(std::move(pool)),
+        volume_id_(volume_id),
+        map_(std::move(map)),
+        layout_revision_(layout_revision),
+        request_timeout_(request_timeout) {
+    pool_->add_map_holder(*this);
+  }
 
   [[nodiscard]] bool is_later_than(const PoolSession& pool, VolumeId volume_id) const {
-    return pool_.get() == &pool && volume_id_ > volume_id;
+    return pool_.get() == &pool && volume_id_ > volume_id && !is_map_lost_;
   }
   // Ignores a map that is not larger.
   void grow_map(VolumeMap map);
+  bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision) override;
 
   [[nodiscard]] std::string get_unique_id() const override {
     return make_unique_volume_id(PoolId{pool_->get_layout().pool_id()}, volume_id_);
@@ -70,6 +78,9 @@ class StripedVolume final : public Volume {
   std::shared_ptr<PoolSession> pool_;
   VolumeId volume_id_;
   VolumeMap map_;
+  uint64_t layout_revision_;  // The map was valid in this revision.
+  bool is_map_lost_ = false;
+  size_t request_count_ = 0;  // In progress.
   Duration request_timeout_;
   std::vector<std::unique_ptr<ShardSession>> sessions_;  // By shard index; null until its first request.
   UnwrittenShardFinder unwritten_shard_finder_{pool_->get_runtime(), map_,

@@ -42,6 +42,11 @@ Result<VolumeMap> VolumeMap::create(const proto::VolumeLayout& layout) {
   return map;
 }
 
+bool VolumeMap::is_prefix_of(const VolumeMap& other) const {
+  return size_bytes_ <= other.size_bytes_ && stripe_blocks_ == other.stripe_blocks_ &&
+         std::ranges::mismatch(segments_, other.segments_).in1 == segments_.end();
+}
+
 ShardRange VolumeMap::map_stripe(BlockRange blocks) const {
   const Segment& segment =
       *std::ranges::upper_bound(segments_, blocks.begin, {}, [](const Segment& other) { return other.blocks.end; });

@@ -23,6 +23,8 @@ class VolumeMap {
 
   [[nodiscard]] uint64_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] uint64_t get_stripe_blocks() const { return stripe_blocks_; }
+  // Whether `other` maps every block of this map in the same way.
+  [[nodiscard]] bool is_prefix_of(const VolumeMap& other) const;
   // `blocks` must lie within one stripe.
   [[nodiscard]] ShardRange map_stripe(BlockRange blocks) const;
   // Returns one range for each shard that stores a part of `blocks`, sorted by shard index. The time does not grow with
@@ -35,11 +37,15 @@ class VolumeMap {
   struct Column {
     uint32_t shard_index;
     uint64_t first_shard_block;
+
+    bool operator==(const Column&) const = default;
   };
 
   struct Segment {
     BlockRange blocks;
     std::vector<Column> columns;
+
+    bool operator==(const Segment&) const = default;
   };
 
   uint64_t size_bytes_ = 0;

@@ -19,10 +19,13 @@ namespace fedpool::pool {
 namespace {
 
 // Each exceeds what the lost commits can have used without any member storing it.
-constexpr uint64_t kSkippedRevisionCount = 1 << 20;
+constexpr uint64_t kSkippedRevisionCount = uint64_t{1} << 32;
 constexpr uint64_t kSkippedTermCount = uint64_t{1} << 32;
 constexpr uint64_t kSkippedConfigCount = 1 << 10;
-constexpr uint32_t kSkippedVolumeIdCount = 1 << 10;
+
+// The survivors of a rebuild may have missed any number of creations. This skips 67 million identifiers in
+// the first rebuild, and still leaves some after hundreds of them.
+uint32_t skip_volume_ids(uint32_t next_volume_id) { return next_volume_id + (UINT32_MAX - next_volume_id) / 64; }
 
 // The grants of the lost commits are not known. The members report them, and release those that are not listed here.
 proto::ShardRecord make_shard_record(const proto::ShardConfig& config, const proto::Grant& replica_grant) {
@@ -108,7 +111,7 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   proto::PoolHeader& header = *command.mutable_header() = state.get_header();
   header.set_pool_id(collected.pool_id());
   header.set_name(collected.name());
-  header.set_next_volume_id(collected.next_volume_id() + kSkippedVolumeIdCount);
+  header.set_next_volume_id(skip_volume_ids(collected.next_volume_id()));
   *header.mutable_target() = collected.target();
   *header.mutable_credentials() = collected.credentials();
   // The end of the creation may be among the lost commits, and a failed creation would delete the data.
@@ -123,7 +126,8 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
     if (shard.has_config()) configs[shard.shard_index()] = shard.config();
   }
   for (const proto::ShardConfig& config : collected.shards()) configs[config.shard_index()] = config;
-  for (const auto& [index, config] : configs) {
+  for (auto& [index, config] : configs) {
+    config.set_rebuild_revision(revision + command.skipped_revision_count() + 1);
     *command.add_shards() = make_shard_record(
         config, market::make_replica_grant(PoolId{header.pool_id()}, index, header.target(), plan.capacity_bytes(index),
                                            plan.traffic_fractions(index)));

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/condition.h"
 #include "simulation/runtime/simulation.h"
 #include "unit/runtime/stream_recorder.h"
 
@@ -51,6 +52,28 @@ TEST(HttpServer, AcceptsTheLargestBody) {
   EXPECT_THAT(send_segments({"PUT / HTTP/1.1\r\nAuthorization: token\r\nContent-Length: 65536\r\n\r\n" + body}),
               EndsWith("[token] 65536"));
   EXPECT_THAT(send_segments({kChunkedHeader + ("10000\r\n" + body) + "\r\n0\r\n\r\n"}), EndsWith("[] 65536"));
+}
+
+TEST(HttpServer, CancelsAChangeWhoseClientHasDisconnected) {
+  simulation::Simulation simulation;
+  simulation::SimulatedProcess& process = simulation.add_process("gateway");
+  size_t change_count = 0;
+  HttpServer server(process, [&](HttpRequest) -> Task<HttpResponse> {
+    co_await sleep_for(process, 10s);
+    ++change_count;
+    co_return HttpResponse();
+  });
+  ASSERT_TRUE(server.listen("gateway:80").ok());
+  std::array<StreamRecorder, 2> clients;
+  for (StreamRecorder& client : clients) {
+    client.attach_stream(simulation.run_task(process.get_network().connect("gateway:80", 1s)).value());
+    client.stream->write_copy(to_bytes("DELETE / HTTP/1.1\r\n\r\n"));
+  }
+  simulation.advance_time(5s);
+  clients[0].stream.reset();
+  simulation.advance_time(10s);
+  EXPECT_EQ(change_count, 1);
+  EXPECT_THAT(clients[1].input, StartsWith("HTTP/1.1 200"));
 }
 
 }  // namespace

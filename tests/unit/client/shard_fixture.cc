@@ -42,7 +42,7 @@ ShardFixture::Gateway::Gateway(simulation::SimulatedProcess& process, ShardFixtu
                                           FEDPOOL_CO_RETURN_IF_ERROR(fixture.layout_status);
                                           co_return fixture.make_layout();
                                         }),
-          fixture.volume_id, make_volume_map(kVolumeBytes), kDefaultRequestTimeout) {}
+          fixture.volume_id, make_volume_map(kVolumeBytes), /*layout_revision=*/0, kDefaultRequestTimeout) {}
 
 void ShardFixture::create_shard(size_t copies, size_t standby_count) {
   for (size_t index = 0; index < kServerCount; ++index) {

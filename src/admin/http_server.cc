@@ -94,7 +94,8 @@ class HttpServer::Connection final : public StreamHandler {
     std::optional<HttpResponse> response;
     TaskScope scope;
     scope.spawn([&]() -> Task<> {
-      response = co_await call;
+      Task<HttpResponse> scoped_call = std::move(call);  // Ends with the scope.
+      response = co_await scoped_call;
       changed_.notify_all();
     });
     while (!response && !is_input_closed_) {

@@ -56,6 +56,15 @@ class Host final : public GroupHost, private ReplicaOwner {
     return replica != nullptr && replica->has_state_machine() ? replica : nullptr;
   }
 
+  [[nodiscard]] bool is_destroyed(GroupId group_id) const override { return get_tombstone(group_id).is_destroyed(); }
+
+  Task<Status> record_destruction(GroupId group_id) override {
+    if (replicas_.contains(group_id) || is_destroyed(group_id)) co_return absl::OkStatus();
+    add_tombstone(group_id).set_is_destroyed(true);
+    std::vector<store::MetadataChange> changes{{std::string(kTombstonesKey), tombstones_.SerializeAsString()}};
+    co_return co_await context_.metadata.commit_metadata(std::move(changes));
+  }
+
   [[nodiscard]] size_t get_group_count() const override {
     return std::ranges::count_if(replicas_, [](const auto& entry) { return entry.second->has_state_machine(); });
   }

@@ -32,6 +32,10 @@ class GroupHost {
 
   // nullptr if this server has no replica. Valid until the caller's next suspension point.
   [[nodiscard]] virtual Group* find_group(GroupId group_id) = 0;
+  // Whether this server has a tombstone that says so. It keeps the latest 1,024.
+  [[nodiscard]] virtual bool is_destroyed(GroupId group_id) const = 0;
+  // Stores such a tombstone, unless this server has a replica, which leaves one when the group ends.
+  virtual Task<Status> record_destruction(GroupId group_id) = 0;
   [[nodiscard]] virtual size_t get_group_count() const = 0;
   // Calls `observer` before a replica applies a committed entry, whose index is Group::get_applied_index().
   virtual void set_commit_observer(CommitObserver observer) = 0;

@@ -350,8 +350,9 @@ Task<Result<proto::PoolRef>> DirectoryClient::find_pool(std::string pool_name) {
   co_return get_pool(co_await implementation_->find_pool(pool_name, kLeaderTimeout), pool_name);
 }
 
-Task<Result<proto::PoolRef>> DirectoryClient::find_pool_by_id(PoolId pool_id) {
+Task<Result<proto::PoolRef>> DirectoryClient::find_pool_by_id(PoolId pool_id, bool was_registered) {
   proto::FindPoolRequest request;
+  request.set_was_registered(was_registered);
   request.set_pool_id(to_number(pool_id));
   const auto response = co_await implementation_->call_leader(request, kLeaderTimeout);
   FEDPOOL_CO_RETURN_IF_ERROR(response.status());
@@ -360,8 +361,9 @@ Task<Result<proto::PoolRef>> DirectoryClient::find_pool_by_id(PoolId pool_id) {
   co_return absl::FailedPreconditionError(fmt::format("pool {:016x} is not registered", request.pool_id()));
 }
 
-Task<Status> DirectoryClient::register_pool(proto::PoolRef pool, uint64_t revision) {
+Task<Status> DirectoryClient::register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered) {
   proto::RegisterPoolRequest request;
+  request.set_was_registered(was_registered);
   *request.mutable_pool() = std::move(pool);
   request.set_revision(revision);
   // The news of an initialization may not have reached this server yet.

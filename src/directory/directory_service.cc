@@ -118,6 +118,11 @@ class Service final : public DirectoryService {
   }
 
   Reply<proto::RegisterPoolRequest> register_pool(proto::RegisterPoolRequest request) {
+    if (const PoolId pool_id{request.pool().pool_id()}; request.was_registered() && is_proven_deleted(pool_id)) {
+      FEDPOOL_CO_RETURN_IF_ERROR((co_await read_state(false)).status());
+      if (is_proven_deleted(pool_id)) co_return absl::NotFoundError("pool '" + request.pool().name() + "' was deleted");
+    }
+    request.clear_was_registered();
     proto::DirectoryCommand command;
     *command.mutable_register_pool() = std::move(request);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await run_command(std::move(command)));
@@ -154,6 +159,11 @@ class Service final : public DirectoryService {
     const Result<const DirectoryState*> state = co_await read_state(request.is_stale_allowed());
     FEDPOOL_CO_RETURN_IF_ERROR(state.status());
     typename Request::Response response = (*state)->answer_query(request);
+    if constexpr (requires { request.was_registered(); }) {
+      if (request.was_registered() && !request.is_stale_allowed() && is_proven_deleted(PoolId{request.pool_id()})) {
+        response.set_is_deleted(true);
+      }
+    }
     const consensus::Group& group = **find_group();
     response.set_is_catching_up(!group.has_caught_up());
     if (request.is_stale_allowed()) {
@@ -164,6 +174,14 @@ class Service final : public DirectoryService {
       for (const proto::ServerRef& voter : group.get_voters()) progress.add_voter_ids(voter.server_id());
     }
     co_return response;
+  }
+
+  // For a pool that was once registered, on a confirmed leader. Only a deletion removes an entry from a directory that
+  // has never lost a commit, so the pool needs no tombstone.
+  bool is_proven_deleted(PoolId pool_id) {
+    const Result<consensus::Group*> group = find_group();
+    return group.ok() && (to_number((*group)->get_id()) & kGenerationMask) == 0 && (*group)->get_rebuild_count() == 0 &&
+           get_state(**group).may_have_forgotten(pool_id);
   }
 
   // The result is valid until the caller's next suspension point.

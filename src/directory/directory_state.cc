@@ -86,6 +86,10 @@ void DirectoryState::unregister_pool(PoolId pool_id) {
   deleted_pool_ids_.push_back(pool_id);
 }
 
+bool DirectoryState::may_have_forgotten(PoolId pool_id) const {
+  return deleted_pool_ids_.size() == kMaxDeletedPoolCount && !names_by_id_.contains(pool_id);
+}
+
 bool DirectoryState::is_deleted(PoolId pool_id) const {
   return std::ranges::find(deleted_pool_ids_, pool_id) != deleted_pool_ids_.end();
 }

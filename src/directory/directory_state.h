@@ -22,6 +22,8 @@ class DirectoryState {
   [[nodiscard]] bool is_redundant(const proto::DirectoryCommand& command) const;
 
   [[nodiscard]] bool has_name(const std::string& name) const { return registrations_by_name_.contains(name); }
+  // Whether the pool has no entry, and may have had a tombstone that later ones have displaced.
+  [[nodiscard]] bool may_have_forgotten(PoolId pool_id) const;
   [[nodiscard]] proto::FindPoolRequest::Response answer_query(const proto::FindPoolRequest& request) const;
   [[nodiscard]] proto::ListDirectoryRequest::Response answer_query(const proto::ListDirectoryRequest& request) const;
   [[nodiscard]] proto::DirectorySnapshot make_snapshot() const;

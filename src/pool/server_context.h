@@ -20,8 +20,8 @@ class PoolDirectory {
   virtual ~PoolDirectory() = default;
 
   virtual Task<Result<proto::PoolRef>> find_pool(std::string pool_name) = 0;
-  virtual Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id) = 0;
-  virtual Task<Status> register_pool(proto::PoolRef pool, uint64_t revision) = 0;
+  virtual Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id, bool was_registered) = 0;
+  virtual Task<Status> register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered) = 0;
   virtual Task<Status> unregister_pool(PoolId pool_id) = 0;
 };
 

@@ -267,6 +267,7 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
   const PoolId pool_id{request.pool_id()};
   proto::GetLayoutPartRequest::Response response;
   response.set_is_voter(context_.server.group_host.find_group(get_group_id(pool_id)) != nullptr);
+  response.set_is_pool_deleted(context_.server.group_host.is_destroyed(get_group_id(pool_id)));
   if (request.requests_report()) {
     // A gateway's first request would deliver these too. The report then shows whether a restarted member can resume.
     const proto::LayoutPart stored = load_part(pool_id, UINT64_MAX);

@@ -244,8 +244,14 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
 }
 
 Task<Status> PoolMember::report_through_directory() {
-  const Result<proto::PoolRef> pool = co_await context_.server.directory.find_pool_by_id(pool_id_);
-  if (absl::IsNotFound(pool.status())) {
+  // A manager awards grants only after the registration.
+  const Result<proto::PoolRef> pool =
+      co_await context_.server.directory.find_pool_by_id(pool_id_, /*was_registered=*/true);
+  bool is_deleted = absl::IsNotFound(pool.status());
+  if (absl::IsFailedPrecondition(pool.status())) {
+    is_deleted = co_await restore_tombstone(context_.server, context_.layout_store.load_part(pool_id_));
+  }
+  if (is_deleted) {
     FEDPOOL_COVER("pool.grant_of_deleted_pool");
     proto::ReleaseRequest release;
     for (const GrantId grant_id : grant_ids_) release.add_grant_ids(to_number(grant_id));

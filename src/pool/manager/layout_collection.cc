@@ -131,6 +131,7 @@ class LayoutCollector {
     if (!response.ok()) co_return false;
     answered_ids_.insert(get_server_id(member));
     result_.has_voter |= response->is_voter();
+    result_.is_pool_deleted |= response->is_pool_deleted();
     if (response->has_report()) result_.reports[get_server_id(member)] = response->report();
     if (response->has_part()) result_.members.insert(get_server_id(member));
     for (const proto::ShardConfig& config : response->part().configs()) located_shards_.insert(config.shard_index());

@@ -17,6 +17,7 @@ struct CollectedLayout {
   std::set<ServerId> members;                       // The servers that store a part.
   std::set<std::string> silent_servers;             // Names of those that did not answer and are not removed.
   bool has_voter = false;                           // A server that answered has a replica of the pool's group.
+  bool is_pool_deleted = false;                     // A server that answered has a tombstone of the pool.
   std::map<ServerId, proto::MemberReport> reports;  // Only from collect_layout_and_reports().
   // Indices that a volume uses, and for which no part has a config. Only from collect_complete_layout().
   std::set<uint32_t> unlocated_shards;

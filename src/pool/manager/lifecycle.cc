@@ -12,6 +12,7 @@
 #include "pool/manager/recovery.h"
 #include "pool/state/catalog_commands.h"
 #include "rpc/call_errors.h"
+#include "runtime/parallel.h"
 #include "runtime/timeout.h"
 
 namespace fedpool::pool {
@@ -35,6 +36,7 @@ constexpr uint32_t kMaxCreationMissCount = 4;
 constexpr Duration kReleaseTimeout = 5s;
 // The group outlives the deletion by this, so that a retried request still gets the outcome.
 constexpr Duration kGroupRetentionTime = 1s;
+constexpr size_t kTombstoneWindowSize = 64;
 
 }  // namespace
 
@@ -71,6 +73,11 @@ Task<> Lifecycle::recover_state() {
                                     handle_silence);
   const CollectedLayout collected = co_await collection;
   FEDPOOL_COVER("pool.recover_state");
+  // The registration then fails, and the deletion runs again.
+  if (collected.is_pool_deleted) {
+    const Status status = co_await context_.server.directory.unregister_pool(state.get_pool_id());
+    if (!status.ok()) co_return co_await delay_recovery(get_message(status));
+  }
   proto::PoolCommand command = make_recovery_command(state, collected.layout);
   google::protobuf::RepeatedPtrField<proto::ShardRecord> shards;
   shards.Swap(command.mutable_shards());
@@ -170,10 +177,10 @@ Lifecycle::Registration Lifecycle::make_registration() const {
   return {make_pool_ref().SerializeAsString(), context_.server.membership.get_cluster_record().version()};
 }
 
-Task<Status> Lifecycle::register_pool() {
+Task<Status> Lifecycle::register_pool(bool was_registered) {
   Registration registration = make_registration();
-  const Status status =
-      co_await context_.server.directory.register_pool(make_pool_ref(), context_.log.get_stamp().term());
+  const Status status = co_await context_.server.directory.register_pool(
+      make_pool_ref(), context_.log.get_stamp().term(), was_registered);
   registered_ = status.ok() ? std::move(registration) : Registration();
   co_return status;
 }
@@ -181,10 +188,11 @@ Task<Status> Lifecycle::register_pool() {
 // A paused server may start a creation after a retry has succeeded elsewhere and that pool has been deleted again.
 Task<Status> Lifecycle::claim_name() {
   check_stop_point("group_formed");
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await register_pool());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await register_pool(/*was_registered=*/false));
   check_stop_point("name_claimed");
   const PoolId request_id{context_.state.get_header().create_request_id()};
-  const Status status = (co_await context_.server.directory.find_pool_by_id(request_id)).status();
+  const Status status =
+      (co_await context_.server.directory.find_pool_by_id(request_id, /*was_registered=*/false)).status();
   co_return absl::IsFailedPrecondition(status) ? absl::OkStatus() : status;
 }
 
@@ -211,7 +219,7 @@ Task<> Lifecycle::maintain_registration() {
     const Duration interval = context_.server.get_directory_call_interval(kMaxFleetRegistrationsPerSecond);
     co_await sleep_for(runtime,
                        context_.server.endpoint.get_round_trip().extend_delay(interval, rpc::kTimeoutRoundTripCount));
-    registration_status_ = co_await register_pool();
+    registration_status_ = co_await register_pool(/*was_registered=*/true);
     if (absl::IsNotFound(registration_status_)) {
       // The deletion was among the commits that a rebuilt group has lost.
       co_await commit_until_applied([&] { return make_deletion_command(context_.state, absl::OkStatus()); });
@@ -226,6 +234,10 @@ Task<> Lifecycle::maintain_registration() {
 Task<> Lifecycle::finish_deletion() {
   Runtime& runtime = context_.server.runtime;
   const TimePoint deadline = context_.get_time() + kReleaseTimeout;
+  std::vector<Address> member_addresses;
+  for (const auto& [server_id, member] : context_.observations.members) {
+    if (!member.is_silent()) member_addresses.push_back(member.peer.server.address());
+  }
   while (!(co_await free_name()).ok()) {
     co_await retry_.wait();
   }
@@ -239,11 +251,25 @@ Task<> Lifecycle::finish_deletion() {
     co_await context_.changed.wait_until(deadline);
   }
   check_stop_point("grants_released");
+  if (std::ranges::any_of(context_.observations.members,
+                          [&](const auto& entry) { return entry.second.is_silent() || !is_released(entry); })) {
+    co_await distribute_tombstones(std::move(member_addresses));
+  }
   is_deleted_ = true;
   context_.changed.notify_all();
   do {
     co_await sleep_for(runtime, kGroupRetentionTime);
   } while (!(co_await context_.group.destroy_group()).ok());
+}
+
+// A member that has missed the deletion asks its former peers if the directory is lost before it returns.
+Task<> Lifecycle::distribute_tombstones(std::vector<Address> addresses) {
+  proto::RecordPoolDeletionRequest request;
+  request.set_pool_id(to_number(context_.state.get_pool_id()));
+  co_await run_in_parallel(context_.server.runtime, addresses.size(), kTombstoneWindowSize,
+                           [&](size_t index) -> Task<> {
+                             (co_await context_.server.endpoint.call(addresses[index], request)).IgnoreError();
+                           });
 }
 
 Task<Status> Lifecycle::wait_for_creation(uint64_t request_id) {

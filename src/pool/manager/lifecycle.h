@@ -36,12 +36,13 @@ class Lifecycle {
   Task<Status> wait_for_placement();
   Task<> finish_creation(Status outcome);
   Task<> commit_until_applied(PoolLog::CommandFactory make_command);
-  Task<Status> register_pool();
+  Task<Status> register_pool(bool was_registered);
   Task<Status> claim_name();
   Task<Status> free_name();
   [[nodiscard]] Registration make_registration() const;
   Task<> maintain_registration();
   Task<> finish_deletion();
+  Task<> distribute_tombstones(std::vector<Address> addresses);
   [[nodiscard]] bool is_in_phase(proto::PoolHeader::Phase phase) const { return context_.state.get_phase() == phase; }
 
   ManagerContext& context_;

@@ -56,9 +56,14 @@ void PoolVoter::handle_voter_change() {
   if (manager_) manager_->handle_voter_change();
 }
 
+Task<Result<proto::PoolRef>> PoolVoter::find_directory_entry() {
+  return server_.directory.find_pool_by_id(pool_id_,
+                                           /*was_registered=*/state_.get_phase() == proto::PoolHeader::ACTIVE);
+}
+
 Task<std::vector<proto::ServerRef>> PoolVoter::find_published_voters() {
   for (rpc::RetryPolicy retry = server_.make_retry_policy(rpc::Priority::kBackground);; co_await retry.wait()) {
-    const Result<proto::PoolRef> pool = co_await server_.directory.find_pool_by_id(pool_id_);
+    const Result<proto::PoolRef> pool = co_await find_directory_entry();
     if (pool.ok()) co_return std::vector(pool->voters().begin(), pool->voters().end());
     discard_if_orphaned(pool.status());
     if (!absl::IsUnavailable(pool.status())) co_return std::vector<proto::ServerRef>();
@@ -70,7 +75,7 @@ Task<> PoolVoter::check_leaderless_group() {
     co_await sleep_for(server_.runtime,
                        kOrphanCheckInterval + server_.get_directory_call_interval(kFleetOrphanChecksPerSecond));
     if (group_.get_leader()) continue;
-    const Result<proto::PoolRef> pool = co_await server_.directory.find_pool_by_id(pool_id_);
+    const Result<proto::PoolRef> pool = co_await find_directory_entry();
     // Former voters that all missed their dismissal may know only each other.
     if (pool.ok()) group_.probe_servers({pool->voters().begin(), pool->voters().end()});
     discard_if_orphaned(pool.status());

@@ -42,6 +42,7 @@ class PoolVoter final : public consensus::StateMachine {
 
  private:
   [[nodiscard]] proto::PoolSnapshot parse_snapshot(std::string_view snapshot) const;
+  Task<Result<proto::PoolRef>> find_directory_entry();
   Task<> check_leaderless_group();
   void discard_if_orphaned(const Status& lookup_status);
 

@@ -171,6 +171,7 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
     co_return;
   collected =
       co_await collect_complete_layout(server, part.catalog(), part.roster(), rpc::kCallTimeout, handle_silence);
+  if (collected.is_pool_deleted) co_return (co_await server.directory.unregister_pool(pool_id)).IgnoreError();
   if (!is_founder()) co_return;
   FEDPOOL_COVER("pool.recreate_group");
   add_lost_shards(server, voters, collected);
@@ -182,6 +183,14 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
         {server.get_local_server()}, {.first_position = collected.term + kSkippedTermCount});
   }
   log_warning("pool {}: every voter is removed; creating a new group: {}", collected.layout.name(), status.ToString());
+}
+
+Task<bool> restore_tombstone(const ServerContext& server, proto::LayoutPart part) {
+  if (!part.has_catalog()) co_return false;
+  part.mutable_roster()->mutable_members()->MergeFrom(part.roster().voters());
+  const CollectedLayout collected = co_await collect_layout(server, part.catalog(), part.roster(), rpc::kCallTimeout);
+  if (!collected.is_pool_deleted) co_return false;
+  co_return (co_await server.directory.unregister_pool(PoolId{part.catalog().pool_id()})).ok();
 }
 
 ResponseTask<proto::DeleteVoterlessPoolRequest> delete_voterless_pool(const ServerContext& server,

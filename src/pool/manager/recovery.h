@@ -21,6 +21,10 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
 // `part` is this server's, and `registered` is the result of DirectoryClient::find_pool_by_id().
 Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part, Result<proto::PoolRef> registered);
 
+// For a pool that the directory does not know, because it has lost commits. If a server that `part` names has a
+// tombstone of the pool, gives the directory one too, and returns true.
+Task<bool> restore_tombstone(const ServerContext& server, proto::LayoutPart part);
+
 // Frees the name. Surviving members release their grants when the directory tells them that the pool is deleted.
 ResponseTask<proto::DeleteVoterlessPoolRequest> delete_voterless_pool(const ServerContext& server,
                                                                       proto::DeleteVoterlessPoolRequest request);

@@ -1,0 +1,97 @@
+// Servers that return after the directory has forgotten the deletion of their pool.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "runtime/parallel.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+void expect_no_pool(LoadedCluster& cluster) {
+  cluster.advance_time(3min);
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().list_pools()).value(), testing::IsEmpty());
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    if (server.is_serving()) EXPECT_THAT(server.get_instance()->get_ledger().get_grants(), testing::IsEmpty());
+  }
+}
+
+// As if that many pools had been created and deleted.
+void displace_tombstones(LoadedCluster& cluster) {
+  std::vector<Address> addresses;
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (!server.is_serving()) continue;
+    addresses.push_back(server.get_options().listen_address);
+    for (uint64_t number = 1; number <= 1024; ++number) {
+      ASSERT_OK(
+          cluster.run_task(server.get_instance()->get_group_host().record_destruction(consensus::GroupId{number})));
+    }
+  }
+  directory::DirectoryClient directory(cluster.get_admin_process(), cluster.get_admin_endpoint(), addresses);
+  cluster.run_task(run_in_parallel(cluster.get_admin_process(), 16384, 256, [&](size_t index) -> Task<> {
+    const Status status = co_await directory.unregister_pool(PoolId{index + 1});
+    EXPECT_OK(status);
+  }));
+}
+
+TEST(MissedDeletion, OutlastsItsTombstones) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool();
+  SimulatedServer& absent = cluster.get_plain_member(pool_id);
+  cluster.advance_time(2s);
+  absent.crash();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
+  cluster.advance_time(5s);
+  displace_tombstones(cluster);
+  absent.start();
+  expect_no_pool(cluster);
+}
+
+TEST(MissedDeletion, IsNotAssumedForAPoolThatExists) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  displace_tombstones(cluster);
+  cluster.create_loaded_pool();
+  for (SimulatedServer& server : cluster.get_servers()) server.crash();
+  for (SimulatedServer& server : cluster.get_servers()) server.start();
+  EXPECT_OK(cluster.verify_final_state());
+}
+
+// The parameter says whether the voters of the pool are lost too.
+class DirectoryLoss : public testing::TestWithParam<bool> {};
+
+TEST_P(DirectoryLoss, DoesNotUndoAMissedDeletion) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 400 * kMiB});
+  cluster.advance_time(5s);
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  std::vector<SimulatedServer*> lost = list_voters(cluster, cluster.get_directory_group_id());
+  for (SimulatedServer* voter : voters) {
+    if (GetParam() && std::ranges::count(lost, voter) == 0) lost.push_back(voter);
+  }
+  const auto absent = std::ranges::find_if(cluster.get_servers(), [&](const SimulatedServer& server) {
+    return !server.get_instance()->get_ledger().get_grants().empty() && std::ranges::count(lost, &server) == 0 &&
+           std::ranges::count(voters, &server) == 0;
+  });
+  ASSERT_NE(absent, cluster.get_servers().end());
+  absent->crash();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
+  cluster.advance_time(5s);
+  std::vector<std::string> lost_names;
+  for (SimulatedServer* server : lost) {
+    server->crash();
+    lost_names.push_back(server->get_name());
+  }
+  cluster.refresh_join_addresses();
+  cluster.advance_time(20s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
+  cluster.advance_time(10s);
+  ASSERT_TRUE(cluster.run_task(cluster.get_admin().initialize_cluster()).value().is_new);
+  absent->start();
+  expect_no_pool(cluster);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithOrWithoutPoolVoters, DirectoryLoss, testing::Bool());
+
+}  // namespace
+}  // namespace fedpool::simulation

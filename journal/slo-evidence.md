@@ -27,6 +27,7 @@ stall of an idle gateway, and the time in which a gateway is down, are not count
 Committing each attachment would make attaching depend on a manager. They travel in the traffic reports instead: at once
 when a volume gains its first or loses its last connection, and every 5 s. A new manager waits 7 s before it deletes
 without `--force`. This guards against mistakes only: a gateway that cannot reach the manager for 30 s is forgotten.
+A [later fix](bug-delete-guard-after-manager-change.md) commits and relays them.
 
 ## How many pools fit
 

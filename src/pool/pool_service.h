@@ -24,6 +24,7 @@ class PoolService {
   // Returns whether a majority of the voters confirms promptly that this server is the manager.
   Task<bool> confirm_manager(PoolId pool_id);
   [[nodiscard]] PoolId find_pool_id(const proto::GetPoolLayoutRequest& request) const;
+  void relay_attachments(const proto::ReportTrafficRequest& report, const rpc::Link& link);
 
   // For the methods that only the manager serves.
   template <typename Request>
@@ -31,6 +32,7 @@ class PoolService {
   ResponseTask<proto::CreatePoolRequest> handle_request(proto::CreatePoolRequest request);
   ResponseTask<proto::StartPoolRequest> handle_request(proto::StartPoolRequest request);
   ResponseTask<proto::DeleteVoterlessPoolRequest> handle_request(proto::DeleteVoterlessPoolRequest request);
+  ResponseTask<proto::RecordPoolDeletionRequest> handle_request(proto::RecordPoolDeletionRequest request);
   ResponseTask<proto::GetPoolStatusRequest> handle_request(proto::GetPoolStatusRequest request);
   ResponseTask<proto::ListPoolEventsRequest> handle_request(proto::ListPoolEventsRequest request);
   ResponseTask<proto::GetPoolLayoutRequest> handle_request(proto::GetPoolLayoutRequest request);
@@ -41,6 +43,7 @@ class PoolService {
   const MemberAgent& agent_;
   PoolVoter::Index voters_;
   LayoutService layouts_{server_, agent_, std::bind_front(&PoolService::find_voter, this)};
+  TaskScope relay_calls_;
   rpc::Registration group_kind_;
   std::vector<rpc::Registration> registrations_;
 };

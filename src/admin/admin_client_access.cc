@@ -74,7 +74,12 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
   for (bool covers_silent_servers = false;;) {
     if (!membership::is_revoked_generation(*generation)) ++*generation;
     Result<GatewayRevocation> result = co_await broadcast_gateway_generation(gateway_name, *generation);
-    if (!result.ok()) co_return result;
+    if (!result.ok()) {
+      // A gateway that revokes itself loses its links before the responses arrive.
+      const std::string refusal = get_message((co_await fleet_.get_cluster_record()).status());
+      co_return refusal.find(membership::describe_revocation(gateway_name)) != std::string::npos ? GatewayRevocation()
+                                                                                                 : result;
+    }
     closed_link_count += result->closed_link_count;
     result->closed_link_count = closed_link_count;
     if (!result->silent_servers.empty() && !std::exchange(covers_silent_servers, true)) {

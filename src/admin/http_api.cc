@@ -10,7 +10,6 @@
 #include "admin/api_routes.h"
 #include "admin/api_tokens.h"
 #include "admin/resources.h"
-#include "base/log.h"
 #include "base/names.h"
 
 namespace fedpool::admin {
@@ -147,7 +146,9 @@ std::optional<HttpResponse> refuse_unauthorized(const rpc::ClusterSecret& secret
   return response;
 }
 
-Task<HttpResponse> route_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request) {
+}  // namespace
+
+Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request) {
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   const auto& [path, query] = target;
   if (const auto file = find_static_file(path); file && request.method == "GET") co_return *file;
@@ -170,17 +171,6 @@ Task<HttpResponse> route_request(AdminClient& admin, const rpc::ClusterSecret& s
   HttpResponse response = make_error_response(
       405, absl::UnimplementedError("this path does not support the method " + quote_text(request.method)));
   response.headers["Allow"] = fmt::to_string(fmt::join(allowed_methods, ", "));
-  co_return response;
-}
-
-}  // namespace
-
-Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request) {
-  HttpResponse response = co_await route_request(admin, secret, request);
-  if (request.method != "GET") {
-    log_info("audit: caller=http address={} requests: {:.20} {:.300}: status_code={}", request.peer_address,
-             request.method, request.target, response.status_code);
-  }
   co_return response;
 }
 

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "admin/json_views.h"
+#include "base/log.h"
 #include "runtime/condition.h"
 
 namespace fedpool::admin {
@@ -64,7 +65,9 @@ class HttpServer::Connection final : public StreamHandler {
     const boost::beast::error_code error = co_await read_request(parser, authorization);
     if (error == http::error::end_of_stream) co_return false;
     if (error) {
-      co_await write_response(make_parse_error_response(error), /*is_keep_alive=*/false, /*has_body=*/true);
+      const HttpResponse refusal = make_parse_error_response(error);
+      log_change(parser, refusal);
+      co_await write_response(refusal, /*is_keep_alive=*/false, /*has_body=*/true);
       co_await discard_input();
       co_return false;
     }
@@ -75,6 +78,7 @@ class HttpServer::Connection final : public StreamHandler {
                                        request.body(), stream_->get_peer_address()});
     if (!is_head && request.method() != http::verb::get) call = run_while_connected(std::move(call));
     const HttpResponse response = co_await call;
+    log_change(parser, response);
     const bool is_sent = co_await write_response(response, request.keep_alive(), !is_head);
     is_idle_ = true;
     co_return is_sent&& request.keep_alive();
@@ -88,6 +92,13 @@ class HttpServer::Connection final : public StreamHandler {
   }
 
  private:
+  void log_change(const RequestParser& parser, const HttpResponse& response) const {
+    const std::string method(parser.get().method_string());
+    if (method.empty() || method == "GET" || method == "HEAD") return;
+    log_info("audit: caller=http address={} requests: {:.20} {:.300}: status_code={}", stream_->get_peer_address(),
+             method, std::string(parser.get().target()), response.status_code);
+  }
+
   // A client that has given up repeats its change elsewhere, and may then reuse the name. A half-closed connection
   // looks the same as a closed one.
   Task<HttpResponse> run_while_connected(Task<HttpResponse> call) {

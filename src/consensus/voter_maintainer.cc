@@ -105,6 +105,7 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
   if (list_voters(node_.get_log().get_config()).size() < kMinFaultTolerantVoterCount) excluded_until_.clear();
   ServerList failed_voters;
   ServerList candidates = list_retained_voters(now, failed_voters);
+  bool has_abandoned_server = false;
   for (const proto::ServerRef& server : node_.get_requested_voters()) {
     const ServerId server_id = get_server_id(server);
     if (is_voter(node_.get_log().get_config(), server_id)) continue;
@@ -112,6 +113,7 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
       candidates.push_back(server);
     } else {
       FEDPOOL_COVER("consensus.new_voter_abandoned");
+      has_abandoned_server = true;
       excluded_until_[server_id] = now + kExclusionDuration;
     }
   }
@@ -127,7 +129,9 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
                       contains_server(node_.get_requested_voters(), server_id), server.server_id() * tie_breaker_);
   };
   std::ranges::sort(candidates, std::greater(), get_rank);
-  add_sampled_servers(candidates);
+  // A replacement may be in the same silent rack, so a single voter first adds the servers that do answer.
+  const bool is_urgent = has_abandoned_server && list_voters(node_.get_log().get_config()).size() == 1;
+  if (!is_urgent || candidates.size() < kMinFaultTolerantVoterCount) add_sampled_servers(candidates);
 
   // A failed voter stays if there is no replacement, because it may return, unless its server has a new disk.
   std::erase_if(failed_voters, [&](const proto::ServerRef& voter) {

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "directory/directory.pb.h"
+#include "membership/fleet_client.h"
 #include "rpc/call_errors.h"
 #include "rpc/gathered_call.h"
 #include "rpc/retry_policy.h"
@@ -96,6 +97,11 @@ class InitAttempt {
 
 Task<Result<InitResult>> initialize_cluster(Runtime& runtime, rpc::Endpoint& endpoint,
                                             std::vector<Address> join_addresses) {
+  // The join servers of a gateway may be retired.
+  if (endpoint.get_known_servers() != nullptr) {
+    const auto contact = co_await membership::FleetClient(runtime, endpoint, join_addresses).get_cluster_record();
+    if (contact.ok() && contact->cluster().cluster_id() != 0) join_addresses = {contact->server().address()};
+  }
   const TimePoint deadline = runtime.get_time() + kConflictTimeout;
   for (rpc::RetryPolicy retry(runtime, endpoint, rpc::Priority::kBackground);; co_await retry.wait()) {
     Result<InitResult> result = co_await InitAttempt(runtime, endpoint).run_attempt(join_addresses);

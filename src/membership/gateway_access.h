@@ -20,4 +20,8 @@ inline uint32_t get_revocation_generation(uint32_t known_generation, WallTime no
   return std::max(known_generation + 1, static_cast<uint32_t>(time_generation)) | 1;
 }
 
+inline std::string describe_revocation(const std::string& gateway_name) {
+  return "the gateway '" + gateway_name + "' is revoked";
+}
+
 }  // namespace fedpool::membership

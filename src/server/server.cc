@@ -75,6 +75,8 @@ class StorageServer final : public Server {
                                                          .memory_limit_bytes = options_.memory_limit_bytes});
     FEDPOOL_CO_RETURN_IF_ERROR(store.status());
     store_ = *std::move(store);
+    // The measurement of a device formats it before the first start.
+    is_first_start_ = store_->list_metadata("").empty();
     co_await witness_.start(runtime_.open_host_memory(get_host_memory_key()), *store_, incarnation_);
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
@@ -179,9 +181,9 @@ class StorageServer final : public Server {
     auction_.emplace(runtime_, *endpoint_, *membership_);
     context_.emplace(runtime_, *endpoint_, *membership_, *monitor_, *group_host_, *auction_, *directory_,
                      witness_.get_evidence(), store_->get_metadata_capacity_bytes(),
-                     store_->is_newly_formatted() ? TimePoint::min() : runtime_.get_time());
+                     is_first_start_ ? TimePoint::min() : runtime_.get_time());
     agent_.emplace(*context_, *ledger_, *replica_host_, *shaper_, *store_);
-    FEDPOOL_RETURN_IF_ERROR(agent_->start(store_->is_newly_formatted(), [this] { publish_offer(); }));
+    FEDPOOL_RETURN_IF_ERROR(agent_->start(is_first_start_, [this] { publish_offer(); }));
     pool_service_.emplace(*context_, *agent_);
     status_relay_ = pool::serve_status_relay(runtime_, *endpoint_);
     market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
@@ -268,6 +270,7 @@ class StorageServer final : public Server {
       [this](PoolId pool_id) { return get_pool_name(pool_id); }};
   std::unique_ptr<shaper::Shaper> shaper_;
   std::unique_ptr<store::Store> store_;
+  bool is_first_start_ = false;
   std::unique_ptr<rpc::Endpoint> endpoint_;
   std::unique_ptr<replication::ReplicaHost> replica_host_;
   std::optional<market::Ledger> ledger_;

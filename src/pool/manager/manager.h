@@ -81,6 +81,7 @@ class Manager {
   void update_preferred_voters();
   Task<> poll_members();
   void inherit_latency_miss();
+  void update_target_p99();
   [[nodiscard]] proto::PoolCommand make_latency_command() const;
   Task<> record_latency_state();
   [[nodiscard]] bool has_inherited_latency_miss() const;

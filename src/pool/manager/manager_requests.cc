@@ -136,6 +136,7 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
   };
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await commit_change([&] { return make_command(context_.state, request, choose_shard_count); }));
+  update_target_p99();
   proto::SetPoolTargetRequest::Response response;
   *response.mutable_target() = context_.state.get_target();
   for (auto& [server_id, member] : context_.observations.members) member.rejections.clear();

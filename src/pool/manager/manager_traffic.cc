@@ -79,6 +79,11 @@ void Manager::inherit_latency_miss() {
   if (context_.state.get_header().has_missed_p99()) inherited_miss_end_time_ = get_recorded_miss_end_time(context_);
 }
 
+void Manager::update_target_p99() {
+  if (traffic_.set_target_p99(context_.get_time(), context_.state.get_target().p99_us()))
+    inherited_miss_end_time_ = TimePoint::min();
+}
+
 // The end of a miss is recorded only once it has stopped advancing, so a lasting miss causes no further commits.
 proto::PoolCommand Manager::make_latency_command() const {
   proto::PoolCommand command;
@@ -115,6 +120,7 @@ proto::PoolCommand Manager::make_slo_command() {
 Task<> Manager::record_latency_state() {
   const auto make_command = [this] { return make_latency_command(); };
   while (true) {
+    update_target_p99();
     co_await sleep_until(context_.server.runtime, context_.server.runtime.get_next_tick(kLatencyCheckInterval));
     (co_await context_.log.commit_command(make_command)).IgnoreError();
     (co_await context_.log.commit_command([this] { return make_slo_command(); })).IgnoreError();

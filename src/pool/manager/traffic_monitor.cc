@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 #include <ranges>
+#include <utility>
 
 namespace fedpool::pool {
 namespace {
@@ -24,6 +25,14 @@ bool TrafficSummary::has_missed_p99() const {
          permitted_count + kStandardDeviationCount * std::sqrt(permitted_count) + kIgnoredLateCount;
 }
 
+bool TrafficMonitor::set_target_p99(TimePoint now, uint64_t p99_us) {
+  const uint64_t previous_us = std::exchange(target_p99_us_, p99_us);
+  if (previous_us == 0 || p99_us <= previous_us) return false;
+  for (Sample& sample : counts_by_second_) sample.traffic.late_count = sample.traffic.within_budget_count = 0;
+  raise_time_ = now;
+  return true;
+}
+
 void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count) {
   std::erase_if(rates_by_gateway_, [&](const auto& entry) { return now > entry.second.time + kRateLifetime; });
   if (const double interval_s = static_cast<double>(report.interval_us()) / 1e6;
@@ -38,7 +47,9 @@ void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest
   if (counts_by_second_.empty() || now >= counts_by_second_.back().time + 1s) counts_by_second_.push_back({now});
   TrafficSummary& counts = counts_by_second_.back().traffic;
   counts.within_budget_count += report.within_budget_count();
-  counts.late_count += report.late_count();
+  // A gateway learns of a raise only from the response to a report.
+  if (now > raise_time_ + kRateLifetime || report.max_latency_us() > target_p99_us_)
+    counts.late_count += report.late_count();
   counts.error_count += report.error_count();
 
   shard_units_.resize(shard_count);

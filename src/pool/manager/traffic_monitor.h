@@ -33,6 +33,8 @@ struct TrafficSummary {
 // Aggregates the gateways' reports for one pool. Performs no I/O.
 class TrafficMonitor {
  public:
+  // A raise discards the late counts, which refer to the former target. Returns whether this is one.
+  bool set_target_p99(TimePoint now, uint64_t p99_us);
   void add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count);
   [[nodiscard]] TrafficSummary get_summary(TimePoint now) const;
   // Returns until when the summary can show a missed p99 if no further request is late, or TimePoint::min().
@@ -48,6 +50,8 @@ class TrafficMonitor {
     TrafficSummary traffic;
   };
 
+  uint64_t target_p99_us_ = 0;
+  TimePoint raise_time_ = TimePoint::min();
   std::map<uint64_t, Sample> rates_by_gateway_;
   std::deque<Sample> counts_by_second_;
   std::vector<double> shard_units_;

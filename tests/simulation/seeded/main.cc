@@ -11,9 +11,13 @@
 namespace fedpool::simulation {
 namespace {
 
-bool simulate_seeds(const RunnerOptions& options) {
+bool simulate_seeds(const RunnerOptions& options, const std::map<uint64_t, std::string>& expected_failures) {
+  size_t expected_count = 0;
   const RunTotals totals = run_seeds(options, [&](uint64_t seed, std::string_view output) {
     fmt::print("seed {} failed ({}): {}", seed, describe_scenario(draw_scenario(seed, options.focus)), output);
+    const auto expected = expected_failures.find(seed);
+    if (expected != expected_failures.end() && output.find(expected->second) != std::string_view::npos)
+      ++expected_count;
     return true;
   });
   size_t covered_count = 0;
@@ -28,7 +32,9 @@ bool simulate_seeds(const RunnerOptions& options) {
       "cpu_seconds_per_seed={:.3f}\n",
       totals.seed_count, totals.failure_count, totals.replay_count, covered_count, totals.coverage_counts.size(),
       totals.event_count, totals.trace_hash, totals.simulated_seconds / 3600, totals.cpu_seconds / totals.seed_count);
-  return totals.failure_count == 0;
+  if (expected_count < expected_failures.size())
+    fmt::print("a seed of --expected-failure did not fail with its text\n");
+  return totals.failure_count == expected_count && expected_count == expected_failures.size();
 }
 
 // Runs seeds until one has the violation and passes without the bug. Returns a description of the first such seed.
@@ -78,6 +84,7 @@ int main(int argument_count, char** arguments) {
   std::string planted_bug;
   std::vector<std::string> bugs_to_find;
   std::string violation;
+  std::map<uint64_t, std::string> expected_failures;
 
   CLI::App app("Runs fedpool clusters under seeded faults in simulated time. Exits with 1 if a check fails.");
   app.option_defaults()->always_capture_default();
@@ -122,6 +129,8 @@ int main(int argument_count, char** arguments) {
                  "Require that each of these bugs violates safety in one of the seeds")
       ->check(CLI::IsMember(test_hooks::get_planted_bugs()));
   app.add_option("--violation", violation, "With --find-planted-bugs: require a failure with this text instead");
+  app.add_option("--expected-failure", expected_failures,
+                 "A seed that shows a known issue, and the text of its failure");
   CLI11_PARSE(app, argument_count, arguments);
 
   simulation::register_fault_counters();
@@ -131,7 +140,7 @@ int main(int argument_count, char** arguments) {
     fmt::print("seed {} passed: trace_hash={:016x} events={}\n", *replay_seed, result.trace_hash, result.event_count);
     return EXIT_SUCCESS;
   }
-  const bool has_passed = bugs_to_find.empty() ? simulation::simulate_seeds(options)
+  const bool has_passed = bugs_to_find.empty() ? simulation::simulate_seeds(options, expected_failures)
                                                : simulation::find_planted_bugs(options, bugs_to_find, violation);
   return has_passed ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -48,5 +48,16 @@ TEST(TrafficMonitor, SkewLastsOnlyIfTwoPeriodsAgree) {
   EXPECT_FALSE(run_period(1, 50));
 }
 
+TEST(TrafficMonitor, RaisedTargetDiscardsTheLateCounts) {
+  TrafficMonitor monitor;
+  monitor.set_target_p99(kStart, 50);
+  monitor.add_report(kStart, make_report(1, 1000, 500), 1);
+  monitor.set_target_p99(kStart + 1s, 10'000);
+  monitor.add_report(kStart + 2s, make_report(1, 1000, 500), 1);
+  EXPECT_FALSE(monitor.get_summary(kStart + 2s).has_missed_p99());
+  monitor.add_report(kStart + 5s, make_report(1, 1000, 500), 1);
+  EXPECT_TRUE(monitor.get_summary(kStart + 5s).has_missed_p99());
+}
+
 }  // namespace
 }  // namespace fedpool::pool

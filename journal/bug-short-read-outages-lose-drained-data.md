@@ -9,12 +9,7 @@ timer. The destination stored markers, and the intact source was released.
 **Fix.** Resetting the timer would leave the same loss after one outage of 60 s. So an outage is never data loss now: the
 server stops, as it already did for index pages, and its pools treat it as down. A successful read resets the timer.
 
-Two failed reads around one successful read of a superblock also counted as an unreadable block, which a device with
-intermittent failures soon produces. Reads and recovery now share `retry_read`, which takes seven failures with a successful
-probe between each two. A device whose superblocks stay readable while all else fails still looks like unreadable blocks.
+**Cost.** A server with a dead disk exits instead of answering with errors.
 
-**Cost.** Each read of a bad sector makes seven attempts instead of two. A server with a dead disk exits instead of
-answering with errors.
-
-**Tests.** `StoreReadErrorTest.OutageOfTheWholeDeviceStopsTheStoreAfterAMinuteAndIsNeverDataLoss` replaces the test that
-required data loss after a minute. `FailuresThatAlternateWithSuccessfulReadsAreNoDataLoss` is new.
+**Test.** `StoreReadErrorTest.OutageOfTheWholeDeviceStopsTheStoreAfterAMinuteAndIsNeverDataLoss` replaces the test that
+required data loss after a minute.

@@ -7,6 +7,7 @@
 
 #include <array>
 
+#include "base/directory_sync.h"
 #include "base/file_descriptor.h"
 #include "base/units.h"
 
@@ -30,7 +31,7 @@ Status replace_file(const std::filesystem::path& path, std::string_view contents
   if (file.is_open()) {
     errno = ENOSPC;  // A short write sets no error code.
     if (write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
-        ::rename(temporary_path.c_str(), path.c_str()) == 0)
+        ::rename(temporary_path.c_str(), path.c_str()) == 0 && sync_parent_directory(path))
       return absl::OkStatus();
   }
   return absl::ErrnoToStatus(errno, "cannot write " + path.string());

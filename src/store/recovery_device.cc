@@ -10,14 +10,21 @@ namespace {
 constexpr size_t kMaxUnreadableBlocks = 256;
 // Zeros would mean that the block was never written.
 constexpr uint8_t kFillByte = 0xA5;
-// On a device that fails intermittently, a few failures may well alternate with successful reads of the superblock.
+// On a device that fails intermittently, a few failures may well alternate with successful reads of other blocks.
 constexpr int kReadRetryCount = 6;
 
-Task<bool> is_superblock_readable(Device& device) {
-  for (BlockAddress address = 0; address < kSuperblockCount; ++address) {
-    if ((co_await read_run(device, {address, 1})).ok()) co_return true;
+Task<bool> is_either_readable(Device& device, uint64_t first_address, uint64_t second_address) {
+  for (const uint64_t address : {first_address, second_address}) {
+    if ((co_await device.read(to_byte_count(address), kBlockBytes)).ok()) co_return true;
   }
   co_return false;
+}
+
+// The superblocks alone do not tell, because a cache in front of the failed medium is likely to hold them.
+Task<bool> is_device_readable(Device& device) {
+  const uint64_t block_count = device.get_size_bytes() / kBlockBytes;
+  if (!co_await is_either_readable(device, 0, 1)) co_return false;
+  co_return co_await is_either_readable(device, block_count - 1, block_count / 4 * 3);
 }
 
 }  // namespace
@@ -52,7 +59,7 @@ Task<Result<Buffer>> RecoveryDevice::read_block(uint64_t offset) {
 
 Task<Result<std::optional<Buffer>>> retry_read(Device& device, BlockRun run, Status error) {
   for (int retry_index = 0; retry_index < kReadRetryCount; ++retry_index) {
-    if (!co_await is_superblock_readable(device)) co_return error;
+    if (!co_await is_device_readable(device)) co_return error;
     if (Result<Buffer> blocks = co_await read_run(device, run); blocks.ok()) co_return *std::move(blocks);
   }
   co_return std::nullopt;

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <ranges>
 
+#include "base/directory_sync.h"
 #include "runtime/linux/acquire_with_retry.h"
 
 namespace fedpool {
@@ -26,12 +27,6 @@ bool write_zeros(int descriptor, uint64_t size_bytes) {
     offset += byte_count;
   }
   return true;
-}
-
-bool sync_parent_directory(const std::string& path) {
-  const std::filesystem::path parent = std::filesystem::path(path).parent_path() / ".";
-  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_CLOEXEC));
-  return directory.is_open() && fsync(directory.get()) == 0;
 }
 
 // Sets the size first, so that a crash never leaves a short file.

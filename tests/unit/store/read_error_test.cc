@@ -141,10 +141,17 @@ TEST_F(StoreReadErrorTest, OutageOfTheWholeDeviceStopsTheStoreAfterAMinuteAndIsN
 TEST_F(StoreReadErrorTest, FailuresThatAlternateWithSuccessfulReadsAreNoDataLoss) {
   for (uint64_t failure_count = 1; failure_count <= 6; ++failure_count) {
     for (uint64_t index = 0; index < failure_count; ++index) {
-      faults.failing_read_indices.insert(faults.read_count + 2 * index);
+      faults.failing_read_indices.insert(faults.read_count + 3 * index);
     }
     EXPECT_TRUE(has_data({0, 1}, {1, 1})) << failure_count;
   }
+}
+
+TEST_F(StoreReadErrorTest, OutageBehindACacheOfTheSuperblocksIsNoDataLoss) {
+  for (uint64_t address = kSuperblockCount; address < geometry.data.get_end(); ++address) {
+    device.make_block_unreadable(to_byte_count(address));
+  }
+  EXPECT_THAT(read({0, 1}), has_error(StatusCode::kInternal));
 }
 
 TEST_F(StoreReadErrorTest, OutageDuringRecoveryLosesNoAcknowledgedWrite) {

@@ -6,6 +6,7 @@
 #include "store/format/parity_group.h"
 #include "store/index/checkpoint_writer.h"
 #include "store/index/flush_builder.h"
+#include "store/index/page_compaction.h"
 #include "store/journal/record_resolver.h"
 
 namespace fedpool::store {
@@ -20,8 +21,8 @@ constexpr double kMaxPagedFillFraction = 0.7;
 
 Status make_no_space_error() {
   return absl::ResourceExhaustedError(
-      "the block index does not fit in the new disk format, so the device keeps its format; drain this server with the "
-      "previous version of fedpool");
+      "the block index does not fit in the new disk format, so the device keeps its format; start the previous version "
+      "of fedpool, and move or delete volumes");
 }
 
 // Returns where the old checkpoint and its parity are, or would be, in the region with `region_index`.
@@ -62,36 +63,80 @@ FreeSpaceMap find_unused_page_blocks(BlockRun page_region, const Superblock& old
   return page_space;
 }
 
-Task<Status> flush_leaves(Device& device, ObjectRange range, FreeSpaceMap& page_space, BlockIndex& index) {
-  FlushRecord record{range.object_id, range.blocks};
-  std::vector<DeviceWrite> writes;
-  if (!build_pages(index.list_extents(range), page_space, record, writes)) co_return make_no_space_error();
-  coalesce_writes(writes);
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_in_order(device, writes));
-  std::vector<BlockRun> freed_runs;
-  if (!index.apply_record(record, freed_runs)) co_return absl::DataLossError("the block index is corrupt");
-  for (const BlockRun run : freed_runs) page_space.mark_free(run);
-  co_return absl::OkStatus();
-}
+// Writes the pages of an index, the small ones into shared blocks.
+class PageWriter {
+ public:
+  PageWriter(Device& device, FreeSpaceMap page_space, BlockIndex& index)
+      : device_(device), page_space_(std::move(page_space)), index_(index) {}
 
-// Flushes either the leaves that have pages or the others.
-Task<Status> flush_object(Device& device, ObjectId object_id, bool selects_pages, FreeSpaceMap& page_space,
-                          BlockIndex& index) {
-  for (BlockRange blocks; blocks.end < kAllBlocks.end; blocks.begin = blocks.end) {
-    const LeafDirectory& leaves = index.get_object(object_id).leaves;
-    const bool has_pages = leaves.find_leaf(blocks.begin).leaf->page != nullptr;
-    uint64_t byte_count = 0;
-    leaves.visit_leaves({blocks.begin, kAllBlocks.end}, [&](LeafView view) {
-      if ((view.leaf->page != nullptr) != has_pages) return false;
-      blocks.end = view.blocks.end;
-      byte_count += estimate_page_bytes(*view.leaf);
-      return byte_count < kFlushStepBytes;
-    });
-    if (has_pages == selects_pages)
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await flush_leaves(device, {object_id, blocks}, page_space, index));
+  // Flushes either the leaves that have pages or the others. Small ones may wait for flush_small_leaves().
+  Task<Status> flush_object(ObjectId object_id, bool selects_pages) {
+    for (BlockRange blocks; blocks.end < kAllBlocks.end; blocks.begin = blocks.end) {
+      const LeafDirectory& leaves = index_.get_object(object_id).leaves;
+      const bool has_pages = leaves.find_leaf(blocks.begin).leaf->page != nullptr;
+      uint64_t byte_count = 0;
+      leaves.visit_leaves({blocks.begin, kAllBlocks.end}, [&](LeafView view) {
+        if ((view.leaf->page != nullptr) != has_pages) return false;
+        blocks.end = view.blocks.end;
+        byte_count += estimate_page_bytes(*view.leaf);
+        return byte_count < kFlushStepBytes;
+      });
+      if (has_pages == selects_pages) FEDPOOL_CO_RETURN_IF_ERROR(co_await flush_leaves({object_id, blocks}));
+    }
+    co_return absl::OkStatus();
   }
-  co_return absl::OkStatus();
-}
+
+  Task<Status> flush_small_leaves() {
+    if (small_flushes_.empty()) co_return absl::OkStatus();
+    PageMoveRecord move;
+    for (const FlushRecord& flush : small_flushes_) {
+      const FlushRecord::Page& page = flush.pages.front();
+      move.pages.push_back({flush.object_id, page.begin, page.location.checksum,
+                            static_cast<uint16_t>(page.location.byte_count), page.contents});
+    }
+    std::vector<DeviceWrite> writes;
+    if (!build_shared_pages(page_space_, move, writes)) co_return make_no_space_error();
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_in_order(device_, writes));
+    small_page_bytes_ = 0;
+    for (FlushRecord& flush : std::exchange(small_flushes_, {})) FEDPOOL_CO_RETURN_IF_ERROR(apply_record(flush));
+    co_return apply_record(move);
+  }
+
+ private:
+  Task<Status> flush_leaves(ObjectRange range) {
+    const StoredExtentList extents = index_.list_extents(range);
+    FlushRecord record{range.object_id, range.blocks};
+    if (!extents.empty() && ExtentPage::count_fitting_extents(extents, ExtentPage::kMaxBytes / 2) == extents.size()) {
+      encode_pages(extents, record);
+      const uint32_t page_bytes = record.pages.front().location.byte_count;
+      if (small_page_bytes_ + page_bytes > ExtentPage::kMaxBytes)
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await flush_small_leaves());
+      small_page_bytes_ += page_bytes;
+      small_flushes_.push_back(std::move(record));
+      co_return absl::OkStatus();
+    }
+    std::vector<DeviceWrite> writes;
+    if (!build_pages(extents, page_space_, record, writes)) co_return make_no_space_error();
+    coalesce_writes(writes);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_in_order(device_, writes));
+    co_return apply_record(record);
+  }
+
+  template <typename Record>
+  Status apply_record(Record& record) {
+    std::vector<BlockRun> freed_runs;
+    if (!index_.apply_record(record, freed_runs)) return absl::DataLossError("the block index is corrupt");
+    for (const BlockRun run : freed_runs) page_space_.mark_free(run);
+    return absl::OkStatus();
+  }
+
+  Device& device_;
+  FreeSpaceMap page_space_;
+  BlockIndex& index_;
+  // Each has one page, without blocks.
+  std::vector<FlushRecord> small_flushes_;
+  uint64_t small_page_bytes_ = 0;
+};
 
 // Returns the objects with the sizes of their extents outside pages, the largest first.
 std::vector<std::pair<uint64_t, ObjectId>> list_object_sizes(const BlockIndex& index) {
@@ -157,19 +202,23 @@ Task<Status> migrate_state(Device& device, Superblock& superblock, StoreState& s
     FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(device, superblock));
   }
   const Geometry geometry = compute_geometry(superblock.device_bytes);
-  FreeSpaceMap page_space = find_unused_page_blocks(geometry.index_pages, superblock);
+  PageWriter writer(device, find_unused_page_blocks(geometry.index_pages, superblock), index);
   const auto sizes = list_object_sizes(index);
   for (const auto& [byte_count, object_id] : sizes) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await flush_object(device, object_id, /*selects_pages=*/true, page_space, index));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await writer.flush_object(object_id, /*selects_pages=*/true));
   }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await writer.flush_small_leaves());
+  Status status;
   for (const auto& [byte_count, object_id] : sizes) {
     if (byte_count < 2 * kBlockBytes && index.get_encoded_bytes() <= geometry.index_capacity_bytes) break;
-    const Status status = co_await flush_object(device, object_id, /*selects_pages=*/false, page_space, index);
-    if (absl::IsResourceExhausted(status)) break;
-    FEDPOOL_CO_RETURN_IF_ERROR(status);
+    status = co_await writer.flush_object(object_id, /*selects_pages=*/false);
+    if (!status.ok()) break;
   }
+  if (status.ok()) status = co_await writer.flush_small_leaves();
+  if (!absl::IsResourceExhausted(status)) FEDPOOL_CO_RETURN_IF_ERROR(status);
   if (index.get_encoded_bytes() > geometry.index_capacity_bytes) co_return make_no_space_error();
   superblock.format_version = kFormatVersion;
+  superblock.required_features |= kSharedPageBlocksFeature;
   superblock.first_page_number = next_page_number;
   co_return co_await write_initial_checkpoint(device, state, superblock);
 }

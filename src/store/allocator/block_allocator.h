@@ -34,6 +34,7 @@ class BlockAllocator {
 
   void free_run(BlockRun run) { (geometry_.data.contains(run) ? free_space_ : page_space_).mark_free(run); }
   FreeSpaceMap& get_page_space() { return page_space_; }
+  FreeSpaceMap& get_data_space() { return free_space_; }
   void free_tail(BlockAddress tail_address) { tail_areas_.unpin_tail(tail_address); }
   [[nodiscard]] std::vector<BlockRun> list_tail_areas() const { return tail_areas_.list_areas(); }
   // Returns the share of the free blocks that follow another free block.

@@ -23,7 +23,7 @@ ObjectRecord read_object_record(Decoder& decoder) {
 LeafRecord read_leaf_record(const Geometry& geometry, Decoder& decoder) {
   LeafRecord record{decoder.read_varint(kAllBlocks.end - 1), read_summary(decoder)};
   if (decoder.read_varint(1) == 1) {
-    record.page = {read_page_location(geometry.index_pages, decoder), read_version(decoder)};
+    record.page = {read_page_location(geometry, decoder), read_version(decoder)};
   }
   record.recent = read_extents(record.begin, geometry.data, decoder);
   return record;
@@ -41,6 +41,15 @@ LegacyExtentsRecord read_legacy_extents_record(BlockRun data_region, Decoder& de
 }
 
 }  // namespace
+
+uint64_t bound_leaf_record_bytes(uint64_t begin, std::optional<Version> page_version_bound) {
+  using google::protobuf::io::CodedOutputStream;
+  // The frame, the summary and the flag of the page; the location with four runs, and an epoch.
+  constexpr uint64_t kMaxCommonBytes = 5 + 27 + 1;
+  constexpr uint64_t kMaxPageBytes = 35 + 8;
+  return kMaxCommonBytes + CodedOutputStream::VarintSize64(begin) +
+         (page_version_bound ? kMaxPageBytes + CodedOutputStream::VarintSize64(page_version_bound->sequence) : 0);
+}
 
 void encode_record(const ObjectRecord& record, Encoder& encoder) {
   const RecordFrame frame(encoder, RecordType::kObject);

@@ -46,6 +46,10 @@ struct LegacyExtentsRecord {
 
 using CheckpointRecord = std::variant<ObjectRecord, LeafRecord, BitmapRecord, LegacyExtentsRecord, MetadataRecord>;
 
+// Returns an upper bound of the size of a LeafRecord without its recent extents, wherever its page is. It is at most
+// kEncodedLeafBytes.
+uint64_t bound_leaf_record_bytes(uint64_t begin, std::optional<Version> page_version_bound);
+
 // Each appends the record with its length prefix.
 void encode_record(const ObjectRecord& record, Encoder& encoder);
 void encode_record(const LeafRecord& record, Encoder& encoder);

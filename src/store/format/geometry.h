@@ -47,12 +47,15 @@ inline constexpr BlockRun kTailSlots{kSuperblockCount, kTailSlotCount* kTailSlot
 // Upper bounds of encoded sizes in a checkpoint.
 inline constexpr uint64_t kEncodedExtentBytes = 24;
 inline constexpr uint64_t kEncodedChecksumBytes = 4;
-inline constexpr uint64_t kEncodedObjectBytes = 64;
+inline constexpr uint64_t kEncodedObjectBytes = 43;
 inline constexpr uint64_t kEncodedLeafBytes = 96;
 // A leaf without a page splits into parts of at least this size.
 inline constexpr uint64_t kMinSplitLeafBytes = 2 * kKiB;
 // A checkpoint has this much room above Geometry::index_capacity_bytes.
 inline constexpr uint64_t kIndexReserveBytes = 7 * kKiB;
+
+// A page takes two blocks at least. So many of the data region may hold pages if their own region has no free ones.
+inline constexpr uint32_t kMinPageBlocks = 2;
 
 // The regions and limits of a store. They are a function of the device size and the format version.
 struct Geometry {
@@ -67,7 +70,7 @@ struct Geometry {
   uint64_t metadata_capacity_bytes = 0;
 
   [[nodiscard]] bool is_legacy() const { return index_pages.block_count == 0; }
-  [[nodiscard]] uint32_t get_spare_blocks() const { return data.block_count - capacity_blocks; }
+  [[nodiscard]] uint32_t get_spare_blocks() const { return data.block_count - capacity_blocks - kMinPageBlocks; }
   [[nodiscard]] uint32_t get_page_count() const { return journal.block_count / page_copy_count; }
   [[nodiscard]] BlockAddress get_page_address(uint64_t page_number) const {
     return journal.address + page_number % get_page_count() * page_copy_count;

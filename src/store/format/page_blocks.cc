@@ -17,10 +17,10 @@ std::array<uint8_t, kBlockBytes> compute_xor(ByteSpan blocks) {
 
 }  // namespace
 
-Buffer encode_page_blocks(const ExtentPage& page, PageLocation& location) {
-  location.byte_count = page.get_bytes().size();
+Buffer encode_page_blocks(ByteSpan bytes, PageLocation& location) {
+  location.byte_count = bytes.size();
   Buffer blocks = Buffer::allocate_zeroed(to_byte_count(location.get_block_count()));
-  std::ranges::copy(page.get_bytes(), blocks.begin());
+  std::ranges::copy(bytes, blocks.begin());
   std::ranges::copy(compute_xor(blocks), blocks.end() - kBlockBytes);
   location.checksum = compute_checksum(blocks);
   return blocks;

@@ -7,6 +7,9 @@ namespace {
 constexpr uint64_t kHasData = 1;
 constexpr uint64_t kIsMarked = 2;
 constexpr int kFlagBits = 2;
+// In the byte count of a page location.
+constexpr uint64_t kIsShared = 1 << 14;
+static_assert(ExtentPage::kMaxBytes < kIsShared);
 
 }  // namespace
 
@@ -75,14 +78,26 @@ ExtentSummary read_summary(Decoder& decoder) {
 
 void put_page_location(const PageLocation& location, Encoder& encoder) {
   encoder.put_fixed(location.checksum);
-  encoder.put_varint(location.byte_count);
+  encoder.put_varint(location.byte_count | (location.is_shared() ? kIsShared : 0));
+  if (location.is_shared()) {
+    encoder.put_varint(location.shared_offset);
+    encoder.put_varint(location.shared_byte_count);
+  }
   put_runs(location.runs, encoder);
 }
 
-PageLocation read_page_location(BlockRun page_region, Decoder& decoder) {
-  PageLocation location{.checksum = decoder.read_fixed<uint64_t>(),
-                        .byte_count = static_cast<uint32_t>(decoder.read_varint(ExtentPage::kMaxBytes))};
-  location.runs = read_runs(location.get_block_count(), page_region, decoder);
+PageLocation read_page_location(const Geometry& geometry, Decoder& decoder) {
+  PageLocation location{.checksum = decoder.read_fixed<uint64_t>()};
+  const uint64_t count_and_flag = decoder.read_varint();
+  if (decoder.require((count_and_flag & ~kIsShared) <= ExtentPage::kMaxBytes))
+    location.byte_count = count_and_flag & ~kIsShared;
+  if ((count_and_flag & kIsShared) != 0) {
+    location.shared_offset = decoder.read_varint(location.byte_count);
+    location.shared_byte_count = decoder.read_varint(location.byte_count - location.shared_offset);
+  }
+  location.runs = read_runs(location.get_block_count(), {0, static_cast<uint32_t>(geometry.data.get_end())}, decoder);
+  for (const BlockRun run : location.runs)
+    decoder.require(geometry.index_pages.contains(run) || geometry.data.contains(run));
   return location;
 }
 

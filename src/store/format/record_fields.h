@@ -16,7 +16,8 @@ enum class RecordType : uint8_t {
   kFlush,
   kObject,
   kLeaf,
-  kBitmap
+  kBitmap,
+  kPageMove
 };
 
 inline constexpr size_t kLengthPrefixBytes = sizeof(uint32_t);
@@ -62,7 +63,7 @@ RunList read_runs(uint64_t block_count, BlockRun region, Decoder& decoder);
 void put_summary(const ExtentSummary& summary, Encoder& encoder);
 ExtentSummary read_summary(Decoder& decoder);
 void put_page_location(const PageLocation& location, Encoder& encoder);
-PageLocation read_page_location(BlockRun page_region, Decoder& decoder);
+PageLocation read_page_location(const Geometry& geometry, Decoder& decoder);
 MetadataRecord read_metadata_record(Decoder& decoder);
 
 // Encodes or decodes sorted extents without their checksums, each relative to the one before.

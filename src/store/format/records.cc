@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kMaxHeaderBytes = 80;
 constexpr uint64_t kMaxRunBytes = 6;
 constexpr uint64_t kMaxReclaimedRunBytes = 7;
+constexpr uint64_t kMaxMovedPageBytes = 29;
 
 void put_previous_extents(const StoredExtentList& extents, ExtentCodec codec, Encoder& encoder) {
   for (const StoredExtent& extent : extents) codec.put_extent(extent, encoder);
@@ -110,12 +111,35 @@ void encode_record(const FlushRecord& record, Encoder& encoder) {
   }
 }
 
-FlushRecord read_flush_record(BlockRun page_region, Decoder& decoder) {
+FlushRecord read_flush_record(const Geometry& geometry, Decoder& decoder) {
   FlushRecord record{read_object_id(decoder), read_range(0, decoder).blocks};
   while (decoder.has_input()) {
     const uint64_t begin = decoder.read_varint(record.blocks.end - 1);
     decoder.require(record.pages.empty() ? begin == record.blocks.begin : begin > record.pages.back().begin);
-    record.pages.push_back({begin, read_summary(decoder), read_page_location(page_region, decoder)});
+    record.pages.push_back({begin, read_summary(decoder), read_page_location(geometry, decoder)});
+  }
+  return record;
+}
+
+void encode_record(const PageMoveRecord& record, Encoder& encoder) {
+  const RecordFrame frame(encoder, RecordType::kPageMove);
+  put_page_location(record.location, encoder);
+  for (const PageMoveRecord::Page& page : record.pages) {
+    put_object_id(page.object_id, encoder);
+    encoder.put_varint(page.begin);
+    encoder.put_fixed(page.old_checksum);
+    encoder.put_varint(page.byte_count);
+  }
+}
+
+PageMoveRecord read_page_move_record(const Geometry& geometry, Decoder& decoder) {
+  PageMoveRecord record{read_page_location(geometry, decoder)};
+  for (uint32_t remaining_bytes = record.location.byte_count; decoder.has_input();
+       remaining_bytes -= record.pages.back().byte_count) {
+    record.pages.push_back({read_object_id(decoder), decoder.read_varint(kAllBlocks.end - 1),
+                            decoder.read_fixed<uint64_t>(),
+                            static_cast<uint16_t>(decoder.read_varint(remaining_bytes))});
+    decoder.require(record.pages.back().byte_count > 0);
   }
   return record;
 }
@@ -129,6 +153,7 @@ uint64_t get_max_body_bytes(const DiscardRecord& record) { return record.previou
 uint64_t get_max_body_bytes(const ClearRecord& /*record*/) { return 0; }
 uint64_t get_max_body_bytes(const ReclaimRecord& record) { return record.data_runs.size() * kMaxReclaimedRunBytes; }
 uint64_t get_max_body_bytes(const FlushRecord& record) { return record.pages.size() * kEncodedLeafBytes; }
+uint64_t get_max_body_bytes(const PageMoveRecord& record) { return record.pages.size() * kMaxMovedPageBytes; }
 
 uint64_t get_max_body_bytes(const MetadataRecord& record) {
   uint64_t byte_count = 0;
@@ -169,7 +194,9 @@ std::optional<JournalRecord> decode_journal_record(ByteSpan bytes, const Geometr
     case RecordType::kReclaim:
       return finish_record<JournalRecord>(read_reclaim_record(geometry.data, decoder), decoder);
     case RecordType::kFlush:
-      return finish_record<JournalRecord>(read_flush_record(geometry.index_pages, decoder), decoder);
+      return finish_record<JournalRecord>(read_flush_record(geometry, decoder), decoder);
+    case RecordType::kPageMove:
+      return finish_record<JournalRecord>(read_page_move_record(geometry, decoder), decoder);
     case RecordType::kMetadata:
       return finish_record<JournalRecord>(read_metadata_record(decoder), decoder);
     default:

@@ -67,11 +67,26 @@ struct FlushRecord {
   std::vector<Page> pages;  // Empty if there is no extent.
 };
 
+// Moves pages, unchanged, into blocks that they share. It skips a page that its leaf no longer has.
+struct PageMoveRecord {
+  struct Page {
+    ObjectId object_id;
+    uint64_t begin = 0;         // Of its leaf.
+    uint64_t old_checksum = 0;  // Of its location.
+    uint16_t byte_count = 0;
+    std::optional<ExtentPage> contents;  // Not part of the encoding.
+  };
+
+  PageLocation location;  // Of all pages together.
+  std::vector<Page> pages;
+};
+
 struct MetadataRecord {
   std::vector<MetadataChange> changes;
 };
 
-using JournalRecord = std::variant<WriteRecord, DiscardRecord, ClearRecord, ReclaimRecord, FlushRecord, MetadataRecord>;
+using JournalRecord =
+    std::variant<WriteRecord, DiscardRecord, ClearRecord, ReclaimRecord, FlushRecord, PageMoveRecord, MetadataRecord>;
 
 // Both append the record with its length prefix.
 void encode_journal_record(const JournalRecord& record, Encoder& encoder);

@@ -15,6 +15,18 @@ constexpr int kMaxExaminedCandidates = 256;
 
 bool should_split(const Leaf& leaf) { return !leaf.page && leaf.recent.get_size_bytes() > kMaxPagelessLeafBytes; }
 
+uint64_t bound_record_bytes(const Leaf& leaf) {
+  return bound_leaf_record_bytes(leaf.candidate.begin,
+                                 leaf.page ? std::optional(leaf.page->get_version_bound()) : std::nullopt);
+}
+
+// Whether a flush shrinks the resident index, however few recent bytes the leaf has: it must not split the page.
+bool is_small_flush_useful(const Leaf& leaf) {
+  if (leaf.page) return leaf.recent.get_size_bytes() > 0 && leaf.page->get_location().get_page_bytes() < kBlockBytes;
+  return leaf.recent.get_size_bytes() + bound_record_bytes(leaf) >
+         bound_leaf_record_bytes(leaf.candidate.begin, leaf.summary.version_bound);
+}
+
 // Returns a leaf without a page.
 Leaf make_leaf(std::span<const StoredExtent> extents) {
   Leaf leaf{.recent = ExtentBuffer(extents)};
@@ -55,7 +67,9 @@ size_t BlockIndex::get_rank(const Leaf& leaf) {
 
 void BlockIndex::list_candidate(const Leaf& leaf) {
   leaf.candidate.unlink();
-  if (const size_t rank = get_rank(leaf); rank > 0) candidates_by_rank_[rank].push_front(leaf.candidate);
+  if (const size_t rank = get_rank(leaf); rank > 0 || is_small_flush_useful(leaf)) {
+    candidates_by_rank_[rank].push_front(leaf.candidate);
+  }
 }
 
 LeafDirectory::Slot BlockIndex::add_leaf(ObjectId object_id, uint64_t begin, Leaf leaf) {
@@ -64,6 +78,8 @@ LeafDirectory::Slot BlockIndex::add_leaf(ObjectId object_id, uint64_t begin, Lea
   update_cache_capacity();
   leaf.candidate.object_id = object_id;
   leaf.candidate.begin = begin;
+  leaf_record_bytes_ += bound_record_bytes(leaf);
+  if (leaf.page) page_groups_.add_page(leaf.page->get_location(), object_id, begin);
   LeafDirectory::Slot slot{static_cast<uint32_t>(begin), std::make_shared<Leaf>(std::move(leaf))};
   list_candidate(*slot.leaf);
   return slot;
@@ -71,9 +87,10 @@ LeafDirectory::Slot BlockIndex::add_leaf(ObjectId object_id, uint64_t begin, Lea
 
 void BlockIndex::release_leaf(const Leaf& leaf, std::vector<BlockRun>& freed_runs) {
   --leaf_count_;
+  leaf_record_bytes_ -= bound_record_bytes(leaf);
   recent_bytes_ -= leaf.recent.get_size_bytes();
   leaf.candidate.unlink();
-  if (!leaf.page) return;
+  if (!leaf.page || !page_groups_.remove_page(leaf.page->get_location())) return;
   for (const BlockRun run : leaf.page->get_location().runs) free_run(run, freed_runs);
 }
 
@@ -241,6 +258,26 @@ bool BlockIndex::apply_record(FlushRecord& record, std::vector<BlockRun>& freed_
          leaves.get_summary().data_block_count == old_summary.data_block_count;
 }
 
+bool BlockIndex::apply_record(PageMoveRecord& record, std::vector<BlockRun>& freed_runs) {
+  for (const BlockRun run : record.location.runs) use_run(run);
+  bool is_used = false;
+  PageLocation location = record.location;
+  for (PageMoveRecord::Page& page : record.pages) {
+    location.shared_offset += std::exchange(location.shared_byte_count, page.byte_count);
+    const auto [blocks, leaf] = get_object(page.object_id).leaves.find_leaf(page.begin);
+    if (blocks.begin != page.begin || !leaf->page || leaf->page->get_location().checksum != page.old_checksum) continue;
+    const auto index_page = std::make_shared<IndexPage>(page_cache_, location, leaf->page->get_version_bound());
+    if (page.contents) index_page->set_contents(*std::move(page.contents));
+    const LeafDirectory::SlotList slots{
+        add_leaf(page.object_id, page.begin, {leaf->summary, index_page, leaf->recent})};
+    release_leaf(*edit_object(page.object_id).leaves.replace_leaves(blocks, slots).front().leaf, freed_runs);
+    is_used = true;
+  }
+  if (is_used) return true;
+  for (const BlockRun run : record.location.runs) free_run(run, freed_runs);
+  return true;
+}
+
 void BlockIndex::prefetch_leaves(std::span<const WriteRecord* const> records) const {
   absl::InlinedVector<const LeafDirectory*, kMaxTransferBlocks> directories;
   for (const WriteRecord* record : records) {
@@ -353,7 +390,7 @@ std::optional<ObjectRange> BlockIndex::find_next_leaf(IndexCursor cursor) const 
 std::optional<ObjectRange> BlockIndex::find_flush_candidate(uint64_t min_recent_bytes,
                                                             absl::FunctionRef<bool(ObjectRange)> is_eligible) const {
   int examined_count = 0;
-  for (size_t rank = kRankCount - 1; rank > 0 && rank >= min_recent_bytes / kRecentBytesPerRank; --rank) {
+  for (size_t rank = kRankCount; rank-- > min_recent_bytes / kRecentBytesPerRank;) {
     IntrusiveList<FlushCandidate>& candidates = candidates_by_rank_[rank];
     for (auto position = candidates.begin(); position != candidates.end();) {
       if (++examined_count > kMaxExaminedCandidates) return std::nullopt;

@@ -6,6 +6,7 @@
 
 #include "store/index/block_bitmap.h"
 #include "store/index/leaf_directory.h"
+#include "store/index/page_groups.h"
 #include "store/index/record_effect.h"
 
 namespace fedpool::store {
@@ -53,7 +54,8 @@ class BlockIndex {
   [[nodiscard]] bool apply_record(const DiscardRecord& record, std::vector<BlockRun>& freed_runs);
   [[nodiscard]] bool apply_record(const ClearRecord& record, std::vector<BlockRun>& freed_runs);
   [[nodiscard]] bool apply_record(const ReclaimRecord& record, std::vector<BlockRun>& freed_runs);
-  // Moves the contents out of the pages.
+  // Both move the contents out of the pages.
+  [[nodiscard]] bool apply_record(PageMoveRecord& record, std::vector<BlockRun>& freed_runs);
   [[nodiscard]] bool apply_record(FlushRecord& record, std::vector<BlockRun>& freed_runs);
 
   // Starts loading what applying `records` needs into the CPU cache, with overlapping misses.
@@ -99,14 +101,15 @@ class BlockIndex {
   [[nodiscard]] uint64_t get_recent_bytes() const { return recent_bytes_; }
   // Returns an upper bound of the size of the objects and leaves in a checkpoint.
   [[nodiscard]] uint64_t get_encoded_bytes() const {
-    return (objects_.size() + garbage_.size()) * kEncodedObjectBytes + leaf_count_ * kEncodedLeafBytes + recent_bytes_;
+    return (objects_.size() + garbage_.size()) * kEncodedObjectBytes + leaf_record_bytes_ + recent_bytes_;
   }
+  [[nodiscard]] const PageGroups& get_page_groups() const { return page_groups_; }
   [[nodiscard]] const PageCache& get_page_cache() const { return page_cache_; }
 
  private:
   friend ObjectSnapshot;
 
-  // Leaves are ranked for a flush in steps of this size. One with fewer recent bytes is never worth a flush.
+  // Leaves are ranked for a flush in steps of this size.
   static constexpr uint64_t kRecentBytesPerRank = 256;
   static constexpr size_t kRankCount = 65;
 
@@ -131,6 +134,7 @@ class BlockIndex {
   const uint64_t address_count_;
   const uint64_t memory_limit_bytes_;
   PageCache page_cache_;
+  PageGroups page_groups_;
   // Entries of removed leaves stay until a search meets them.
   mutable std::array<IntrusiveList<FlushCandidate>, kRankCount> candidates_by_rank_;
   ObjectMap objects_;
@@ -143,6 +147,7 @@ class BlockIndex {
   BlockBitmap used_blocks_;
   bool has_block_conflict_ = false;
   uint64_t leaf_count_ = 0;
+  uint64_t leaf_record_bytes_ = 0;  // Without the recent extents.
   uint64_t recent_bytes_ = 0;
   uint64_t data_block_count_ = 0;
   absl::btree_map<GrantId, uint64_t> data_blocks_by_grant_;  // Without zeros.

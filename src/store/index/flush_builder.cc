@@ -22,7 +22,7 @@ size_t count_page_extents(std::span<const StoredExtent> extents) {
 
 // An extent in a page takes about half of its size in a buffer; its checksums take the same.
 uint64_t estimate_page_bytes(const Leaf& leaf) {
-  return (leaf.page ? leaf.page->get_location().byte_count : 0) + leaf.recent.get_size_bytes() -
+  return (leaf.page ? leaf.page->get_location().get_page_bytes() : 0) + leaf.recent.get_size_bytes() -
          leaf.recent.get_extent_count() * kEncodedExtentBytes / 2;
 }
 
@@ -65,14 +65,14 @@ void encode_pages(std::span<const StoredExtent> extents, FlushRecord& record) {
 }
 
 bool build_pages(std::span<const StoredExtent> extents, FreeSpaceMap& free_space, FlushRecord& record,
-                 std::vector<DeviceWrite>& writes) {
+                 std::vector<DeviceWrite>& writes, uint32_t reserve_blocks) {
   encode_pages(extents, record);
   uint64_t block_count = 0;
   for (const FlushRecord::Page& page : record.pages) block_count += page.location.get_block_count();
-  if (block_count > free_space.get_free_block_count()) return false;
+  if (block_count > 0 && block_count + reserve_blocks > free_space.get_free_block_count()) return false;
   for (FlushRecord::Page& page : record.pages) {
     free_space.take_fewest_runs(page.location.get_block_count(), page.location.runs);
-    append_writes(page.location.runs, encode_page_blocks(page.contents.value(), page.location), writes);
+    append_writes(page.location.runs, encode_page_blocks(page.contents.value().get_bytes(), page.location), writes);
   }
   return true;
 }

@@ -20,8 +20,8 @@ size_t bound_page_count(std::span<const StoredExtent> extents);
 // Sets record.pages to hold `extents`. They have no blocks.
 void encode_pages(std::span<const StoredExtent> extents, FlushRecord& record);
 // As encode_pages(), and allocates their blocks from `free_space`, and appends their writes to `writes`.
-// Returns false, and changes neither of these two, if too few blocks are free.
+// Returns false, and changes neither of these two, if fewer than `reserve_blocks` would stay free.
 [[nodiscard]] bool build_pages(std::span<const StoredExtent> extents, FreeSpaceMap& free_space, FlushRecord& record,
-                               std::vector<DeviceWrite>& writes);
+                               std::vector<DeviceWrite>& writes, uint32_t reserve_blocks = 0);
 
 }  // namespace fedpool::store

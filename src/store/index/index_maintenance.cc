@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "store/index/flush_builder.h"
+#include "store/index/page_compaction.h"
 #include "store/memory_budget.h"
 
 namespace fedpool::store {
@@ -11,6 +12,8 @@ namespace {
 // The cost of a lookup grows with the recent changes of its leaf, so these apply whatever the total is.
 constexpr uint64_t kPacedLeafBytes = 4 * kKiB;
 constexpr uint64_t kUrgentLeafBytes = 12 * kKiB;
+// A leaf with fewer recent bytes is flushed only if the resident index is full.
+constexpr uint64_t kMinFlushedBytes = 256;
 constexpr size_t kMaxRunningFlushes = 16;
 // Limits the share of the processor that reclamation and loading take, however fast the device is.
 constexpr Duration kReclaimPause = 1ms;
@@ -51,10 +54,11 @@ IndexMaintenance::IndexMaintenance(Scheduler& scheduler, const Geometry& geometr
 
 void IndexMaintenance::start_steps() {
   const bool is_total_urgent = index_.get_recent_bytes() > max_recent_bytes_ + max_recent_bytes_ / 4;
-  start_urgent_flushes(is_total_urgent ? 0 : kUrgentLeafBytes);
+  start_urgent_flushes(is_total_urgent ? kMinFlushedBytes : kUrgentLeafBytes);
   if (!is_pacing_flushes_ && choose_paced_flush()) tasks_.spawn(run_paced_flushes());
   if (!is_pacing_reclaims_ && !index_.get_garbage().empty()) tasks_.spawn(run_paced_reclaims());
   if (is_page_region_full()) start_urgent_reclaim();
+  maybe_start_compaction();
 }
 
 void IndexMaintenance::start_urgent_reclaim() { tasks_.spawn(run_reclaim()); }
@@ -62,7 +66,8 @@ void IndexMaintenance::start_urgent_reclaim() { tasks_.spawn(run_reclaim()); }
 bool IndexMaintenance::shrink_index() {
   start_urgent_flushes(0);
   start_urgent_reclaim();
-  return is_reclaiming_ || !running_flushes_.empty();
+  maybe_start_compaction();
+  return is_reclaiming_ || is_compacting_ || !running_flushes_.empty();
 }
 
 std::optional<ObjectRange> IndexMaintenance::choose_flush(uint64_t min_recent_bytes) const {
@@ -78,7 +83,7 @@ std::optional<ObjectRange> IndexMaintenance::choose_flush(uint64_t min_recent_by
 }
 
 std::optional<ObjectRange> IndexMaintenance::choose_paced_flush() const {
-  return choose_flush(index_.get_recent_bytes() > max_recent_bytes_ ? 0 : kPacedLeafBytes);
+  return choose_flush(index_.get_recent_bytes() > max_recent_bytes_ ? kMinFlushedBytes : kPacedLeafBytes);
 }
 
 void IndexMaintenance::start_urgent_flushes(uint64_t min_recent_bytes) {
@@ -110,6 +115,39 @@ Task<> IndexMaintenance::run_flush(ObjectRange range) {
     co_await sleep_for(scheduler_, kRetryDelay);
   }
   std::erase(running_flushes_, range);
+  progress_timer_.post();
+}
+
+void IndexMaintenance::maybe_start_compaction() {
+  const uint64_t free_block_count = page_space_.get_free_block_count();
+  const PageGroups& groups = index_.get_page_groups();
+  const bool is_due =
+      free_block_count < geometry_.index_pages.block_count / 4 && groups.get_sparse_bytes() >= ExtentPage::kMaxBytes;
+  if (is_compacting_ || !(is_due || is_page_region_full())) return;
+  // Version 0.4.0 kept no reserve. The first compaction of a region that it has filled takes blocks of the data region.
+  if (free_block_count < kMinPageBlocks &&
+      (!is_page_region_full() || groups.get_highest_address() >= geometry_.data.address))
+    return;
+  PinnedPages pages;
+  const auto max_blocks = std::clamp<uint64_t>(free_block_count, kMinPageBlocks, kMaxPageBlocks);
+  if (std::optional<PageMoveRecord> record = plan_compaction(index_, geometry_, max_blocks, pages)) {
+    tasks_.spawn(run_compaction(*std::move(record), std::move(pages)));
+  }
+}
+
+Task<> IndexMaintenance::run_compaction(PageMoveRecord record, PinnedPages pages) {
+  is_compacting_ = true;
+  Status status = co_await loader_.load_pages(pages);
+  if (status.ok()) {
+    for (size_t index = 0; const auto& page : pages) record.pages[index++].contents = *page->find_contents();
+    status = co_await commit_record_(std::move(record));
+  }
+  if (status.ok()) {
+    FEDPOOL_COVER("store.pages_compacted");
+  } else {
+    co_await sleep_for(scheduler_, kRetryDelay);
+  }
+  is_compacting_ = false;
   progress_timer_.post();
 }
 

@@ -6,14 +6,15 @@ namespace fedpool::store {
 
 // The background work of a BlockIndex:
 //  - It flushes the leaves with the most recent changes to new pages, which bounds the resident part of the index.
+//  - It compacts small pages once their region is nearly full, without a permit.
 //  - It reclaims the garbage, one leaf at a time.
 //  - After a start, it loads pages until the cache is full.
 //  - It scrubs the pages on the device, so that their damage does not accumulate while they are cached.
 // Each step waits for a permit, unless tenants' writes would soon have to wait for the step.
 class IndexMaintenance {
  public:
-  // Commits a ReclaimRecord, or a FlushRecord that has no pages yet and whose range is loaded. Fails with
-  // kResourceExhausted if the region of the pages is full.
+  // Commits a ReclaimRecord, a PageMoveRecord that has no location yet, or a FlushRecord that has no pages yet and
+  // whose range is loaded. Fails with kResourceExhausted if the region of the pages is full.
   using CommitFunction = std::function<Task<Status>(JournalRecord)>;
 
   // Posts `progress_timer` after each flush or reclamation.
@@ -37,6 +38,9 @@ class IndexMaintenance {
   Task<> run_paced_flushes();
   Task<> run_flush(ObjectRange range);
 
+  void maybe_start_compaction();
+  Task<> run_compaction(PageMoveRecord record, PinnedPages pages);
+
   Task<> run_paced_reclaims();
   Task<> run_reclaim();
   Task<> load_all_pages();
@@ -56,6 +60,7 @@ class IndexMaintenance {
   bool is_pacing_flushes_ = false;
   bool is_pacing_reclaims_ = false;
   bool is_reclaiming_ = false;
+  bool is_compacting_ = false;
   TaskScope tasks_;
 };
 

@@ -71,15 +71,16 @@ Task<Result<ExtentPage>> PageLoader::read_page(IndexPage& page) {
   Result<Buffer> blocks = co_await read_joined_runs(scheduler_, device, location.runs);
   FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
   if (!are_page_blocks_intact(*blocks, location)) FEDPOOL_CO_RETURN_IF_ERROR(co_await repair_page(page, *blocks));
-  std::optional<ExtentPage> contents = ExtentPage::decode(ByteSpan(*blocks).first(location.byte_count), geometry_.data);
+  std::optional<ExtentPage> contents =
+      ExtentPage::decode(ByteSpan(*blocks).subspan(location.shared_offset, location.get_page_bytes()), geometry_.data);
   if (!contents) co_return report_lost_page(location);
   co_return *std::move(contents);
 }
 
 Task<Status> PageLoader::repair_page(IndexPage& page, Buffer& blocks) {
   PageLocation location = page.get_location();
-  if (page.is_loaded()) {
-    blocks = encode_page_blocks(*page.find_contents(), location);
+  if (page.is_loaded() && !location.is_shared()) {
+    blocks = encode_page_blocks(page.find_contents()->get_bytes(), location);
   } else {
     repair_page_blocks(blocks, location);
   }

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "store/index/flush_builder.h"
+#include "store/index/page_compaction.h"
 
 namespace fedpool::store {
 namespace {
@@ -68,8 +69,9 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
 
 Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
   const auto completion = std::make_shared<Change::Completion>(Condition(scheduler_));
-  const bool is_maintenance =
-      std::holds_alternative<FlushRecord>(record) || std::holds_alternative<ReclaimRecord>(record);
+  const bool is_maintenance = std::holds_alternative<FlushRecord>(record) ||
+                              std::holds_alternative<ReclaimRecord>(record) ||
+                              std::holds_alternative<PageMoveRecord>(record);
   Change change{std::move(record), std::move(data), completion};
   is_maintenance ? maintenance_changes_.push_back(std::move(change)) : waiting_changes_.push_change(std::move(change));
   commit_timer_.post();
@@ -206,13 +208,23 @@ bool CommitPipeline::admit_maintenance(Commit& commit) {
       return false;
     }
     commit.extent_count += extents->size() / kBulkExtentDivisor;
-    if (flush != nullptr && !build_pages(*extents, allocator_.get_page_space(), *flush, commit.page_writes)) {
+    auto* move = std::get_if<PageMoveRecord>(&change.record);
+    if ((flush != nullptr && !build_pages(*extents, allocator_.get_page_space(), *flush, commit.page_writes,
+                                          get_compaction_reserve_blocks(geometry_))) ||
+        (move != nullptr && !build_moved_pages(*move, commit))) {
       extents = absl::ResourceExhaustedError("the region of the index pages is full");
     }
   }
   extents.ok() ? add_change(commit, std::move(change), {}) : change.finish(extents.status());
   maintenance_changes_.pop_front();
   return true;
+}
+
+bool CommitPipeline::build_moved_pages(PageMoveRecord& move, Commit& commit) {
+  if (build_shared_pages(allocator_.get_page_space(), move, commit.page_writes)) return true;
+  // See IndexMaintenance::maybe_start_compaction.
+  return count_shared_blocks(move) == kMinPageBlocks && prepare_blocks(kMinPageBlocks) &&
+         build_shared_pages(allocator_.get_data_space(), move, commit.page_writes);
 }
 
 Result<StoredExtentList> CommitPipeline::list_flushed_extents(const FlushRecord& flush) const {

@@ -58,6 +58,7 @@ class CommitPipeline {
   bool handle_refusal(const Commit& commit, const Status& status);
   // As admit_change(), for a record of the IndexMaintenance.
   bool admit_maintenance(Commit& commit);
+  [[nodiscard]] bool build_moved_pages(PageMoveRecord& move, Commit& commit);
   [[nodiscard]] Result<StoredExtentList> list_flushed_extents(const FlushRecord& flush) const;
   // Starts a checkpoint if it returns false.
   bool has_journal_space(uint64_t record_bytes);

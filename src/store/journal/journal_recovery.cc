@@ -157,14 +157,21 @@ class JournalReplay {
     if (write != nullptr && !FEDPOOL_PLANTED_BUG("store.accept_torn_data")) {
       co_return co_await detect_torn_data(*write, writes);
     }
-    const auto* flush = std::get_if<FlushRecord>(&record);
-    if (flush == nullptr || FEDPOOL_PLANTED_BUG("store.paged_accept_torn_page")) co_return absl::OkStatus();
-    for (const FlushRecord::Page& page : flush->pages) {
-      const Result<Buffer> blocks = co_await read_joined_runs(scheduler_, device_, page.location.runs);
-      FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
-      has_torn_data_ |= !are_page_blocks_intact(*blocks, page.location);
-      append_writes(page.location.runs, *blocks, writes);
+    if (FEDPOOL_PLANTED_BUG("store.paged_accept_torn_page")) co_return absl::OkStatus();
+    if (const auto* move = std::get_if<PageMoveRecord>(&record))
+      co_return co_await detect_torn_page(move->location, writes);
+    if (const auto* flush = std::get_if<FlushRecord>(&record)) {
+      for (const FlushRecord::Page& page : flush->pages)
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await detect_torn_page(page.location, writes));
     }
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> detect_torn_page(const PageLocation& location, std::vector<DeviceWrite>& writes) {
+    const Result<Buffer> blocks = co_await read_joined_runs(scheduler_, device_, location.runs);
+    FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
+    has_torn_data_ |= !are_page_blocks_intact(*blocks, location);
+    append_writes(location.runs, *blocks, writes);
     if (has_torn_data_) FEDPOOL_COVER("store.torn_page_dropped");
     co_return absl::OkStatus();
   }

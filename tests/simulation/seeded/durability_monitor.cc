@@ -1,6 +1,5 @@
 #include "simulation/seeded/durability_monitor.h"
 
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "base/log.h"
@@ -66,9 +65,8 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
 
   Task<Result<store::BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) override {
     Result<store::BlockData> data = co_await store_.read_blocks(object_id, blocks);
-    const bool has_failed_reads = absl::StrContains(data.status().message(), "simulated device");
-    FEDPOOL_CHECK(disk_.is_corrupt || has_failed_reads || !absl::IsDataLoss(data.status()),
-                  "corrupt block: on the intact disk of {}: {}", disk_.server_name, get_message(data.status()));
+    FEDPOOL_CHECK(disk_.is_corrupt || !absl::IsDataLoss(data.status()), "corrupt block: on the intact disk of {}: {}",
+                  disk_.server_name, get_message(data.status()));
     co_return data;
   }
 

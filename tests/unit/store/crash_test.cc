@@ -93,6 +93,16 @@ class CrashTester : StoreHarness {
     run();
   }
 
+  // The objects outnumber the pages that fit in their region, so that the store moves pages into shared blocks.
+  void run_with_small_objects() {
+    device.get_options().size_bytes = 12 * kMiB;
+    for (uint32_t count = 20 + random_.draw_below(120); count > 0; --count) {
+      objects_.push_back({GrantId{2}, VolumeId{count}});
+    }
+    is_paged_ = is_fragmented_ = true;
+    run();
+  }
+
   void run() {
     ASSERT_OK(open(draw_options()));
     // In some runs the objects together exceed the capacity.
@@ -103,9 +113,9 @@ class CrashTester : StoreHarness {
         is_fragmented_ || (!is_paged_ && draw_bool(0.6) && device.get_size_bytes() < kMirroredDeviceBytes);
     if (is_nearly_full_) {
       object_blocks_ =
-          store->get_capacity_bytes() / kBlockBytes / kObjects.size() * (85 + random_.draw_below(16)) / 100;
+          store->get_capacity_bytes() / kBlockBytes / objects_.size() * (85 + random_.draw_below(16)) / 100;
     }
-    for (const ObjectId object_id : kObjects) model_.objects[object_id].resize(object_blocks_);
+    for (const ObjectId object_id : objects_) model_.objects[object_id].resize(object_blocks_);
     for (int round = 0; round < 12 && store && !testing::Test::HasFailure(); ++round) {
       run_workload();
       crash_and_recover();
@@ -114,7 +124,7 @@ class CrashTester : StoreHarness {
 
  private:
   bool draw_bool(double probability) { return random_.draw_bool(probability); }
-  ObjectId draw_object() { return kObjects[random_.draw_below(kObjects.size())]; }
+  ObjectId draw_object() { return objects_[random_.draw_below(objects_.size())]; }
   CrashKind draw_crash_kind() { return draw_bool(0.7) ? CrashKind::kPowerLoss : CrashKind::kKill; }
 
   Task<BackgroundPermit> delay_permit(Duration max_delay, uint64_t /*byte_count*/, BackgroundPriority /*priority*/) {
@@ -220,8 +230,8 @@ class CrashTester : StoreHarness {
       EXPECT_OK(simulation.run_task(submit_change(change)));
       model_.apply_change(change);
     };
-    for (const ObjectId object_id : kObjects) apply_change(Discard{object_id, kMaxVersion});
-    for (const ObjectId object_id : kObjects) {
+    for (const ObjectId object_id : objects_) apply_change(Discard{object_id, kMaxVersion});
+    for (const ObjectId object_id : objects_) {
       for (uint64_t begin = 0; begin < object_blocks_; begin += 16) {
         apply_change(make_write({begin, std::min(object_blocks_, begin + 16)}, {1, 1}, object_id));
       }
@@ -304,7 +314,7 @@ class CrashTester : StoreHarness {
   Model read_state() {
     Model actual;
     uint64_t used_bytes = 0;
-    for (const ObjectId object_id : kObjects) {
+    for (const ObjectId object_id : objects_) {
       std::vector<BlockState>& blocks = actual.objects[object_id];
       blocks.resize(object_blocks_);
       for (const Extent& extent : list_extents(object_id)) {
@@ -338,7 +348,7 @@ class CrashTester : StoreHarness {
   }
 
   bool is_between(Model& before, Model& actual, Model& after) const {
-    for (const ObjectId object_id : kObjects) {
+    for (const ObjectId object_id : objects_) {
       if (actual.watermarks[object_id] < std::min(before.watermarks[object_id], after.watermarks[object_id])) {
         return false;
       }
@@ -352,6 +362,7 @@ class CrashTester : StoreHarness {
 
   const uint64_t seed_;
   Random random_;
+  std::vector<ObjectId> objects_{kObjects.begin(), kObjects.end()};
   uint64_t object_blocks_ = 0;
   bool is_nearly_full_ = false;
   bool is_fragmented_ = false;
@@ -398,6 +409,17 @@ TEST(StoreCrashTest, MatchesModelWithIndexPages) {
   for (const std::string path : {"leaf_flushed", "leaf_reclaimed", "page_loaded", "torn_page_dropped"}) {
     EXPECT_GT(test_hooks::get_coverage_counts().at("store." + path), 0) << path;
   }
+}
+
+TEST(StoreCrashTest, MatchesModelWithSharedPageBlocks) {
+  static uint64_t next_seed = GTEST_FLAG_GET(random_seed) * uint64_t{1000000};
+  uint64_t& compaction_count = test_hooks::get_coverage_counts().at("store.pages_compacted") = 0;
+  for (int count = 0; count < 15 && !HasFailure(); ++count) {
+    const uint64_t seed = ++next_seed;
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    CrashTester(seed).run_with_small_objects();
+  }
+  EXPECT_GT(compaction_count, 0);
 }
 
 TEST(StoreCrashTest, MatchesModelWithAFullIndex) {

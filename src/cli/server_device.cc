@@ -156,7 +156,11 @@ Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const 
       check_file_capacity(arguments, options.path, (*device)->get_size_bytes(), *label ? (*label)->size_bytes : 0));
   FEDPOOL_RETURN_IF_ERROR(check_memory_limit(arguments, *label ? (*label)->size_bytes : (*device)->get_size_bytes()));
   // `wipefs` does not erase a superblock, and most formats then overwrite only its first copy.
-  if (*label && (*label)->is_damaged) FEDPOOL_RETURN_IF_ERROR(check_no_foreign_signature(options.path));
+  if (*label && (*label)->is_damaged) {
+    // The search fails at an unreadable block, which the store tolerates.
+    const Status status = check_no_foreign_signature(options.path);
+    if (absl::IsFailedPrecondition(status)) return status;
+  }
   if (!*label) FEDPOOL_RETURN_IF_ERROR(prepare_new_device(options.path, arguments));
   return device;
 }

@@ -32,8 +32,8 @@ class DirectoryClient {
   Task<Status> wait_for_cluster(Duration timeout);
 
   // Returns the manager's layout if it answers promptly, otherwise the newest from a voter or member, which may lack
-  // committed changes. Needs no manager, pool quorum or directory. Fails with kNotFound only if the directory's leader
-  // confirms that there is no such pool.
+  // committed changes. Needs no manager, pool quorum or directory. Fails with kNotFound only if the directory
+  // confirms that there is no such pool. Never returns to a pool that it knows to be deleted.
   Task<LayoutResult> find_layout(std::string pool_name, LayoutQuery query);
   // As find_layout(), without confirmation. By default the layout has all shards and no volumes.
   Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name, proto::LayoutSelection selection = {});
@@ -46,21 +46,23 @@ class DirectoryClient {
   // As wait_for_current_layout(), with any layout sufficient.
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection = {});
 
-  // The next three prefer the leader's answer. If there is none within 0.3 s, they use that of a voter that has caught
-  // up since its start. Sorted by name. With `accepts_partial_list`, any voter's answer is used.
+  // The next three see every committed change while the directory can elect a leader. Otherwise they use the newest
+  // answer of a voter that has caught up since its start. Sorted by name. With `accepts_partial_list`, any voter's
+  // answer is used, without waiting for an election.
   Task<Result<std::vector<proto::PoolRef>>> list_pools(bool accepts_partial_list = false);
   Task<Result<std::vector<std::string>>> list_pool_names();
-  // kNotFound is always confirmed by the leader.
+  // kNotFound is never stale.
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
 
   // Fails with kNotFound only if unregister_pool(pool_id) was committed, so that its data may be deleted. An identifier
-  // that the directory does not know yields kFailedPrecondition.
-  Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id);
+  // that the directory does not know yields kFailedPrecondition. With `was_registered`, the caller asserts that
+  // register_pool() once succeeded for the pool, which lets the directory recognize a deletion that it has forgotten.
+  Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id, bool was_registered = false);
 
   // Claims the name, or updates the voters unless a higher `revision` is registered. Fails with kAlreadyExists if
   // another pool has the name, with kNotFound if this pool_id was unregistered, and with kResourceExhausted if the
-  // directory is full.
-  Task<Status> register_pool(proto::PoolRef pool, uint64_t revision);
+  // directory is full. `was_registered` is as in find_pool_by_id().
+  Task<Status> register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered = false);
   // Frees the name, and refuses later registrations of `pool_id`, even if it was never registered. The latest 16,384
   // identifiers are remembered.
   Task<Status> unregister_pool(PoolId pool_id);

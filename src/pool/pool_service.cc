@@ -46,7 +46,8 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
                          proto::CreateVolumeRequest, proto::ResizeVolumeRequest, proto::DeleteVolumeRequest,
                          proto::IssueCredentialRequest, proto::RevokeCredentialRequest, proto::GetPoolLayoutRequest,
                          proto::GetPoolSloRequest, proto::ListAttachmentsRequest, proto::ReportMemberRequest,
-                         proto::MoveGrantRequest, proto::ReduceGrantsRequest>(
+                         proto::MoveGrantRequest, proto::ReduceGrantsRequest, proto::ResolveNamesRequest,
+                         proto::RelayAttachmentsRequest, proto::RecordPoolDeletionRequest>(
           server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
   registrations_.push_back(
       server.endpoint.serve<proto::ReportTrafficRequest>(std::bind_front(&PoolService::handle_report, this)));
@@ -71,7 +72,12 @@ ResponseTask<proto::StartPoolRequest> PoolService::handle_request(proto::StartPo
 }
 
 ResponseTask<proto::DeleteVoterlessPoolRequest> PoolService::handle_request(proto::DeleteVoterlessPoolRequest request) {
-  return delete_voterless_pool(server_, request.name());
+  return delete_voterless_pool(server_, std::move(request));
+}
+
+ResponseTask<proto::RecordPoolDeletionRequest> PoolService::handle_request(proto::RecordPoolDeletionRequest request) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await server_.group_host.record_destruction(get_group_id(PoolId{request.pool_id()})));
+  co_return proto::RecordPoolDeletionRequest::Response();
 }
 
 Task<bool> PoolService::confirm_manager(PoolId pool_id) {
@@ -150,8 +156,30 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::Get
   co_return response;
 }
 
+// The gateway may be cut off from the manager, and still serve its clients.
+void PoolService::relay_attachments(const proto::ReportTrafficRequest& report, const rpc::Link& link) {
+  const PoolId pool_id{report.pool_id()};
+  if (report.connection_counts().empty() || find_manager(pool_id) != nullptr) return;
+  std::vector<proto::ServerRef> recipients;
+  if (const PoolVoter* voter = find_voter(pool_id)) {
+    if (const auto leader = voter->get_group().get_leader()) recipients.push_back(*leader);
+  } else {
+    const proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX);
+    recipients.assign(part.roster().voters().begin(), part.roster().voters().end());
+  }
+  proto::RelayAttachmentsRequest request;
+  request.set_pool_id(report.pool_id());
+  *request.mutable_session() = make_gateway_session(report, link);
+  for (const proto::ServerRef& recipient : recipients) {
+    relay_calls_.spawn([this, request, address = recipient.address()]() -> Task<> {
+      (co_await server_.endpoint.call(address, request)).IgnoreError();
+    });
+  }
+}
+
 ResponseTask<proto::ReportTrafficRequest> PoolService::handle_report(proto::ReportTrafficRequest request,
                                                                      rpc::LinkPtr link) {
+  relay_attachments(request, *link);
   const PoolVoter* voter = find_voter(PoolId{request.pool_id()});
   if (voter == nullptr) co_return make_no_voter_error();
   if (Manager* manager = voter->get_manager()) manager->record_traffic(request, link);

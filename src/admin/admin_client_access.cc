@@ -93,6 +93,18 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
 Task<Status> AdminClient::check_secret_rollout(rpc::ClusterSecret secret) {
   const Result<std::vector<proto::ServerRecord>> servers = co_await fleet_.list_servers();
   if (!servers.ok()) co_return servers.status();
+  const Result<std::vector<proto::RackSummary>> racks = co_await fleet_.list_gossiped_racks();
+  if (!racks.ok()) co_return racks.status();
+  for (const proto::RackSummary& rack : *racks) {
+    const auto is_reached = [&](const proto::ServerRecord& record) {
+      return record.server().rack() == rack.rack() && membership::is_alive(record);
+    };
+    if (membership::count_live_servers(rack) == 0 || std::ranges::any_of(*servers, is_reached)) continue;
+    co_return absl::FailedPreconditionError(
+        fmt::format("rack '{}' does not answer this host, but other servers report it as running; if it has just "
+                    "stopped, repeat the command",
+                    rack.rack()));
+  }
   if (secret.get_keys().size() == 1) {
     // Version 0.3.0 cannot read a secret file with two keys, and does not serve this query either.
     uint32_t generation = 0;

@@ -6,6 +6,7 @@
 #include "admin/fleet_summary.h"
 #include "base/name_list.h"
 #include "base/quantity.h"
+#include "base/server_ref.h"
 #include "membership/server_record.h"
 #include "pool/status_relay.h"
 #include "rpc/hedged_call.h"
@@ -116,14 +117,20 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelect
     if (server->rack() != selection.rack) servers.push_back(*server);
   }
   if (!selection.rack.empty()) {
-    const Result<ServerRecords> records = co_await select_servers({.rack = selection.rack});
+    Result<ServerRecords> records = co_await fleet_.list_servers(/*includes_replaced=*/true);
+    if (records.ok()) records = admin::select_servers(*records, {.rack = selection.rack});
     if (!records.ok()) co_return records.status();
     std::set<std::string> silent_names;
     for (const proto::ServerRecord& record : *records) {
       if (membership::is_alive(record)) {
         servers.push_back(record.server());
       } else if (record.offer().state() != (is_draining ? proto::ServerOffer::DRAINED : proto::ServerOffer::UP)) {
-        silent_names.insert(record.server().name());
+        const auto get_name = [](const proto::ServerRecord& other) { return other.server().name(); };
+        if (std::ranges::count(*records, get_name(record), get_name) == 1) {
+          silent_names.insert(get_name(record));
+        } else if (co_await resolver_.is_referenced(record.server())) {
+          silent_names.insert(format_server_id(record.server()));
+        }
       }
     }
     if (!servers.empty() && !silent_names.empty()) {

@@ -7,6 +7,7 @@
 #include "base/server_ref.h"
 #include "consensus/leader_client.h"
 #include "directory/cluster_record.h"
+#include "membership/server_record.h"
 #include "runtime/paced_queries.h"
 
 namespace fedpool::admin {
@@ -108,6 +109,8 @@ Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::
   // The references of an unavailable pool are unknown.
   for (const proto::ServerRecord& record : records.value_or(std::vector<proto::ServerRecord>())) {
     if (record.offer().granted_capacity_bytes() > 0) holders.push_back(record.server());
+    if (!record.offer().clone_address().empty())
+      servers.emplace_back(record.server()).set_address(record.offer().clone_address());
   }
   std::set<ServerId> server_ids;
   ServerList candidates;  // Those that the operator may mean.
@@ -115,8 +118,13 @@ Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::
   for (const auto& [server, is_running] : co_await probe_identities(servers)) {
     if (is_running) {
       const auto drain = co_await get_drain_status(server);
-      if (!drain.ok() || (!drain->is_draining() && !drain->is_drained())) continue;
-      if (drain->is_drained()) server_ids.insert(get_server_id(server));
+      const bool is_drained = drain.ok() && drain->is_drained();
+      const bool is_successor = std::ranges::all_of(servers, std::bind_front(membership::may_be_successor, server));
+      if (is_successor && !is_drained && !(drain.ok() && drain->is_draining())) continue;
+      if (is_drained) {
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await check_single_process(server, servers));
+        server_ids.insert(get_server_id(server));
+      }
     } else {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_silence(server));
       server_ids.insert(get_server_id(server));
@@ -131,12 +139,28 @@ Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::
       fmt::format("server '{}' is running and not drained: drain it first", server_name));
 }
 
+Task<Status> ServerResolver::check_single_process(proto::ServerRef server, ServerList references) {
+  for (const proto::ServerRef& other : references) {
+    if (other.server_id() != server.server_id() || other.address() == server.address()) continue;
+    if (other.name() == server.name() && !co_await probe_server(other)) continue;
+    co_return absl::FailedPreconditionError(fmt::format(
+        "the disk of the server at {} is also known at {}, and a removal would affect both; stop and erase the copy",
+        server.address(), other.address()));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<bool> ServerResolver::is_referenced(proto::ServerRef server) {
+  co_return !(co_await find_referenced_identities(format_server_id(server), {})).empty();
+}
+
 Task<Status> ServerResolver::wait_for_silence(proto::ServerRef server) {
   for (const TimePoint deadline = runtime_.get_time() + kSilenceTimeout;;
        co_await sleep_for(runtime_, kSilencePollInterval)) {
     const Result<std::vector<proto::ServerRecord>> records = co_await fleet_.find_live_records(server);
-    if (!records.ok() || records->empty()) co_return records.status();
+    if (records.ok() && records->empty()) co_return absl::OkStatus();
     if (runtime_.get_time() < deadline) continue;
+    FEDPOOL_CO_RETURN_IF_ERROR(records.status());
     const proto::ServerRef& running = records->front().server();
     co_return absl::FailedPreconditionError(fmt::format(
         "server '{}' does not answer this host, but other servers report it as running at {}; if it has just stopped, "

@@ -34,6 +34,8 @@ class ServerResolver {
   Task<Result<proto::ServerRef>> find_running_server(std::string server_name);
   // Returns the identities that are drained, or answer neither the caller nor other servers. Fails if there is none.
   Task<Result<std::set<ServerId>>> find_removable_identities(std::string server_name);
+  // Returns whether the directory or a reachable pool refers to this identity.
+  Task<bool> is_referenced(proto::ServerRef server);
   // A server whose disk is stalled can release nothing, and counts as drained once no shard has a replica on it.
   Task<Result<proto::GetDrainStatusRequest::Response>> get_drain_status(proto::ServerRef server);
 
@@ -47,6 +49,8 @@ class ServerResolver {
   Task<std::vector<Identity>> probe_identities(std::vector<proto::ServerRef> servers);
   // Returns whether this identity answers at its address.
   Task<bool> probe_server(proto::ServerRef server);
+  // Fails if `references` show a copy of the disk of `server`: one that runs, or one under another name and address.
+  Task<Status> check_single_process(proto::ServerRef server, std::vector<proto::ServerRef> references);
   // Fails if the other servers keep reporting this identity as alive.
   Task<Status> wait_for_silence(proto::ServerRef server);
   // Returns the references of the directory and the pools to the identities with this name, which gossip may not know,

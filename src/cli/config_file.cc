@@ -52,7 +52,10 @@ class ConfigReader {
       const std::string name = absl::StrReplaceAll(absl::AsciiStrToLower(std::string(key.str())), {{"_", "-"}});
       const std::string origin = fmt::format("{}:{}: {}", path_, node.source().begin.line, quote_text(key.str()));
       if (!node.is_table()) {
-        FEDPOOL_RETURN_IF_ERROR(add_setting(settings, group_name, "--" + name, {format_node(node, lines_), origin}));
+        // The racks 1_10 and 11_0 are the same number.
+        const bool is_label = node.is_integer() && (name == "rack" || name == "name");
+        const std::string text = is_label ? get_source_text(node.source(), lines_) : format_node(node, lines_);
+        FEDPOOL_RETURN_IF_ERROR(add_setting(settings, group_name, "--" + name, {text, origin}));
       } else if (group_name.empty() && parameters_by_group_.contains(name)) {
         FEDPOOL_RETURN_IF_ERROR(read_table(*node.as_table(), name, ""));
       } else if (instance.empty() &&

@@ -59,7 +59,8 @@ std::optional<std::string> find_external_host(const std::vector<Address>& peers)
   return routes.ipv4_host ? routes.ipv4_host : routes.ipv6_host;
 }
 
-Result<Address> find_advertised_address(const Address& listen_address, const std::vector<Address>& peers) {
+Result<Address> find_advertised_address(const Address& listen_address, const std::vector<Address>& peers,
+                                        const std::string& previous_host) {
   const bool accepts_ipv6 = listen_address.starts_with("[::]:");
   if (!accepts_ipv6 && !listen_address.starts_with("0.0.0.0:")) return listen_address;
   const std::string port_suffix = listen_address.substr(listen_address.rfind(':'));
@@ -73,6 +74,8 @@ Result<Address> find_advertised_address(const Address& listen_address, const std
                       listen_address, port_suffix));
     }
     if (routes.has_loopback_peer || peers.empty()) return get_host_name() + port_suffix;
+    if (!previous_host.empty() && check_address_is_free(previous_host + port_suffix).ok())
+      return previous_host + port_suffix;
     if (attempt % kAttemptsPerWarning == 0) {
       log_warning("waiting until an address of --join resolves and has a route; --advertise makes that unnecessary");
     }

@@ -18,8 +18,10 @@ std::string get_host_name();
 std::optional<std::string> find_external_host(const std::vector<Address>& peers);
 
 // Returns the address at which `peers` reach a server that listens on `listen_address`. For a wildcard address, it
-// blocks until one of `peers` resolves and has a route. Fails if they have only addresses of another family.
-Result<Address> find_advertised_address(const Address& listen_address, const std::vector<Address>& peers);
+// blocks until one of `peers` resolves and has a route, unless this host still has the IP address `previous_host`.
+// Fails if the peers have only addresses of another family.
+Result<Address> find_advertised_address(const Address& listen_address, const std::vector<Address>& peers,
+                                        const std::string& previous_host);
 
 // Fails with kAlreadyExists if a TCP socket listens at `address`, and with another code if it cannot be bound at all.
 Status check_address_is_free(const Address& address);

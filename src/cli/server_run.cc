@@ -102,9 +102,12 @@ Status run_server(const Arguments& given_arguments) {
   if (endpoint_options->secret.get_subject()) {
     return absl::InvalidArgumentError("--secret-file is a gateway credential, but a server needs the cluster secret");
   }
+  // The names of the join servers may be deleted after their retirement.
+  const std::string host_path = arguments.get_text("--data-dir") + "/advertised-host";
+  const std::string previous_host = read_small_file(host_path).value_or("");
+  const Address own_address = arguments.get_text(arguments.contains("--advertise") ? "--advertise" : "--listen");
   const Result<Address> advertised_address =
-      find_advertised_address(arguments.get_text(arguments.contains("--advertise") ? "--advertise" : "--listen"),
-                              arguments.get_items("--join"));
+      find_advertised_address(own_address, arguments.get_items("--join"), previous_host);
   if (!advertised_address.ok()) return advertised_address.status();
   const Result<std::unique_ptr<LinuxRuntime>> created_runtime =
       LinuxRuntime::create(arguments.get_duration("--busy-poll"));
@@ -112,6 +115,10 @@ Status run_server(const Arguments& given_arguments) {
   LinuxRuntime& runtime = **created_runtime;
   const Result<std::unique_ptr<Device>> device = open_server_device(runtime, arguments);
   if (!device.ok()) return device.status();
+  const std::string host = advertised_address->substr(0, advertised_address->rfind(':'));
+  if (*advertised_address != own_address && host != previous_host && host != get_host_name()) {
+    if (const Status status = replace_file(host_path, host); !status.ok()) log_warning("{}", get_message(status));
+  }
   Task<> termination = runtime.wait_for_termination_signal();
   const Result<DeviceProfile> profile = runtime.run(resolve_device_profile(runtime, **device, arguments));
   if (!profile.ok()) return profile.status();

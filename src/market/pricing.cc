@@ -80,8 +80,9 @@ bool Pricing::is_clear_gain(const Bidder& source, const Bidder& destination, con
   if (utilization < kMinRebalanceUtilization || source.bid.granted_bytes() < grant.capacity_bytes()) return false;
   proto::Bid without_grant = source.bid;
   remove_grant(without_grant, grant);
-  return get_utilization(destination.bid, grant) + kRebalanceMargin < utilization &&
-         destination.price < compute_server_price(without_grant, grant);
+  // An empty server with another ratio of IOPS to capacity than the grants has a high price, but strands everything.
+  const double difference = utilization - get_utilization(destination.bid, grant);
+  return difference > kRebalanceMargin * (destination.price < compute_server_price(without_grant, grant) ? 1 : 2);
 }
 
 // Returns the price of the time that the bidder and the shard's winners would need as sources of a later repair.

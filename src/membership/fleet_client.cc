@@ -26,6 +26,7 @@ constexpr Duration kContactTimeout = 1200ms;
 // The callee may take 600 ms to probe its rack.
 constexpr rpc::HedgeOptions kRackOptions = {.delay = 700ms, .timeout = 1400ms};
 constexpr Duration kMirrorTimeout = 300ms;
+constexpr size_t kViewWindowSize = 32;
 constexpr rpc::HedgeOptions kLocateOptions = {.delay = 100ms, .timeout = 500ms, .priority = rpc::Priority::kBackground};
 
 std::vector<Address> add_known_servers(const rpc::Endpoint& endpoint, std::vector<Address> join_addresses) {
@@ -37,8 +38,16 @@ template <typename Request>
 Task<Result<typename Request::Response>> call_join_address(Runtime& runtime, rpc::Endpoint& endpoint,
                                                            std::vector<Address> addresses, Request request,
                                                            rpc::HedgeOptions options = kJoinOptions) {
-  auto response =
-      co_await rpc::call_any(runtime, endpoint, add_known_servers(endpoint, addresses), std::move(request), options);
+  auto response = co_await rpc::call_any(runtime, endpoint, add_known_servers(endpoint, addresses), request, options);
+  if constexpr (std::is_same_v<Request, GetRacksRequest>) {
+    // A reinstalled server that has not joined knows only itself.
+    const auto is_initialized = [](const auto& fleet) { return fleet.cluster().cluster_id() != 0; };
+    if (response.ok() && !is_initialized(*response)) {
+      auto initialized = co_await rpc::call_any(runtime, endpoint, add_known_servers(endpoint, addresses), request,
+                                                kInitializedJoinOptions, is_initialized);
+      if (initialized.ok()) co_return initialized;
+    }
+  }
   if (response.ok()) co_return response;
   co_return rpc::make_no_answer_error(addresses, response.status());
 }
@@ -153,9 +162,7 @@ RecordPointers list_all_records(const RackListings& listings) {
   return records;
 }
 
-// Gossip does not spread the records of a dead rack, so a FleetPoll may wait for a server that few others know.
-Task<std::vector<ServerRecord>> search_views(Runtime& runtime, rpc::Endpoint& endpoint, RecordPointers servers,
-                                             std::string name) {
+std::vector<Address> draw_live_addresses(Runtime& runtime, const RecordPointers& servers) {
   constexpr size_t kMaxViewCount = 256;
   std::vector<Address> addresses;
   for (const ServerRecord* record : servers) {
@@ -163,9 +170,15 @@ Task<std::vector<ServerRecord>> search_views(Runtime& runtime, rpc::Endpoint& en
   }
   std::ranges::shuffle(addresses, runtime.get_random());
   addresses.resize(std::min(addresses.size(), kMaxViewCount));
+  return addresses;
+}
+
+// Gossip does not spread the records of a dead rack, so a FleetPoll may wait for a server that few others know.
+Task<std::vector<ServerRecord>> search_views(Runtime& runtime, rpc::Endpoint& endpoint, RecordPointers servers,
+                                             std::string name) {
   GetRacksRequest request;
   request.set_server_name(std::move(name));
-  const auto view = co_await rpc::call_any(runtime, endpoint, std::move(addresses), request,
+  const auto view = co_await rpc::call_any(runtime, endpoint, draw_live_addresses(runtime, servers), request,
                                            {.delay = 1ms, .timeout = kMirrorTimeout},
                                            [](const auto& response) { return !response.records().empty(); });
   if (!view.ok()) co_return std::vector<ServerRecord>();
@@ -199,11 +212,13 @@ Task<Result<GetClusterRecordRequest::Response>> FleetClient::get_cluster_record(
   co_return initialized.ok() ? initialized : response;
 }
 
-Task<Result<std::vector<ServerRecord>>> FleetClient::list_servers() {
+Task<Result<std::vector<ServerRecord>>> FleetClient::list_servers(bool includes_replaced) {
   const auto listings = co_await RackCollector(runtime_, endpoint_, join_addresses_, false).collect_listings();
   FEDPOOL_CO_RETURN_IF_ERROR(listings.status());
   std::vector<ServerRecord> servers;
-  for (const ServerRecord* record : select_newest_identities(list_all_records(*listings))) servers.push_back(*record);
+  const RecordPointers records = list_all_records(*listings);
+  for (const ServerRecord* record : includes_replaced ? records : select_newest_identities(records))
+    servers.push_back(*record);
   co_return servers;
 }
 
@@ -242,7 +257,20 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_live_records(proto::Se
   const auto listings = co_await RackCollector(runtime_, endpoint_, join_addresses_, false).collect_listings();
   FEDPOOL_CO_RETURN_IF_ERROR(listings.status());
   const RecordPointers listed = list_all_records(*listings);
-  std::vector<ServerRecord> records = co_await search_views(runtime_, endpoint_, listed, format_server_id(server));
+  const std::vector<Address> addresses = draw_live_addresses(runtime_, listed);
+  GetRacksRequest request;
+  request.set_server_name(format_server_id(server));
+  std::vector<ServerRecord> records;
+  size_t view_count = 0;
+  co_await run_in_parallel(runtime_, addresses.size(), kViewWindowSize, [&](size_t index) -> Task<> {
+    const auto view = co_await endpoint_.call(addresses[index], request, kContactTimeout);
+    if (!view.ok()) co_return;
+    ++view_count;
+    records.insert(records.end(), view->records().begin(), view->records().end());
+  });
+  if (2 * view_count <= addresses.size()) {
+    co_return absl::UnavailableError(fmt::format("too few servers answer to tell whether '{}' runs", server.name()));
+  }
   const auto listed_record = std::ranges::find(listed, ServerId{server.server_id()},
                                                [](const auto* record) { return get_server_id(*record); });
   if (listed_record != listed.end()) records.push_back(**listed_record);

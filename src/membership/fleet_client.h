@@ -25,15 +25,16 @@ class FleetClient {
   Task<Result<proto::GetClusterRecordRequest::Response>> get_cluster_record();
   // Returns the servers of select_newest_identities(), sorted by name. Each live server is queried for this call.
   // A silent server has its last known values, and a liveness other than ALIVE.
-  Task<Result<std::vector<proto::ServerRecord>>> list_servers();
+  // With `includes_replaced`, returns every identity instead, in no useful order.
+  Task<Result<std::vector<proto::ServerRecord>>> list_servers(bool includes_replaced = false);
   // Returns a summary of each rack, sorted by rack, without transferring the servers' records.
   Task<Result<std::vector<proto::RackSummary>>> list_racks();
   // As list_racks(), but some seconds old: calls only a join address.
   Task<Result<std::vector<proto::RackSummary>>> list_gossiped_racks();
   // Returns every known identity with this name or format_server_id(), the newest first, or kNotFound.
   Task<Result<std::vector<proto::ServerRecord>>> find_servers_by_name(std::string name);
-  // Returns the records of this identity that call it alive: that of its rack, and that of another server's gossip,
-  // which also covers a rack that only the caller cannot reach.
+  // Returns the records of this identity that call it alive: that of its rack, and those of other servers' gossip,
+  // which also cover a rack that only the caller cannot reach. Fails unless most of the queried servers answer.
   Task<Result<std::vector<proto::ServerRecord>>> find_live_records(proto::ServerRef server);
   // Returns the address of each of `servers` that its rack knows, or else the given one. Calls only these racks.
   Task<std::vector<Address>> locate_servers(std::vector<proto::ServerRef> servers);

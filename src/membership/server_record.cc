@@ -63,6 +63,10 @@ bool is_newer_identity(const proto::ServerRecord& left, const proto::ServerRecor
          std::tuple(is_alive(right), right.version(), get_server_id(right));
 }
 
+bool may_be_successor(const proto::ServerRef& server, const proto::ServerRef& namesake) {
+  return server.rack() == namesake.rack() || server.address() == namesake.address();
+}
+
 RecordPointers select_newest_identities(RecordPointers records) {
   std::sort(records.begin(), records.end(), [](const auto* left, const auto* right) {
     const int order = left->server().name().compare(right->server().name());
@@ -74,9 +78,7 @@ RecordPointers select_newest_identities(RecordPointers records) {
     const auto namesakes = selected | std::views::reverse | std::views::take_while([&](const auto* other) {
                              return other->server().name() == server.name();
                            });
-    const auto is_successor = [&](const auto* other) {
-      return other->server().rack() == server.rack() || other->server().address() == server.address();
-    };
+    const auto is_successor = [&](const auto* other) { return may_be_successor(other->server(), server); };
     if (is_alive(*record) || std::ranges::none_of(namesakes, is_successor)) selected.push_back(record);
   }
   return selected;

@@ -29,6 +29,8 @@ bool is_valid_summary(const proto::RackSummary& summary);
 bool is_newer_record(const proto::ServerRecord& left, const proto::ServerRecord& right);
 // Compares the records of two servers with the same name. A running server is newer than a silent one.
 bool is_newer_identity(const proto::ServerRecord& left, const proto::ServerRecord& right);
+// Whether `server` may have replaced `namesake`, rather than being another host with the same name.
+bool may_be_successor(const proto::ServerRef& server, const proto::ServerRef& namesake);
 // Omits each silent server that has a newer namesake in its rack or at its address, and sorts the others by name.
 RecordPointers select_newest_identities(RecordPointers records);
 

@@ -61,7 +61,10 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
       } else if (fingerprint != options_.secret.get_primary_key().get_fingerprint()) {
         const std::string& name = link->get_peer_identity().name;
         review.secondary_key_peer = name.empty() ? link->get_peer_address() : name;
-        if (link->is_outgoing() && ++reconnection_count <= kMaxReconnectionsPerReview) {
+        if (!link->is_outgoing()) continue;
+        if (link->has_pending_calls()) {
+          release_destination(*link);  // Later calls use a new link, so a later review can close this one.
+        } else if (++reconnection_count <= kMaxReconnectionsPerReview) {
           link->close(absl::StatusCode::kUnavailable, "the secret has changed");
         }
       }

@@ -54,6 +54,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   void send_notification(uint32_t method_id, ByteSpan body);
   void send_response(uint64_t call_id, const Result<SerializedMessage>& response);
 
+  [[nodiscard]] bool has_pending_calls() const { return !pending_calls_.empty(); }
   [[nodiscard]] uint64_t get_link_id() const { return link_id_; }
   [[nodiscard]] const Address& get_peer_address() const override { return peer_address_; }
   [[nodiscard]] const PeerIdentity& get_peer_identity() const override { return peer_identity_; }

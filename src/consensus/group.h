@@ -73,6 +73,8 @@ class Group {
   [[nodiscard]] virtual uint64_t get_rebuild_count() const = 0;
   // The names of the servers that must answer, or be removed, before this replica may lead.
   [[nodiscard]] virtual const std::set<std::string>& get_awaited_servers() const = 0;
+  // The rebooted voters, if a confirmation of their disks may let the running voters elect a leader.
+  [[nodiscard]] virtual std::vector<proto::ServerRef> list_unconfirmed_voters() const = 0;
   // On the leader: the least free metadata space among the responsive voters, as last reported.
   [[nodiscard]] virtual uint64_t get_free_bytes() const = 0;
   // On the leader: the largest command that the free metadata space of a majority allows.

@@ -273,6 +273,7 @@ void GroupReplica::update_watches() {
     add_servers(list_voters(node_.get_log().get_config()));
   }
   add_servers(node_.get_requested_voters());
+  if (maintainer_) add_servers(maintainer_->list_silent_servers());
   peers_.set_watched_servers(servers);
   if (const auto& leader = node_.get_leader()) {
     peers_.watch_leader(get_server_id(*leader), list_voters(node_.get_log().get_config()));

@@ -37,6 +37,7 @@ RaftNode::RaftNode(proto::ServerRef local_server, const proto::DiskEvidence& evi
       now_(now),
       hard_state_(std::move(state.hard_state)),
       log_(std::move(state.snapshot), std::move(state.entries)),
+      has_disk_verdict_(evidence.is_confirmed() || evidence.is_rolled_back()),
       is_dismissed_(log_.get_config().is_provisional() && is_voter(log_.get_config(), local_id_)) {
   if (log_.get_last_index() == 0) hard_state_.set_is_incomplete(true);
   if (is_state_latest(evidence)) {
@@ -75,6 +76,8 @@ void RaftNode::handle_message(const Message& message, TimePoint now) {
   if (is_current && is_voter(log_.get_config(), sender_id)) {
     peer_dismissal_positions_.erase(sender_id);
     if (message.is_log_empty()) peer_dismissal_positions_[sender_id] = to_position(message.position());
+    unconfirmed_peer_ids_.erase(sender_id);
+    if (message.awaits_confirmation()) unconfirmed_peer_ids_.insert(sender_id);
   }
   if (is_current && recovery_) {
     if (!recovery_->has_report(sender_id)) abstention_term_ = std::max(abstention_term_, message.term());
@@ -93,7 +96,22 @@ void RaftNode::handle_message(const Message& message, TimePoint now) {
 }
 
 void RaftNode::apply_evidence(const proto::DiskEvidence& evidence) {
+  has_disk_verdict_ |= evidence.is_confirmed();
   if (recovery_ && is_state_latest(evidence)) finish_recovery();
+}
+
+bool RaftNode::awaits_confirmation() const { return recovery_ && !has_disk_verdict_ && !hard_state_.is_incomplete(); }
+
+std::vector<proto::ServerRef> RaftNode::list_unconfirmed_voters() const {
+  const auto is_responsive = [&](ServerId server_id) { return detector_.is_responsive(server_id); };
+  if (!includes_majority(log_.get_config(), is_responsive)) return {};
+  std::vector<proto::ServerRef> voters = list_voters(log_.get_config());
+  std::erase_if(voters, [&](const proto::ServerRef& voter) {
+    const ServerId server_id = get_server_id(voter);
+    return !is_responsive(server_id) ||
+           !(server_id == local_id_ ? awaits_confirmation() : unconfirmed_peer_ids_.contains(server_id));
+  });
+  return voters;
 }
 
 void RaftNode::probe_leader() {
@@ -471,6 +489,7 @@ Message& RaftNode::send_message(const proto::ServerRef& recipient) {
   *message.mutable_position() = to_message(get_reported_position());
   message.set_is_log_empty(log_.get_last_index() == 0);
   message.set_is_recovering(is_recovering());
+  message.set_awaits_confirmation(awaits_confirmation());
   message.set_is_learner(!may_campaign());
   *message.mutable_sessions() = hard_state_.sessions();
   return message;

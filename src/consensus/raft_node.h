@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/disk_evidence.h"
@@ -70,6 +71,8 @@ class RaftNode {
 
   [[nodiscard]] bool is_leader() const { return role_ == Role::kLeader; }
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
+  // The voters whose recovery the operator can end by confirming their disks, if that may give the group a quorum.
+  [[nodiscard]] std::vector<proto::ServerRef> list_unconfirmed_voters() const;
   // The commit index in the latest append that this replica has received.
   [[nodiscard]] uint64_t get_leader_commit_index() const { return leader_commit_index_; }
   // The group no longer needs this replica. The caller should delete it, and pass get_dismissal_position() in the hard
@@ -144,6 +147,8 @@ class RaftNode {
   proto::RaftMessage& send_message(const proto::ServerRef& recipient);
   [[nodiscard]] LogPosition get_commit_position() const;
   [[nodiscard]] bool is_state_latest(const proto::DiskEvidence& evidence) const;
+  // Whether the replica recovers only for lack of evidence, and the operator has not confirmed the disk.
+  [[nodiscard]] bool awaits_confirmation() const;
   [[nodiscard]] bool is_log_complete() const;
   [[nodiscard]] bool is_awaiting_reports(const proto::RaftConfig& config) const;
   [[nodiscard]] bool has_lost_majority() const;
@@ -176,7 +181,9 @@ class RaftNode {
   std::vector<OutgoingMessage> messages_;
 
   std::optional<RaftRecovery> recovery_;
-  uint64_t abstention_term_ = 0;  // An earlier session may have voted in the terms up to this one.
+  uint64_t abstention_term_ = 0;   // An earlier session may have voted in the terms up to this one.
+  bool has_disk_verdict_ = false;  // The disk is confirmed or known to be old.
+  std::set<ServerId> unconfirmed_peer_ids_;
   bool is_dismissed_ = false;
   bool has_inconclusive_majority_ = false;
   uint64_t search_invalidation_count_ = 0;

@@ -198,8 +198,9 @@ void RaftNode::handle_append_reply(Follower& follower, const proto::RaftMessage:
   if (reply.sequence() <= follower.acknowledged_sequence || reply.sequence() > sequence_) return;
   if (reply.index() > log_.get_last_index()) return;
   follower.acknowledged_sequence = reply.sequence();
-  // A follower that answers only retries, because it cannot store a payload, is not healthy.
-  if (reply.is_accepted() &&
+  // A follower that answers only retries, because it cannot store a payload, is not healthy. Nor is one that has the
+  // log and cannot finish its recovery, because it counts toward no commit.
+  if (reply.is_accepted() && (!follower.is_recovering || reply.index() > follower.match_index) &&
       (reply.sequence() == follower.pending_sequence || reply.index() == log_.get_last_index())) {
     follower.progress_time = now_;
   }

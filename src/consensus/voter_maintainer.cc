@@ -14,7 +14,7 @@ using ServerList = std::vector<proto::ServerRef>;
 // Follows the failure detection. A server that restarts within it keeps its vote.
 constexpr Duration kReplacementDelay = 2s;
 constexpr Duration kCatchUpTimeout = 10s;
-// Keeps a server that has failed from becoming a voter again at once.
+// Keeps a server that has failed from becoming a voter again at once, unless it has returned and a voter is missing.
 constexpr Duration kExclusionDuration = 30s;
 constexpr size_t kMinFaultTolerantVoterCount = 3;
 constexpr Duration kReviewInterval = 5s;
@@ -101,8 +101,7 @@ TimePoint VoterMaintainer::advance_time(TimePoint now) {
 
 // Returns an empty list if no set of voters would have a healthy majority.
 ServerList VoterMaintainer::choose_voters(TimePoint now) {
-  std::erase_if(excluded_until_, [&](const auto& entry) { return entry.second <= now; });
-  if (list_voters(node_.get_log().get_config()).size() < kMinFaultTolerantVoterCount) excluded_until_.clear();
+  update_exclusions(now);
   ServerList failed_voters;
   ServerList candidates = list_retained_voters(now, failed_voters);
   for (const proto::ServerRef& server : node_.get_requested_voters()) {
@@ -112,7 +111,7 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
       candidates.push_back(server);
     } else {
       FEDPOOL_COVER("consensus.new_voter_abandoned");
-      excluded_until_[server_id] = now + kExclusionDuration;
+      exclude_server(server, now);
     }
   }
   for (const proto::ServerRef& server : preferred_servers_) {
@@ -162,7 +161,7 @@ ServerList VoterMaintainer::list_retained_voters(TimePoint now, ServerList& fail
   for (const proto::ServerRef& voter : node_.get_log().get_config().voters()) {
     const ServerId server_id = get_server_id(voter);
     if (is_leaving(server_id)) {
-      excluded_until_[server_id] = now + kExclusionDuration;
+      exclude_server(voter, now);
       continue;
     }
     TimePoint deadline = TimePoint::max();
@@ -175,7 +174,7 @@ ServerList VoterMaintainer::list_retained_voters(TimePoint now, ServerList& fail
       review_time_ = std::min(review_time_, deadline);
     } else {
       failed_voters.push_back(voter);
-      excluded_until_[server_id] = now + kExclusionDuration;
+      exclude_server(voter, now);
     }
   }
   return voters;
@@ -228,6 +227,27 @@ void VoterMaintainer::add_sampled_servers(ServerList& candidates) {
       candidates.push_back(peers_.get_current_reference(sample.front().server()));
     }
   }
+}
+
+void VoterMaintainer::exclude_server(const proto::ServerRef& server, TimePoint now) {
+  const ServerId server_id = get_server_id(server);
+  excluded_until_[server_id] = now + kExclusionDuration;
+  if (!peers_.is_responsive(server_id) && !is_leaving(server_id)) silent_servers_[server_id] = server;
+}
+
+void VoterMaintainer::update_exclusions(TimePoint now) {
+  const size_t voter_count = list_voters(node_.get_log().get_config()).size();
+  std::erase_if(excluded_until_, [&](const auto& entry) {
+    const bool has_returned = silent_servers_.contains(entry.first) && peers_.is_responsive(entry.first);
+    return entry.second <= now || voter_count < (has_returned ? kVoterCount : kMinFaultTolerantVoterCount);
+  });
+  std::erase_if(silent_servers_, [&](const auto& entry) { return !excluded_until_.contains(entry.first); });
+}
+
+ServerList VoterMaintainer::list_silent_servers() const {
+  ServerList servers;
+  for (const auto& [server_id, server] : silent_servers_) servers.push_back(server);
+  return servers;
 }
 
 // Whether the server is not a voter and may become one.

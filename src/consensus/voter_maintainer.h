@@ -29,6 +29,8 @@ class VoterMaintainer {
 
   // Requests a change from the node if one is due. Returns when it must run again, if the node does not change before.
   TimePoint advance_time(TimePoint now);
+  // The former voters that were replaced for their silence. The caller watches them, so that their return is noticed.
+  [[nodiscard]] std::vector<proto::ServerRef> list_silent_servers() const;
   // Whether the latest review found nothing to change.
   [[nodiscard]] bool is_settled() const { return is_settled_; }
 
@@ -38,6 +40,8 @@ class VoterMaintainer {
   void retain_draining_voters(std::vector<proto::ServerRef>& voters) const;
   void add_draining_server(std::vector<proto::ServerRef>& voters) const;
   void add_sampled_servers(std::vector<proto::ServerRef>& candidates);
+  void exclude_server(const proto::ServerRef& server, TimePoint now);
+  void update_exclusions(TimePoint now);
   [[nodiscard]] bool is_eligible(const proto::ServerRef& server) const;
   [[nodiscard]] bool is_leaving(ServerId server_id) const;
 
@@ -48,6 +52,7 @@ class VoterMaintainer {
   std::vector<proto::ServerRef> preferred_servers_;
   std::map<ServerId, TimePoint> unhealthy_since_;
   std::map<ServerId, TimePoint> excluded_until_;
+  std::map<ServerId, proto::ServerRef> silent_servers_;  // A subset of excluded_until_.
   TimePoint request_time_;
   TimePoint review_time_ = TimePoint::min();
   bool is_settled_ = false;

@@ -152,22 +152,25 @@ proto::ShardConfig renew_config(proto::ShardConfig config, uint64_t increment) {
 }
 
 proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerRef& server, Incarnation incarnation,
-                                 const std::function<bool(Incarnation)>& has_writes_of) {
+                                 const std::function<bool(const ShardMember&)>& has_writes_of,
+                                 uint64_t confirmation_id) {
   config = renew_config(std::move(config));
   update_members(config, [&](ShardMember& member) {
     if (member.server().server_id() != server.server_id()) return;
     const ShardMember::DiskState state = get_disk_state(config, member);
-    const Incarnation previous{member.incarnation()};
+    const bool is_pause = Incarnation{member.incarnation()} == incarnation || (has_writes_of && has_writes_of(member));
     if (member.server().rack() != server.rack()) member.set_rack_change_number(config.number());
     *member.mutable_server() = server;
     member.set_incarnation(to_number(incarnation));
-    if (previous != incarnation && !(has_writes_of && has_writes_of(previous))) {
-      require_catch_up(config, member, state == ShardMember::OLD ? state : ShardMember::UNVERIFIED);
-    } else {
-      set_disk_state(member, state);
-    }
+    if (is_pause) return set_disk_state(member, state);
+    require_catch_up(config, member, state == ShardMember::OLD ? state : ShardMember::UNVERIFIED);
+    member.set_outdated_confirmation_id(confirmation_id);
   });
   return config;
+}
+
+proto::ShardConfig suspend_server(proto::ShardConfig config, const proto::ServerRef& server) {
+  return rejoin_server(std::move(config), server, Incarnation{});
 }
 
 proto::ShardConfig record_replacement(proto::ShardConfig config, GrantId grant_id, bool is_replaced) {
@@ -196,6 +199,15 @@ proto::ShardConfig assume_reboot(proto::ShardConfig config, GrantId grant_id) {
   update_members(config, [&](ShardMember& member) {
     if (GrantId{member.grant_id()} == grant_id && get_disk_state(config, member) == ShardMember::INTACT) {
       require_catch_up(config, member, ShardMember::UNVERIFIED);
+    }
+  });
+  return config;
+}
+
+proto::ShardConfig assume_intact_survivor(proto::ShardConfig config, GrantId grant_id) {
+  update_members(config, [&](ShardMember& member) {
+    if (GrantId{member.grant_id()} == grant_id && member.disk_state_incarnation() != member.incarnation()) {
+      set_disk_state(member, ShardMember::INTACT);
     }
   });
   return config;

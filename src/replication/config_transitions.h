@@ -30,9 +30,13 @@ proto::ShardConfig renew_config(proto::ShardConfig config, uint64_t increment = 
 
 // Admits a restarted server, possibly at a new address or in a new rack. It answers nothing for the shard until it has
 // this config. If `has_writes_of` the incarnation that `config` names, the restart counts as a pause. Otherwise the
-// server's members must catch up.
+// server's members must catch up, and the server's present `confirmation_id` does not make them intact.
 proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerRef& server, Incarnation incarnation,
-                                 const std::function<bool(Incarnation)>& has_writes_of = nullptr);
+                                 const std::function<bool(const proto::ShardMember&)>& has_writes_of = nullptr,
+                                 uint64_t confirmation_id = 0);
+
+// Lets no process act as the server's members until rejoin_server(). Their joined_number becomes the new number.
+proto::ShardConfig suspend_server(proto::ShardConfig config, const proto::ServerRef& server);
 
 // Records what has become known about the disk of the incarnation that `config` names.
 proto::ShardConfig record_disk_state(proto::ShardConfig config, GrantId grant_id, proto::ShardMember::DiskState state);
@@ -41,6 +45,10 @@ proto::ShardConfig record_replacement(proto::ShardConfig config, GrantId grant_i
 
 // Marks an intact disk as unverified. Does not change the number, so the result is only for local decisions.
 proto::ShardConfig assume_reboot(proto::ShardConfig config, GrantId grant_id);
+
+// Marks a disk as intact if the config has no record of it: a manager of version 0.3.0 makes the survivors of a removed
+// majority look rebooted. Does not change the number, so the result is only for local decisions.
+proto::ShardConfig assume_intact_survivor(proto::ShardConfig config, GrantId grant_id);
 
 // Sets ShardMember.knows_former_role. Does not change the number, so `config` must not be committed yet.
 void record_upgraded_members(proto::ShardConfig& config,

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/test_hooks.h"
+#include "replication/member_identity.h"
 
 namespace fedpool::replication {
 
@@ -10,6 +11,13 @@ FenceMemory::FenceMemory(Runtime& runtime, uint64_t first_key, proto::ServerRef 
                          const proto::DiskEvidence& evidence)
     : runtime_(runtime), first_key_(first_key), server_(std::move(server)), evidence_(evidence) {
   while (open_page()) {
+  }
+}
+
+void FenceMemory::erase_epochs(Runtime& runtime, uint64_t first_key) {
+  const FenceMemory fences(runtime, first_key, {}, proto::DiskEvidence::default_instance());
+  for (const HostMemoryPtr& page : fences.pages_) {
+    for (size_t index = 1; index < page->size(); index += 2) page->at(index) = 0;
   }
 }
 
@@ -43,12 +51,10 @@ bool FenceMemory::may_resume(const proto::ShardMember& member) const {
 // At another address, this process may run on a clone of the disk, beside the original.
 bool FenceMemory::may_resume_after_reboot(const proto::ShardMember& member) const {
   return member.server().rack() == server_.rack() && member.server().address() == server_.address() &&
-         member.disk_state() != proto::ShardMember::REMOVED && !evidence_.is_rolled_back();
+         member.disk_state() != proto::ShardMember::REMOVED && !is_suspended(member) && !evidence_.is_rolled_back();
 }
 
-bool FenceMemory::has_writes_of(const proto::ShardMember& member) const {
-  return continues_incarnation(evidence_, Incarnation{member.incarnation()});
-}
+bool FenceMemory::has_writes_of(const proto::ShardMember& member) const { return continues_member(evidence_, member); }
 
 bool FenceMemory::open_page() {
   const HostMemoryPtr page = runtime_.open_host_memory(first_key_ + pages_.size());

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/disk_evidence.h"
+#include "base/ids.h"
 #include "replication/layout.pb.h"
 #include "runtime/runtime.h"
 
@@ -18,6 +18,9 @@ class FenceMemory {
   // Uses the pages from `first_key` on. `runtime` and `evidence` must outlive the object.
   FenceMemory(Runtime& runtime, uint64_t first_key, proto::ServerRef server, const proto::DiskEvidence& evidence);
 
+  // Forgets the epochs of all grants. No object may use those pages.
+  static void erase_epochs(Runtime& runtime, uint64_t first_key);
+
   // Records that the member has granted or followed `epoch`, or has applied the config that starts with it.
   void raise_epoch(GrantId grant_id, uint64_t epoch);
   void erase_grant(GrantId grant_id);
@@ -29,6 +32,7 @@ class FenceMemory {
   [[nodiscard]] bool may_resume_after_reboot(const proto::ShardMember& member) const;
   // Whether the disk is known to have all that the incarnation of `member` and its successors have stored.
   [[nodiscard]] bool has_writes_of(const proto::ShardMember& member) const;
+  [[nodiscard]] bool is_disk_confirmed() const { return evidence_.is_confirmed(); }
 
  private:
   // Returns whether the page was full at some time, so that another may follow.

@@ -10,6 +10,7 @@
 #include "base/test_hooks.h"
 #include "replication/config_transitions.h"
 #include "replication/epoch.h"
+#include "replication/member_identity.h"
 #include "replication/wire.h"
 
 namespace fedpool::replication {
@@ -33,6 +34,12 @@ void compute_digests(Member& member, ReplicaStatus& status) {
   }
 }
 
+// Whether the manager relies on a report of the config, which a reboot must then not undo. Equal digests end a
+// comparison without any synchronization, and a possible clone is admitted once its original has no majority.
+bool needs_durable_report(const ShardQuorum& quorum) {
+  return is_comparing(quorum.get_config()) || quorum.select_members(is_suspended).any();
+}
+
 bool may_act_as(const MemberContext& context, const proto::ShardMember& member) {
   if (Incarnation{member.incarnation()} == context.incarnation) return true;
   if (!context.fences || !context.fences->may_resume(member)) return false;
@@ -51,7 +58,7 @@ Member::Member(MemberContext& context, PoolId pool_id, GrantId grant_id)
       changed_(context.runtime),
       released_(context.runtime),
       epoch_record_(context.runtime, context.metadata, grant_id, [this] {
-        if (is_active() && is_comparing(get_config())) notify_change();
+        if (is_active() && needs_durable_report(*quorum_)) notify_change();
       }) {}
 
 void Member::apply_config(const proto::ShardConfig& config) {
@@ -71,6 +78,7 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_r
   const proto::ShardConfig& config = quorum->get_config();
   const std::optional<size_t> index = quorum->find_member(grant_id_);
   const bool was_active = is_active();
+  was_current_ = was_active && (was_current_ || is_current());
   quorum_ = std::move(quorum);
   index_ = index;
   if (index && !is_resumed && !may_act_as(context_, *quorum_->get_members()[*index])) index_.reset();
@@ -125,6 +133,11 @@ bool Member::is_current() const {
   if (!is_active() || is_unverified()) return false;
   if (FEDPOOL_PLANTED_BUG("no_restart_merge") && quorum_->get_replicas()[*index_]) return true;
   return std::max(converged_number_, recovered_number_) >= joined_number_;
+}
+
+bool Member::is_intact_survivor() const {
+  return is_active() && get_config().has_lost_majority() &&
+         (was_current_ || (context_.fences && context_.fences->is_disk_confirmed()));
 }
 
 void Member::mark_recovered() {
@@ -277,8 +290,7 @@ Task<Result<store::BlockData>> Member::read_blocks(shaper::IoClass io_class, Vol
 ReplicaStatus Member::get_status() const {
   ReplicaStatus status = status_;
   status.config_number = is_active() ? get_config().number() : 0;
-  // Equal digests end a comparison without any synchronization.
-  if (is_active() && is_comparing(get_config()) && !epoch_record_.is_covered(get_base_epoch(config_number_))) {
+  if (is_active() && !epoch_record_.is_covered(get_base_epoch(config_number_)) && needs_durable_report(*quorum_)) {
     status.config_number = 0;
   }
   status.is_current = is_current();

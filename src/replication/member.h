@@ -105,6 +105,8 @@ class Member {
     return is_standby() && get_config().is_standby_voter() && get_config().replicas_size() % 2 == 0;
   }
   [[nodiscard]] bool is_current() const;
+  // Whether a majority is removed, and this process was current before or has a confirmed disk.
+  [[nodiscard]] bool is_intact_survivor() const;
   // Records that the replica has caught up under the present config, since its restart or creation.
   void mark_recovered();
   // Records that the replica has merged a sync quorum under the present config.
@@ -178,6 +180,7 @@ class Member {
   std::shared_ptr<const ShardQuorum> quorum_;
   std::optional<size_t> index_;
   bool is_deactivated_ = false;
+  bool was_current_ = false;  // Under an earlier config, and active ever since.
   // Copied from the config, because every request needs them and the config is rarely in the processor's cache.
   bool is_standby_ = false;
   bool needs_recovery_ = false;

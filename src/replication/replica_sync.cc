@@ -23,6 +23,7 @@ class SyncPass {
   explicit SyncPass(Member& member)
       : member_(member), runtime_(member.get_context().runtime), sources_{member.get_quorum(), member.get_index()} {
     sources_.current[sources_.own_index] = member.is_current();
+    if (member.is_intact_survivor()) trust_survivor(member.get_grant_id());
     if (member.is_unverified()) sources_.mark_unverified(sources_.own_index);
   }
 
@@ -68,10 +69,15 @@ class SyncPass {
     co_await calls.wait_until([] { return false; }, runtime_.get_time() + kExtraSourceTimeout);
   }
 
+  void trust_survivor(GrantId grant_id) {
+    sources_.quorum = std::make_shared<ShardQuorum>(assume_intact_survivor(sources_.quorum->get_config(), grant_id));
+  }
+
   void add_source(size_t index, const proto::StartSyncRequest::Response& response) {
     if (response.has_newer_config()) return member_.apply_config(response.newer_config());
     const GrantId grant_id{sources_.quorum->get_members()[index]->grant_id()};
     has_new_token_ |= member_.get_peer_tokens().update_token(grant_id, response.resumption_token());
+    if (response.is_intact_survivor()) trust_survivor(grant_id);
     if (response.is_unverified()) sources_.mark_unverified(index);
     sources_.members.set(index);
     sources_.fetch_weights[index] = response.fetch_weight();

@@ -47,6 +47,11 @@ bool WriteHistory::may_be_majority(MemberSet members) const {
   return 2 * replica_count + standby_vote_count > replicas_.count();
 }
 
+bool WriteHistory::may_form_majority(size_t member_index, MemberSet others) const {
+  const MemberSet voters = select_server_members(member_index) & possible_voters_;
+  return voters.any() && !may_be_majority(voters) && may_be_majority(voters | others);
+}
+
 bool WriteHistory::may_be_only_holders(MemberSet members) const {
   if ((replicas_ & ~members).none()) return true;
   if (!may_be_majority(members)) return false;

@@ -29,6 +29,10 @@ class WriteHistory {
   // With an even number of voters, that takes less than a majority.
   [[nodiscard]] bool intersects_every_majority(MemberSet merged, MemberSet current) const;
 
+  // Whether the server of that member may have had a vote since the last convergence, and a majority together with
+  // `others`, but not alone.
+  [[nodiscard]] bool may_form_majority(size_t member_index, MemberSet others) const;
+
  private:
   // A write was acknowledged once `copies` racks of `copy_holders`, and a majority, had it.
   struct WriteRule {

@@ -2,15 +2,20 @@
 
 #include <ranges>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "replication/fence_memory.h"
 
 namespace fedpool::server {
 namespace {
 
 constexpr const char* kHistoryKey = "server/history";
 constexpr int kMaxHistoryLength = 32;
-// Indices in the HostMemory. The incarnation is zero if no process has run since the boot.
+// The process and its predecessor, which the memory names until the history is stored.
+constexpr int kMinHistoryLength = 2;
+// Indices in the HostMemory. The incarnation is zero if no process has run since the boot. The memory of the server
+// has only the incarnation.
 constexpr size_t kIncarnationIndex = 0;
 constexpr size_t kPositionIndex = 1;
 constexpr size_t kVerdictIndex = 2;
@@ -27,37 +32,74 @@ proto::DiskHistory load_history(const store::Store& store) {
   return history;
 }
 
-// The mirrored incarnation is not the newest one if its successor was killed before it had updated `memory`.
-bool has_mirrored_commit(const HostMemory& memory, const proto::DiskHistory& history, uint64_t position) {
-  const auto continued = history.incarnations() | std::views::take(history.continued_count());
-  return std::ranges::count(continued, memory[kIncarnationIndex]) > 0 &&
-         (position >= memory[kPositionIndex] || FEDPOOL_PLANTED_BUG("server.witness_ignores_position"));
+void truncate_history(proto::DiskHistory& history, int length) {
+  if (history.incarnations_size() <= length) return;
+  history.mutable_incarnations()->Truncate(length);
+  history.mutable_address_checksums()->Truncate(std::min(history.address_checksums_size(), length));
+  history.set_is_truncated(true);
+}
+
+// Omits the oldest incarnations if the metadata map is full.
+Task<Status> save_history(store::Store& store, proto::DiskHistory history) {
+  while (true) {
+    std::vector<store::MetadataChange> changes = {{kHistoryKey, history.SerializeAsString()}};
+    const Status status = co_await store.commit_metadata(std::move(changes));
+    if (!absl::IsResourceExhausted(status) || history.incarnations_size() <= kMinHistoryLength) co_return status;
+    truncate_history(history, history.incarnations_size() - 1);
+  }
+}
+
+// A mirrored incarnation is not the newest one if its successor was killed before it had updated the memory.
+bool is_incarnation_continued(const proto::DiskHistory& history, uint64_t incarnation) {
+  return std::ranges::count(history.incarnations() | std::views::take(history.continued_count()), incarnation) > 0;
+}
+
+// A disk that has run elsewhere since has later incarnations and a higher position. So may a copy that lacks a commit.
+bool lacks_mirrored_commit(const HostMemory& memory, const proto::DiskHistory& history, uint64_t position) {
+  if (position < memory[kPositionIndex] && !FEDPOOL_PLANTED_BUG("server.witness_ignores_position")) return true;
+  const bool is_complete = !history.is_truncated() && history.incarnations_size() < kMaxHistoryLength;
+  return is_complete && memory[kIncarnationIndex] != 0 &&
+         std::ranges::count(history.incarnations(), memory[kIncarnationIndex]) == 0;
 }
 
 }  // namespace
 
-Task<> DiskWitness::start(HostMemoryPtr host_memory, store::Store& store, Incarnation incarnation) {
-  memory_ = host_memory ? std::move(host_memory) : std::make_shared<HostMemory>();
+Task<> DiskWitness::start(Runtime& runtime, store::Store& store, std::string device_path, Address address,
+                          Incarnation incarnation) {
+  const uint64_t server_id = to_number(store.get_server_id());
+  memory_key_ = server_id ^ uint64_t { compute_crc32c(to_bytes(device_path)) } << 32;
+  memory_ = runtime.open_host_memory(memory_key_);
+  if (!memory_) memory_ = std::make_shared<HostMemory>();
+  server_memory_ = runtime.open_host_memory(~server_id);
   HostMemory& memory = *memory_;
   const proto::DiskHistory previous = load_history(store);
-  const bool is_continued = has_mirrored_commit(memory, previous, store.get_recovered_position());
-  if (is_continued) FEDPOOL_COVER("server.disk_continued");
-  if (!is_continued && memory[kIncarnationIndex] != 0) {
+  const bool is_old = lacks_mirrored_commit(memory, previous, store.get_recovered_position());
+  const bool is_continued = !is_old && is_latest_on_host(previous);
+  if (is_continued) {
+    FEDPOOL_COVER("server.disk_continued");
+  } else if (is_old) {
     FEDPOOL_COVER("server.old_disk_detected");
     log_warning("the disk is not as this server last left it on this host; it will catch up from its peers");
     memory[kVerdictIndex] = kRolledBack;
-    memory[kIncarnationIndex] = 0;
+  } else if (memory[kVerdictIndex] != kRolledBack) {
+    memory[kVerdictIndex] = kUnknown;
+    // These lack what the server has granted elsewhere, and would be used after a confirmation.
+    replication::FenceMemory::erase_epochs(runtime, get_fence_memory_key());
   }
+  memory[kIncarnationIndex] = is_continued ? previous.incarnations(0) : 0;
 
   history_.add_incarnations(to_number(incarnation));
-  history_.mutable_incarnations()->MergeFrom(previous.incarnations());
-  history_.mutable_incarnations()->Truncate(std::min(history_.incarnations_size(), kMaxHistoryLength));
-  history_.set_continued_count(is_continued ? previous.continued_count() + 1 : 1);
+  history_.add_address_checksums(compute_crc32c(to_bytes(address)));
+  history_.MergeFrom(previous);
+  history_.set_continued_count(is_continued ? std::min<uint32_t>(previous.continued_count() + 1, kMaxHistoryLength)
+                                            : 1);
+  history_.set_is_truncated(previous.is_truncated());
+  truncate_history(history_, kMaxHistoryLength);
   update_evidence();
   store.mirror_position(&memory[kPositionIndex]);
-  std::vector<store::MetadataChange> changes = {{kHistoryKey, history_.SerializeAsString()}};
-  const Status status = co_await store.commit_metadata(std::move(changes));
-  memory[kIncarnationIndex] = status.ok() ? to_number(incarnation) : 0;
+  const Status status = co_await save_history(store, history_);
+  if (status.ok()) memory[kIncarnationIndex] = to_number(incarnation);
+  if (server_memory_) (*server_memory_)[kIncarnationIndex] = to_number(incarnation);
   if (!status.ok()) log_warning("cannot save metadata key={}: {}", kHistoryKey, get_message(status));
 }
 
@@ -65,15 +107,31 @@ Status DiskWitness::confirm_disk() {
   if (evidence_.is_rolled_back())
     return absl::FailedPreconditionError("its disk is not as the server last left it on this host");
   (*memory_)[kVerdictIndex] = kConfirmed;
-  history_.set_continued_count(history_.incarnations_size());
+  evidence_.set_confirmation_id((evidence_.is_confirmed() ? evidence_.confirmation_id() : history_.incarnations(0)) +
+                                1);
+  evidence_.set_is_confirmed(true);
   update_evidence();
   return absl::OkStatus();
 }
 
+// Version 0.4.0 leaves the memory of the server at zero.
+bool DiskWitness::is_latest_on_host(const proto::DiskHistory& history) const {
+  const uint64_t latest_at_path = (*memory_)[kIncarnationIndex];
+  if (latest_at_path == 0 || !server_memory_ || !is_incarnation_continued(history, latest_at_path)) return false;
+  const uint64_t latest_on_host = (*server_memory_)[kIncarnationIndex];
+  return latest_on_host == 0 || is_incarnation_continued(history, latest_on_host);
+}
+
 void DiskWitness::update_evidence() {
-  const auto continued = history_.incarnations() | std::views::take(history_.continued_count());
-  evidence_.mutable_continued_incarnations()->Assign(continued.begin(), continued.end());
-  evidence_.set_is_confirmed((*memory_)[kVerdictIndex] == kConfirmed);
+  const auto& addresses = history_.address_checksums();
+  evidence_.clear_continued_incarnations();
+  for (int index = 0; index < history_.incarnations_size(); ++index) {
+    // The memory of another host may still vouch for a copy of the disk, which would then act beside this process.
+    const bool is_local = index >= addresses.size() || addresses[index] == addresses[0];
+    if (std::cmp_less(index, history_.continued_count()) || (is_local && (*memory_)[kVerdictIndex] == kConfirmed)) {
+      evidence_.add_continued_incarnations(history_.incarnations(index));
+    }
+  }
   evidence_.set_is_rolled_back((*memory_)[kVerdictIndex] == kRolledBack);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/disk_evidence.h"
-#include "runtime/host_memory.h"
+#include "runtime/runtime.h"
 #include "server/disk_witness.pb.h"
 #include "store/store.h"
 
@@ -9,23 +9,30 @@ namespace fedpool::server {
 
 // Finds out whether the disk is as the previous process on this host left it. That process has mirrored its incarnation
 // and the position of each commit into HostMemory, so a disk from an earlier time has another incarnation or a lower
-// position. After a reboot nothing is known.
+// position. Nothing is known after a reboot, or if the server has since run from another device path.
 class DiskWitness {
  public:
   // Call before any other change of `store`, which must not commit after this object is destroyed.
-  Task<> start(HostMemoryPtr host_memory, store::Store& store, Incarnation incarnation);
+  Task<> start(Runtime& runtime, store::Store& store, std::string device_path, Address address,
+               Incarnation incarnation);
 
-  // Extends the evidence to every incarnation that has run on the disk, on the operator's word. Fails with
-  // kFailedPrecondition if start() found that the disk lacks a commit.
+  // Extends the evidence to every incarnation that has run on the disk at the present address, on the operator's word.
+  // Fails with kFailedPrecondition if start() found that the disk lacks a commit.
   Status confirm_disk();
 
   // The reference stays valid, and follows confirm_disk().
   [[nodiscard]] const proto::DiskEvidence& get_evidence() const { return evidence_; }
+  // The first key of the replication::FenceMemory that belongs to the evidence.
+  [[nodiscard]] uint64_t get_fence_memory_key() const { return memory_key_ + 1; }
 
  private:
+  // Whether the newest incarnation of `history` continues the last process of this server on this host.
+  [[nodiscard]] bool is_latest_on_host(const proto::DiskHistory& history) const;
   void update_evidence();
 
-  HostMemoryPtr memory_;
+  uint64_t memory_key_ = 0;
+  HostMemoryPtr memory_;         // Of this server at this device path.
+  HostMemoryPtr server_memory_;  // Of this server at any path. Null while a clone runs on this host.
   proto::DiskHistory history_;
   proto::DiskEvidence evidence_;
 };

@@ -75,7 +75,7 @@ class StorageServer final : public Server {
                                                          .memory_limit_bytes = options_.memory_limit_bytes});
     FEDPOOL_CO_RETURN_IF_ERROR(store.status());
     store_ = *std::move(store);
-    co_await witness_.start(runtime_.open_host_memory(get_host_memory_key()), *store_, incarnation_);
+    co_await witness_.start(runtime_, *store_, options_.device_path, options_.advertised_address, incarnation_);
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
     ref_.set_rack(options_.rack);
@@ -131,10 +131,6 @@ class StorageServer final : public Server {
   }
 
  private:
-  [[nodiscard]] uint64_t get_host_memory_key() const {
-    return to_number(store_->get_server_id()) ^ uint64_t { compute_crc32c(to_bytes(options_.device_path)) } << 32;
-  }
-
   Status start_data_plane() {
     auto endpoint = options_.factories.create_endpoint(runtime_, {.secret = options_.secret,
                                                                   .listen_address = options_.listen_address,
@@ -146,8 +142,8 @@ class StorageServer final : public Server {
     endpoint_ = *std::move(endpoint);
     replica_host_ =
         options_.factories.make_replica_host(runtime_, *endpoint_, *store_, *store_, *shaper_, incarnation_);
-    replica_host_->set_fence_memory(
-        std::make_unique<replication::FenceMemory>(runtime_, get_host_memory_key() + 1, ref_, witness_.get_evidence()));
+    replica_host_->set_fence_memory(std::make_unique<replication::FenceMemory>(
+        runtime_, witness_.get_fence_memory_key(), ref_, witness_.get_evidence()));
     ledger_.emplace(runtime_, *store_, *shaper_,
                     market::LedgerOptions{.server = ref_,
                                           .incarnation = incarnation_,

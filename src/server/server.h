@@ -39,7 +39,7 @@ struct ServerOptions {
   bool encrypts_local_links = false;         // See rpc::EndpointOptions.
   bool uses_unix_links = false;              // See rpc::EndpointOptions.
   uint64_t index_memory_bytes = UINT64_MAX;  // See market::LedgerOptions.
-  std::string device_path;  // A copy of the disk at another path shares no HostMemory with the original.
+  std::string device_path;                   // A copy of the disk at another path has no evidence from the original.
   // Called at most once, from the event loop, after a device write or sync has failed or if another server has the
   // name. The caller must then destroy the server, and may do so inside the callback.
   std::function<void(const Status&)> handle_fatal_error;

@@ -269,9 +269,8 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
   response.set_is_voter(context_.server.group_host.find_group(get_group_id(pool_id)) != nullptr);
   response.set_is_pool_deleted(context_.server.group_host.is_destroyed(get_group_id(pool_id)));
   if (request.requests_report()) {
-    // A gateway's first request would deliver these too. The report then shows whether a restarted member can resume.
-    const proto::LayoutPart stored = load_part(pool_id, UINT64_MAX);
-    for (const proto::ShardConfig& config : stored.configs()) context_.replica_host.apply_config(config);
+    // The report then shows whether a restarted member can resume.
+    if (pools_.contains(pool_id)) pools_.at(pool_id).apply_stored_configs();
     *response.mutable_report() =
         pools_.contains(pool_id) ? pools_.at(pool_id).make_report() : context_.make_empty_report();
   }

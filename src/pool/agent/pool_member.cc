@@ -183,6 +183,11 @@ proto::DrainingPool PoolMember::get_drain_status() const {
   return status;
 }
 
+void PoolMember::apply_stored_configs() {
+  const proto::LayoutPart part = context_.layout_store.load_part(pool_id_, UINT64_MAX);
+  for (const proto::ShardConfig& config : part.configs()) context_.replica_host.apply_config(config);
+}
+
 Task<> PoolMember::run_reports() {
   Runtime& runtime = context_.server.runtime;
   const auto lacks_config = [&](GrantId grant_id) {
@@ -192,6 +197,7 @@ Task<> PoolMember::run_reports() {
   Duration delay = runtime.get_random().add_jitter(
       context_.server.membership.get_fleet_size().scale_period(kUnconfiguredGrantReportInterval) -
       kUnconfiguredGrantReportInterval);
+  bool has_applied_configs = false;
   for (rpc::RetryPolicy retry = context_.server.make_retry_policy(rpc::Priority::kBackground);;) {
     const uint32_t failure_count = retry.get_failure_count();
     if (failure_count > 0 || !is_report_due_) co_await report_scheduled_.wait_for(delay);
@@ -204,6 +210,7 @@ Task<> PoolMember::run_reports() {
       addresses.push_back(manager_address_);
     }
     Status status = co_await send_report(std::move(addresses));
+    if (!status.ok() && !std::exchange(has_applied_configs, true)) apply_stored_configs();
     const bool is_lookup_due = failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0;
     if (!status.ok() && is_lookup_due && context_.try_acquire_directory_call()) {
       status = co_await report_through_directory();

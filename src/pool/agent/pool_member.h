@@ -43,6 +43,8 @@ class PoolMember {
   bool prune_grants();
 
   void apply_update(proto::UpdateMemberRequest update);
+  // Lets the members resume without a manager. A gateway delivers a config only if it cannot do without the member.
+  void apply_stored_configs();
   // Starts to ask the members of `config` for a newer catalog, so that a write needs no manager.
   void fetch_catalog(const proto::ShardConfig& config);
   // Returns 0 if the catalog lacks the volume.

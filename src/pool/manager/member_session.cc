@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/disk_evidence.h"
 #include "pool/reconciler/repair_deadline.h"
 #include "replication/volume_layout.h"
 
@@ -30,9 +31,9 @@ bool replace_report(proto::GrantReport& known, const proto::GrantReport& report)
 }
 
 bool has_same_state(const MemberView& view, const proto::MemberReport& report) {
-  const bool is_confirmed = view.disk_evidence && view.disk_evidence->is_confirmed();
+  const uint64_t confirmation_id = view.disk_evidence ? get_confirmation_id(*view.disk_evidence) : 0;
   return view.has_report && view.is_draining == report.is_draining() && view.is_slow == report.is_slow() &&
-         is_confirmed == report.disk_evidence().is_confirmed();
+         confirmation_id == get_confirmation_id(report.disk_evidence());
 }
 
 }  // namespace

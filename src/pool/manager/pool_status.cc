@@ -10,6 +10,7 @@
 #include "base/quantity.h"
 #include "pool/manager/corruption_status.h"
 #include "pool/reconciler/shard_availability.h"
+#include "replication/member_identity.h"
 
 namespace fedpool::pool {
 namespace {
@@ -31,6 +32,8 @@ struct Problem {
   NameSet silent_servers;
   NameSet lost_servers;
   NameSet maintained_servers;
+  NameSet restarted_servers;  // The config names an earlier incarnation.
+  NameSet suspended_servers;
   std::string shortfall;
   bool lacks_replicas = false;  // The config has fewer replicas than the target.
   bool has_shared_rack = false;
@@ -54,11 +57,23 @@ struct Problem {
     }
   }
 
+  void add_unadmitted_servers(const replication::ShardQuorum& quorum, const Observations& observations) {
+    for (const size_t index : replication::MemberIndices(quorum.get_all() & ~observations.select_usable(quorum))) {
+      const proto::ShardMember& member = *quorum.get_members()[index];
+      if (observations.find_report(member.server(), GrantId{member.grant_id()}) == nullptr) continue;
+      (replication::is_suspended(member) ? suspended_servers : restarted_servers).insert(member.server().name());
+    }
+  }
+
   [[nodiscard]] std::string describe_servers(const char* fallback = "replicas are catching up") const {
     std::vector<std::string> clauses;
     if (!silent_servers.empty()) clauses.push_back(format_names(silent_servers) + " unreachable");
     if (!maintained_servers.empty()) clauses.push_back(format_names(maintained_servers) + " stopped for maintenance");
     if (!lost_servers.empty()) clauses.push_back(format_names(lost_servers) + " removed or without the data");
+    if (!restarted_servers.empty()) clauses.push_back(format_names(restarted_servers) + " not yet readmitted");
+    if (!suspended_servers.empty()) {
+      clauses.push_back(format_names(suspended_servers) + " rebooted at a new address, which may be a clone");
+    }
     if (has_shared_rack) clauses.emplace_back("replicas share a rack since a server changed its rack");
     if (clauses.empty()) return lacks_replicas ? "the target needs more replicas" : fallback;
     return fmt::to_string(fmt::join(clauses, ", and "));
@@ -72,6 +87,7 @@ struct Problem {
 
   [[nodiscard]] std::string describe_quorum_remedy() const {
     if (silent_servers.empty() && lost_servers.empty()) return "";
+    if (!restarted_servers.empty()) return fmt::format("; if this lasts, {}", kConfirmationRemedy);
     return "; restore the servers, or declare them permanently gone with `fedpool server remove`";
   }
 };
@@ -103,6 +119,7 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
                       : availability == ShardAvailability::kUnconfirmed ? problems.unconfirmed
                                                                         : problems.unreadable;
     outage.add_shard(shard, observations);
+    outage.add_unadmitted_servers(quorum, observations);
     // Any member may hold a write that the replicas need.
     for (const RecordList& records : {list_new_replicas(shard), list_standbys(shard), list_former_members(shard)}) {
       outage.add_servers(records, observations);
@@ -138,9 +155,8 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
               fmt::format("may have lost acknowledged writes: {}; `fedpool pool accept-loss` continues without them",
                           problems.lost.describe_servers("their disks are older than those writes")));
   add_problem(problems.unconfirmed, proto::POOL_STATE_UNAVAILABLE,
-              fmt::format("cannot tell whether a rebooted server has an old disk: {}; restore the servers, or run "
-                          "`fedpool server confirm --all` if no disk was restored from a copy",
-                          problems.unconfirmed.describe_servers()));
+              fmt::format("cannot tell whether a rebooted server has an old disk: {}; {}",
+                          problems.unconfirmed.describe_servers(), kConfirmationRemedy));
   add_problem(problems.unreadable, proto::POOL_STATE_UNAVAILABLE,
               fmt::format("have no read quorum: {}{}", problems.unreadable.describe_servers(),
                           problems.unreadable.describe_quorum_remedy()));

@@ -9,6 +9,9 @@
 
 namespace fedpool::pool {
 
+inline constexpr std::string_view kConfirmationRemedy =
+    "restore the servers, or run `fedpool server confirm --all` if no disk was restored from a copy";
+
 // The sums over all shards that a status needs. A wide pool is scanned in several steps of the event loop.
 class ShardScan {
  public:

@@ -13,6 +13,15 @@ namespace {
 constexpr Duration kOrphanCheckInterval = 60s;
 constexpr double kFleetOrphanChecksPerSecond = 20;
 
+std::string describe_election_remedy(const consensus::Group& group) {
+  std::set<std::string> names;
+  for (const proto::ServerRef& voter : group.list_unconfirmed_voters()) names.insert(voter.name());
+  if (names.empty()) {
+    return "restart a majority of the voters or declare the lost ones permanently gone with `fedpool server remove`";
+  }
+  return fmt::format("{}; rebooted voters that may have an old disk: {}", kConfirmationRemedy, fmt::join(names, ", "));
+}
+
 }  // namespace
 
 PoolVoter::PoolVoter(const ServerContext& server, consensus::Group& group, Index& index)
@@ -112,8 +121,7 @@ proto::PoolStatus PoolVoter::make_status(ShardScan scan) const {
     manager_->add_health(status, scan);
   } else {
     add_reason(status, proto::POOL_STATE_DEGRADED,
-               "no manager answers, so nothing is repaired; if this lasts, restart a majority of the voters "
-               "or declare the lost ones permanently gone with `fedpool server remove`");
+               "no manager answers, so nothing is repaired; if this lasts, " + describe_election_remedy(group_));
     if (const std::set<std::string>& names = group_.get_awaited_servers(); !names.empty()) {
       add_reason(
           status, proto::POOL_STATE_DEGRADED,

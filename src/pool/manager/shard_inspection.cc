@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/name_list.h"
+#include "base/server_ref.h"
 #include "base/test_hooks.h"
 #include "pool/manager/layout_collection.h"
 #include "pool/manager/pool_status.h"
@@ -17,6 +18,7 @@ constexpr size_t kMaxListedNameCount = 4;
 struct Outage {
   size_t shard_count = 0;
   std::set<std::string> server_names;  // Of the members that do not serve.
+  bool has_unconfirmed_member = false;
 };
 
 void add_member_views(Observations& observations, const replication::ShardQuorum& quorum,
@@ -44,14 +46,25 @@ void admit_resumed_members(Observations& observations, const replication::ShardQ
   }
 }
 
+// Whether a confirmation lets the inactive `member` resume without a manager.
+bool awaits_confirmation(const CollectedLayout& collected, const proto::ShardMember& member) {
+  const auto report = collected.reports.find(get_server_id(member.server()));
+  if (report == collected.reports.end()) return false;
+  const proto::DiskEvidence& evidence = report->second.disk_evidence();
+  return !evidence.is_confirmed() && !evidence.is_rolled_back() &&
+         is_same_ref(report->second.server(), member.server());
+}
+
 void add_outage(proto::PoolStatus& status, proto::PoolState state, const Outage& outage, std::string_view effect) {
   if (outage.shard_count == 0) return;
   const std::string cause = outage.server_names.empty()
                                 ? "too few reachable replicas have caught up"
                                 : "unreachable, or restarted and not yet readmitted: " +
                                       format_name_list(outage.server_names, kMaxListedNameCount);
+  const std::string remedy =
+      outage.has_unconfirmed_member ? fmt::format("; if this lasts, {}", kConfirmationRemedy) : "";
   add_reason(status, state,
-             fmt::format("{} of {} shards {}; {}", outage.shard_count, status.shard_count(), effect, cause));
+             fmt::format("{} of {} shards {}; {}{}", outage.shard_count, status.shard_count(), effect, cause, remedy));
 }
 
 }  // namespace
@@ -76,6 +89,7 @@ Task<> inspect_shards(const ServerContext& server, proto::PoolLayout layout, pro
     ++outage.shard_count;
     for (const size_t index : replication::MemberIndices(quorum.get_all() & ~observations.select_usable(quorum))) {
       outage.server_names.insert(quorum.get_members()[index]->server().name());
+      outage.has_unconfirmed_member |= awaits_confirmation(collected, *quorum.get_members()[index]);
     }
   }
   add_outage(status, proto::POOL_STATE_UNAVAILABLE, unreadable, "have no read quorum");

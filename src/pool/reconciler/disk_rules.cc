@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/disk_evidence.h"
 #include "base/test_hooks.h"
 #include "pool/reconciler/shard_availability.h"
 #include "pool/reconciler/shard_rules.h"
@@ -27,7 +28,8 @@ ShardMember::DiskState observe_disk(const Observations& observations, const Shar
     return recorded;
   }
   if (view.disk_evidence->is_rolled_back()) return ShardMember::OLD;
-  return view.disk_evidence->is_confirmed() ? ShardMember::INTACT : recorded;
+  const uint64_t confirmation_id = get_confirmation_id(*view.disk_evidence);
+  return confirmation_id != 0 && confirmation_id != member.outdated_confirmation_id() ? ShardMember::INTACT : recorded;
 }
 
 // Makes durable what only the members' reports show: they have caught up since their restart.

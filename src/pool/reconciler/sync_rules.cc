@@ -6,6 +6,7 @@
 #include "base/quantity.h"
 #include "base/test_hooks.h"
 #include "pool/reconciler/shard_rules.h"
+#include "replication/member_identity.h"
 #include "replication/write_history.h"
 
 namespace fedpool::pool {
@@ -14,7 +15,48 @@ namespace {
 // A server with this many recent outages is moved off even if it has returned.
 constexpr uint32_t kFlappingOutageCount = 2;
 
-// Returns the first member whose server has a new incarnation or ServerRef and holds all its grants of the shard.
+const MemberView& get_member_view(const ShardEditor& editor, const proto::ShardMember& member) {
+  return editor.get_observations().members.at(get_server_id(member.server()));
+}
+
+bool has_writes_of(const MemberView& view, const proto::ShardMember& member) {
+  return FEDPOOL_PLANTED_BUG("pool.trust_every_restart") ||
+         (view.disk_evidence && replication::continues_member(*view.disk_evidence, member) &&
+          !FEDPOOL_PLANTED_BUG("pool.ignore_disk_evidence"));
+}
+
+// Whether the process of `view` may run on a copy of the disk, while the original runs at the address of `member`.
+bool may_be_clone(const MemberView& view, const proto::ShardMember& member) {
+  return view.peer.server.address() != member.server().address() &&
+         view.peer.incarnation != Incarnation{member.incarnation()} && !has_writes_of(view, member);
+}
+
+// Whether `peer` serves under no config that names the original of the suspended `member`. Only one disk is cloned or
+// lost at a time, so a peer with a new disk or address has left no process behind.
+bool has_excluded_original(const ShardEditor& editor, const proto::ShardMember& peer,
+                           const proto::ShardMember& member) {
+  const MemberView& view = get_member_view(editor, peer);
+  if (!view.is_reachable()) return view.is_gone();
+  const proto::GrantReport* report = editor.get_observations().find_report(peer.server(), GrantId{peer.grant_id()});
+  if (report == nullptr || may_be_clone(view, peer)) return true;
+  return replication::is_suspended(member) && report->config_number() >= member.joined_number();
+}
+
+// Whether the original of a possible clone may still be in a majority of an earlier config. That majority would share
+// no process with one that has the clone, and so miss its writes.
+bool may_original_serve(const ShardEditor& editor, const proto::ShardMember& member) {
+  if (!may_be_clone(get_member_view(editor, member), member) || FEDPOOL_PLANTED_BUG("pool.admit_clone_at_once")) {
+    return false;
+  }
+  const replication::ShardQuorum quorum(editor.get_config());
+  const replication::MemberSet uninformed =
+      quorum.select_members([&](const auto& peer) { return !has_excluded_original(editor, peer, member); });
+  return replication::WriteHistory(quorum).may_form_majority(*quorum.find_member(GrantId{member.grant_id()}),
+                                                             uninformed);
+}
+
+// Returns the first member whose server has a new incarnation or ServerRef, holds all its grants of the shard, and can
+// be suspended or admitted now.
 const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
   const Observations& observations = editor.get_observations();
   const proto::ShardConfig& config = editor.get_config();
@@ -29,7 +71,7 @@ const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
         return record.state() == proto::GrantRecord::ACTIVE && record.server().server_id() == peer.server.server_id() &&
                !observations.is_usable(record);
       });
-      if (!lacks_grant) return &member;
+      if (!lacks_grant && !(replication::is_suspended(member) && may_original_serve(editor, member))) return &member;
     }
   }
   return nullptr;
@@ -163,15 +205,16 @@ void admit_members(ShardEditor& editor) {
   const uint64_t committed_number = editor.get_config().number();
   if (is_first_report_pending(editor)) return;
   while (const proto::ShardMember* member = find_restarted_member(editor)) {
+    const MemberView& view = get_member_view(editor, *member);
+    if (may_original_serve(editor, *member)) {
+      FEDPOOL_COVER("pool.suspend_possible_clone");
+      editor.set_config(replication::suspend_server(editor.get_config(), member->server()));
+      continue;
+    }
     FEDPOOL_COVER("pool.rejoin");
-    const MemberView& view = editor.get_observations().members.at(get_server_id(member->server()));
-    const auto has_writes_of = [&](Incarnation earlier) {
-      return FEDPOOL_PLANTED_BUG("pool.trust_every_restart") ||
-             (view.disk_evidence && continues_incarnation(*view.disk_evidence, earlier) &&
-              !FEDPOOL_PLANTED_BUG("pool.ignore_disk_evidence"));
-    };
-    editor.set_config(
-        replication::rejoin_server(editor.get_config(), view.peer.server, view.peer.incarnation, has_writes_of));
+    editor.set_config(replication::rejoin_server(editor.get_config(), view.peer.server, view.peer.incarnation,
+                                                 std::bind_front(has_writes_of, std::cref(view)),
+                                                 view.disk_evidence ? get_confirmation_id(*view.disk_evidence) : 0));
   }
   if (should_compare_members(editor, committed_number)) {
     editor.set_config(replication::request_comparison(editor.get_config()));

@@ -129,6 +129,20 @@ TEST_F(GroupHostTest, SurvivesTheLargestOfThreeUnevenRacks) {
   append_text("b");
 }
 
+TEST_F(GroupHostTest, RegainsTheSixthVoterAsSoonAsItsRackReturns) {
+  create_group(6, 3);
+  simulation.advance_time(5s);
+  add_servers(3, 3);
+  const std::vector<TestServer*> rack = {&servers[0], &servers[3], &servers[6]};
+  for (TestServer* server : rack) server->crash_process();
+  ASSERT_TRUE(simulation.wait_until([&] { return get_group().get_voters().size() == 5; }, 10s));
+  simulation.advance_time(3s);
+  for (TestServer* server : rack) start_server(*server);
+  simulation.advance_time(5s);
+  EXPECT_EQ(get_group().get_voters().size(), 6);
+  EXPECT_EQ(count_voter_racks(), 3);
+}
+
 TEST_F(GroupHostTest, PauseOfAllServersCausesNoElection) {
   create_group(6, 6);
   const uint64_t term = get_group().get_term();

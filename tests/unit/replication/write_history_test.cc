@@ -90,7 +90,7 @@ TEST(WriteHistory, ReplicaAndStandbyInOneAbsentRackAreOneCopy) {
 TEST(WriteHistory, MemberCountsInItsPreviousRackToo) {
   proto::ServerRef server = make_members(3, 1)[0].server();
   server.set_rack("0");
-  const auto config = rejoin_server(make_config(3, 1), server, Incarnation{2}, [](Incarnation) { return true; });
+  const auto config = rejoin_server(make_config(3, 1), server, Incarnation{2}, [](const ShardMember&) { return true; });
   EXPECT_FALSE(is_recovery_quorum(reboot_servers(config, {2}), {2, 3}));
 }
 

@@ -1,0 +1,309 @@
+// Disks that move to another device path or host, and copies that remain behind.
+
+#include "base/disk_evidence.h"
+#include "simulation/runtime/planted_bug.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// A pool with one shard. Gateway 0 has written the value 1 to block 0.
+class DiskCopyTest : public testing::Test {
+ protected:
+  DiskCopyTest(size_t server_count, uint32_t copy_count)
+      : cluster_({.rack_count = server_count, .servers_per_rack = 1, .gateway_count = 2}),
+        pool_id_(cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = copy_count})) {}
+
+  void SetUp() override {
+    ASSERT_OK(write_value(1));
+    cluster_.advance_time(20s);
+    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+    for (const auto& replica : config.replicas()) replicas_.push_back(&cluster_.get_server(replica.server().name()));
+    for (const auto& standby : config.standbys()) standby_ = &cluster_.get_server(standby.server().name());
+  }
+
+  Status write_value(uint8_t value) { return cluster_.write_block(pool_id_, 0, make_block(value)); }
+
+  std::optional<int> read_value(size_t gateway_index = 0) {
+    const Result<Block> block = cluster_.read_block(pool_id_, 0, gateway_index);
+    return block.ok() ? std::optional<int>(block->front()) : std::nullopt;
+  }
+
+  void start_server(SimulatedServer& server) {
+    server.start();
+    ASSERT_TRUE(cluster_.wait_until([&] { return server.is_serving(); }, 5s));
+  }
+
+  // Restarts the process with `image`, or else the present disk, at `device_path`.
+  void restart_at_path(SimulatedServer& server, const std::string& device_path,
+                       const std::optional<DiskImage>& image = std::nullopt) {
+    server.crash();
+    if (image) server.get_device().restore_image(*image);
+    server.get_options().device_path = device_path;
+    start_server(server);
+  }
+
+  static DiskImage stop_and_copy_disk(SimulatedServer& server) {
+    server.crash();
+    return server.get_device().get_image();
+  }
+
+  // Starts a copy of the server's disk on another host.
+  SimulatedServer& start_clone(SimulatedServer& original) {
+    server::ServerOptions options = original.get_options();
+    options.listen_address = "clone:7000";
+    options.join_addresses.clear();
+    for (SimulatedServer& server : cluster_.get_servers()) {
+      options.join_addresses.push_back(server.get_options().listen_address);
+    }
+    clone_.emplace(cluster_.get_simulation(), options, ServerHardware());
+    clone_->get_device().restore_image(original.get_device().get_image());
+    start_server(*clone_);
+    return *clone_;
+  }
+
+  void stop_voters_outside_the_shard(size_t count) {
+    for (SimulatedServer* voter : list_voters(cluster_, pool_id_)) {
+      if (count == 0 || voter == standby_ || std::ranges::count(replicas_, voter) > 0) continue;
+      voter->crash();
+      --count;
+    }
+    ASSERT_EQ(count, 0);
+    cluster_.advance_time(10s);
+  }
+
+  [[nodiscard]] bool wait_for_convergence() {
+    cluster_.advance_time(3s);
+    return cluster_.wait_until([&] { return cluster_.is_pool_converged(pool_id_); }, 1min);
+  }
+
+  static const proto::DiskEvidence& get_evidence(const SimulatedServer& server) {
+    return server.get_instance()->get_disk_evidence();
+  }
+
+  LoadedCluster cluster_;
+  PoolId pool_id_;
+  std::vector<SimulatedServer*> replicas_;
+  SimulatedServer* standby_ = nullptr;
+  std::optional<SimulatedServer> clone_;
+};
+
+class TwoCopies : public DiskCopyTest {
+ protected:
+  TwoCopies() : DiskCopyTest(8, 2) {}
+
+  // The standby stores no hedged copy.
+  void write_to_replicas_only(uint8_t value) {
+    ASSERT_EQ(read_value(), 1);
+    const PartitionId partition_id = cluster_.get_network().isolate({&standby_->get_process()});
+    ASSERT_OK(write_value(value));
+    cluster_.get_gateways()[0].get_process().pause();
+    standby_->crash();
+    cluster_.get_network().heal(partition_id);
+    start_server(*standby_);
+  }
+
+  void expect_wait_for_second_replica() {
+    EXPECT_EQ(read_value(1), std::nullopt);
+    start_server(*replicas_[1]);
+    EXPECT_EQ(read_value(1), 2);
+  }
+};
+
+TEST_F(TwoCopies, ConfirmationDoesNotCoverALaterCopyAtAnotherPath) {
+  replicas_[0]->crash(CrashKind::kPowerLoss);
+  start_server(*replicas_[0]);
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  ASSERT_TRUE(wait_for_convergence());
+  const DiskImage image = stop_and_copy_disk(*replicas_[0]);
+  restart_at_path(*replicas_[0], "copy");
+  ASSERT_TRUE(wait_for_convergence());
+  write_to_replicas_only(2);
+  replicas_[1]->crash();
+  restart_at_path(*replicas_[0], "", image);
+  expect_wait_for_second_replica();
+}
+
+TEST_F(TwoCopies, ConfirmationDoesNotCoverACloneThatTookOverInAPartition) {
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  const PartitionId partition_id = cluster_.get_network().isolate({&replicas_[0]->get_process()});
+  SimulatedServer& clone = start_clone(*replicas_[0]);
+  ASSERT_TRUE(wait_for_convergence());
+  ASSERT_THAT(cluster_.get_pool_status(pool_id_).members(), Contains(replicas_[0]->get_name()));
+  write_to_replicas_only(2);
+  clone.crash();
+  replicas_[1]->crash();
+  ASSERT_OK(cluster_.remove_all_identities(replicas_[1]->get_name()));
+  cluster_.get_network().heal(partition_id);
+  cluster_.advance_time(20s);
+  EXPECT_EQ(read_value(1), std::nullopt);
+}
+
+TEST_F(TwoCopies, OriginalDiskIsUnverifiedAfterItsCopyHasResumedWithoutAManager) {
+  stop_voters_outside_the_shard(3);
+  const DiskImage image = stop_and_copy_disk(*replicas_[0]);
+  restart_at_path(*replicas_[0], "copy");
+  ASSERT_OK(cluster_.read_block(pool_id_, 0, 1).status());
+  cluster_.advance_time(20s);
+  write_to_replicas_only(2);
+  replicas_[1]->crash();
+  restart_at_path(*replicas_[0], "", image);
+  expect_wait_for_second_replica();
+}
+
+TEST_F(TwoCopies, RebootedReplicaResumesWithoutAnyRequest) {
+  stop_voters_outside_the_shard(3);
+  reboot_server(*replicas_[0]);
+  cluster_.advance_time(20s);
+  replicas_[1]->crash();
+  EXPECT_EQ(read_value(), 1);
+}
+
+class ThreeCopies : public DiskCopyTest {
+ protected:
+  ThreeCopies() : DiskCopyTest(9, 3) {}
+
+  // Two replicas and gateway 1 are cut off, and a clone of the first replica starts on the other side.
+  void start_clone_behind_partition() {
+    ASSERT_EQ(read_value(1), 1);
+    cluster_.get_network().isolate(
+        {&replicas_[0]->get_process(), &replicas_[1]->get_process(), &cluster_.get_gateways()[1].get_process()});
+    start_clone(*replicas_[0]);
+    cluster_.advance_time(10s);
+  }
+};
+
+TEST_F(ThreeCopies, CloneWaitsWhileItsOriginalMayBeInAMajority) {
+  start_clone_behind_partition();
+  EXPECT_FALSE(write_value(2).ok());
+  EXPECT_EQ(read_value(1), 1);
+  replicas_[0]->crash();
+  cluster_.get_network().heal_all();
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_OK(write_value(3));
+}
+
+TEST_F(ThreeCopies, DetectsACloneThatIsAdmittedAtOnce) {
+  const auto planted_bug = enable_planted_bug("pool.admit_clone_at_once");
+  start_clone_behind_partition();
+  ASSERT_OK(write_value(2));
+  EXPECT_EQ(read_value(1), 1);
+}
+
+TEST_F(ThreeCopies, AllServersRebootAtNewAddresses) {
+  for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (&server != &cluster_.get_servers().front()) server.get_options().listen_address = server.get_name() + ":7001";
+    server.start();
+  }
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_EQ(read_value(), 1);
+}
+
+// Every server is a voter.
+class ThreeServers : public DiskCopyTest {
+ protected:
+  ThreeServers() : DiskCopyTest(3, 3) {}
+
+  [[nodiscard]] bool has_manager_after(Duration delay) {
+    cluster_.advance_time(delay);
+    return cluster_.find_manager(pool_id_) != nullptr;
+  }
+
+  [[nodiscard]] std::string get_reasons(const SimulatedServer& voter) const {
+    return fmt::to_string(fmt::join(voter.get_instance()->get_pool_status(pool_id_)->reasons(), " | "));
+  }
+};
+
+TEST_F(ThreeServers, BackupDoesNotVoteAfterTheDiskWasConfirmedAtAnotherPath) {
+  replicas_[2]->crash();
+  const DiskImage image = stop_and_copy_disk(*replicas_[0]);
+  restart_at_path(*replicas_[0], "renamed");
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  ASSERT_TRUE(has_manager_after(10s));
+  replicas_[1]->crash();
+  restart_at_path(*replicas_[0], "", image);
+  start_server(*replicas_[2]);
+  EXPECT_FALSE(has_manager_after(30s));
+}
+
+TEST_F(ThreeServers, ConfirmationOnAnotherHostDoesNotLetTheVoterCommit) {
+  replicas_[2]->crash();
+  replicas_[0]->crash();
+  cluster_.advance_time(10s);
+  ASSERT_OK(start_clone(*replicas_[0]).get_instance()->confirm_disk());
+  EXPECT_FALSE(has_manager_after(30s));
+  EXPECT_THAT(get_reasons(*replicas_[1]), Not(HasSubstr("server confirm")));
+  start_server(*replicas_[2]);
+  EXPECT_TRUE(has_manager_after(10s));
+}
+
+TEST_F(ThreeServers, ManagerThatCannotCommitStepsDownAndTheStatusAdvisesAConfirmation) {
+  const std::vector<SimulatedServer*> voters = list_voters(cluster_, pool_id_);
+  voters[1]->crash();
+  cluster_.advance_time(8s);
+  reboot_server(*voters[2]);
+  for (int second = 0; second < 20; ++second) {
+    cluster_.advance_time(1s);
+    if (second > 2) EXPECT_THAT(get_reasons(*voters[0]), Not(HasSubstr("server remove")));
+  }
+  EXPECT_EQ(cluster_.find_manager(pool_id_), nullptr);
+  for (const SimulatedServer* voter : {voters[0], voters[2]}) {
+    EXPECT_THAT(get_reasons(*voter), AllOf(HasSubstr("server confirm"), HasSubstr(voters[2]->get_name())));
+  }
+  ASSERT_OK(voters[2]->get_instance()->confirm_disk());
+  EXPECT_TRUE(has_manager_after(5s));
+  EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(ThreeServers, DisksThatReturnToTheirFirstPathAreNotOld) {
+  for (const char* device_path : {"renamed", ""}) {
+    for (SimulatedServer* server : replicas_) server->crash();
+    for (SimulatedServer* server : replicas_) restart_at_path(*server, device_path);
+    ASSERT_TRUE(wait_for_convergence());
+    EXPECT_EQ(read_value(), 1);
+  }
+  for (const SimulatedServer* server : replicas_) EXPECT_FALSE(get_evidence(*server).is_rolled_back());
+}
+
+TEST_F(ThreeServers, DiskThatReturnsToItsFirstPathForgetsTheFencesThere) {
+  for (const char* device_path : {"renamed", ""}) {
+    for (SimulatedServer* server : replicas_) server->crash();
+    restart_at_path(*replicas_[0], device_path);
+  }
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+  replication::ReplicaHost& host = replicas_[0]->get_instance()->get_replica_host();
+  host.apply_config(config);
+  EXPECT_EQ(host.get_status(GrantId{config.replicas(0).grant_id()})->config_number, 0);
+}
+
+class OneServer : public DiskCopyTest {
+ protected:
+  OneServer() : DiskCopyTest(1, 1) {}
+};
+
+TEST_F(OneServer, DetectsARollbackWithAFullMetadataMap) {
+  SimulatedServer& server = *replicas_[0];
+  const DiskImage image = stop_and_copy_disk(server);
+  start_server(server);
+  ASSERT_OK(write_value(2));
+  int key_count = 0;
+  for (size_t value_bytes = 32 * kKiB; value_bytes > 0;) {
+    std::vector<store::MetadataChange> changes = {{fmt::format("{}", key_count++), std::string(value_bytes, 'x')}};
+    if (!cluster_.run_task(server.get_instance()->get_store().commit_metadata(changes)).ok()) value_bytes /= 2;
+  }
+  for (int count = 0; count < 10; ++count) {
+    const Incarnation previous = server.get_instance()->get_incarnation();
+    restart_at_path(server, "");
+    EXPECT_TRUE(continues_incarnation(get_evidence(server), previous));
+  }
+  restart_at_path(server, "", image);
+  EXPECT_TRUE(get_evidence(server).is_rolled_back());
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -16,6 +16,7 @@ Task<std::set<std::string>> FleetPoll::ask_servers(std::vector<proto::ServerRef>
     if (is_settled(server) || co_await ask_server(server)) co_return;
     const Result<proto::ServerRecord> record = co_await membership_.locate_server(server);
     if (record.ok() && record->server().address() != server.address()) co_await ask_server(record->server());
+    if (!is_settled(server)) co_await ask_successor(server);
   });
   std::set<std::string> silent_names;
   for (const proto::ServerRef& server : servers) {
@@ -38,6 +39,17 @@ Task<std::set<std::string>> FleetPoll::ask_listed_servers(Address source) {
   std::vector<proto::ServerRef> servers;
   for (const proto::ServerRecord& record : *records) servers.push_back(record.server());
   co_return co_await ask_servers(std::move(servers));
+}
+
+// The server may have both a new disk and a new address. The question decides whether that disk answers for `server`.
+Task<> FleetPoll::ask_successor(proto::ServerRef server) {
+  const std::optional<proto::ServerRecord> record = membership_.find_server_by_name(server.name());
+  if (!record || record->server().server_id() == server.server_id() || record->server().rack() != server.rack() ||
+      record->server().address() == server.address()) {
+    co_return;
+  }
+  server.set_address(record->server().address());
+  co_await ask_server(std::move(server));
 }
 
 Task<bool> FleetPoll::ask_server(proto::ServerRef server) {

@@ -31,6 +31,7 @@ class FleetPoll {
 
  private:
   Task<std::set<std::string>> ask_listed_servers(Address source);
+  Task<> ask_successor(proto::ServerRef server);
   Task<bool> ask_server(proto::ServerRef server);
 
   Runtime& runtime_;

@@ -259,6 +259,16 @@ TEST_F(ThreeServers, ManagerThatCannotCommitStepsDownAndTheStatusAdvisesAConfirm
   EXPECT_EQ(read_value(), 1);
 }
 
+TEST_F(ThreeServers, ElectsAfterAPowerLossWithAnEmptyDiskAtANewAddress) {
+  for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
+  SimulatedServer& erased = cluster_.get_servers().back();
+  erased.get_device().restore_image({});
+  erased.get_options().listen_address = erased.get_name() + ":7001";
+  for (SimulatedServer& server : cluster_.get_servers()) server.start();
+  EXPECT_TRUE(has_manager_after(40s));
+  EXPECT_EQ(read_value(), 1);
+}
+
 TEST_F(ThreeServers, DisksThatReturnToTheirFirstPathAreNotOld) {
   for (const char* device_path : {"renamed", ""}) {
     for (SimulatedServer* server : replicas_) server->crash();

@@ -4,6 +4,7 @@
 #include "health/peer_monitor.h"
 #include "market/auction.h"
 #include "pool/pool.pb.h"
+#include "pool/stop_announcements.h"
 #include "rpc/method_set.h"
 #include "rpc/retry_policy.h"
 
@@ -37,6 +38,7 @@ struct ServerContext {
   const proto::DiskEvidence& disk_evidence;
   uint64_t metadata_capacity_bytes;
   TimePoint restart_time;  // When this process started; TimePoint::min() if its disk was empty then.
+  StopAnnouncements stop_announcements = {};
 
   [[nodiscard]] const proto::ServerRef& get_local_server() const { return monitor.get_local_state().server; }
 

@@ -183,7 +183,7 @@ class StorageServer final : public Server {
     pool_service_.emplace(*context_, *agent_);
     status_relay_ = pool::serve_status_relay(runtime_, *endpoint_);
     market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
-    server_registrations_ = rpc::serve_methods<proto::SetGatewayGenerationRequest>(
+    server_registrations_ = rpc::serve_methods<proto::SetGatewayGenerationRequest, proto::AnnounceStopRequest>(
         *endpoint_, [this](auto request) { return handle_request(std::move(request)); });
     name_guard_.emplace(runtime_, *endpoint_, *membership_,
                         NameGuardOptions{ref_, [this] { return agent_->is_empty(); }, options_.handle_fatal_error});
@@ -196,6 +196,11 @@ class StorageServer final : public Server {
         });
     publish_offer();
     return absl::OkStatus();
+  }
+
+  rpc::ResponseTask<proto::AnnounceStopRequest> handle_request(proto::AnnounceStopRequest request) {
+    context_->stop_announcements.add_server(ServerId{request.server_id()}, runtime_.get_time());
+    co_return proto::AnnounceStopRequest::Response();
   }
 
   rpc::ResponseTask<proto::SetGatewayGenerationRequest> handle_request(proto::SetGatewayGenerationRequest request) {

@@ -7,6 +7,7 @@
 #include "pool/manager/recovery.h"
 #include "pool/state/volume_allocation.h"
 #include "rpc/hedged_call.h"
+#include "runtime/parallel.h"
 
 namespace fedpool::pool {
 namespace {
@@ -202,6 +203,7 @@ Task<> PoolMember::run_reports() {
     const uint32_t failure_count = retry.get_failure_count();
     if (failure_count > 0 || !is_report_due_) co_await report_scheduled_.wait_for(delay);
     co_await sleep_for(runtime, kBatchDelay);
+    if (context_.is_stopping && !has_announced_stop_) co_await announce_stop_to_voters();
     is_report_due_ = false;
     std::vector<Address> addresses;
     if (manager_address_.empty()) {
@@ -224,6 +226,18 @@ Task<> PoolMember::run_reports() {
       delay = retry.draw_delay();
     }
   }
+}
+
+Task<> PoolMember::announce_stop_to_voters() {
+  constexpr Duration kTimeout = 200ms;
+  const ServerContext& server = context_.server;
+  std::vector<Address> addresses;
+  add_addresses(addresses, context_.layout_store.load_roster(pool_id_).voters());
+  proto::AnnounceStopRequest request;
+  request.set_server_id(server.get_local_server().server_id());
+  co_await run_in_parallel(server.runtime, addresses.size(), addresses.size(), [&](size_t index) -> Task<> {
+    (co_await server.endpoint.call(addresses[index], request, kTimeout)).IgnoreError();
+  });
 }
 
 Task<Status> PoolMember::send_report(std::vector<Address> addresses) {

@@ -74,6 +74,7 @@ class PoolMember {
   void adopt_catalog(proto::PoolLayout catalog);
   Task<> fetch_catalog_from(proto::ServerRef server);
   Task<> run_reports();
+  Task<> announce_stop_to_voters();
   // A failure clears manager_address_.
   Task<Status> send_report(std::vector<Address> addresses);
   Task<Status> report_through_directory();

@@ -44,6 +44,7 @@ MemberSession::MemberSession(ManagerContext& context, const proto::ServerRef& se
       watch_(context.server.monitor.watch_peer(server, [this] { handle_peer_change(); })),
       has_work_(context.server.runtime) {
   view_.peer = watch_->get_state();
+  view_.is_stopping = context.server.stop_announcements.contains_server(get_server_id(server), context.get_time());
   calls_.spawn(run_calls());
 }
 

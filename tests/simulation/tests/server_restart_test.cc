@@ -19,5 +19,19 @@ TEST(ServerRestart, CrashLoopDegradesThePoolUntilItEnds) {
   EXPECT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_HEALTHY);
 }
 
+TEST(ServerRestart, NewManagerKeepsTheGracePeriodOfACleanStop) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 3});
+  const PoolId pool_id = cluster.create_loaded_pool();
+  SimulatedServer* manager = cluster.find_manager(pool_id);
+  std::vector<SimulatedServer*> servers = cluster.list_rack_servers(manager->get_rack());
+  std::ranges::partition(servers, [&](const SimulatedServer* server) { return server != manager; });
+  for (SimulatedServer* server : servers) {
+    cluster.run_task(server->get_instance()->prepare_shutdown());
+    server->crash();
+  }
+  cluster.advance_time(7500ms);
+  EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0);
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

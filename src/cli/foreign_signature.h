@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/status.h"
@@ -8,6 +9,7 @@ namespace fedpool::cli {
 
 // Fails with kFailedPrecondition if the file or block device at `path` has the signature of a file system, a RAID or
 // volume manager, an encrypted volume or a partition table. Some of these are at the end of the device.
-Status check_no_foreign_signature(const std::string& path);
+// With `end_offset`, only the signatures before it count.
+Status check_no_foreign_signature(const std::string& path, std::optional<uint64_t> end_offset = std::nullopt);
 
 }  // namespace fedpool::cli

@@ -158,7 +158,7 @@ Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const 
   // `wipefs` does not erase a superblock, and most formats then overwrite only its first copy.
   if (*label && (*label)->is_damaged) {
     // The search fails at an unreadable block, which the store tolerates.
-    const Status status = check_no_foreign_signature(options.path);
+    const Status status = check_no_foreign_signature(options.path, (*label)->data_offset);
     if (absl::IsFailedPrecondition(status)) return status;
   }
   if (!*label) FEDPOOL_RETURN_IF_ERROR(prepare_new_device(options.path, arguments));

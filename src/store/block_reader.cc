@@ -12,6 +12,14 @@
 namespace fedpool::store {
 namespace {
 
+// Retries that have failed for at least this long are not repeated for a multiple of their duration.
+constexpr Duration kMinSlowRetryDuration = 1s;
+constexpr int kSlowRetryIntervalFactor = 10;
+
+bool contains_run(const RunList& runs, BlockRun part) {
+  return std::ranges::any_of(runs, [&](BlockRun run) { return run.contains(part); });
+}
+
 uint32_t get_zero_block_checksum() {
   static const uint32_t checksum = compute_crc32c(std::array<uint8_t, kBlockBytes>{});
   return checksum;
@@ -87,6 +95,12 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
   BlockData result;
   const ReadPlan plan = plan_read(index_, cache_, object_id, blocks, result);
 
+  if (RetriedRun* retried = find_retried_run(plan.runs)) {
+    co_await retried->finished.wait();
+    co_return co_await read_blocks(object_id, blocks, checksum_type);
+  }
+  if (has_unreadable_run(plan.runs)) co_return absl::DataLossError("the device has recently failed to read the blocks");
+
   const BlockReclaimer::ReadGuard guard(reclaimer_);
   if (!plan.runs.empty() && plan.runs[0].block_count == blocks.size()) {
     Result<Buffer> data = co_await read_run(device_, plan.runs[0]);
@@ -117,10 +131,36 @@ Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange 
   co_return result;
 }
 
+void BlockReader::handle_freed_runs(std::span<const BlockRun> runs) {
+  const auto is_freed = [&](BlockRun failed) {
+    return std::ranges::any_of(
+        runs, [&](BlockRun run) { return run.address < failed.get_end() && failed.address < run.get_end(); });
+  };
+  for (RetriedRun& retried : retried_runs_) retried.is_freed |= is_freed(retried.run);
+  std::erase_if(unreadable_runs_, [&](const UnreadableRun& entry) { return is_freed(entry.run); });
+}
+
+BlockReader::RetriedRun* BlockReader::find_retried_run(const RunList& runs) {
+  for (RetriedRun& retried : retried_runs_) {
+    if (contains_run(runs, retried.run)) return &retried;
+  }
+  return nullptr;
+}
+
+bool BlockReader::has_unreadable_run(const RunList& runs) {
+  std::erase_if(unreadable_runs_,
+                [&](const UnreadableRun& entry) { return entry.expiry_time <= scheduler_.get_time(); });
+  return std::ranges::any_of(unreadable_runs_,
+                             [&](const UnreadableRun& entry) { return contains_run(runs, entry.run); });
+}
+
 Task<Result<std::vector<Buffer>>> BlockReader::retry_reads(RunList runs, Status error) {
   // read_runs() would also read the gaps between the runs, which may hold the unreadable block.
   std::vector<Buffer> contents;
   for (const BlockRun run : runs) {
+    RetriedRun retried(scheduler_, run);
+    retried_runs_.push_back(retried);
+    const TimePoint start_time = scheduler_.get_time();
     Result<std::optional<Buffer>> data = co_await retry_read(device_, run, error);
     if (!data.ok()) {
       if (outage_timer_.record_failure(scheduler_.get_time())) handle_device_failure_(error);
@@ -128,6 +168,10 @@ Task<Result<std::vector<Buffer>>> BlockReader::retry_reads(RunList runs, Status 
     }
     if (!*data) {
       FEDPOOL_COVER("store.unreadable_data_block");
+      const Duration duration = scheduler_.get_time() - start_time;
+      if (duration >= kMinSlowRetryDuration && !retried.is_freed) {
+        unreadable_runs_.push_back({run, scheduler_.get_time() + kSlowRetryIntervalFactor * duration});
+      }
       co_return absl::DataLossError(error.message());
     }
     contents.push_back(**std::move(data));

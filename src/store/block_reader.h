@@ -27,8 +27,27 @@ class BlockReader {
         handle_device_failure_(std::move(handle_device_failure)) {}
 
   Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks, ChecksumType checksum_type);
+  // A write to one of `runs` may make it readable again.
+  void handle_freed_runs(std::span<const BlockRun> runs);
 
  private:
+  struct RetriedRun : ListHook {
+    RetriedRun(Scheduler& scheduler, BlockRun run) : run(run), finished(scheduler) {}
+    ~RetriedRun() { finished.notify_all(); }
+
+    BlockRun run;
+    Condition finished;
+    bool is_freed = false;
+  };
+
+  struct UnreadableRun {
+    BlockRun run;
+    TimePoint expiry_time;
+  };
+
+  // Both look for a run that lies within one of `runs`.
+  RetriedRun* find_retried_run(const RunList& runs);
+  bool has_unreadable_run(const RunList& runs);
   // Repeats a read that has failed with `error`. Fails with kDataLoss if a block is unreadable, so that the caller
   // repairs it. That must never happen to the intact blocks of a device that fails as a whole, for however long.
   Task<Result<std::vector<Buffer>>> retry_reads(RunList runs, Status error);
@@ -42,6 +61,9 @@ class BlockReader {
   const KeyedChecksum keyed_checksum_;
   std::function<void(const Status&)> handle_device_failure_;
   OutageTimer outage_timer_;
+  // A disk may take seconds for each error, so that the retries outlast a request. Later requests get their result.
+  IntrusiveList<RetriedRun> retried_runs_;
+  std::vector<UnreadableRun> unreadable_runs_;
 };
 
 // Fails with kInvalidArgument unless `blocks` is within kAllBlocks and has from 1 to `max_blocks` blocks.

@@ -150,7 +150,8 @@ Task<Result<std::optional<StoreLabel>>> read_label(Device& device) {
   const Result<std::optional<Superblock>> superblock = co_await read_superblock(device, &intact_copy_count);
   FEDPOOL_CO_RETURN_IF_ERROR(superblock.status());
   if (!*superblock) co_return std::nullopt;
-  co_return StoreLabel{(*superblock)->server_id, (*superblock)->device_bytes, intact_copy_count < kSuperblockCount};
+  co_return StoreLabel{(*superblock)->server_id, (*superblock)->device_bytes, intact_copy_count < kSuperblockCount,
+                       to_byte_count(compute_geometry((*superblock)->device_bytes).data.address)};
 }
 
 Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device, StoreOptions options) {

@@ -58,8 +58,9 @@ class Store : public BlockStore, public MetadataStore {
 
 struct StoreLabel {
   ServerId server_id;
-  uint64_t size_bytes;  // Of the device when it was formatted. A store uses no more than this.
-  bool is_damaged;      // A copy of the superblock is corrupt, or another program has overwritten it.
+  uint64_t size_bytes;   // Of the device when it was formatted. A store uses no more than this.
+  bool is_damaged;       // A copy of the superblock is corrupt, or another program has overwritten it.
+  uint64_t data_offset;  // The bytes from here on may be tenant data.
 };
 
 // Returns nullopt if open_store() would format `device`. Reads only the start of it, and fails as open_store() does.

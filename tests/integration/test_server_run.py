@@ -137,6 +137,16 @@ def test_foreign_data_over_a_store_is_refused_and_left_unchanged(
     test_foreign_data_is_refused_and_left_unchanged(server, device, write_foreign_data)
 
 
+def test_signature_in_tenant_data_does_not_block_a_superblock_repair(server: SingleServer, device: Path) -> None:
+    with server.run_process("--device", device, *PROFILE_FLAGS):
+        pass
+    make_raid_member(device)
+    with device.open("r+b") as file:
+        file.write(b"damaged")
+    with server.run_process("--device", device, *PROFILE_FLAGS):
+        assert device.read_bytes().startswith(b"fedpool store")
+
+
 def test_data_file_is_exclusive_and_keeps_its_size(server: SingleServer) -> None:
     flags = ("--capacity=32MiB", *PROFILE_FLAGS)
     with server.run_process(*flags), pytest.raises(CommandError, match=r"exited 1.*in use"):

@@ -329,6 +329,7 @@ void CommitPipeline::apply_change(Change& change, uint64_t commit_number) {
   if (!state_.apply_record(change.record, freed_runs_) || state_.index.take_block_conflict()) {
     return fail_permanently(absl::DataLossError("the block index is corrupt: a page disagrees with the checkpoint"));
   }
+  reader_.handle_freed_runs(freed_runs_);
   if (!change.data.empty() && options_.uses_write_back) {
     write_back_.handle_write(std::get<WriteRecord>(change.record), change.data, commit_number, freed_runs_);
   }

@@ -11,7 +11,8 @@ namespace fedpool::store {
 // Adds faults of individual blocks to a device.
 class FaultyDevice final : public Device {
  public:
-  FaultyDevice(Scheduler& scheduler, Device& device) : device_(device), never_notified_(scheduler) {}
+  FaultyDevice(Scheduler& scheduler, Device& device)
+      : scheduler_(scheduler), device_(device), never_notified_(scheduler) {}
 
   [[nodiscard]] uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
   Task<Status> sync() override { return device_.sync(); }
@@ -20,6 +21,7 @@ class FaultyDevice final : public Device {
     last_read_address = offset / kBlockBytes;
     const bool is_in_outage = failing_read_indices.contains(read_count++);
     if (is_in_outage || find_unreadable(offset) != find_unreadable(offset + length)) {
+      if (error_delay > 0s) co_await sleep_for(scheduler_, error_delay);
       co_return absl::DataLossError("input/output error");
     }
     co_return co_await device_.read(offset, length);
@@ -35,6 +37,7 @@ class FaultyDevice final : public Device {
   std::set<uint64_t> unreadable_addresses;
   // The values of read_count at which a read of any address fails.
   std::set<uint64_t> failing_read_indices;
+  Duration error_delay{};
   uint64_t read_count = 0;
   uint64_t last_read_address = 0;
   // A write that starts here never reaches the device.
@@ -45,6 +48,7 @@ class FaultyDevice final : public Device {
     return unreadable_addresses.lower_bound(offset / kBlockBytes);
   }
 
+  Scheduler& scheduler_;
   Device& device_;
   Condition never_notified_;
 };

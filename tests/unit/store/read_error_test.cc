@@ -147,6 +147,36 @@ TEST_F(StoreReadErrorTest, FailuresThatAlternateWithSuccessfulReadsAreNoDataLoss
   }
 }
 
+TEST_F(StoreReadErrorTest, SlowErrorsAreRetriedOnceForAllRequests) {
+  ASSERT_OK(read({0, 1}));
+  faults.unreadable_addresses = {faults.last_read_address};
+  faults.error_delay = 3s;
+  tasks.spawn([&]() -> Task<> { (co_await store->read_blocks(kObject, {0, 1})).IgnoreError(); });
+  simulation.advance_time(20s);
+  const TimePoint deadline = simulation.get_time() + 2s;
+  for (const uint64_t end : {1, 2}) EXPECT_THAT(read({0, end}), has_error(StatusCode::kDataLoss));
+  EXPECT_LT(simulation.get_time(), deadline);
+  EXPECT_TRUE(has_data({1, 2}, {1, 1}));
+  faults.unreadable_addresses.clear();
+  simulation.advance_time(5min);
+  EXPECT_TRUE(has_data({0, 1}, {1, 1}));
+}
+
+TEST(StoreSlowErrorTest, ReusedAddressIsReadableAtOnce) {
+  StoreHarness harness(kMinDeviceBytes);
+  ASSERT_OK(harness.open());
+  const uint64_t block_count = harness.store->get_capacity_bytes() / kBlockBytes;
+  ASSERT_OK(harness.fill_blocks(block_count, {1, 1}));
+  ASSERT_OK(harness.read({0, 1}));
+  harness.faults.unreadable_addresses = {harness.faults.last_read_address};
+  harness.faults.error_delay = 3s;
+  EXPECT_THAT(harness.read({0, 1}), has_error(StatusCode::kDataLoss));
+  for (uint64_t sequence = 2; sequence < 6; ++sequence) {
+    ASSERT_OK(harness.fill_blocks(block_count, {1, sequence}));
+    for (uint64_t index = 0; index < block_count; ++index) ASSERT_OK(harness.read({index, index + 1}));
+  }
+}
+
 TEST_F(StoreReadErrorTest, OutageBehindACacheOfTheSuperblocksIsNoDataLoss) {
   for (uint64_t address = kSuperblockCount; address < geometry.data.get_end(); ++address) {
     device.make_block_unreadable(to_byte_count(address));

@@ -73,10 +73,12 @@ Json make_json(const DrainStatus& status) {
             {"used_bytes", pool.used_bytes()},
             {"blocked_reason", pool.blocked_reason().empty() ? Json() : Json(pool.blocked_reason())}};
   };
-  return {{"draining", status.is_draining()},
-          {"drained", status.is_drained()},
-          {"pools", make_array(status.pools(), make_pool)},
-          {"voter_count", status.group_count()}};
+  return {
+      {"draining", status.is_draining()},
+      {"drained", status.is_drained()},
+      {"pools", make_array(status.pools(), make_pool)},
+      {"voter_count", status.group_count()},
+      {"voter_blocked_reason", status.voter_blocked_reason().empty() ? Json() : Json(status.voter_blocked_reason())}};
 }
 
 Json make_json(const proto::PoolTarget& target) {

@@ -219,6 +219,11 @@ std::string format_text(const admin::DrainStatus& status) {
       blocked_pools += fmt::format("  pool {} cannot move: {}\n", pool.pool_name(), pool.blocked_reason());
     }
   }
+  if (!status.voter_blocked_reason().empty()) {
+    blocked_pools += fmt::format("  the voter roles cannot move: {}\n", status.voter_blocked_reason());
+  } else if (status.pools().empty() && status.group_count() > 0) {
+    blocked_pools += "  a voter role moves only while a majority of its group is running\n";
+  }
   return fmt::format("{} left to move (grants: {}, pools: {}, voter roles: {})\n{}", format_size(used_bytes),
                      grant_count, status.pools_size(), status.group_count(), blocked_pools);
 }

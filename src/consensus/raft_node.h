@@ -94,8 +94,9 @@ class RaftNode {
   // The leadership is confirmed as of this call once get_confirmed_sequence() reaches the result.
   uint64_t request_confirmation();
   [[nodiscard]] uint64_t get_confirmed_sequence() const;
-  // Replicates to the new servers among `voters`, and makes `voters` the config once they have caught up. It replaces a
-  // request that is still waiting for that; an empty list cancels it. Requires is_config_stable().
+  // Replicates to the new servers among `voters`, and makes `voters` the config once they have caught up and a
+  // majority of `voters` has answered since the call. It replaces a request that is still waiting for that; an empty
+  // list cancels it. Requires is_config_stable().
   void request_voters(std::vector<proto::ServerRef> voters);
   [[nodiscard]] const std::vector<proto::ServerRef>& get_requested_voters() const { return requested_voters_; }
   // Whether the config is committed and not joint, and an entry of this term is committed.
@@ -165,6 +166,7 @@ class RaftNode {
   void reset_follower(const proto::ServerRef& server);
   void send_append(Follower& follower, bool includes_payload);
   void handle_append_reply(Follower& follower, const proto::RaftMessage::AppendReply& reply);
+  [[nodiscard]] bool have_requested_voters_answered() const;
   [[nodiscard]] bool is_config_committed() const;
   [[nodiscard]] uint64_t get_quorum_value(uint64_t local_value, uint64_t Follower::* field) const;
 
@@ -202,6 +204,7 @@ class RaftNode {
   std::map<ServerId, Follower> followers_;
   std::vector<proto::ServerRef> requested_voters_;
   uint64_t requested_match_index_ = 0;
+  uint64_t voter_request_sequence_ = 0;
   uint64_t sequence_ = 0;
   uint64_t requested_sequence_ = 0;
 };

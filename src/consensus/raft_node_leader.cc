@@ -32,6 +32,7 @@ void RaftNode::request_voters(std::vector<proto::ServerRef> voters) {
   FEDPOOL_CHECK(is_leader() && is_config_stable(), "config_index={} is not stable", log_.get_config_index());
   requested_voters_ = std::move(voters);
   requested_match_index_ = get_commit_index();
+  voter_request_sequence_ = request_confirmation();
   update_followers();
 }
 
@@ -127,11 +128,22 @@ void RaftNode::advance_commit_index() {
   if (!was_config_stable && is_config_stable()) update_followers();
 }
 
+// The failure detector is optimistic about a server that it has just begun to watch. A config without a running
+// majority could be neither committed nor replaced.
+bool RaftNode::have_requested_voters_answered() const {
+  const auto has_answered = [&](const proto::ServerRef& server) {
+    if (get_server_id(server) == local_id_) return true;
+    const Follower& follower = followers_.at(get_server_id(server));
+    return !follower.is_recovering && follower.acknowledged_sequence >= voter_request_sequence_;
+  };
+  return 2 * std::ranges::count_if(requested_voters_, has_answered) > std::ssize(requested_voters_);
+}
+
 void RaftNode::advance_voter_change() {
   const auto is_ready = [&](const proto::ServerRef& server) {
     return is_voter(log_.get_config(), get_server_id(server)) || is_caught_up(get_server_id(server));
   };
-  if (!requested_voters_.empty() && std::all_of(requested_voters_.begin(), requested_voters_.end(), is_ready)) {
+  if (have_requested_voters_answered() && std::all_of(requested_voters_.begin(), requested_voters_.end(), is_ready)) {
     proto::RaftConfig config = log_.get_config();
     config.clear_is_provisional();
     config.mutable_next_voters()->Assign(requested_voters_.begin(), requested_voters_.end());

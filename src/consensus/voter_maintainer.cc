@@ -16,7 +16,6 @@ constexpr Duration kReplacementDelay = 2s;
 constexpr Duration kCatchUpTimeout = 10s;
 // Keeps a server that has failed from becoming a voter again at once, unless it has returned and a voter is missing.
 constexpr Duration kExclusionDuration = 30s;
-constexpr size_t kMinFaultTolerantVoterCount = 3;
 constexpr Duration kReviewInterval = 5s;
 constexpr Duration kShortReviewInterval = 500ms;
 
@@ -126,7 +125,13 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
                       contains_server(node_.get_requested_voters(), server_id), server.server_id() * tie_breaker_);
   };
   std::ranges::sort(candidates, std::greater(), get_rank);
+  // A drain may stay blocked. Until it has moved the data, its server is the last choice, but keeps its rack's votes.
+  const auto is_draining = std::bind_front(&VoterMaintainer::has_undrained_grants, this);
+  ServerList draining_servers;
+  std::ranges::copy_if(candidates, std::back_inserter(draining_servers), is_draining);
+  std::erase_if(candidates, is_draining);
   add_sampled_servers(candidates);
+  candidates.insert(candidates.end(), draining_servers.begin(), draining_servers.end());
 
   // A failed voter stays if there is no replacement, because it may return, unless its server has a new disk.
   std::erase_if(failed_voters, [&](const proto::ServerRef& voter) {
@@ -185,7 +190,7 @@ void VoterMaintainer::retain_draining_voters(ServerList& voters) const {
   for (const proto::ServerRef& voter : node_.get_log().get_config().voters()) {
     const health::PeerState* state = peers_.find_state(get_server_id(voter));
     if (voters.size() < kMinFaultTolerantVoterCount && state != nullptr && state->is_draining && !state->is_removed &&
-        !state->is_replaced) {
+        !state->is_replaced && !contains_server(voters, get_server_id(voter))) {
       voters.push_back(voter);
     }
   }
@@ -232,14 +237,17 @@ void VoterMaintainer::add_sampled_servers(ServerList& candidates) {
 void VoterMaintainer::exclude_server(const proto::ServerRef& server, TimePoint now) {
   const ServerId server_id = get_server_id(server);
   excluded_until_[server_id] = now + kExclusionDuration;
-  if (!peers_.is_responsive(server_id) && !is_leaving(server_id)) silent_servers_[server_id] = server;
+  if (!is_available(server_id) && !peers_.is_removed(server_id)) silent_servers_[server_id] = server;
 }
 
 void VoterMaintainer::update_exclusions(TimePoint now) {
-  const size_t voter_count = list_voters(node_.get_log().get_config()).size();
+  const ServerList voters = list_voters(node_.get_log().get_config());
+  const auto available_count =
+      std::ranges::count_if(voters, [&](const auto& voter) { return is_available(get_server_id(voter)); });
   std::erase_if(excluded_until_, [&](const auto& entry) {
-    const bool has_returned = silent_servers_.contains(entry.first) && peers_.is_responsive(entry.first);
-    return entry.second <= now || voter_count < (has_returned ? kVoterCount : kMinFaultTolerantVoterCount);
+    const bool has_returned = silent_servers_.contains(entry.first) && is_available(entry.first);
+    return entry.second <= now || voters.size() < kMinFaultTolerantVoterCount ||
+           (has_returned && std::cmp_less(available_count, kVoterCount));
   });
   std::erase_if(silent_servers_, [&](const auto& entry) { return !excluded_until_.contains(entry.first); });
 }
@@ -264,9 +272,19 @@ bool VoterMaintainer::is_eligible(const proto::ServerRef& server) const {
          !is_leaving(server_id) && node_.is_follower_healthy(server_id);
 }
 
+bool VoterMaintainer::has_undrained_grants(const proto::ServerRef& server) const {
+  const health::PeerState* state = peers_.find_state(get_server_id(server));
+  return state != nullptr && state->has_undrained_grants;
+}
+
+bool VoterMaintainer::is_available(ServerId server_id) const {
+  return peers_.is_responsive(server_id) && !is_leaving(server_id);
+}
+
 bool VoterMaintainer::is_leaving(ServerId server_id) const {
   const health::PeerState* state = peers_.find_state(server_id);
-  return state != nullptr && (state->is_draining || state->is_removed || state->is_replaced);
+  return state != nullptr &&
+         ((state->is_draining && !state->has_undrained_grants) || state->is_removed || state->is_replaced);
 }
 
 }  // namespace fedpool::consensus

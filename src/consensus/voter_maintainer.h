@@ -11,6 +11,7 @@ namespace fedpool::consensus {
 // Two majorities of six share two voters, so four running voters elect a leader even if one of their disks is old. Five
 // voters would need four too.
 inline constexpr size_t kVoterCount = 6;
+inline constexpr size_t kMinFaultTolerantVoterCount = 3;
 
 // Extends `voters` to kVoterCount distinct servers, as far as `candidates` suffice. Each step takes the first candidate
 // among those whose rack has the fewest voters.
@@ -29,7 +30,7 @@ class VoterMaintainer {
 
   // Requests a change from the node if one is due. Returns when it must run again, if the node does not change before.
   TimePoint advance_time(TimePoint now);
-  // The former voters that were replaced for their silence. The caller watches them, so that their return is noticed.
+  // The former voters that were silent or leaving. The caller watches them, so that their return is noticed.
   [[nodiscard]] std::vector<proto::ServerRef> list_silent_servers() const;
   // Whether the latest review found nothing to change.
   [[nodiscard]] bool is_settled() const { return is_settled_; }
@@ -43,6 +44,8 @@ class VoterMaintainer {
   void exclude_server(const proto::ServerRef& server, TimePoint now);
   void update_exclusions(TimePoint now);
   [[nodiscard]] bool is_eligible(const proto::ServerRef& server) const;
+  [[nodiscard]] bool has_undrained_grants(const proto::ServerRef& server) const;
+  [[nodiscard]] bool is_available(ServerId server_id) const;
   [[nodiscard]] bool is_leaving(ServerId server_id) const;
 
   RaftNode& node_;

@@ -141,6 +141,9 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   void set_draining(bool is_draining) override { update_field(local_, local_.state.is_draining, is_draining); }
+  void set_undrained_grants(bool has_grants) override {
+    update_field(local_, local_.state.has_undrained_grants, has_grants);
+  }
   [[nodiscard]] const PeerState& get_local_state() const override { return local_.state; }
 
  private:
@@ -299,6 +302,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.is_disk_stalled = heartbeat.is_disk_stalled();
     update_field(peer, peer.state.incarnation, Incarnation{heartbeat.incarnation()});
     update_field(peer, peer.state.is_draining, heartbeat.is_draining());
+    update_field(peer, peer.state.has_undrained_grants, heartbeat.has_undrained_grants());
     update_liveness(peer);
     for (const proto::PeerSilence& silence : heartbeat.silences()) merge_silence(silence);
   }
@@ -353,6 +357,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     heartbeat.set_incarnation(to_number(local_.state.incarnation));
     heartbeat.set_is_disk_stalled(is_disk_stalled_ && is_disk_stalled_());
     heartbeat.set_is_draining(local_.state.is_draining);
+    heartbeat.set_has_undrained_grants(local_.state.has_undrained_grants);
     for (const ServerId server_id : recently_silent_ids_) {
       const Peer& peer = peers_.at(server_id);
       if (!peer.is_silent) continue;

@@ -23,6 +23,7 @@ struct PeerState {
   bool is_replaced = false;  // Another identity with the same name answers at its address or in its rack.
   bool is_removed = false;   // The operator has declared it permanently gone. Implies !is_responsive.
   bool is_draining = false;
+  bool has_undrained_grants = false;  // Implies is_draining.
 };
 
 // Keeps a peer monitored until it is destroyed.
@@ -58,6 +59,8 @@ class PeerMonitor {
 
   // A draining server hands over its leaderships and is replaced as a voter. Not durable.
   virtual void set_draining(bool is_draining) = 0;
+  // While a draining server has grants, it keeps the votes for which no equally placed server exists.
+  virtual void set_undrained_grants(bool has_grants) = 0;
   [[nodiscard]] virtual const PeerState& get_local_state() const = 0;
 };
 

@@ -468,12 +468,13 @@ components:
         blocked_reason: {type: string, nullable: true}
     Drain:
       type: object
-      required: [draining, drained, pools, voter_count]
+      required: [draining, drained, pools, voter_count, voter_blocked_reason]
       properties:
         draining: {type: boolean}
         drained: {type: boolean}
         pools: {type: array, items: {$ref: "#/components/schemas/DrainingPool"}}
         voter_count: {type: integer, description: "Groups in which the server still votes."}
+        voter_blocked_reason: {type: string, nullable: true}
     Move:
       type: object
       required: [shard_index, sources, destinations, reason, copied_bytes, remaining_bytes, remaining_ms]

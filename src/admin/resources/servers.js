@@ -27,11 +27,13 @@ export function describeServer(server) {
   ];
 }
 
-function createDrainDetails({ pools }) {
+function createDrainDetails({ pools, voter_blocked_reason: voterReason }) {
   const usedBytes = pools.reduce((sum, pool) => sum + pool.used_bytes, 0);
   const progress = createElement("small", "", `${formatSize(usedBytes)} of ${formatPlural(pools.length, "pool")} left to move`);
   const blockedPools = pools.filter((pool) => pool.blocked_reason !== null);
-  if (blockedPools.length === 0) return [progress];
+  if (blockedPools.length === 0) {
+    return voterReason ? [progress, createElement("small", "degraded", `The drain is blocked: ${voterReason}`)] : [progress];
+  }
   const [{ name, blocked_reason: reason }] = blockedPools;
   const message = `The drain is blocked for ${formatPlural(blockedPools.length, "pool")}. ${name}: ${reason}`;
   return [progress, createElement("small", "degraded", message)];

@@ -6,9 +6,27 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "consensus/voter_maintainer.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::pool {
+namespace {
+
+void publish_drain(const market::Ledger& ledger, health::PeerMonitor& monitor) {
+  monitor.set_draining(ledger.is_draining());
+  monitor.set_undrained_grants(ledger.is_draining() && !ledger.get_grants().empty());
+}
+
+// Returns an empty string if enough servers can take the votes of a draining one.
+std::string describe_voter_shortfall(const membership::Membership& membership) {
+  size_t up_count = 0;
+  for (const proto::RackSummary& rack : membership.get_rack_summaries()) up_count += rack.up_count();
+  if (up_count >= consensus::kMinFaultTolerantVoterCount) return "";
+  return fmt::format("{} servers must be up and not draining to vote; add or restore {}",
+                     consensus::kMinFaultTolerantVoterCount, consensus::kMinFaultTolerantVoterCount - up_count);
+}
+
+}  // namespace
 
 MemberAgent::MemberAgent(const ServerContext& server, market::Ledger& ledger, replication::ReplicaHost& replica_host,
                          const shaper::Shaper& shaper, store::MetadataStore& metadata)
@@ -32,7 +50,7 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   for (const PoolId pool_id : layout_store_.list_pools()) {
     if (!pools_.contains(pool_id)) layout_store_.erase_pool(pool_id);
   }
-  context_.server.monitor.set_draining(context_.ledger.is_draining());
+  publish_drain(context_.ledger, context_.server.monitor);
   rebalancer_.check_reserve();
   if (is_newly_formatted) rebalancer_.handle_arrival();
   registrations_ =
@@ -63,6 +81,7 @@ market::LedgerHooks MemberAgent::make_ledger_hooks(std::function<void()> handle_
   hooks.on_change = [this, handle_ledger_change = std::move(handle_ledger_change)] {
     prune_timer_.post();  // The release may run in a task of the membership that it ends.
     rebalancer_.check_reserve();
+    publish_drain(context_.ledger, context_.server.monitor);
     handle_ledger_change();
   };
   return hooks;
@@ -295,7 +314,7 @@ ResponseTask<proto::OfferCapacityRequest> MemberAgent::handle_request(proto::Off
 Task<Status> MemberAgent::set_draining(bool is_draining) {
   const bool was_draining = context_.ledger.is_draining();
   FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.ledger.set_draining(is_draining));
-  context_.server.monitor.set_draining(is_draining);
+  publish_drain(context_.ledger, context_.server.monitor);
   schedule_reports();
   if (was_draining && !is_draining) rebalancer_.handle_arrival();
   co_return absl::OkStatus();
@@ -318,6 +337,9 @@ ResponseTask<proto::GetDrainStatusRequest> MemberAgent::handle_request(proto::Ge
   response.set_is_disk_stalled(get_disk_condition() == proto::DISK_CONDITION_STALLED);
   response.set_is_drained(is_drained());
   response.set_group_count(context_.server.group_host.get_group_count());
+  if (response.is_draining() && response.group_count() > 0) {
+    response.set_voter_blocked_reason(describe_voter_shortfall(context_.server.membership));
+  }
   for (const auto& [pool_id, pool] : pools_) *response.add_pools() = pool.get_drain_status();
   co_return response;
 }

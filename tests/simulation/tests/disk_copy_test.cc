@@ -269,6 +269,17 @@ TEST_F(ThreeServers, ElectsAfterAPowerLossWithAnEmptyDiskAtANewAddress) {
   EXPECT_EQ(read_value(), 1);
 }
 
+TEST_F(ThreeServers, DrainNamesTheShortfallOfVoters) {
+  ASSERT_OK(set_drain(cluster_, *replicas_[0]));
+  const auto get_reason = [&] {
+    cluster_.advance_time(5s);
+    return cluster_.run_task(cluster_.get_admin().get_drain_status(replicas_[0]->get_name()))->voter_blocked_reason();
+  };
+  EXPECT_THAT(get_reason(), HasSubstr("add or restore 1"));
+  cluster_.add_server(replicas_[1]->get_rack());
+  EXPECT_EQ(get_reason(), "");
+}
+
 TEST_F(ThreeServers, DisksThatReturnToTheirFirstPathAreNotOld) {
   for (const char* device_path : {"renamed", ""}) {
     for (SimulatedServer* server : replicas_) server->crash();

@@ -143,6 +143,53 @@ TEST_F(GroupHostTest, RegainsTheSixthVoterAsSoonAsItsRackReturns) {
   EXPECT_EQ(count_voter_racks(), 3);
 }
 
+TEST_F(GroupHostTest, RegainsAVoterAsSoonAsItsDiskReturns) {
+  create_group(6, 3);
+  TestServer& voter = get_voter(1);
+  const uint64_t server_id = voter.reference.server_id();
+  const auto entries = voter.metadata.get_entries();
+  for (const bool is_mounted : {false, true}) {
+    voter.crash_process();
+    voter.metadata.restore_entries(is_mounted ? entries : decltype(entries)());
+    voter.reference.set_server_id(is_mounted ? server_id : 99);
+    start_server(voter);
+    simulation.advance_time(6s);
+    EXPECT_TRUE(is_voter(voter));
+  }
+}
+
+TEST_F(GroupHostTest, RegainsAVoterAsSoonAsItsDrainIsCancelled) {
+  create_group(6, 3);
+  TestServer& voter = get_voter(1);
+  for (const bool is_draining : {true, false}) {
+    voter.monitor->set_draining(is_draining);
+    simulation.advance_time(4s);
+    EXPECT_NE(is_voter(voter), is_draining);
+  }
+}
+
+TEST_F(GroupHostTest, DrainingRackVotesUntilItsDataHasMoved) {
+  create_group(6, 3);
+  for (const bool has_grants : {true, false}) {
+    for (const size_t index : {0, 3}) {
+      servers[index].monitor->set_draining(true);
+      servers[index].monitor->set_undrained_grants(has_grants);
+    }
+    simulation.advance_time(10s);
+    EXPECT_EQ(count_voter_racks(), has_grants ? 3 : 2);
+  }
+}
+
+TEST_F(GroupHostTest, DrainBeforeAFailureIsDetectedLeavesARunningMajority) {
+  create_group(6, 3);
+  simulation.advance_time(1s);
+  for (const size_t index : {0, 3}) servers[index].process.pause();
+  for (const size_t index : {1, 4}) servers[index].monitor->set_draining(true);
+  for (const size_t index : {1, 4}) servers.back().monitor->check_peer(get_server_id(servers[index].reference));
+  simulation.advance_time(10s);
+  append_text("b");
+}
+
 TEST_F(GroupHostTest, PauseOfAllServersCausesNoElection) {
   create_group(6, 6);
   const uint64_t term = get_group().get_term();

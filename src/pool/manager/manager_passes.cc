@@ -109,6 +109,8 @@ void Manager::refresh_observations() {
     if (member.is_silent())
       member.peer.unobserved_time = context_.server.monitor.find_state(server_id)->unobserved_time;
     member.is_in_maintenance = context_.server.membership.is_in_maintenance(member.peer.server);
+    const auto record = member.is_silent() ? context_.server.membership.find_server(server_id) : std::nullopt;
+    if (record && record->liveness() != proto::ServerRecord::DOWN) member.gossip_alive_time = context_.get_time();
   }
   std::erase_if(observations.move_requests, [&](const auto& entry) { return now > entry.second.expiry_time; });
   for (auto* expiry_times : {&observations.blocking_grants, &observations.read_shift_requests}) {

@@ -168,9 +168,11 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
                 fmt::format("have {} of {} copies: {}{}", copy_count, status.target().copies(),
                             problem.describe_servers(), copy_count == 0 ? "" : problem.describe_repair()));
   }
-  add_problem(problems.unmerged, proto::POOL_STATE_DEGRADED,
-              fmt::format("may have lost a copy of recent writes with a standby: {}; the replicas are synchronizing",
-                          problems.unmerged.describe_servers()));
+  add_problem(
+      problems.unmerged, proto::POOL_STATE_DEGRADED,
+      fmt::format(
+          "may have lost a copy of recent writes with a standby or a destination: {}; the replicas are synchronizing",
+          problems.unmerged.describe_servers()));
   add_problem(problems.unplaced, proto::POOL_STATE_DEGRADED, "are not placed: " + describe_growth(problems.unplaced));
   add_problem(problems.undersized, proto::POOL_STATE_DEGRADED,
               "have grants below the target: " + describe_growth(problems.undersized));

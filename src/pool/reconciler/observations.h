@@ -39,6 +39,7 @@ struct MemberView {
   // Awards or releases are in progress, so `grants` may not show their effect yet.
   bool is_busy = false;
   bool is_in_maintenance = false;
+  TimePoint gossip_alive_time = TimePoint::min();  // When gossip last called the server alive although it was silent.
   std::map<GrantId, Backoff> rejections;
   TimePoint reclaim_end_time = TimePoint::min();  // Until then, a repair needs the provisional amounts.
   // When the server last became responsive again, and how many recent silences were long enough to start moves.
@@ -125,8 +126,8 @@ struct Observations {
   // Returns what the new replicas of the move in progress have fetched.
   [[nodiscard]] uint64_t count_copied_bytes(const proto::ShardRecord& shard) const;
 
-  // Returns the standbys and former members that have become silent since ShardProgress::converged_time. Only such a
-  // member knows whether it has a copy of a write that a replica lacks.
+  // Returns the standbys and destinations, also former ones, that have become silent since
+  // ShardProgress::converged_time. Only such a member knows whether it has a copy of a write that a replica lacks.
   [[nodiscard]] RecordList list_unmerged_standbys(const proto::ShardRecord& shard) const;
 
   // Both consider only the incarnation that the config names.

@@ -74,19 +74,24 @@ bool order_for_hand_over(const proto::ShardConfig& config, const RecordList& sel
 }
 
 // A silent standby cannot request the synchronization that gives its writes to the replicas. Gateways may still reach
-// it, so the synchronization is repeated.
+// it, so the synchronization is repeated until gossip calls it down. Each repetition costs a seal.
 void sync_for_silent_standbys(ShardEditor& editor) {
   const Observations& observations = editor.get_observations();
   const proto::ShardRecord& shard = editor.get_shard();
   const uint64_t committed_number = editor.get_state().get_shards()[editor.get_index()].config().number();
   if (shard.config().number() != committed_number || replication::is_sync_pending(shard.config())) return;
-  const auto is_silent = [&](const proto::GrantRecord* standby) {
-    return observations.get_member(*standby).is_silent();
-  };
-  if (std::ranges::none_of(list_standbys(shard), is_silent)) return;
-  const TimePoint repeat_time = editor.get_progress().config_time + kSilentStandbySyncInterval;
-  if (observations.now < repeat_time && observations.list_unmerged_standbys(shard).empty()) {
-    return editor.schedule_check(repeat_time);
+  const RecordList silent = filter_records(list_standbys(shard), [&](const proto::GrantRecord& standby) {
+    return observations.get_member(standby).is_silent();
+  });
+  if (silent.empty()) return;
+  if (observations.list_unmerged_standbys(shard).empty()) {
+    const TimePoint config_time = editor.get_progress().config_time;
+    const auto may_have_run = [&](const proto::GrantRecord* standby) {
+      return observations.get_member(*standby).gossip_alive_time >= config_time;
+    };
+    if (std::ranges::none_of(silent, may_have_run)) return;
+    const TimePoint repeat_time = config_time + kSilentStandbySyncInterval;
+    if (observations.now < repeat_time) return editor.schedule_check(repeat_time);
   }
   FEDPOOL_COVER("pool.sync_for_silent_standby");
   editor.set_config(replication::renew_config(shard.config()));

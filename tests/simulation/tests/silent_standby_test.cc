@@ -33,5 +33,15 @@ TEST(SilentStandby, DegradesThePoolUntilEveryReplicaHasItsWrites) {
   EXPECT_TRUE(has_write());
 }
 
+TEST(SilentStandby, CausesNoFurtherConfigsOnceItIsDown) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10});
+  cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).standbys(0).server().name()).crash();
+  cluster.advance_time(3min);
+  const uint64_t number = cluster.get_pool_layout(pool_id).shards(0).number();
+  cluster.advance_time(10min);
+  EXPECT_EQ(cluster.get_pool_layout(pool_id).shards(0).number(), number);
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

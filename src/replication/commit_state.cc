@@ -1,30 +1,15 @@
 #include "replication/commit_state.h"
 
 #include <algorithm>
-#include <utility>
 
+#include "replication/version_ranges.h"
 #include "replication/wire.h"
 
 namespace fedpool::replication {
-namespace {
-
-void merge_ranges(std::vector<VersionRange>& ranges) {
-  std::ranges::sort(ranges);
-  for (const VersionRange range : std::exchange(ranges, {})) {
-    if (range.through <= range.after) continue;
-    if (!ranges.empty() && range.after <= ranges.back().through) {
-      ranges.back().through = std::max(ranges.back().through, range.through);
-    } else {
-      ranges.push_back(range);
-    }
-  }
-}
-
-}  // namespace
 
 Version CommitState::skip_void_versions(Version version) const {
-  const auto seal = std::ranges::lower_bound(seals_, version, {}, &VersionRange::through);
-  return seal != seals_.end() && seal->contains(version) ? seal->after : version;
+  const VersionRange* seal = find_range(seals_, version);
+  return seal != nullptr ? seal->after : version;
 }
 
 bool CommitState::may_have_incomplete(Version converged_through, VersionRange versions) const {
@@ -75,8 +60,6 @@ proto::CommitState CommitState::to_message() const {
 void CommitState::normalize_seals() {
   for (VersionRange& seal : seals_) seal.after = std::max(seal.after, seal_floor_);
   merge_ranges(seals_);
-  // A stored seal has no watermark. With a lower one, the next seal would cover the settled versions below it.
-  if (!seals_.empty()) advance_watermark(seals_.back().after);
   std::erase_if(complete_ranges_,
                 [&](VersionRange range) { return range.through <= complete_through_ || !is_void(range.through); });
   merge_ranges(complete_ranges_);

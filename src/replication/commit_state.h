@@ -11,18 +11,24 @@ namespace fedpool::replication {
 // so states merge in any order.
 //
 // A version within a seal is void: its write was either stored again under a later epoch, or never acknowledged or
-// read. Any other version up to the watermark is settled: a majority holds it or a higher one.
+// read, or else it counts as incomplete. Any other version up to the watermark is settled: a majority holds it or a
+// higher one.
 class CommitState {
  public:
   [[nodiscard]] Version get_watermark() const { return watermark_; }
+  // The watermark, or the start of a later seal, which is stored without it. Unlike the watermark, this must not be
+  // sent without the seals, because they may not be on a majority yet.
+  [[nodiscard]] Version get_settled_through() const {
+    return seals_.empty() ? watermark_ : std::max(watermark_, seals_.back().after);
+  }
   // Sorted and disjoint.
   [[nodiscard]] const std::vector<VersionRange>& get_seals() const { return seals_; }
   [[nodiscard]] bool is_void(Version version) const { return skip_void_versions(version) != version; }
   // Returns the highest version up to `version` that is not void.
   [[nodiscard]] Version skip_void_versions(Version version) const;
-  [[nodiscard]] bool is_settled(Version version) const { return version <= watermark_ && !is_void(version); }
+  [[nodiscard]] bool is_settled(Version version) const { return version <= get_settled_through() && !is_void(version); }
 
-  // No settled version above this one lacks a write quorum.
+  // No settled version above this one lacks a write quorum, and no void one above it was left without a rewrite.
   [[nodiscard]] Version get_incomplete_through() const { return incomplete_through_; }
   // Whether a settled version within `versions` and since the last convergence may lack a write quorum.
   [[nodiscard]] bool may_have_incomplete(Version converged_through, VersionRange versions) const;
@@ -31,7 +37,7 @@ class CommitState {
   void mark_complete(VersionRange versions);
   void mark_incomplete(Version version) { incomplete_through_ = std::max(incomplete_through_, version); }
   void advance_watermark(Version watermark) { watermark_ = std::max(watermark_, watermark); }
-  // Requires that every version up to seal.after is settled or void, and advances the watermark to it.
+  // Requires that every version up to seal.after is settled or void.
   void add_seal(VersionRange seal);
   // Requires that a majority has overwritten every void version up to `floor` that any member holds.
   void drop_seals(Version floor);

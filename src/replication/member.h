@@ -43,6 +43,7 @@ struct MemberContext {
 struct VolumeState {
   uint64_t epoch = 0;
   uint64_t owner_id = 0;
+  uint64_t owner_gateway_id = 0;     // 0 unless the member has granted the owner's fence.
   rpc::LinkPtr owner_link;           // Null once the owner has released the epoch.
   uint64_t earlier_write_count = 0;  // Member::get_write_count() when the epoch began.
   TurnQueue turns;

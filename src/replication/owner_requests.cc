@@ -34,7 +34,7 @@ void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_
     member.remember_epoch(epoch);
   }
   state.epoch = epoch;
-  state.owner_id = owner_id;
+  if (std::exchange(state.owner_id, owner_id) != owner_id) state.owner_gateway_id = 0;
   if (state.owner_link != link) state.owner_link = link;
 }
 
@@ -206,6 +206,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   bool is_granted = co_await wait_for_handover(member, state, request);
   if (is_granted) {
     set_owner(member, state, request.epoch(), request.owner_id(), link);
+    state.owner_gateway_id = request.gateway_id();
     if (!FEDPOOL_PLANTED_BUG("fence_ignores_running_writes")) co_await member.wait_for_writes();
     co_await member.get_epoch_record().cover_epoch(request.epoch());
     is_granted = can_grant_epoch(member, request);
@@ -215,6 +216,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (!member.is_active() || member.is_unverified()) co_return make_inactive_error(member.get_grant_id());
   response.set_epoch(state.epoch);
   response.set_is_granted(is_granted);
+  if (has_other_owner(state, request.owner_id())) response.set_owner_gateway_id(state.owner_gateway_id);
   if (!is_granted) co_return response;
   state.commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());

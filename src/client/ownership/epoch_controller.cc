@@ -9,8 +9,6 @@
 namespace fedpool::client {
 namespace {
 
-// An owner that has not handed over for this long is deposed.
-constexpr Duration kHandoverTimeout = 1s;
 constexpr Duration kMinFenceTimeout = 100ms;
 constexpr Duration kMaxFenceTimeout = 2s;
 constexpr int kFenceRoundTripCount = 8;
@@ -55,7 +53,7 @@ Task<> EpochController::run_epochs() {
       if (is_release_requested_) release_epoch();
       turn_.release();
       failure_count_ = 0;
-      force_time_ = TimePoint::max();
+      takeover_timer_.reset();
       co_await state_.changed.wait();
       continue;
     }
@@ -68,6 +66,7 @@ Task<> EpochController::run_epochs() {
     if (co_await acquire_epoch()) {
       turn_.release();
       failure_count_ = conflict_count_ = 0;
+      takeover_timer_.reset();
       co_await serve_epoch();
     } else if (absl::IsNotFound(last_failure_)) {
       epoch_opened_.notify_all();
@@ -81,11 +80,11 @@ Task<> EpochController::run_epochs() {
 
 Task<bool> EpochController::acquire_epoch() {
   ownership_ = std::make_shared<Ownership>(state_);
-  const bool is_forced = state_.gateway.runtime.get_time() >= force_time_;
+  const bool is_forced = takeover_timer_.has_expired();
   const Duration timeout = state_.gateway.endpoint.get_round_trip().extend_delay(
       compute_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), kFenceRoundTripCount);
   const FenceResult fence = co_await fence_members(*ownership_, {timeout, is_forced});
-  update_force_time(fence);
+  takeover_timer_.record_fence(fence, is_forced);
   if (!fence.has_quorum) {
     handle_failed_fence(fence);
     co_return false;
@@ -93,6 +92,9 @@ Task<bool> EpochController::acquire_epoch() {
   state_.highest_epoch = ownership_->get_epoch();
   ++state_.gateway.fence_count;
   last_failure_ = co_await settlement_.settle_epochs(ownership_, fence);
+  if (absl::IsCancelled(last_failure_) && &ownership_->get_route() == state_.locator.get_route().get()) {
+    takeover_timer_.record_interrupted_settlement();
+  }
   log_debug("epoch={:x} of shard_index={} volume_id={} granted={:b}: {}", ownership_->get_epoch(),
             ownership_->get_route().get_config().shard_index(), to_number(state_.volume_id), fence.granted.to_ulong(),
             last_failure_.ToString());
@@ -118,16 +120,6 @@ void EpochController::handle_failed_fence(const FenceResult& fence) {
   if (is_release_requested_ && !ownership_->has_ended()) release_epoch();
 }
 
-// The timeout does not restart when the blocking owner changes: gateways that compete for the members which a dead
-// owner does not hold would otherwise never depose it.
-void EpochController::update_force_time(const FenceResult& fence) {
-  if (fence.has_quorum) {
-    force_time_ = TimePoint::max();
-  } else if (fence.is_blocked) {
-    force_time_ = std::min(force_time_, state_.gateway.runtime.get_time() + kHandoverTimeout);
-  }
-}
-
 Task<> EpochController::serve_epoch() {
   Runtime& runtime = state_.gateway.runtime;
   is_serving_ = true;
@@ -137,7 +129,7 @@ Task<> EpochController::serve_epoch() {
 
   // A fence that reaches every member overwrites the void versions and drops the seals.
   const bool has_seals = !state_.commit_state.get_seals().empty();
-  if (!has_seals) seal_cleanup_delay_ = 0s;
+  if (!has_seals || settlement_.is_cleanup_unfinished()) seal_cleanup_delay_ = 0s;
   const Duration cleanup_delay = std::clamp(seal_cleanup_delay_, kMinSealCleanupDelay, kMaxSealCleanupDelay);
   TimePoint cleanup_time = has_seals ? runtime.get_time() + cleanup_delay : TimePoint::max();
   while (!ownership_->has_ended() && !is_release_requested_ && !is_seal_cleanup_due_) {

@@ -2,6 +2,7 @@
 
 #include "client/ownership/fence_turn.h"
 #include "client/ownership/settlement.h"
+#include "client/ownership/takeover_timer.h"
 #include "client/scoped_increment.h"
 
 namespace fedpool::client {
@@ -31,12 +32,12 @@ class EpochController {
   Task<> wait_for_requests();
   void release_epoch();
   bool handle_release_request(uint64_t epoch);
-  void update_force_time(const FenceResult& fence);
   [[nodiscard]] bool has_open_epoch() const { return is_serving_ && !ownership_->has_ended(); }
 
   OwnerState state_;
   Settlement settlement_;
   FenceTurn turn_{state_};
+  TakeoverTimer takeover_timer_{state_.gateway};
   OwnershipPtr ownership_;  // The latest epoch, until it is released.
   uint64_t released_epoch_ = 0;
   bool is_serving_ = false;
@@ -47,8 +48,7 @@ class EpochController {
   size_t waiting_count_ = 0;
   size_t active_count_ = 0;
   int failure_count_ = 0;
-  int conflict_count_ = 0;                   // The fences lost to other gateways since the last granted one.
-  TimePoint force_time_ = TimePoint::max();  // From then on, a fence does not wait for a handover.
+  int conflict_count_ = 0;  // The fences lost to other gateways since the last granted one.
   Status last_failure_;
   Condition epoch_opened_;
   Condition requests_finished_;

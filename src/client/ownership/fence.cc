@@ -20,6 +20,7 @@ class FenceRound {
     request_.set_volume_id(to_number(state_.volume_id));
     request_.set_epoch(ownership.get_epoch());
     request_.set_owner_id(state_.owner_id);
+    request_.set_gateway_id(state_.gateway.gateway_id);
     request_.set_wait_ms(ownership.get_runtime().get_random().add_jitter(kHandoverWait) / 1ms);
     request_.set_is_forced(options.is_forced);
     result_.tails.resize(route_.get_members().size());
@@ -83,6 +84,7 @@ class FenceRound {
     state_.highest_epoch = std::max(state_.highest_epoch, response.epoch());
     if (response.epoch() > ownership_.get_epoch()) ownership_.end_epoch();
     if (response.epoch() < ownership_.get_epoch()) result_.is_blocked = true;
+    if (response.owner_gateway_id() != 0) result_.owner_gateway_id = response.owner_gateway_id();
     taken_[index] = response.epoch() == ownership_.get_epoch();
   }
 
@@ -110,13 +112,21 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
   request.set_epoch(ownership.get_epoch());
   *request.mutable_commit_state() = commit_state.to_message();
   MemberSet sealed;
+  MemberSet full;
   replication::MemberCalls calls(ownership.get_runtime(), route.get_all(), [&](size_t index) -> Task<> {
     const Status status = (co_await route.call_member(state.gateway.endpoint, index, request, kSealTimeout)).status();
     sealed[index] = status.ok();
+    full[index] = absl::IsResourceExhausted(status);
     if (absl::IsFailedPrecondition(status)) ownership.end_epoch();
   });
-  co_await calls.wait_until([&] { return ownership.has_ended() || route.is_majority(sealed); });
+  const auto lacks_space = [&] {
+    const MemberSet expected = calls.get_pending() & ~ownership.get_stalled_members();
+    return !route.is_majority(sealed | expected) && route.is_majority(sealed | full);
+  };
+  co_await calls.wait_until([&] { return ownership.has_ended() || route.is_majority(sealed) || lacks_space(); });
   if (route.is_majority(sealed)) co_return absl::OkStatus();
+  if (lacks_space())
+    co_return absl::ResourceExhaustedError(fmt::format("{} members have no space for the seal", full.count()));
   co_return absl::UnavailableError(fmt::format("only {} members stored the seal", sealed.count()));
 }
 

@@ -19,12 +19,14 @@ struct FenceResult {
   bool has_all_void_versions = false;
   // A member waits for the owner of a lower epoch to hand over.
   bool is_blocked = false;
+  uint64_t owner_gateway_id = 0;  // Of a connected owner that a refusal has named.
 };
 
 // Asks every member once to grant the epoch of `ownership`, and merges their commit states into the owner's.
 Task<FenceResult> fence_members(Ownership& ownership, FenceOptions options);
 
-// Stores `commit_state` durably on a majority, and on the other members if they respond.
+// Stores `commit_state` durably on a majority, and on the other members if they respond. Fails with kResourceExhausted
+// if only space is lacking.
 Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state);
 
 }  // namespace fedpool::client

@@ -25,6 +25,7 @@ replication::RequestHeader Ownership::make_header(replication::FrameType type) c
 
 void Ownership::end_epoch() {
   if (std::exchange(has_ended_, true)) return;
+  if (has_full_member_) record_committed_versions();
   for (Wakeup& wakeup : wakeups_) wakeup.notify_all();
   state_.changed.notify_all();
 }
@@ -49,6 +50,13 @@ void Ownership::record_deletion(size_t member_index) {
 void Ownership::mark_settled() {
   is_settled_ = true;
   advance_watermark();
+  if (!has_ended_) state_.committed_versions.clear();
+}
+
+bool Ownership::needs_rewrite(Version version) const {
+  const replication::CommitState& commit_state = state_.commit_state;
+  if (commit_state.is_void(version)) return true;
+  return !is_settled_ && version.epoch < epoch_ && !commit_state.is_settled(version) && !state_.is_committed(version);
 }
 
 void Ownership::start_write(UncommittedWrite& write) {
@@ -73,6 +81,16 @@ bool Ownership::is_readable(Version version) const {
     if (write.version >= version) return write.version > version || write.is_readable;
   }
   return true;
+}
+
+void Ownership::record_committed_versions() {
+  Version after = replication::get_epoch_start(epoch_);
+  for (const UncommittedWrite& write : uncommitted_writes_) {
+    state_.committed_versions.push_back({after, {epoch_, write.version.sequence - 1}});
+    after = write.version;
+  }
+  state_.committed_versions.push_back({after, {epoch_, last_sequence_}});
+  replication::merge_ranges(state_.committed_versions);
 }
 
 void Ownership::advance_watermark() {

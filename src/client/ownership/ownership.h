@@ -5,6 +5,7 @@
 #include "client/transport/shard_locator.h"
 #include "replication/commit_state.h"
 #include "replication/resumption_tokens.h"
+#include "replication/version_ranges.h"
 
 namespace fedpool::client {
 
@@ -20,6 +21,13 @@ struct OwnerState {
   replication::ResumptionTokens resumption_tokens;
   // Notified when an epoch ends.
   Condition changed{gateway.runtime};
+  // The versions above the watermark that this owner has committed in epochs in which a member was full. They need no
+  // rewrite, for which the members may lack the space. Sorted and disjoint.
+  std::vector<VersionRange> committed_versions;
+
+  [[nodiscard]] bool is_committed(Version version) const {
+    return replication::find_range(committed_versions, version) != nullptr;
+  }
 };
 
 // A write that has a version and no write quorum yet.
@@ -53,6 +61,9 @@ class Ownership : private RouteListener {
   void release_epoch();
   // Records that no earlier epoch has an unresolved write. From now on, the watermark follows the committed writes.
   void mark_settled();
+  [[nodiscard]] bool is_settled() const { return is_settled_; }
+  // Whether a block with `version` must be stored again before a read returns it.
+  [[nodiscard]] bool needs_rewrite(Version version) const;
 
   // The members last known to count in read quorums.
   [[nodiscard]] MemberSet get_current_members() const { return current_members_; }
@@ -63,12 +74,20 @@ class Ownership : private RouteListener {
   [[nodiscard]] MemberSet get_stalled_members() const { return stalled_members_; }
   void set_stalled(size_t member_index, bool is_stalled) { stalled_members_[member_index] = is_stalled; }
 
+  // Records that a member has refused a write for lack of space.
+  void record_full_member() { has_full_member_ = true; }
+
+  // Whether a rewrite has waited in vain for its write quorum. The later ones then do not wait.
+  [[nodiscard]] bool has_delayed_rewrite() const { return has_delayed_rewrite_; }
+  void record_delayed_rewrite() { has_delayed_rewrite_ = true; }
+
   // Records that a member considers the volume deleted. Ends the epoch once the other members are no majority.
   void record_deletion(size_t member_index);
   [[nodiscard]] bool is_volume_deleted() const { return !route_->is_majority(~deleting_members_); }
 
   // Assigns the next version. The caller must either commit the write or end the epoch.
   void start_write(UncommittedWrite& write);
+  [[nodiscard]] uint64_t get_write_count() const { return last_sequence_; }
   void mark_readable(UncommittedWrite& write);
   void commit_write(UncommittedWrite& write);
   // Whether a read may return `version`, which is of this epoch or settled.
@@ -78,6 +97,7 @@ class Ownership : private RouteListener {
  private:
   void handle_route_change() override { end_epoch(); }
   void advance_watermark();
+  void record_committed_versions();
 
   OwnerState& state_;
   RoutePtr route_;
@@ -87,6 +107,8 @@ class Ownership : private RouteListener {
   MemberSet deleting_members_;
   bool has_ended_ = false;
   bool is_settled_ = false;
+  bool has_full_member_ = false;
+  bool has_delayed_rewrite_ = false;
   uint64_t last_sequence_ = 0;
   IntrusiveList<UncommittedWrite> uncommitted_writes_;
   IntrusiveList<Wakeup> wakeups_;

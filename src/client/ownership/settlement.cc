@@ -1,10 +1,13 @@
 #include "client/ownership/settlement.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "client/ownership/sealing.h"
 #include "client/quorum/quorum_write.h"
-#include "replication/epoch.h"
 #include "replication/shaped_store.h"
 #include "runtime/parallel.h"
 
@@ -13,6 +16,10 @@ namespace {
 
 constexpr size_t kMaxConcurrentRanges = 64;
 constexpr Duration kStepTimeout = 10s;
+// No request runs while void versions are overwritten, so each settlement does only a part of that.
+constexpr Duration kMaxCleanupTime = 200ms;
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kRetryPollInterval = 50ms;
 
 // Returns the contents of a prefix of `blocks`. A long prefix of zeros is returned whole.
 Task<Result<BlockContents>> read_prefix(Ownership& ownership, BlockRange blocks, RequestOptions options) {
@@ -26,6 +33,25 @@ Task<Result<BlockContents>> read_prefix(Ownership& ownership, BlockRange blocks,
     blocks.end = blocks.begin + store::kMaxTransferBlocks;
   }
   co_return co_await QuorumRead(ownership, blocks, QuorumRead::Mode::kData, options).read_contents();
+}
+
+// Writes each run of zero extents as such, so that it takes no space.
+Task<Status> rewrite_contents(const OwnershipPtr& ownership, const BlockContents& contents, RequestOptions options) {
+  FEDPOOL_COVER("client.tail_rewritten");
+  ExtentList runs;
+  for (const Extent& extent : contents.extents) {
+    if (runs.empty() || runs.back().is_zero != extent.is_zero) runs.push_back(extent);
+    runs.back().blocks.end = extent.blocks.end;
+  }
+  co_return co_await run_until_failure(
+      ownership->get_runtime(), runs.size(), kMaxConcurrentRanges, [&](size_t index) -> Task<Status> {
+        const Extent& run = runs[index];
+        QuorumWrite write(
+            ownership, run.blocks,
+            run.is_zero ? Buffer() : replication::slice_blocks(contents.data, contents.get_blocks().begin, run.blocks),
+            options);
+        co_return co_await write.replicate(QuorumWrite::Goal::kReadable);
+      });
 }
 
 bool has_same_bytes(const SentWrite& write, const BlockContents& contents, BlockRange blocks) {
@@ -53,17 +79,18 @@ struct UnsettledRanges {
   std::vector<BlockRange> void_ranges;
 };
 
-UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceResult& fence,
-                                      std::vector<BlockRange> void_ranges) {
+UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceResult& fence) {
   const ShardRoute& route = ownership.get_route();
   const replication::CommitState& commit_state = ownership.get_state().commit_state;
   const bool is_fence_complete = fence.granted == route.get_all();
   replication::VersionReports tails;
   for (const size_t index : MemberIndices(fence.granted)) tails.add_report(index, fence.tails[index]);
   std::vector<BlockRange> tail;
+  std::vector<BlockRange> void_ranges;
   for (const replication::MergedExtent& extent : merge_highest_versions(kAllBlocks, tails)) {
     // Without a new seal, a version that a write quorum holds stays valid.
-    const bool is_committed = is_fence_complete && route.is_write_quorum(extent.holders);
+    const bool is_committed = (is_fence_complete && route.is_write_quorum(extent.holders)) ||
+                              ownership.get_state().is_committed(extent.version);
     if (commit_state.is_void(extent.version)) {
       // It is overwritten only so that its seal can be dropped.
       if (is_fence_complete) void_ranges.push_back(extent.blocks);
@@ -74,72 +101,97 @@ UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceRes
   return {merge_overlapping_ranges(std::move(tail)), merge_overlapping_ranges(std::move(void_ranges))};
 }
 
-// Returns versions of earlier epochs among which every settled one has a write quorum.
-VersionRange find_complete_versions(const Ownership& ownership) {
-  const replication::CommitState& commit_state = ownership.get_state().commit_state;
-  const Version converged_through =
-      replication::get_config_start(ownership.get_route().get_config().converged_number());
-  VersionRange versions{Version{}, replication::get_epoch_start(ownership.get_epoch())};
-  if (commit_state.may_have_incomplete(converged_through, versions))
-    versions.after = commit_state.get_incomplete_through();
-  return versions;
-}
-
-Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, VersionRange complete_versions,
-                          bool are_void_versions_replaced) {
-  replication::CommitState& commit_state = ownership.get_state().commit_state;
-  replication::CommitState sealed = commit_state;
-  const Version epoch_start = replication::get_epoch_start(ownership.get_epoch());
-  const bool is_clean_handover = sealed.get_watermark() == replication::get_epoch_end(ownership.get_epoch() - 1);
-  if (fence.granted == ownership.get_route().get_all()) {
-    if (are_void_versions_replaced && fence.has_all_void_versions && !sealed.get_seals().empty()) {
-      FEDPOOL_COVER("client.seals_dropped");
-      sealed.drop_seals(epoch_start);
-    }
-  } else if (!is_clean_handover && !FEDPOOL_PLANTED_BUG("no_seal")) {
-    FEDPOOL_COVER("client.seal_added");
-    sealed.add_seal({sealed.get_watermark(), epoch_start});
-    sealed.mark_complete(complete_versions);
-  }
-  // A rewrite without a write quorum must be on record before the watermark passes it.
-  if (sealed.get_seals() == commit_state.get_seals() && sealed.get_incomplete_through() <= sealed.get_watermark()) {
-    co_return absl::OkStatus();
-  }
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await seal_members(ownership, sealed));
-  commit_state = std::move(sealed);
-  co_return absl::OkStatus();
-}
-
 }  // namespace
 
 Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult& fence) {
+  const Runtime& runtime = ownership->get_runtime();
   if (sent_writes_.empty()) own_epochs_.clear();
   own_epochs_.insert(ownership->get_epoch());
-  const VersionRange complete_versions = find_complete_versions(*ownership);
-  auto [ranges, void_ranges] = list_unsettled_ranges(*ownership, fence, std::exchange(void_ranges_, {}));
+  SealPlan plan{.complete_versions = find_complete_versions(*ownership)};
+  auto [ranges, void_ranges] = list_unsettled_ranges(*ownership, fence);
+  std::vector<BlockRange> requested_ranges = merge_overlapping_ranges(std::exchange(requested_ranges_, {}));
+
+  // A rewrite that fails ends its epoch. The next one seals what it left behind.
+  const uint64_t config_number = ownership->get_route().get_config().number();
+  const bool lacks_space = runtime.get_time() < shortage_.expiry_time && shortage_.config_number == config_number &&
+                           shortage_.granted == fence.granted;
+  has_failed_for_space_ = false;
+  const absl::Cleanup record_shortage = [&] {
+    if (has_failed_for_space_) shortage_ = {config_number, fence.granted, runtime.get_time() + kStepTimeout};
+  };
+  deferred_ranges_ = lacks_space ? std::exchange(ranges, {}) : std::vector<BlockRange>();
   const size_t rewrite_count = FEDPOOL_PLANTED_BUG("no_restamp_on_read") ? 0 : ranges.size();
   for (const SentWrite& write : sent_writes_) {
     if (std::ranges::find(ranges, write.blocks) == ranges.end()) ranges.push_back(write.blocks);
   }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await settle_ranges(ownership, std::move(ranges), rewrite_count));
-  // A void version may stay under its seal, so an unreadable one does not stop the shard.
-  const Status cleanup = co_await settle_ranges(ownership, void_ranges, void_ranges.size());
-  if (!absl::IsUnavailable(cleanup) && !absl::IsDataLoss(cleanup)) FEDPOOL_CO_RETURN_IF_ERROR(cleanup);
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await update_seals(*ownership, fence, complete_versions, cleanup.ok()));
-  ownership->mark_settled();
+  plan.deferred_ranges = merge_overlapping_ranges(std::exchange(deferred_ranges_, {}));
+  if (!lacks_space) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await settle_ranges(ownership, requested_ranges, requested_ranges.size()));
+    if (!deferred_ranges_.empty()) retry_time_ = runtime.get_time() + kRetryDelay;
+    std::erase_if(void_ranges, [&](BlockRange range) { return std::ranges::binary_search(requested_ranges, range); });
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await replace_void_versions(ownership, std::move(void_ranges)));
+    plan.are_void_versions_replaced = deferred_ranges_.empty();
+  }
+
+  const Status status = co_await update_seals(*ownership, fence, plan);
+  if (!absl::IsResourceExhausted(status)) FEDPOOL_CO_RETURN_IF_ERROR(status);
+  if (lacks_space || !status.ok()) retry_time_ = runtime.get_time() + kRetryDelay;
+  shortage_ = {};
+  if (status.ok()) ownership->mark_settled();
   co_return absl::OkStatus();
 }
 
-Task<Status> Settlement::settle_ranges(const OwnershipPtr& ownership, std::vector<BlockRange> ranges,
-                                       size_t rewrite_count) {
-  co_return co_await run_until_failure(
-      ownership->get_runtime(), ranges.size(), kMaxConcurrentRanges,
-      [&](size_t index) { return settle_range(ownership, ranges[index], index < rewrite_count); });
+Task<Status> Settlement::request_settlement(Ownership& ownership, BlockRange blocks, TimePoint deadline) {
+  Runtime& runtime = ownership.get_runtime();
+  if (runtime.get_time() >= deadline) {
+    const uint32_t shard_index = ownership.get_route().get_config().shard_index();
+    if (blocks.empty()) {
+      co_return absl::ResourceExhaustedError(
+          fmt::format("the members of shard {} have no metadata space for a seal", shard_index));
+    }
+    co_return absl::DeadlineExceededError(fmt::format(
+        "shard {} cannot store the unsettled blocks [{}, {}) on a majority", shard_index, blocks.begin, blocks.end));
+  }
+  if (runtime.get_time() < retry_time_) {
+    co_await sleep_for(runtime, kRetryPollInterval);
+  } else {
+    if (!blocks.empty()) requested_ranges_.push_back(blocks);
+    ownership.end_epoch();
+  }
+  co_return absl::OkStatus();
 }
 
-Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite) {
-  while (!blocks.empty()) {
-    const RequestOptions options{.deadline = ownership->get_runtime().get_time() + kStepTimeout};
+// A void version may stay under its seal. After a failure or a timeout, the next settlements leave this step out.
+Task<Status> Settlement::replace_void_versions(const OwnershipPtr& ownership, std::vector<BlockRange> ranges) {
+  const Runtime& runtime = ownership->get_runtime();
+  is_cleanup_unfinished_ = false;
+  if (runtime.get_time() < cleanup_time_) {
+    std::ranges::copy(ranges, std::back_inserter(deferred_ranges_));
+    co_return absl::OkStatus();
+  }
+  const TimePoint stop_time = runtime.get_time() + kMaxCleanupTime;
+  const uint64_t write_count = ownership->get_write_count();
+  const Status status = co_await settle_ranges(ownership, ranges, ranges.size(), stop_time);
+  if (runtime.get_time() >= stop_time) {
+    cleanup_time_ = runtime.get_time() + kRetryDelay;
+    is_cleanup_unfinished_ = status.ok() && ownership->get_write_count() > write_count;
+  }
+  co_return status;
+}
+
+Task<Status> Settlement::settle_ranges(const OwnershipPtr& ownership, std::vector<BlockRange> ranges,
+                                       size_t rewrite_count, TimePoint stop_time) {
+  co_return co_await run_until_failure(
+      ownership->get_runtime(), ranges.size(), kMaxConcurrentRanges,
+      [&](size_t index) { return settle_range(ownership, ranges[index], index < rewrite_count, stop_time); });
+}
+
+Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite,
+                                      TimePoint stop_time) {
+  const Runtime& runtime = ownership->get_runtime();
+  while (!blocks.empty() && runtime.get_time() < stop_time) {
+    const RequestOptions options{.deadline = runtime.get_time() + kStepTimeout};
     if (!should_rewrite) {
       // Usually the versions alone show that there is no conflict.
       const Result<BlockContents> versions =
@@ -151,21 +203,35 @@ Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange 
       }
     }
     const Result<BlockContents> contents = co_await read_prefix(*ownership, blocks, options);
-    if (absl::IsUnavailable(contents.status()) && !should_rewrite) {
-      // One unreadable block must not stop the shard.
-      for (SentWrite& write : sent_writes_) write.has_conflict |= write.blocks.overlaps(blocks);
-      break;
+    if (absl::IsUnavailable(contents.status()) || absl::IsDataLoss(contents.status())) {
+      co_return co_await settle_unreadable_range(ownership, blocks, should_rewrite, stop_time);
     }
     if (!contents.ok()) co_return contents.status();
     mark_conflicts(*contents);
     if (should_rewrite) {
-      FEDPOOL_COVER("client.tail_rewritten");
-      QuorumWrite write(ownership, contents->get_blocks(), contents->data, options);
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await write.replicate(QuorumWrite::Goal::kReadable));
+      const Status status = co_await rewrite_contents(ownership, *contents, options);
+      has_failed_for_space_ |= absl::IsResourceExhausted(status);
+      FEDPOOL_CO_RETURN_IF_ERROR(status);
     }
     blocks.begin = contents->get_blocks().end;
   }
+  if (!blocks.empty()) deferred_ranges_.push_back(blocks);
   co_return absl::OkStatus();
+}
+
+Task<Status> Settlement::settle_unreadable_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite,
+                                                 TimePoint stop_time) {
+  if (!should_rewrite) {
+    for (SentWrite& write : sent_writes_) write.has_conflict |= write.blocks.overlaps(blocks);
+    co_return absl::OkStatus();
+  }
+  if (blocks.size() == 1) {
+    deferred_ranges_.push_back(blocks);
+    co_return co_await settle_range(ownership, blocks, false, TimePoint::max());
+  }
+  const uint64_t middle = blocks.begin + blocks.size() / 2;
+  std::vector<BlockRange> halves{{blocks.begin, middle}, {middle, blocks.end}};
+  co_return co_await settle_ranges(ownership, std::move(halves), 2, stop_time);
 }
 
 bool Settlement::is_overwritten_by_other_owner(const SentWrite& write, const Extent& extent) const {

@@ -22,25 +22,48 @@ class Settlement {
  public:
   // Checks `write` for conflicts in each later epoch, until it is unlinked or destroyed.
   void track_write(SentWrite& write) { sent_writes_.push_back(write); }
-  // Makes the next epoch try to store `blocks` again.
-  void add_void_range(BlockRange blocks) { void_ranges_.push_back(blocks); }
 
   // Stores each block with an unsettled version again under the new epoch, and seals the earlier epochs unless every
-  // member has reported its tail. Afterwards every version of an earlier epoch is settled or void.
-  // No other request may run meanwhile.
+  // member has reported its tail. A block that is unreadable or does not fit is deferred: see
+  // docs/internals/failed-writes.md. Afterwards every version of an earlier epoch is settled or void, unless the seal
+  // does not fit; Ownership::is_settled() is then false. No other request may run meanwhile.
   Task<Status> settle_epochs(OwnershipPtr ownership, const FenceResult& fence);
 
+  // For a request that needs another settlement, which also stores `blocks` again. Ends the epoch, or waits briefly if
+  // a settlement has just failed at that. The caller then repeats its request, unless `deadline` has passed.
+  Task<Status> request_settlement(Ownership& ownership, BlockRange blocks, TimePoint deadline);
+
+  // Whether the last settlement has run out of time for overwriting void versions.
+  [[nodiscard]] bool is_cleanup_unfinished() const { return is_cleanup_unfinished_; }
+
  private:
-  // Stores the first `rewrite_count` ranges again, and checks all for conflicts.
-  Task<Status> settle_ranges(const OwnershipPtr& ownership, std::vector<BlockRange> ranges, size_t rewrite_count);
-  Task<Status> settle_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite);
+  // A settlement whose members lacked the space for a rewrite.
+  struct SpaceShortage {
+    uint64_t config_number = 0;
+    MemberSet granted;
+    TimePoint expiry_time = TimePoint::min();
+  };
+
+  Task<Status> replace_void_versions(const OwnershipPtr& ownership, std::vector<BlockRange> ranges);
+  // All three append the blocks that they leave out to deferred_ranges_. They start no step after `stop_time`.
+  Task<Status> settle_ranges(const OwnershipPtr& ownership, std::vector<BlockRange> ranges, size_t rewrite_count,
+                             TimePoint stop_time = TimePoint::max());
+  Task<Status> settle_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite, TimePoint stop_time);
+  Task<Status> settle_unreadable_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite,
+                                       TimePoint stop_time);
   [[nodiscard]] bool is_overwritten_by_other_owner(const SentWrite& write, const Extent& extent) const;
   [[nodiscard]] bool may_conflict(const Extent& extent) const;
   void mark_conflicts(const BlockContents& contents);
 
   IntrusiveList<SentWrite> sent_writes_;
-  std::vector<BlockRange> void_ranges_;
+  std::vector<BlockRange> requested_ranges_;
+  std::vector<BlockRange> deferred_ranges_;
   std::set<uint64_t> own_epochs_;  // Since the oldest tracked write.
+  SpaceShortage shortage_;
+  bool has_failed_for_space_ = false;
+  TimePoint retry_time_ = TimePoint::min();
+  TimePoint cleanup_time_ = TimePoint::min();
+  bool is_cleanup_unfinished_ = false;
 };
 
 }  // namespace fedpool::client

@@ -75,6 +75,9 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
   finish_request(member_index, status == ReplyStatus::kOk);
   if (reply.header.is_standby_nearly_full != 0) ownership_.get_state().locator.report_silent_members();
   without_space_[member_index] = status == ReplyStatus::kNoSpace;
+  full_members_[member_index] =
+      without_space_[member_index] || (status == ReplyStatus::kOverloaded && reply.header.is_standby_nearly_full != 0);
+  if (full_members_[member_index]) ownership_.record_full_member();
   if (status == ReplyStatus::kVolumeDeleted) ownership_.record_deletion(member_index);
   if (status == ReplyStatus::kSuperseded) ownership_.end_epoch();
 }

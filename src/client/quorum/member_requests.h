@@ -33,6 +33,8 @@ class MemberRequests : private ReplyReceiver {
   [[nodiscard]] MemberSet get_failed() const { return failed_; }
   // The members whose latest reply was kNoSpace. reset_members() does not change it.
   [[nodiscard]] MemberSet get_without_space() const { return without_space_; }
+  // Those, and the standbys whose latest reply was a refusal while they were nearly full.
+  [[nodiscard]] MemberSet get_full_members() const { return full_members_; }
   [[nodiscard]] MemberSet get_unsent() const {
     return ownership_.get_route().get_all() & ~(pending_ | succeeded_ | failed_);
   }
@@ -57,6 +59,7 @@ class MemberRequests : private ReplyReceiver {
   MemberSet succeeded_;
   MemberSet failed_;
   MemberSet without_space_;
+  MemberSet full_members_;
   size_t unrefused_count_ = 0;
 };
 

@@ -55,10 +55,15 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
     }
     if (mode_ == Mode::kData) request_data(timer, late);
     if (should_exclude_corrupt_holders(late)) {
+      // The holders may have their bad blocks at different indices.
+      if (blocks_.size() > 1) co_return co_await read_single_blocks();
       FEDPOOL_COVER("client.all_holders_corrupt");
+      // The holders of a deferred version restore the previous contents if a convergence shows that it had no majority.
+      const bool may_be_undone =
+          is_void_required(required_.front()) && (route_.get_replicas() & ~missing_holders_).any();
       excluded_ |= missing_holders_;
       required_.clear();
-      if (route_.is_majority(~excluded_)) continue;
+      if (route_.is_majority(~excluded_) || may_be_undone) continue;
       co_return absl::DataLossError(fmt::format("shard {} has no intact copy of a block in [{}, {})",
                                                 route_.get_config().shard_index(), blocks_.begin, blocks_.end));
     }
@@ -68,6 +73,10 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
       co_return absl::UnavailableError(
           fmt::format("no reachable member of shard {} can show what a failed write has overwritten in [{}, {})",
                       route_.get_config().shard_index(), blocks_.begin, blocks_.end));
+    }
+    if (required_.empty() && excluded_.any() && timer.get_elapsed_time() >= kHolderTimeout) {
+      co_return absl::UnavailableError(fmt::format("no reachable member of shard {} has an intact copy of block {}",
+                                                   route_.get_config().shard_index(), blocks_.begin));
     }
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (timer.is_past_deadline()) {

@@ -28,7 +28,8 @@ class QuorumRead : private ReplyObserver {
   QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options);
 
   // Call once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded or kDataLoss. Fails with
-  // kUnavailable if a void version hides a block whose other holders are unreachable; a later read may succeed.
+  // kUnavailable if a block is corrupt or hidden by a void version, and its other holders are unreachable; a later read
+  // may succeed.
   Task<Result<BlockContents>> read_contents();
 
  private:

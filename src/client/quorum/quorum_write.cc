@@ -9,6 +9,8 @@ namespace {
 
 // The longest time for which a write that has a majority but no write quorum delays reads.
 constexpr Duration kMaxReadDelay = 500ms;
+// How long a rewrite waits for reclamation on full members. The shard serves no request meanwhile.
+constexpr Duration kMaxSpaceWait = 500ms;
 
 }  // namespace
 
@@ -32,11 +34,16 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
   HedgeTimer timer(ownership_->get_runtime(), ownership_->get_hedge_policy(), route_, options_);
   while (!route_.is_write_quorum(requests_.get_succeeded())) {
     if (ownership_->has_ended()) co_return make_epoch_ended_error();
-    if (route_.is_majority(requests_.get_succeeded()) && is_write_quorum_delayed(timer)) {
+    const bool is_delay_known = goal == Goal::kReadable && ownership_->has_delayed_rewrite();
+    if (route_.is_majority(requests_.get_succeeded()) && (is_delay_known || is_write_quorum_delayed(timer))) {
       FEDPOOL_COVER("client.readable_without_write_quorum");
       if (goal == Goal::kReadable || FEDPOOL_PLANTED_BUG("acknowledge_on_majority")) break;
       if (!uncommitted_.is_readable) report_missed_quorum();
       ownership_->mark_readable(uncommitted_);
+    }
+    if (goal == Goal::kReadable && is_majority_full(timer)) {
+      co_return absl::ResourceExhaustedError(
+          fmt::format("too few members of shard {} have free space", route_.get_config().shard_index()));
     }
     send_requests(timer, timer.get_late_members() | ownership_->get_stalled_members());
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
@@ -48,7 +55,10 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     }
     requests_.reset_members(requests_.get_failed());
   }
-  if (goal == Goal::kReadable && !route_.is_write_quorum(requests_.get_succeeded())) report_missed_quorum();
+  if (goal == Goal::kReadable && !route_.is_write_quorum(requests_.get_succeeded())) {
+    if (timer.get_elapsed_time() >= kMaxReadDelay) ownership_->record_delayed_rewrite();
+    report_missed_quorum();
+  }
   ownership_->commit_write(uncommitted_);
   co_return absl::OkStatus();
 }
@@ -99,6 +109,15 @@ void QuorumWrite::maybe_duplicate_requests(HedgeTimer& timer) {
 bool QuorumWrite::is_write_quorum_delayed(const HedgeTimer& timer) const {
   const MemberSet unavailable = requests_.get_failed() | route_.find_unresponsive(kStallTime);
   return timer.get_elapsed_time() >= kMaxReadDelay || !route_.is_write_quorum(requests_.get_succeeded() | ~unavailable);
+}
+
+// Whether only a full member, or one that has answered nothing in this epoch, could complete a majority.
+bool QuorumWrite::is_majority_full(const HedgeTimer& timer) const {
+  if (timer.get_elapsed_time() < kMaxSpaceWait || requests_.get_full_members().none()) return false;
+  const MemberSet absent = ownership_->get_stalled_members() | route_.find_unresponsive(kMaxSpaceWait);
+  const MemberSet available =
+      requests_.get_succeeded() | ~(absent | requests_.get_failed() | requests_.get_full_members());
+  return !route_.is_majority(available) && route_.is_majority(available | requests_.get_full_members());
 }
 
 // A full member is retried until the deadline, because reclamation or a move may still make room.

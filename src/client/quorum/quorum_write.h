@@ -18,7 +18,7 @@ class QuorumWrite {
   ~QuorumWrite();
 
   // Call once. Fails with kCancelled if the epoch ends, and at the deadline with kResourceExhausted if only space
-  // is lacking, or else with kDeadlineExceeded.
+  // is lacking, or else with kDeadlineExceeded. With kReadable, a lack of space ends it sooner.
   Task<Status> replicate(Goal goal);
 
   [[nodiscard]] Version get_version() const { return uncommitted_.version; }
@@ -30,6 +30,7 @@ class QuorumWrite {
   void send_requests(const HedgeTimer& timer, MemberSet late);
   void maybe_duplicate_requests(HedgeTimer& timer);
   [[nodiscard]] bool is_write_quorum_delayed(const HedgeTimer& timer) const;
+  [[nodiscard]] bool is_majority_full(const HedgeTimer& timer) const;
   [[nodiscard]] Status make_timeout_error() const;
 
   OwnershipPtr ownership_;

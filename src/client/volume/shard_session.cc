@@ -44,10 +44,11 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
   Result<BlockContents> contents = co_await QuorumRead(ownership, blocks, mode, options).read_contents();
   if (!contents.ok()) co_return contents;
   for (const Extent& extent : contents->extents) {
-    if (ownership.get_state().commit_state.is_void(extent.version)) {
+    if (ownership.needs_rewrite(extent.version)) {
       FEDPOOL_COVER("client.void_version_required");
-      epochs_.get_settlement().add_void_range(extent.blocks);
-      ownership.end_epoch();
+      FEDPOOL_CO_RETURN_IF_ERROR(
+          co_await epochs_.get_settlement().request_settlement(ownership, extent.blocks, options.deadline));
+      if (!ownership.has_ended()) co_return absl::UnavailableError("a block is not settled");
     }
     while (!ownership.has_ended() && !ownership.is_readable(extent.version)) {
       FEDPOOL_COVER("client.read_waits_for_write");
@@ -96,6 +97,12 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (may_be_stored && !can_send_again(sent, *admission->ownership)) {
       FEDPOOL_COVER("client.write_conflict");
       co_return absl::AbortedError("another gateway wrote the same block; the outcome of the write is unknown");
+    }
+    // The watermark stands still without a seal, so each later settlement would have to store the write again.
+    if (!admission->ownership->is_settled()) {
+      FEDPOOL_CO_RETURN_IF_ERROR(
+          co_await epochs_.get_settlement().request_settlement(*admission->ownership, {}, options.deadline));
+      continue;
     }
     if (may_be_stored) FEDPOOL_COVER("client.write_sent_again");
     // The settlement of a new epoch can change the rest of a block, so each attempt reads it again.

@@ -105,5 +105,36 @@ TEST_F(Corruption, OnlyCopyOfAnUnacknowledgedWriteIsRepairedWithoutAGateway) {
   EXPECT_EQ(read_block(add_gateway(), kCorruptBlock), 2);
 }
 
+TEST_F(Corruption, UnreadableLastWriteAffectsOnlyItsBlock) {
+  Gateway& crashed = fill_shard(2);
+  std::vector<uint8_t> bytes(3 * kBlockBytes, 3);
+  std::fill_n(bytes.begin() + kBlockBytes, kBlockBytes, 4);
+  ASSERT_OK(
+      simulation.run_task(crashed.volume.write((kCorruptBlock - 1) * kBlockBytes, Buffer::copy_from(bytes), crashed)));
+  crashed.process.pause();
+  simulation.advance_time(5s);
+  servers[1].process.pause();
+  corrupt_blocks(0, 4);
+  Gateway& gateway = add_gateway();
+  EXPECT_EQ(read_block(gateway, 0), 1);
+  for (const uint64_t block : {kCorruptBlock - 1, kCorruptBlock + 1}) EXPECT_EQ(read_block(gateway, block), 3);
+  EXPECT_OK(write_blocks(gateway, 0, 5));
+  EXPECT_EQ(read_block(gateway, kCorruptBlock), kFailedRead);
+  servers[1].process.resume();
+  EXPECT_EQ(read_block(gateway, kCorruptBlock), 4);
+}
+
+TEST_F(Corruption, ReadCombinesReplicasThatEachHaveAnotherCorruptBlock) {
+  Gateway& gateway = fill_shard(3);
+  std::vector<uint8_t> bytes;
+  for (const uint8_t value : {3, 4, 5}) bytes.insert(bytes.end(), kBlockBytes, value);
+  ASSERT_OK(simulation.run_task(gateway.volume.write(0, Buffer::copy_from(bytes), gateway)));
+  simulation.advance_time(5s);
+  for (const size_t index : {0, 1, 2}) corrupt_blocks(index, 3 + index);
+  const Result<Buffer> data = simulation.run_task(gateway.volume.read(0, bytes.size()));
+  ASSERT_OK(data);
+  EXPECT_TRUE(std::ranges::equal(*data, bytes));
+}
+
 }  // namespace
 }  // namespace fedpool::client

@@ -47,6 +47,37 @@ class Takeover : public ShardFixture {
   }
 };
 
+TEST_F(Takeover, WaitsForAPausedGatewayOnlyOnceForAllItsSessions) {
+  create_shard(3, 1);
+  constexpr uint32_t kSessionCount = 10;
+  const auto fetch_layout = [this](const proto::LayoutSelection&) -> Task<Result<proto::PoolLayout>> {
+    co_return make_layout();
+  };
+  std::deque<PoolSession> pools;
+  std::deque<ShardSession> sessions;
+  for (Gateway* gateway : {&add_gateway(), &add_gateway()}) {
+    PoolSession& pool = pools.emplace_back(gateway->context, make_layout(), fetch_layout);
+    ShardLocator& locator = **simulation.run_task(pool.wait_for_locator(0, TimePoint::max()));
+    for (uint32_t number = 1; number <= kSessionCount; ++number) {
+      sessions.emplace_back(locator, VolumeId{number});
+    }
+  }
+  const auto measure_reads = [&](size_t gateway_index) {
+    const TimePoint start_time = simulation.get_time();
+    for (size_t index = 0; index < kSessionCount; ++index) {
+      EXPECT_OK(simulation.run_task(sessions[gateway_index * kSessionCount + index].read_blocks(
+          {0, 1}, QuorumRead::Mode::kData, {.deadline = gateways[gateway_index].process.get_time() + 25s})));
+    }
+    return (simulation.get_time() - start_time) / 1ms;
+  };
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_LT(measure_reads(0), 1000);
+    gateways[0].process.pause();
+    EXPECT_THAT(measure_reads(1), testing::AllOf(testing::Ge(1000), testing::Lt(2500)));
+    gateways[0].process.resume();
+  }
+}
+
 TEST_F(Takeover, ConcurrentGatewaysLoseNoPartialWrite) {
   create_shard(3, 1);
   constexpr size_t kGatewayCount = 4;

@@ -63,6 +63,7 @@ class ShardFixture : public testing::Test {
   // Starts the server and commits its new incarnation.
   void rejoin_server(size_t index);
   [[nodiscard]] replication::MemberList make_members(const std::vector<size_t>& indices) const;
+  [[nodiscard]] proto::PoolLayout make_layout() const;
   void commit_config(proto::ShardConfig next);
   // Waits for the replicas to synchronize, and commits complete_sync().
   void converge_shard();
@@ -80,9 +81,6 @@ class ShardFixture : public testing::Test {
   VolumeId volume_id{1};  // Of the next gateway.
   std::deque<Server> servers;
   std::deque<Gateway> gateways;
-
- private:
-  [[nodiscard]] proto::PoolLayout make_layout() const;
 };
 
 }  // namespace fedpool::client

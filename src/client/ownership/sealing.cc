@@ -1,0 +1,99 @@
+#include "client/ownership/sealing.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/test_hooks.h"
+#include "replication/epoch.h"
+#include "replication/version_merge.h"
+
+namespace fedpool::client {
+namespace {
+
+using replication::CommitState;
+
+// Whether a majority has at least the version of `extent` in each of its blocks.
+bool has_majority(const ShardRoute& route, const FenceResult& fence, const Extent& extent) {
+  MemberSet holders = fence.granted;
+  for (const size_t index : MemberIndices(fence.granted)) {
+    for (uint64_t block = extent.blocks.begin; block < extent.blocks.end && holders[index];) {
+      const Extent stored = replication::find_extent(fence.tails[index], block);
+      holders[index] = stored.version >= extent.version;
+      block = stored.blocks.end;
+    }
+  }
+  return route.is_majority(holders);
+}
+
+// Every member has reported its tail, so the other versions can stay valid.
+void seal_deferred_versions(CommitState& sealed, const Ownership& ownership, const FenceResult& fence,
+                            const std::vector<BlockRange>& ranges) {
+  std::set<Version> versions;
+  for (const ExtentList& tail : fence.tails) {
+    for (const Extent& extent : tail) {
+      const auto range = std::ranges::upper_bound(ranges, extent.blocks.begin, {}, &BlockRange::end);
+      if (range != ranges.end() && range->overlaps(extent.blocks) && !sealed.is_settled(extent.version) &&
+          !ownership.get_state().is_committed(extent.version) && !has_majority(ownership.get_route(), fence, extent)) {
+        versions.insert(extent.version);
+      }
+    }
+  }
+  for (const Version version : versions) sealed.add_seal({{version.epoch, version.sequence - 1}, version});
+}
+
+void seal_unsettled_versions(CommitState& sealed, const OwnerState& state, Version epoch_start) {
+  Version after = sealed.get_settled_through();
+  for (const VersionRange committed : state.committed_versions) {
+    sealed.add_seal({after, committed.after});
+    after = std::max(after, committed.through);
+  }
+  sealed.add_seal({after, epoch_start});
+}
+
+}  // namespace
+
+VersionRange find_complete_versions(const Ownership& ownership) {
+  const CommitState& commit_state = ownership.get_state().commit_state;
+  const Version converged_through =
+      replication::get_config_start(ownership.get_route().get_config().converged_number());
+  VersionRange versions{Version{}, replication::get_epoch_start(ownership.get_epoch())};
+  if (commit_state.may_have_incomplete(converged_through, versions))
+    versions.after = commit_state.get_incomplete_through();
+  return versions;
+}
+
+Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, const SealPlan& plan) {
+  OwnerState& state = ownership.get_state();
+  CommitState sealed = state.commit_state;
+  const Version epoch_start = replication::get_epoch_start(ownership.get_epoch());
+  const bool is_clean_handover = sealed.get_watermark() == replication::get_epoch_end(ownership.get_epoch() - 1);
+  const bool has_deferred_ranges = !plan.deferred_ranges.empty();
+  if (fence.granted != ownership.get_route().get_all()) {
+    if (!is_clean_handover && !FEDPOOL_PLANTED_BUG("no_seal")) {
+      FEDPOOL_COVER("client.seal_added");
+      seal_unsettled_versions(sealed, state, epoch_start);
+      if (!has_deferred_ranges) sealed.mark_complete(plan.complete_versions);
+    }
+  } else if (has_deferred_ranges) {
+    seal_deferred_versions(sealed, ownership, fence, plan.deferred_ranges);
+  } else if (plan.are_void_versions_replaced && fence.has_all_void_versions && !sealed.get_seals().empty()) {
+    FEDPOOL_COVER("client.seals_dropped");
+    sealed.drop_seals(epoch_start);
+  }
+  // Only a majority that lacks a deferred version can then show that it was never acknowledged or read.
+  if (has_deferred_ranges) {
+    FEDPOOL_COVER("client.blocks_deferred");
+    sealed.mark_incomplete(epoch_start);
+  }
+  // A seal, and a rewrite without a write quorum, must be on record before the watermark passes them.
+  const Version last_sealed = sealed.get_seals().empty() ? Version{} : sealed.get_seals().back().through;
+  if (sealed.get_seals() == state.commit_state.get_seals() &&
+      std::max(last_sealed, sealed.get_incomplete_through()) <= sealed.get_watermark()) {
+    co_return absl::OkStatus();
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await seal_members(ownership, sealed));
+  state.commit_state = std::move(sealed);
+  co_return absl::OkStatus();
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,258 @@
+// A block that cannot be settled affects only itself, and keeps every version that may have been acknowledged or read.
+
+#include "base/checksum.h"
+#include "unit/client/shard_fixture.h"
+
+namespace fedpool::client {
+namespace {
+
+class SettlementTest : public ShardFixture {
+ protected:
+  static constexpr store::ObjectId kFillerId{GrantId{100}, VolumeId{1}};
+  static constexpr uint64_t kProbeBlock = 0;
+  static constexpr uint64_t kDeferredBlock = 1;  // Not written before, because a full store admits overwrites.
+
+  // Writes the value 1 to kProbeBlock, and moves the watermark past it.
+  Gateway& fill_shard(size_t copies, size_t standby_count) {
+    create_shard(copies, standby_count);
+    Gateway& gateway = add_gateway();
+    EXPECT_OK(write_blocks(gateway, kProbeBlock, 1));
+    EXPECT_EQ(read_block(gateway, kProbeBlock), 1);
+    simulation.advance_time(10ms);
+    return gateway;
+  }
+
+  void fill_store(size_t server_index, uint64_t free_block_count = 0) {
+    std::vector<uint8_t> bytes(kBlockBytes);
+    for (uint8_t& byte : bytes) byte = simulation.get_random().draw_id<uint64_t>();
+    const Buffer data = Buffer::copy_from(bytes);
+    store::Store& store = *servers[server_index].instance->store;
+    const auto write_block = [&](Version version) {
+      ++filler_block_;
+      const BlockRange block{filler_block_, filler_block_ + 1};
+      return simulation.run_task(store.write_blocks({kFillerId, block, version, data, {compute_crc32c(data)}})).ok();
+    };
+    for (uint64_t index = 0; index < free_block_count; ++index) ASSERT_TRUE(write_block({1, 1}));
+    while (write_block({2, 1})) continue;
+    if (free_block_count > 0) ASSERT_OK(simulation.run_task(store.discard_blocks(kFillerId, {1, 1})));
+  }
+
+  void free_store(size_t server_index) {
+    ASSERT_OK(simulation.run_task(servers[server_index].instance->store->discard_blocks(kFillerId, kMaxVersion)));
+  }
+
+  void fill_metadata(size_t server_index) {
+    store::Store& store = *servers[server_index].instance->store;
+    size_t key_index = 0;
+    for (size_t value_bytes = 64 * kKiB; value_bytes > 0;) {
+      const std::string key = "replication/seals/filler/" + std::to_string(key_index++);
+      if (!simulation.run_task(store.commit_metadata({{key, std::string(value_bytes, 'x')}})).ok()) value_bytes /= 2;
+    }
+  }
+
+  // Stores the value 2 on servers 0 and 1 alone, and lets a gateway that misses server 0 defer it, because the other
+  // members are full. With two copies the write is acknowledged, and with three it is read.
+  void defer_write_of_absent_majority(size_t copies) {
+    Gateway& writer = fill_shard(copies, copies == 2 ? 1 : 0);
+    cut_links(writer, {2});
+    start_write(writer, kDeferredBlock, 2);
+    simulation.advance_time(1s);
+    if (copies == 2) {
+      ASSERT_EQ(writer.started_write_status, absl::OkStatus());
+    } else {
+      ASSERT_EQ(read_block(writer, kDeferredBlock), 2);
+    }
+    writer.process.pause();
+    fill_store(2);
+    servers[0].process.pause();
+    Gateway& owner = add_gateway();
+    ASSERT_EQ(read_block(owner, kProbeBlock), 1);
+    EXPECT_EQ(read_block(owner, kDeferredBlock), kFailedRead);
+    owner.process.pause();
+    free_store(2);
+  }
+
+  void start_writes(Gateway& gateway, uint64_t write_count) {
+    for (uint64_t index = 0; index < write_count; ++index) start_write(gateway, 2 + 2 * index, 2);
+  }
+
+ private:
+  uint64_t filler_block_ = 0;
+};
+
+class DeferredWrite : public SettlementTest, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(CopyCounts, DeferredWrite, testing::Values(2, 3));
+
+TEST_P(DeferredWrite, IsNotLostWhenTheAbsentHolderReturnsInPlaceOfTheOther) {
+  defer_write_of_absent_majority(GetParam());
+  servers[0].process.resume();
+  servers[1].process.pause();
+  Gateway& reader = add_gateway();
+  EXPECT_THAT(read_block(reader, kDeferredBlock), testing::AnyOf(2, kFailedRead));
+  servers[1].process.resume();
+  EXPECT_EQ(read_block(reader, kDeferredBlock), 2);
+}
+
+TEST_P(DeferredWrite, IsNotLostInRestartsAndASynchronization) {
+  defer_write_of_absent_majority(GetParam());
+  servers[0].process.resume();
+  for (const size_t index : {0, 1, 2}) {
+    stop_server(index);
+    rejoin_server(index);
+    converge_shard();
+  }
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 2);
+  stop_server(1);
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 2);
+}
+
+TEST_P(DeferredWrite, IsNotLostInAMoveOffItsHolders) {
+  defer_write_of_absent_majority(GetParam());
+  commit_config(replication::begin_move(config, GetParam() == 2 ? make_members({3, 4}) : make_members({2, 3, 4})));
+  simulation.advance_time(5s);
+  EXPECT_LT(servers[3].get_status().synced_number, config.number());
+  servers[0].process.resume();
+  converge_shard();
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 2);
+}
+
+TEST_P(DeferredWrite, IsNotLostInTheRemovalOfTheAbsentHolder) {
+  defer_write_of_absent_majority(GetParam());
+  commit_config(replication::record_disk_state(config, servers[0].grant_id, proto::ShardMember::REMOVED));
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 2);
+}
+
+TEST_F(SettlementTest, WriteThatAFullReplicaRefusedAffectsOnlyItsBlock) {
+  Gateway& gateway = fill_shard(3, 1);
+  stop_server(0);
+  fill_store(2);
+  start_write(gateway, kDeferredBlock, 2);
+  simulation.advance_time(1s);
+  ASSERT_OK(write_blocks(gateway, kProbeBlock, 3));
+  ASSERT_TRUE(simulation.wait_until([&] { return gateway.started_write_status.has_value(); }, 30s));
+  ASSERT_NE(gateway.started_write_status, absl::OkStatus());
+  EXPECT_EQ(read_block(gateway, kProbeBlock), 3);
+  EXPECT_EQ(read_block(add_gateway(), kProbeBlock), 3);
+
+  free_store(2);
+  ASSERT_OK(write_blocks(gateway, kDeferredBlock, 3));
+  EXPECT_EQ(read_block(gateway, kDeferredBlock), 3);
+}
+
+TEST_F(SettlementTest, AcknowledgedWriteAboveARefusedOneStaysReadableOnAFullStandby) {
+  Gateway& gateway = fill_shard(2, 1);
+  stop_server(0);
+  // The large write does not fit, and holds back the watermark.
+  fill_store(2, 8);
+  gateway.tasks.spawn([&]() -> Task<> {
+    const Buffer data = Buffer::copy_from(std::vector<uint8_t>(64 * kBlockBytes, 2));
+    gateway.started_write_status = co_await gateway.volume.write(64 * kBlockBytes, data, gateway);
+  });
+  simulation.advance_time(1s);
+  ASSERT_OK(write_blocks(gateway, kProbeBlock, 3));
+  servers[2].instance->host->set_standby_capacity(0);
+  ASSERT_TRUE(simulation.wait_until([&] { return gateway.started_write_status.has_value(); }, 30s));
+  EXPECT_EQ(read_block(gateway, kProbeBlock), 3);
+}
+
+TEST_F(SettlementTest, WriteThatAFullMajorityRefusedStaysVoid) {
+  Gateway& gateway = fill_shard(3, 0);
+  fill_store(1);
+  fill_store(2);
+  ASSERT_NE(write_blocks(gateway, kDeferredBlock, 2), absl::OkStatus());
+  EXPECT_EQ(read_block(gateway, kProbeBlock), 1);
+  EXPECT_EQ(read_block(gateway, kDeferredBlock), 0);
+  free_store(1);
+  free_store(2);
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 0);
+}
+
+TEST_F(SettlementTest, ReadsAreServedIfTheSealDoesNotFit) {
+  Gateway& crashed = fill_shard(3, 1);
+  ASSERT_OK(write_blocks(crashed, kProbeBlock, 2));
+  cut_links(crashed, {1, 2, 3});
+  start_write(crashed, kDeferredBlock, 2);
+  simulation.advance_time(2ms);
+  crashed.process.pause();
+  for (const size_t index : {1, 2, 3}) fill_metadata(index);
+  servers[0].process.pause();
+  Gateway& owner = add_gateway();
+  EXPECT_EQ(read_block(owner, kProbeBlock), 2);
+  EXPECT_TRUE(absl::IsResourceExhausted(write_blocks(owner, kProbeBlock, 3)));
+
+  // A version that only one member has must not be returned before it is on a majority.
+  servers[0].process.resume();
+  servers[1].process.pause();
+  const int value = read_block(owner, kDeferredBlock);
+  ASSERT_NE(value, kFailedRead);
+  servers[1].process.resume();
+  servers[0].process.pause();
+  EXPECT_EQ(read_block(owner, kDeferredBlock), value);
+  servers[0].process.resume();
+  EXPECT_OK(write_blocks(owner, kProbeBlock, 3));
+}
+
+TEST_F(SettlementTest, AbandonedTrimIsOverwrittenInShortStepsAndKeepsTheHoles) {
+  constexpr uint64_t kBlockCount = kVolumeBytes / kBlockBytes;
+  constexpr uint64_t kStride = 64;
+  Gateway& crashed = fill_shard(3, 1);
+  for (uint64_t block = kStride; block < kBlockCount; block += kStride) ASSERT_OK(write_blocks(crashed, block, 1));
+  ASSERT_OK(write_blocks(crashed, kProbeBlock, 1));
+  cut_links(crashed, {1, 2, 3});
+  crashed.tasks.spawn([&]() -> Task<> {
+    (co_await crashed.volume.write_zeroes(kBlockBytes, kVolumeBytes - kBlockBytes, crashed)).IgnoreError();
+  });
+  simulation.advance_time(200ms);
+  crashed.process.pause();
+  servers[0].process.pause();
+  Gateway& owner = add_gateway();
+  ASSERT_EQ(read_block(owner, kStride), 1);
+  for (Server& server : servers)
+    server.device.get_options().min_latency = server.device.get_options().max_latency = 50ms;
+  servers[0].process.resume();
+  Duration longest_read{};
+  for (int index = 0; index < 400; ++index) {
+    const TimePoint start_time = simulation.get_time();
+    ASSERT_EQ(read_block(owner, kProbeBlock), 1);
+    longest_read = std::max(longest_read, simulation.get_time() - start_time);
+    simulation.advance_time(100ms);
+  }
+  EXPECT_LT(longest_read / 1ms, 800);
+  EXPECT_THAT(servers[1].instance->store->list_metadata("replication/seals/"), testing::IsEmpty());
+  EXPECT_LT(servers[1].get_status().used_bytes, kVolumeBytes / 8);
+  EXPECT_EQ(read_block(owner, kBlockCount - kStride), 1);
+}
+
+TEST_F(SettlementTest, WaitsForAStalledDiskOnlyOnce) {
+  Gateway& crashed = fill_shard(3, 0);
+  servers[2].device.set_stalled(true);
+  start_writes(crashed, 1000);
+  simulation.advance_time(400ms);
+  crashed.process.crash(simulation::CrashKind::kKill);
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_EQ(read_block(add_gateway(), kProbeBlock), 1);
+  EXPECT_LT((simulation.get_time() - start_time) / 1ms, 2500);
+}
+
+TEST_F(SettlementTest, GatewaysDoNotDeposeEachOtherThroughoutALongSettlement) {
+  Gateway& crashed = fill_shard(3, 0);
+  cut_links(crashed, {2});
+  start_writes(crashed, 512);
+  simulation.advance_time(400ms);
+  crashed.process.pause();
+  servers[2].process.pause();
+  for (Server& server : servers)
+    server.device.get_options().min_latency = server.device.get_options().max_latency = 100ms;
+  std::vector<Status> results;
+  for (Gateway* reader : {&add_gateway(), &add_gateway()}) {
+    reader->tasks.spawn([&results, reader]() -> Task<> {
+      const Result<Buffer> data = co_await reader->volume.read(kProbeBlock * kBlockBytes, kBlockBytes);
+      results.push_back(data.status());
+    });
+  }
+  ASSERT_TRUE(simulation.wait_until([&] { return results.size() == 2; }, 30s));
+  EXPECT_THAT(results, testing::Each(absl::OkStatus()));
+}
+
+}  // namespace
+}  // namespace fedpool::client

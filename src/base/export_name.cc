@@ -25,4 +25,8 @@ std::string make_unique_volume_id(PoolId pool_id, VolumeId volume_id) {
   return fmt::format("{:016x}-{}", to_number(pool_id), to_number(volume_id));
 }
 
+bool is_volume_of_pool(std::string_view unique_id, PoolId pool_id) {
+  return unique_id.starts_with(fmt::format("{:016x}-", to_number(pool_id)));
+}
+
 }  // namespace fedpool

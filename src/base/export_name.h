@@ -22,5 +22,6 @@ struct ExportName {
 
 // Returns the ID part of an export name.
 std::string make_unique_volume_id(PoolId pool_id, VolumeId volume_id);
+bool is_volume_of_pool(std::string_view unique_id, PoolId pool_id);
 
 }  // namespace fedpool

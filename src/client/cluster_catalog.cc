@@ -11,7 +11,7 @@ namespace {
 
 // A closed volume keeps its epochs and links for up to this long, because clients often reconnect at once.
 constexpr Duration kEvictionInterval = 60s;
-// A revoked credential is accepted for up to this long.
+// The connections of one credential share a lookup for this long.
 constexpr Duration kKeyLifetime = 1s;
 
 std::string get_unique_id(const PoolFinder::Lookup& lookup) {
@@ -54,25 +54,47 @@ class ClusterCatalog final : public VolumeCatalog {
     co_return co_await directory_.list_pool_names();
   }
 
-  Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name) override {
+  Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name, std::optional<PoolId> pool_id) override {
     proto::LayoutSelection selection;
     selection.set_has_all_volumes(true);
     selection.set_omits_shards(true);
     const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(std::move(pool_name), selection);
     if (!layout.ok()) co_return layout.status();
+    if (pool_id && *pool_id != PoolId{layout->pool_id()}) co_return absl::NotFoundError("the pool is deleted");
     std::vector<std::string> names;
     for (const proto::VolumeLayout& volume : layout->volumes()) names.push_back(volume.name());
     co_return names;
   }
 
-  Task<Result<std::string>> get_credential_key(std::string pool_name, std::string identity) override {
+  Task<Result<CredentialKey>> get_credential_key(std::string pool_name, std::string identity) override {
     const auto cached = keys_.find({pool_name, identity});
-    if (cached != keys_.end() && gateway_.runtime.get_time() < cached->second.expiry_time) co_return cached->second.key;
+    return find_key(std::move(pool_name), std::move(identity),
+                    cached != keys_.end() ? std::optional(cached->second.key) : std::nullopt);
+  }
+
+  Task<Result<CredentialKey>> refresh_credential_key(std::string pool_name, std::string identity,
+                                                     CredentialKey known) override {
+    const auto cached = keys_.find({pool_name, identity});
+    if (cached != keys_.end() && gateway_.runtime.get_time() < cached->second.expiry_time &&
+        cached->second.key.is_same_key(known) && cached->second.key.layout_revision >= known.layout_revision) {
+      co_return cached->second.key;
+    }
+    co_return co_await find_key(std::move(pool_name), std::move(identity), std::move(known));
+  }
+
+ private:
+  struct CachedKey {
+    CredentialKey key;
+    TimePoint expiry_time;
+  };
+
+  Task<Result<CredentialKey>> find_key(std::string pool_name, std::string identity,
+                                       std::optional<CredentialKey> known) {
     // A layout without the credential proves its revocation only if it is newer than one with the credential.
-    const uint64_t valid_revision = cached != keys_.end() ? cached->second.layout_revision : UINT64_MAX;
     const Result<PoolFinder::Lookup> lookup = co_await pools_.find_pool(pool_name, "", [&](const auto& found) {
       const proto::PoolLayout& layout = found.pool->get_layout();
-      return find_credential(layout, identity) != nullptr || layout.revision() > valid_revision;
+      if (!known) return find_credential(layout, identity) != nullptr;
+      return PoolId{layout.pool_id()} != known->pool_id || layout.revision() >= known->layout_revision;
     });
     if (!lookup.ok()) co_return lookup.status();
     const proto::PoolLayout& layout = lookup->pool->get_layout();
@@ -80,16 +102,10 @@ class ClusterCatalog final : public VolumeCatalog {
     if (credential == nullptr) {
       co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, identity));
     }
-    keys_[{pool_name, identity}] = {credential->key(), layout.revision(), gateway_.runtime.get_time() + kKeyLifetime};
-    co_return credential->key();
+    const CredentialKey key{credential->key(), PoolId{layout.pool_id()}, layout.revision()};
+    keys_[{pool_name, identity}] = {key, gateway_.runtime.get_time() + kKeyLifetime};
+    co_return key;
   }
-
- private:
-  struct CachedKey {
-    std::string key;
-    uint64_t layout_revision = 0;
-    TimePoint expiry_time;
-  };
 
   Task<Result<std::shared_ptr<Volume>>> find_volume(ExportName name, PoolFinder::Predicate is_final) {
     const auto is_found = [&](const PoolFinder::Lookup& found) {

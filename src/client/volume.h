@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -85,6 +86,17 @@ class Volume {
   virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) = 0;
 };
 
+// The pre-shared key of a credential, and the layout in which it was found.
+struct CredentialKey {
+  std::string key;
+  PoolId pool_id{};
+  uint64_t layout_revision = 0;
+
+  [[nodiscard]] bool is_same_key(const CredentialKey& other) const {
+    return key == other.key && pool_id == other.pool_id;
+  }
+};
+
 // The volumes of a cluster. It must outlive them, and a volume must outlive its requests.
 class VolumeCatalog {
  public:
@@ -97,9 +109,15 @@ class VolumeCatalog {
     return open_volume(std::move(name));
   }
   virtual Task<Result<std::vector<std::string>>> list_pools() = 0;
-  virtual Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name) = 0;
+  // With `pool_id`, fails with kNotFound if the name belongs to another pool.
+  virtual Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name, std::optional<PoolId> pool_id) = 0;
   // Returns the pre-shared key of a credential of the pool, or kNotFound if there is none or it is revoked.
-  virtual Task<Result<std::string>> get_credential_key(std::string pool_name, std::string identity) = 0;
+  virtual Task<Result<CredentialKey>> get_credential_key(std::string pool_name, std::string identity) = 0;
+  // As get_credential_key(), given an earlier result of any catalog. Needs no manager, and may be 1 s out of date.
+  virtual Task<Result<CredentialKey>> refresh_credential_key(std::string pool_name, std::string identity,
+                                                             CredentialKey /*known*/) {
+    return get_credential_key(std::move(pool_name), std::move(identity));
+  }
 };
 
 }  // namespace fedpool::client

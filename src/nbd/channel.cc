@@ -4,6 +4,9 @@ namespace fedpool::nbd {
 namespace {
 
 constexpr size_t kMaxBufferedBytes = 512 * kKiB;
+// A smaller slice is copied before it waits, because it keeps a whole receive buffer of 256 KiB alive.
+constexpr size_t kMinRetainedSliceBytes = 128 * kKiB;
+constexpr size_t kMinQueuedSliceBytes = 32 * kKiB;
 // A stream reports no drain after its end, although a peer that closed only its sending side still reads.
 constexpr Duration kDrainPollInterval = 1ms;
 
@@ -41,9 +44,18 @@ Task<bool> Channel::fill_input(size_t byte_count) {
   co_return true;
 }
 
+Buffer Channel::take_bytes(size_t byte_count) {
+  if (byte_count == 0 || byte_count >= kMinRetainedSliceBytes) return input_.take_bytes(byte_count);
+  // The extra byte avoids the padding of a buffer for direct I/O.
+  Buffer result = Buffer::allocate(byte_count + 1).get_slice(0, byte_count);
+  input_.peek_bytes({result.data(), byte_count});
+  input_.drop_bytes(byte_count);
+  return result;
+}
+
 Task<std::optional<Buffer>> Channel::read_bytes(size_t byte_count) {
   if (byte_count > 0 && input_.empty() && !co_await fill_input(1)) co_return std::nullopt;
-  if (input_.size() >= byte_count) co_return input_.take_bytes(byte_count);
+  if (input_.size() >= byte_count) co_return take_bytes(byte_count);
   // Gathering each part on arrival lets the stream reuse one receive buffer, which stays in the processor's cache.
   Buffer result = Buffer::allocate(byte_count);
   for (size_t offset = 0; offset < byte_count;) {
@@ -76,7 +88,11 @@ Task<bool> Channel::flush_output_until(const TimePoint& deadline) {
 }
 
 void Channel::handle_data(Buffer data) {
-  input_.push(std::move(data));
+  if (!input_.empty() && data.size() < kMinQueuedSliceBytes) {
+    input_.push_copy(data);
+  } else {
+    input_.push(std::move(data));
+  }
   if (input_.size() >= kMaxBufferedBytes && !std::exchange(is_paused_, true)) stream_->set_reading(false);
   input_changed_.notify_all();
 }

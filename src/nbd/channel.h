@@ -31,7 +31,9 @@ class Channel final : private StreamHandler {
   ByteQueue& get_input() { return input_; }
   // Waits until get_input() holds `byte_count` bytes.
   Task<bool> fill_input(size_t byte_count);
-  // Copies nothing if the bytes have arrived in one buffer.
+  // Requires that get_input() holds `byte_count` bytes. The result keeps little other memory alive.
+  Buffer take_bytes(size_t byte_count);
+  // As fill_input() and take_bytes(), with at most one copy.
   Task<std::optional<Buffer>> read_bytes(size_t byte_count);
   Task<bool> skip_bytes(uint64_t byte_count);
 

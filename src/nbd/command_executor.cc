@@ -9,6 +9,8 @@ constexpr size_t kMaxExtentCount = 16384;
 // Zeroing has no payload, but keeps the state of a write for each shard that it covers.
 constexpr uint64_t kZeroingBytesPerMiB = 4 * kKiB;
 constexpr uint64_t kMaxZeroingBytes = 512 * kKiB;
+// A block status request may collect one extent per block.
+constexpr uint64_t kStatusBytesPerBlock = 32;
 // The magic, and the highest byte of the error or the flags.
 constexpr size_t kConstantReplyBytes = 5;
 
@@ -19,8 +21,11 @@ uint64_t get_buffer_bytes(const Request& request) {
   if (request.command == kCommandTrim || request.command == kCommandWriteZeroes) {
     return std::min(request.length / kMiB * kZeroingBytesPerMiB, kMaxZeroingBytes);
   }
-  return request.command == kCommandBlockStatus ? kMaxExtentCount * sizeof(ExtentDescriptor) : 0;
+  if (request.command != kCommandBlockStatus) return 0;
+  return std::max(request.length / kBlockBytes * kStatusBytesPerBlock, kMaxExtentCount * sizeof(ExtentDescriptor));
 }
+
+uint64_t get_max_status_length(uint64_t memory_bytes) { return memory_bytes / kStatusBytesPerBlock * kBlockBytes; }
 
 uint64_t get_part_length(const Request& request, uint64_t offset, uint64_t part_bytes) {
   return std::min(round_up(offset + 1, part_bytes), request.offset + request.length) - offset;

@@ -53,6 +53,8 @@ class CommandExecutor {
 
 // Returns an upper bound of the memory that the payload, state or reply of a valid request occupies.
 uint64_t get_buffer_bytes(const Request& request);
+// Returns the length up to which a block status request needs at most about `memory_bytes`.
+uint64_t get_max_status_length(uint64_t memory_bytes);
 // Returns the length of the part of `request` from `offset` to the next multiple of `part_bytes`.
 uint64_t get_part_length(const Request& request, uint64_t offset, uint64_t part_bytes);
 

@@ -17,7 +17,11 @@ constexpr Duration kOrphanPollInterval = 1ms;
 Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
                        std::function<void()> destroy)
     : context_(context), channel_(context.runtime), destroy_timer_(context.runtime, std::move(destroy)) {
-  if (requires_tls) context_.unauthenticated.push_back(*this);
+  if (requires_tls) {
+    const Address address = stream->get_peer_address();
+    peer_host_ = address.substr(0, address.rfind(':'));
+    context_.unauthenticated.push_back(*this);
+  }
   channel_.attach_stream(std::move(stream));
   channel_.set_deadline(context_.runtime.get_time() + context_.options.handshake_timeout);
   tasks_.spawn(run_connection(requires_tls));
@@ -31,7 +35,7 @@ Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream,
       destroy_timer_(context.runtime, std::move(destroy)) {
   channel_.attach_stream(std::move(stream));
   channel_.get_input().push_copy(to_bytes(transferred.unread_input));
-  if (credential_) tasks_.spawn(watch_credential(credential_->identity, credential_->key));
+  if (credential_) tasks_.spawn(watch_credential(*credential_));
   tasks_.spawn(run_adopted_connection(std::move(transferred.attachment)));
 }
 
@@ -67,7 +71,7 @@ Task<> Connection::run_transmission(Attachment attachment) {
   const std::string export_name = attachment.name.to_string();
   const auto entry = context_.connections_by_export.emplace(export_name, this);
   const absl::Cleanup erase_entry = [&] { context_.connections_by_export.erase(entry); };
-  if (!pool_) pool_.emplace(context_, attachment.name.pool_name);
+  if (!pool_) pool_.emplace(context_, attachment.name.pool_name, credential_.has_value());
   if (!attachment.volume) {
     Result<std::shared_ptr<client::Volume>> volume = co_await reopen_volume(attachment);
     if (!volume.ok()) {
@@ -80,6 +84,7 @@ Task<> Connection::run_transmission(Attachment attachment) {
   }
   attachment.volume->add_connection();
   const absl::Cleanup remove_connection = [&] { attachment.volume->remove_connection(); };
+  channel_.get_stream().disable_send_timeout();
   channel_.allow_offload(context_.runtime);
   transmission_.emplace(context_.runtime, channel_, attachment, context_.options, pool_->get_usage());
   co_await wait_for_earlier_connections(export_name);
@@ -127,48 +132,55 @@ Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
 
   if (!co_await negotiation.wait_for_start_tls()) co_return std::nullopt;
   const Address peer_address = channel_.get_stream().get_peer_address();
-  const Result<std::string> pool_name = co_await authenticate_client();
-  if (!pool_name.ok()) {
+  const Result<PermittedPool> pool = co_await authenticate_client();
+  if (!pool.ok()) {
     if (context_.refusal_log.try_acquire(context_.runtime.get_time())) {
-      log_warning("refused NBD client at address={}: {}", peer_address, get_message(pool_name.status()));
+      log_warning("refused NBD client at address={}: {}", peer_address, get_message(pool.status()));
     }
     co_return std::nullopt;
   }
   const size_t max_count = context_.options.max_connections_per_pool;
-  if (pool_.emplace(context_, *pool_name).get_usage().connection_count > max_count) {
+  if (pool_.emplace(context_, pool->name, true).get_usage().connection_count > max_count) {
     pool_.reset();
     co_await negotiation.refuse_client(
-        fmt::format("pool '{}' has reached the limit of {} connections", *pool_name, max_count));
+        fmt::format("pool '{}' has reached the limit of {} connections", pool->name, max_count));
     co_return std::nullopt;
   }
   unlink();
-  co_return co_await negotiation.negotiate_export(*pool_name);
+  co_return co_await negotiation.negotiate_export(*pool);
 }
 
-Task<Result<std::string>> Connection::authenticate_client() {
-  Result<std::string> key;
+Task<Result<PermittedPool>> Connection::authenticate_client() {
+  Result<client::CredentialKey> key;
   const auto find_key = [&](std::string identity) -> Task<Result<std::string>> {
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(get_identity_pool_name(identity)));
+    const Duration remaining_time = channel_.get_deadline() - context_.runtime.get_time();
     key = co_await context_.catalog.get_credential_key(get_identity_pool_name(identity), identity);
-    co_return key;
+    channel_.set_deadline(context_.runtime.get_time() + remaining_time);
+    FEDPOOL_CO_RETURN_IF_ERROR(key.status());
+    co_return key->key;
   };
-  const TlsServerOptions options = {
-      .find_key = find_key, .timeout = channel_.get_deadline() - context_.runtime.get_time(), .allows_tls_1_2 = true};
+  const TlsServerOptions options = {.find_key = find_key,
+                                    .timeout = channel_.get_deadline() - context_.runtime.get_time(),
+                                    .allows_tls_1_2 = true,
+                                    .excludes_key_lookup = true};
   Result<AcceptedTlsStream> accepted = co_await accept_tls(context_.runtime, channel_.detach_stream(), options);
   FEDPOOL_CO_RETURN_IF_ERROR(accepted.status());
   FEDPOOL_CO_RETURN_IF_ERROR(key.status());
   channel_.attach_stream(std::move(accepted->stream));
   credential_ = {accepted->identity, *key};
-  tasks_.spawn(watch_credential(accepted->identity, *key));
-  co_return get_identity_pool_name(accepted->identity);
+  tasks_.spawn(watch_credential(*credential_));
+  co_return PermittedPool{get_identity_pool_name(accepted->identity), key->pool_id};
 }
 
 // A pool that cannot be reached keeps its clients: only a definite answer revokes a credential.
-Task<> Connection::watch_credential(std::string identity, std::string key) {
-  Result<std::string> current_key = key;
-  while (current_key.ok() ? *current_key == key : !absl::IsNotFound(current_key.status())) {
+Task<> Connection::watch_credential(Credential credential) {
+  auto& [identity, key] = credential;
+  Result<client::CredentialKey> current_key = key;
+  while (current_key.ok() ? current_key->is_same_key(key) : !absl::IsNotFound(current_key.status())) {
+    if (current_key.ok()) key = *current_key;
     co_await sleep_for(context_.runtime, context_.options.credential_check_interval);
-    current_key = co_await context_.catalog.get_credential_key(get_identity_pool_name(identity), identity);
+    current_key = co_await context_.catalog.refresh_credential_key(get_identity_pool_name(identity), identity, key);
   }
   log_info("closing an NBD connection: credential={} was revoked", identity);
   close_now();

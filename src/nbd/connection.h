@@ -32,6 +32,8 @@ class Connection : public ListHook {
   void close_now();
   // Ends the connection once the requests that have started are answered.
   void close_when_idle();
+  // Empty unless the connection has negotiated here and requires TLS.
+  [[nodiscard]] const std::string& get_peer_host() const { return peer_host_; }
 
  private:
   Task<> run_connection(bool requires_tls);
@@ -43,27 +45,29 @@ class Connection : public ListHook {
   Task<> transfer_connection(Attachment attachment, TransferFunction transfer);
   Task<std::optional<Attachment>> run_handshake(bool requires_tls);
   // Returns the pool of the client's credential.
-  Task<Result<std::string>> authenticate_client();
-  Task<> watch_credential(std::string identity, std::string key);
+  Task<Result<PermittedPool>> authenticate_client();
+  Task<> watch_credential(Credential credential);
 
-  // Counts a connection in the usage of its pool.
+  // Counts a TLS connection in the usage of its pool.
   class PoolReference {
    public:
-    PoolReference(const ListenerContext& context, const std::string& pool_name)
-        : usage_(context.options.usage_by_pool.acquire_value(pool_name)) {
-      ++usage_->connection_count;
+    PoolReference(const ListenerContext& context, const std::string& pool_name, bool uses_tls)
+        : usage_(context.options.usage_by_pool.acquire_value(pool_name)), count_(uses_tls ? 1 : 0) {
+      usage_->connection_count += count_;
     }
     PoolReference(const PoolReference&) = delete;
     PoolReference& operator=(const PoolReference&) = delete;
-    ~PoolReference() { --usage_->connection_count; }
+    ~PoolReference() { usage_->connection_count -= count_; }
 
     Usage& get_usage() { return *usage_; }
 
    private:
     std::shared_ptr<Usage> usage_;
+    size_t count_;
   };
 
   ListenerContext& context_;
+  std::string peer_host_;
   Channel channel_;
   std::optional<Credential> credential_;
   std::optional<PoolReference> pool_;

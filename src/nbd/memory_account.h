@@ -8,7 +8,7 @@ namespace fedpool::nbd {
 
 // Of one pool or of the whole gateway. All threads share it.
 struct Usage {
-  std::atomic<size_t> connection_count = 0;
+  std::atomic<size_t> connection_count = 0;  // Of a pool, only its TLS connections.
   std::atomic<uint64_t> in_flight_bytes = 0;
 };
 

@@ -87,7 +87,7 @@ Task<> Negotiation::refuse_client(std::string reason) {
   co_await channel_.flush_output();
 }
 
-Task<std::optional<Attachment>> Negotiation::negotiate_export(std::optional<std::string> permitted_pool) {
+Task<std::optional<Attachment>> Negotiation::negotiate_export(std::optional<PermittedPool> permitted_pool) {
   permitted_pool_ = std::move(permitted_pool);
   while (co_await read_option()) {
     switch (option_) {
@@ -157,13 +157,16 @@ Task<Value> Negotiation::wait_for_catalog(Task<Value> query) {
 
 Task<Result<Attachment>> Negotiation::open_export(std::string export_name) {
   Result<ExportName> name = ExportName::parse(export_name);
-  if (!name.ok() || permitted_pool_.value_or(name->pool_name) != name->pool_name) {
+  if (!name.ok() || (permitted_pool_ && permitted_pool_->name != name->pool_name)) {
     co_return make_missing_export_error(export_name);
   }
   const auto volume = co_await wait_for_catalog(catalog_.open_volume(*name));
   if (!volume.ok())
     co_return absl::IsNotFound(volume.status()) ? make_missing_export_error(export_name) : volume.status();
   name->unique_id = (*volume)->get_unique_id();
+  if (permitted_pool_ && !is_volume_of_pool(name->unique_id, permitted_pool_->pool_id)) {
+    co_return make_missing_export_error(export_name);
+  }
   const TimePoint now = scheduler_.get_time();
   co_return Attachment{.name = *std::move(name),
                        .volume = *volume,
@@ -175,14 +178,15 @@ Task<Result<Attachment>> Negotiation::open_export(std::string export_name) {
 
 // Omits a pool that is unavailable, unless all are.
 Task<Result<std::vector<std::string>>> Negotiation::list_exports() {
-  Result<std::vector<std::string>> pools = std::vector{permitted_pool_.value_or("")};
+  Result<std::vector<std::string>> pools = std::vector{permitted_pool_ ? permitted_pool_->name : ""};
+  const auto pool_id = permitted_pool_ ? std::optional(permitted_pool_->pool_id) : std::nullopt;
   if (!permitted_pool_) pools = co_await catalog_.list_pools();
   FEDPOOL_CO_RETURN_IF_ERROR(pools.status());
   std::vector<std::string> export_names;
   Status status;
   co_await run_in_parallel(scheduler_, pools->size(), kListConcurrency, [&](size_t index) -> Task<> {
     const std::string& pool_name = (*pools)[index];
-    const Result<std::vector<std::string>> volumes = co_await catalog_.list_volumes(pool_name);
+    const Result<std::vector<std::string>> volumes = co_await catalog_.list_volumes(pool_name, pool_id);
     if (!absl::IsNotFound(volumes.status())) status.Update(volumes.status());
     if (!volumes.ok()) co_return;
     for (const std::string& volume_name : *volumes)

@@ -17,6 +17,12 @@ struct Attachment {
   TimePoint open_time = TimePoint::min();
 };
 
+// The only pool that a TLS client may use. A later pool of the same name has another ID.
+struct PermittedPool {
+  std::string name;
+  PoolId pool_id{};
+};
+
 // The handshake of one connection. After any failure the caller closes the connection. The channel's deadline applies,
 // and is extended by the time spent waiting for the catalog.
 class Negotiation {
@@ -30,7 +36,7 @@ class Negotiation {
   // Answers the next option with a policy error.
   Task<> refuse_client(std::string reason);
   // Answers options until the client selects an export. With `permitted_pool`, no other pool appears to exist.
-  Task<std::optional<Attachment>> negotiate_export(std::optional<std::string> permitted_pool);
+  Task<std::optional<Attachment>> negotiate_export(std::optional<PermittedPool> permitted_pool);
 
  private:
   // Sends the previous replies, then sets option_ and payload_. Returns false on ABORT.
@@ -52,7 +58,7 @@ class Negotiation {
   Scheduler& scheduler_;
   Channel& channel_;
   client::VolumeCatalog& catalog_;
-  std::optional<std::string> permitted_pool_;
+  std::optional<PermittedPool> permitted_pool_;
   uint32_t option_ = 0;
   Buffer payload_;
   bool omits_padding_ = false;

@@ -1,5 +1,6 @@
 #include "nbd/server.h"
 
+#include <algorithm>
 #include <map>
 
 #include "nbd/connection.h"
@@ -44,9 +45,14 @@ class ListeningServer final : public Server {
     const uint64_t number = ++accepted_count_;
     connections_.try_emplace(number, context_, std::move(stream), requires_tls,
                              [this, number] { erase_connection(number); });
-    if (context_.unauthenticated.size() > context_.options.max_unauthenticated_connections) {
-      context_.unauthenticated.front().close_now();
-    }
+    if (context_.unauthenticated.size() > context_.options.max_unauthenticated_connections) evict_handshake();
+  }
+
+  void evict_handshake() {
+    std::map<std::string_view, size_t> count_by_host;
+    for (const Connection& connection : context_.unauthenticated) ++count_by_host[connection.get_peer_host()];
+    const auto get_count = [&](const Connection& connection) { return count_by_host[connection.get_peer_host()]; };
+    std::ranges::max_element(context_.unauthenticated, {}, get_count)->close_now();
   }
 
   void erase_connection(uint64_t number) {

@@ -19,7 +19,7 @@ struct ServerOptions {
   std::shared_ptr<Usage> gateway_usage = std::make_shared<Usage>();
   // Per connection. Beyond it, the connection stops reading.
   size_t max_in_flight_requests = 16384;
-  // Beyond it, a new TCP connection replaces the oldest one that has not yet authenticated.
+  // Beyond it, a new TCP connection replaces the oldest unauthenticated one of the host that has the most.
   size_t max_unauthenticated_connections = 256;
   // Per pool, over TLS. Further connections are refused.
   size_t max_connections_per_pool = 256;

@@ -6,7 +6,7 @@ namespace fedpool::nbd {
 
 struct Credential {
   std::string identity;
-  std::string key;
+  client::CredentialKey key;
 };
 
 // A connection that has selected its export, on its way to the server of another thread.

@@ -19,11 +19,18 @@ constexpr Duration kMaxOpenCheckAge = 1ms;
 constexpr Duration kIdlePollInterval = 2s;
 // Well below the 30 s after which Linux abandons a connection.
 constexpr Duration kDisconnectGracePeriod = 10s;
+// The time for a client to read the replies that its host has received.
+constexpr Duration kLingerDuration = 100ms;
+constexpr Duration kDeliveryPollInterval = 1ms;
 // More than a kernel buffers for one socket.
 constexpr size_t kMaxFinalInputBytes = 64 * kMiB;
 
 uint64_t get_payload_bytes(const Request& request) {
   return request.command == kCommandWrite ? request.length.value() : 0;
+}
+
+bool is_write(const Request& request) {
+  return request.command == kCommandWrite || request.command == kCommandTrim || request.command == kCommandWriteZeroes;
 }
 
 // `input` starts with `payload_bytes` of a write, followed by requests.
@@ -61,7 +68,8 @@ Task<> Transmission::serve_requests() {
 }
 
 void Transmission::stop_reading() {
-  if (state_ == State::kReading) set_state(State::kFinishing);
+  is_stop_requested_ = true;
+  if (state_ == State::kReading && is_awaiting_header_) set_state(State::kFinishing);
 }
 
 void Transmission::set_state(State state) {
@@ -76,7 +84,13 @@ bool Transmission::is_within_grace_period() const {
          scheduler_.get_time() < std::max(last_open_time_, last_completion_time_) + kDisconnectGracePeriod;
 }
 
+// A client that has closed only its sending side after DISC may take any time to receive the replies to its reads.
+bool Transmission::must_cancel_requests() const {
+  return (has_disconnect_request_ ? write_count_ : request_count_) > 0 && is_disconnected();
+}
+
 bool Transmission::has_orphaned_requests() const {
+  if (has_disconnect_request_ && write_count_ == 0 && is_disconnected()) return false;
   return (state_ == State::kReading || (state_ == State::kFinishing && request_count_ > 0)) &&
          channel_.is_peer_closed();
 }
@@ -106,9 +120,12 @@ void Transmission::poll_peer() {
   update_charge();
   prober_.update_proof();
   const TimePoint now = scheduler_.get_time();
-  if (!channel_.is_peer_closed()) {
+  const DeliveryProgress progress = channel_.get_stream().get_delivery_progress().value_or(DeliveryProgress());
+  if (progress.is_host_silent || (progress.is_reset && has_disconnect_request_ && is_disconnected())) {
+    set_state(State::kAborted);
+  } else if (!channel_.is_peer_closed()) {
     last_open_time_ = now;
-  } else if ((has_disconnect_request_ || state_ == State::kFinishing) && is_disconnected()) {
+  } else if ((has_disconnect_request_ || state_ == State::kFinishing) && must_cancel_requests()) {
     set_state(State::kAborted);
   }
 }
@@ -122,12 +139,13 @@ bool Transmission::check_peer_closed() {
 }
 
 // A client may send requests, then DISC, close its sending side, and still wait for the replies.
-Task<> Transmission::inspect_final_input(uint64_t unread_payload_bytes) {
+Task<> Transmission::inspect_final_input(const Request& request, uint64_t unread_payload_bytes) {
   if (!has_disconnect_request_) {
     co_await channel_.fill_input(kMaxFinalInputBytes);
     has_disconnect_request_ = contains_disconnect_request(channel_.get_input(), unread_payload_bytes);
   }
-  if (is_disconnected()) set_state(State::kAborted);
+  const bool is_read_only = has_disconnect_request_ && write_count_ == 0 && !is_write(request);
+  if (!is_read_only && is_disconnected()) set_state(State::kAborted);
 }
 
 void Transmission::update_charge() {
@@ -158,7 +176,7 @@ Task<> Transmission::wait_for_admission(const Request& request, uint64_t byte_co
   is_waiting_for_completion_ = true;
   while (state_ == State::kReading && !can_admit(request, byte_count)) {
     co_await channel_.get_progress_condition().wait_for(kAdmissionPollInterval);
-    if (check_peer_closed()) co_await inspect_final_input(unread_payload_bytes);
+    if (check_peer_closed()) co_await inspect_final_input(request, unread_payload_bytes);
   }
   is_waiting_for_completion_ = false;
 }
@@ -170,7 +188,9 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
     scheduler_.poll_until(now + options_.serial_poll_duration);
   }
   if (request_count_++ == 0) progress_time_ = now;
+  write_count_ += is_write(request);
   if (!co_await execute(request)) set_state(State::kAborted);
+  write_count_ -= is_write(request);
   --request_count_;
   is_sending_parts_ = false;
   progress_time_ = scheduler_.get_time();
@@ -183,15 +203,23 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
 Task<> Transmission::read_requests() {
   ByteQueue& input = channel_.get_input();
   while (state_ == State::kReading) {
+    is_awaiting_header_ = true;
+    if (is_stop_requested_) co_return set_state(State::kFinishing);
     if (input.size() < sizeof(Request) && !co_await channel_.fill_input(sizeof(Request))) break;
-    const auto request = input.take_value<Request>();
+    if (state_ != State::kReading) break;
+    is_awaiting_header_ = false;
+    auto request = input.take_value<Request>();
     if (request.magic != kRequestMagic) break;
     if (request.command == kCommandDisconnect) {
       has_disconnect_request_ = true;
-      stop_reading();
-      break;
+      co_return set_state(State::kFinishing);
     }
     const ErrorCode error = executor_.validate_request(request);
+    if (error == kSuccess && request.command == kCommandBlockStatus &&
+        !memory_.can_add_bytes(get_buffer_bytes(request))) {
+      // The reply may describe a prefix.
+      request.length = std::min<uint64_t>(request.length, get_max_status_length(memory_.get_guaranteed_bytes()));
+    }
     const uint64_t buffer_bytes = error == kSuccess ? get_buffer_bytes(request) : 0;
     const uint64_t payload_bytes = get_payload_bytes(request);
     channel_.get_stream().record_received_payload(payload_bytes);
@@ -200,7 +228,7 @@ Task<> Transmission::read_requests() {
       continue;
     }
     if (!can_admit(request, buffer_bytes)) co_await wait_for_admission(request, buffer_bytes, payload_bytes);
-    if (channel_.is_closed()) co_await inspect_final_input(payload_bytes);
+    if (channel_.is_closed()) co_await inspect_final_input(request, payload_bytes);
     if (state_ != State::kReading) break;
     if (error != kSuccess) {
       if (!co_await channel_.skip_bytes(payload_bytes)) break;
@@ -212,9 +240,9 @@ Task<> Transmission::read_requests() {
       continue;
     }
     add_request_bytes(request, buffer_bytes);
-    std::optional<Buffer> payload =
-        input.size() >= payload_bytes ? input.take_bytes(payload_bytes) : co_await channel_.read_bytes(payload_bytes);
-    if (payload && check_peer_closed()) co_await inspect_final_input(0);
+    std::optional<Buffer> payload = input.size() >= payload_bytes ? channel_.take_bytes(payload_bytes)
+                                                                  : co_await channel_.read_bytes(payload_bytes);
+    if (payload && check_peer_closed()) co_await inspect_final_input(request, 0);
     if (!payload || state_ != State::kReading) break;
     requests_.spawn(
         run_request(request, buffer_bytes, [this, data = *std::move(payload)](const Request& started) mutable {
@@ -233,7 +261,7 @@ Task<bool> Transmission::split_request(Request request) {
     co_await wait_for_admission(request, length, has_payload ? end - offset : 0);
     add_request_bytes(request, length);
     std::optional<Buffer> payload = co_await channel_.read_bytes(has_payload ? length : 0);
-    if (payload && check_peer_closed()) co_await inspect_final_input(has_payload ? end - offset - length : 0);
+    if (payload && check_peer_closed()) co_await inspect_final_input(request, has_payload ? end - offset - length : 0);
     if (!payload || state_ != State::kReading) co_return false;
     requests_.spawn(
         run_request(request, length, [this, whole, offset, length, data = *std::move(payload)](const Request&) {
@@ -258,10 +286,27 @@ Task<> Transmission::finish_requests() {
   is_waiting_for_completion_ = true;
   while (state_ == State::kFinishing && request_count_ > 0) {
     co_await channel_.get_progress_condition().wait();
-    if (is_disconnected()) co_return;
+    if (must_cancel_requests()) co_return;
   }
   channel_.set_deadline(TimePoint::max());
-  if (state_ == State::kFinishing) co_await channel_.flush_output();
+  if (state_ == State::kFinishing && co_await channel_.flush_output()) co_await wait_for_delivery();
+}
+
+// Input after the close draws a reset, which discards the kernel's unsent replies and fails the client's next send.
+Task<> Transmission::wait_for_delivery() {
+  const TimePoint start_time = scheduler_.get_time();
+  TimePoint busy_time = progress_time_;
+  while (state_ == State::kFinishing) {
+    const DeliveryProgress progress = channel_.get_stream().get_delivery_progress().value_or(DeliveryProgress());
+    const TimePoint now = scheduler_.get_time();
+    if (progress.is_reset) co_return;
+    if (progress.acknowledged_bytes < progress.sent_bytes) {
+      busy_time = now;
+    } else if (has_disconnect_request_ || now >= busy_time + kLingerDuration) {
+      co_return;
+    }
+    co_await sleep_for(scheduler_, std::clamp((now - start_time) / 4, kDeliveryPollInterval, kLingerDuration));
+  }
 }
 
 }  // namespace fedpool::nbd

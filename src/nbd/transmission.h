@@ -11,7 +11,7 @@ namespace fedpool::nbd {
 // The request loop of an attached connection: reads requests within the in-flight bounds and runs them concurrently.
 //
 // A client that has closed the connection may have resent its writes elsewhere, so they must not take effect late.
-// Its requests are cancelled, unless it ended with a DISC request and they have made progress ever since.
+// Its requests are cancelled, unless it ended with a DISC request. Its writes then need progress ever since.
 class Transmission final : private client::RequestOrigin {
  public:
   Transmission(Scheduler& scheduler, Channel& channel, const Attachment& attachment, const ServerOptions& options,
@@ -19,7 +19,7 @@ class Transmission final : private client::RequestOrigin {
 
   // Returns when the connection is to be closed. Destruction then cancels the remaining requests.
   Task<> serve_requests();
-  // Makes serve_requests() return once the requests that have started are answered.
+  // Makes serve_requests() return once the requests whose header has been read are answered.
   void stop_reading();
   // Whether the client has closed the connection, but some of its requests may still take effect.
   [[nodiscard]] bool has_orphaned_requests() const;
@@ -35,9 +35,10 @@ class Transmission final : private client::RequestOrigin {
   Task<Status> wait_for_confirmation(uint64_t fence_number, uint64_t fence_count,
                                      std::optional<Duration> timeout) const override;
   [[nodiscard]] bool is_within_grace_period() const;
+  [[nodiscard]] bool must_cancel_requests() const;
   void poll_peer();
   [[nodiscard]] bool check_peer_closed();
-  Task<> inspect_final_input(uint64_t unread_payload_bytes);
+  Task<> inspect_final_input(const Request& request, uint64_t unread_payload_bytes);
 
   void update_charge();
   // Whether `request` may start and add `byte_count` to the memory in use. True on an idle connection.
@@ -53,6 +54,7 @@ class Transmission final : private client::RequestOrigin {
   template <typename Function>
   Task<> run_request(Request request, uint64_t byte_count, Function execute);
   Task<> finish_requests();
+  Task<> wait_for_delivery();
   void set_state(State state);
 
   Scheduler& scheduler_;
@@ -62,14 +64,17 @@ class Transmission final : private client::RequestOrigin {
   mutable PeerProber prober_;
   State state_ = State::kReading;
 
+  bool is_awaiting_header_ = true;
+  bool is_stop_requested_ = false;
   bool has_disconnect_request_ = false;
   TimePoint last_open_time_;                           // When the peer was last seen not to have closed.
   TimePoint last_completion_time_ = TimePoint::min();  // Of a request after DISC. Extends the grace period.
-  TimePoint progress_time_;  // When a request last completed, or started on an idle connection.
+  TimePoint progress_time_ = TimePoint::min();  // When a request last completed, or started on an idle connection.
   Timer poll_timer_;
 
   SerialClientDetector serial_detector_{options_.serial_poll_duration / 2};
   size_t request_count_ = 0;
+  size_t write_count_ = 0;  // The part of request_count_ that changes the volume.
   uint64_t request_bytes_ = 0;
   uint64_t read_bytes_ = 0;  // The part of request_bytes_ that belongs to reads.
   MemoryAccount memory_;

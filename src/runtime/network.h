@@ -35,7 +35,8 @@ using DetachedStream = std::function<std::unique_ptr<Stream>(Runtime&)>;
 struct DeliveryProgress {
   uint64_t sent_bytes = 0;  // Passed to the kernel.
   uint64_t acknowledged_bytes = 0;
-  bool is_reset = false;  // No further byte will be acknowledged.
+  bool is_reset = false;        // No further byte will be acknowledged.
+  bool is_host_silent = false;  // The peer's host has answered no retransmission or window probe for a minute.
 };
 
 // A connected byte stream. Destruction closes it and discards pending writes.
@@ -60,6 +61,8 @@ class Stream {
   // acknowledge. Sends nothing once all fragments are used. Requires that no write is pending. Returns false if the
   // call must be repeated later.
   virtual bool send_probe(ByteSpan /*next_bytes*/) { return true; }
+  // Keeps the connection while the peer reads nothing. The caller must then watch DeliveryProgress::is_host_silent.
+  virtual void disable_send_timeout() {}
   // Whether the connection stays on this host.
   [[nodiscard]] virtual bool is_local() const = 0;
   [[nodiscard]] virtual Address get_peer_address() const = 0;

@@ -44,7 +44,8 @@ class TlsStream final : public Stream, private StreamHandler {
 
   TlsStream(Scheduler& scheduler, std::unique_ptr<Stream> transport, Duration handshake_timeout,
             Session session = create_session())
-      : transport_(std::move(transport)),
+      : scheduler_(scheduler),
+        transport_(std::move(transport)),
         session_(std::move(session)),
         handshake_deadline_(scheduler.get_time() + handshake_timeout),
         handshake_event_(scheduler),
@@ -67,6 +68,7 @@ class TlsStream final : public Stream, private StreamHandler {
 
   Task<Status> accept(const TlsServerOptions& options) {
     find_key_ = options.find_key;
+    excludes_key_lookup_ = options.excludes_key_lookup;
     if (options.allows_tls_1_2) SSL_set_min_proto_version(session_.get(), TLS1_2_VERSION);
     SSL_set_accept_state(session_.get());
     return run_handshake();
@@ -114,6 +116,7 @@ class TlsStream final : public Stream, private StreamHandler {
     return true;
   }
 
+  void disable_send_timeout() override { transport_->disable_send_timeout(); }
   [[nodiscard]] bool is_local() const override { return transport_->is_local(); }
   [[nodiscard]] Address get_peer_address() const override { return transport_->get_peer_address(); }
   [[nodiscard]] int get_descriptor() const override { return transport_->get_descriptor(); }
@@ -261,6 +264,8 @@ class TlsStream final : public Stream, private StreamHandler {
   }
 
   Task<Status> load_key() {
+    const Duration remaining_time = handshake_deadline_ - scheduler_.get_time();
+    if (excludes_key_lookup_) handshake_deadline_ = TimePoint::max();
     TaskScope lookup;
     lookup.spawn([this]() -> Task<> {
       const Result<std::string> key = co_await find_key_(*identity_);
@@ -269,6 +274,7 @@ class TlsStream final : public Stream, private StreamHandler {
       handshake_event_.notify_all();
     });
     while (!key_) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_transport());
+    if (excludes_key_lookup_) handshake_deadline_ = scheduler_.get_time() + remaining_time;
     co_return absl::OkStatus();
   }
 
@@ -390,6 +396,7 @@ class TlsStream final : public Stream, private StreamHandler {
     batching_transport_->send_final_output();
   }
 
+  Scheduler& scheduler_;
   std::unique_ptr<Stream> transport_;
   BatchingStream* batching_transport_ = dynamic_cast<BatchingStream*>(transport_.get());
   Session session_;  // Null after detach_connection().
@@ -402,6 +409,7 @@ class TlsStream final : public Stream, private StreamHandler {
 
   TimePoint handshake_deadline_;
   decltype(TlsServerOptions::find_key) find_key_;
+  bool excludes_key_lookup_ = false;
   std::optional<std::string> identity_;
   std::optional<std::string> key_;  // Random if find_key_ failed with key_status_.
   Status key_status_;

@@ -23,6 +23,8 @@ struct TlsServerOptions {
   // Covers the whole handshake, including find_key.
   Duration timeout = 10s;
   bool allows_tls_1_2 = false;
+  // Extends `timeout` by the duration of find_key, which must then have its own.
+  bool excludes_key_lookup = false;
 };
 
 struct TlsClientOptions {

@@ -1,5 +1,6 @@
 #include "client/volume/traffic_meter.h"
 
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -23,7 +24,12 @@ void TrafficMeter::record_request(const RequestSample& sample, Duration target_p
     // The target is the latency of one I/O unit.
     counts_.set_late_count(counts_.late_count() + (sample.latency > target_p99 * sample.io_units));
   }
-  const auto bucket = static_cast<size_t>(std::log2(std::max<float>(1, sample.latency / 1us)) * kBucketsPerOctave);
+  const auto exponent = static_cast<int>(std::bit_width<uint64_t>(sample.latency / 1us));
+  const int count_index = std::clamp(exponent - pool::kFirstLatencyExponent, 0, pool::kLatencyBucketCount - 1);
+  if (count_index >= counts_.latency_counts_size()) counts_.mutable_latency_counts()->Resize(count_index + 1, 0);
+  ++(*counts_.mutable_latency_counts())[count_index];
+  const double unit_latency_us = to_seconds(sample.latency) * 1e6 / std::max(1.0, sample.io_units);
+  const auto bucket = static_cast<size_t>(std::log2(std::max(1.0, unit_latency_us)) * kBucketsPerOctave);
   ++latency_histogram_[std::min(bucket, latency_histogram_.size() - 1)];
 }
 
@@ -38,13 +44,6 @@ proto::ReportTrafficRequest TrafficMeter::take_report() {
     included_count += latency_histogram_[bucket_count++];
   }
   if (request_count > 0) counts_.set_p99_us(std::exp2(static_cast<double>(bucket_count) / kBucketsPerOctave));
-  for (int index = 0; index < std::ssize(latency_histogram_); ++index) {
-    if (latency_histogram_[index] == 0) continue;
-    const int bucket =
-        std::clamp(index / kBucketsPerOctave + 1 - pool::kFirstLatencyExponent, 0, pool::kLatencyBucketCount - 1);
-    counts_.mutable_latency_counts()->Resize(bucket + 1, 0);
-    (*counts_.mutable_latency_counts())[bucket] += latency_histogram_[index];
-  }
   latency_histogram_ = {};
   return std::exchange(counts_, {});
 }

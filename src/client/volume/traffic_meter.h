@@ -21,14 +21,14 @@ class TrafficMeter {
   void record_request(const RequestSample& sample, Duration target_p99);
   void record_shard_units(uint32_t shard_index, double io_units);
   [[nodiscard]] bool is_empty() const { return counts_.read_count() + counts_.write_count() == 0; }
-  // Returns the counts and the p99 since the previous call.
+  // Returns the counts and the p99 of the latency per I/O unit since the previous call.
   proto::ReportTrafficRequest take_report();
 
  private:
   static constexpr int kBucketsPerOctave = 8;
 
   proto::ReportTrafficRequest counts_;
-  std::array<uint32_t, 26 * kBucketsPerOctave> latency_histogram_{};  // From 1 us to 67 s.
+  std::array<uint32_t, 26 * kBucketsPerOctave> latency_histogram_{};  // Per I/O unit, from 1 us to 67 s.
 };
 
 }  // namespace fedpool::client

@@ -6,8 +6,6 @@
 namespace fedpool::client {
 namespace {
 
-// A smaller trim usually frees data, and a probe would only delay it.
-constexpr uint64_t kMinAlwaysProbedBytes = kMiB;
 constexpr Duration kProbeTimeout = 2s;
 
 }  // namespace
@@ -22,10 +20,6 @@ Task<> UnwrittenShardFinder::wait_for_pending_requests(BlockRange blocks) {
 }
 
 Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::find_shards(BlockRange blocks) {
-  if (!expects_unwritten_blocks_ && blocks.size() * kBlockBytes < kMinAlwaysProbedBytes) {
-    if (overlaps_pending_request(blocks)) co_await wait_for_pending_requests(blocks);
-    co_return ShardIndices();
-  }
   const TimePoint deadline = scheduler_.get_time() + kProbeTimeout;
   const uint64_t request_number = ++request_count_;
   if (waiting_blocks_.empty()) waiting_blocks_ = blocks;
@@ -40,7 +34,6 @@ Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::find_shards(Block
   }
   ShardIndices indices = shared_probe_.indices;
   if (shared_probe_.blocks != blocks) indices = co_await probe_shards(blocks, std::move(indices), deadline);
-  expects_unwritten_blocks_ = !indices.empty();
   co_return indices;
 }
 

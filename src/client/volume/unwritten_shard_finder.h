@@ -46,7 +46,6 @@ class UnwrittenShardFinder {
   ProbeFunction probe_shard_;
   Mutex mutex_{scheduler_};
   IntrusiveList<PendingRequest> pending_requests_;  // They hold mutex_ or wait for it.
-  bool expects_unwritten_blocks_ = true;            // The last request had some.
   uint64_t request_count_ = 0;
   // Spans the requests that have arrived since the last shared probe started.
   BlockRange waiting_blocks_;

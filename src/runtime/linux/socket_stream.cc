@@ -20,6 +20,7 @@ constexpr size_t kMinRetainedSliceBytes = 32 * kKiB;
 constexpr size_t kMaxBuffersPerSend = 512;
 // TCP_CLOSE of <netinet/tcp.h>, whose tcp_info lacks tcpi_bytes_acked.
 constexpr uint8_t kTcpStateClosed = 7;
+constexpr Duration kSilenceTimeout = 1min;
 
 std::optional<tcp_info> get_tcp_info(int socket) {
   tcp_info info{};
@@ -34,7 +35,7 @@ void configure_tcp_socket(int socket) {
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 1min / 1ms);
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceTimeout / 1ms);
 }
 
 }  // namespace
@@ -86,7 +87,9 @@ std::optional<DeliveryProgress> get_socket_delivery_progress(int socket) {
     if (std::exchange(previous_acknowledged_bytes, info->tcpi_bytes_acked) == info->tcpi_bytes_acked) {
       return DeliveryProgress{.sent_bytes = info->tcpi_bytes_acked + unacknowledged_bytes,
                               .acknowledged_bytes = info->tcpi_bytes_acked,
-                              .is_reset = info->tcpi_state == kTcpStateClosed};
+                              .is_reset = info->tcpi_state == kTcpStateClosed,
+                              .is_host_silent = (info->tcpi_retransmits > 0 || info->tcpi_probes > 1) &&
+                                                info->tcpi_last_ack_recv >= kSilenceTimeout / 1ms};
     }
     FEDPOOL_CHECK(ioctl(socket, SIOCOUTQ, &unacknowledged_bytes) == 0, "SIOCOUTQ failed: errno={}", errno);
   }
@@ -104,6 +107,10 @@ void SocketStream::send_final_output() {
   handler_ = nullptr;
   produce_output_ = nullptr;
   send_output();
+}
+
+void SocketStream::disable_send_timeout() {
+  if (peer_address_.get_family() != AF_UNIX) set_socket_option(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, 0);
 }
 
 bool SocketStream::is_local() const {

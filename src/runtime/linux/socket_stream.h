@@ -27,6 +27,7 @@ class SocketStream final : public BatchingStream {
   [[nodiscard]] std::optional<DeliveryProgress> get_delivery_progress() const override {
     return get_socket_delivery_progress(socket_.get());
   }
+  void disable_send_timeout() override;
   [[nodiscard]] bool is_local() const override;
   [[nodiscard]] Address get_peer_address() const override { return peer_address_.to_string(); }
   [[nodiscard]] std::string get_channel_binding() const override;

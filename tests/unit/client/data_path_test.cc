@@ -265,5 +265,16 @@ TEST_F(DataPath, VolumeIsDeletedOnlyIfNoMajorityHasIt) {
   EXPECT_THAT(write_blocks(gateway, 0, 2), simulation::has_error(absl::StatusCode::kNotFound, "volume is deleted"));
 }
 
+TEST_F(DataPath, SmallZeroingOfUnwrittenBlocksStoresNothingAfterOneOfWrittenBlocks) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  ASSERT_OK(simulation.run_task(gateway.volume.write_zeroes(0, kBlockBytes, gateway)));
+  simulation.advance_time(5s);
+  servers[0].device.get_counters() = {};
+  ASSERT_OK(simulation.run_task(gateway.volume.write_zeroes(kBlockBytes, kBlockBytes, gateway)));
+  EXPECT_EQ(servers[0].device.get_counters().write_count, 0);
+}
+
 }  // namespace
 }  // namespace fedpool::client

@@ -1,3 +1,4 @@
+#include "base/task_scope.h"
 #include "unit/nbd/server_fixture.h"
 
 namespace fedpool::nbd {
@@ -129,6 +130,22 @@ TEST_F(ClosedConnectionTest, UnreachableClusterIsNotReportedAsMissingExport) {
   const OptionResult result = connect_client().run_option(encode_go("a/disk"));
   EXPECT_EQ(result.type, kReplyShutdown);
   EXPECT_EQ(result.payloads.back(), "no server answers");
+}
+
+TEST_F(ClosedConnectionTest, ShutdownKeepsTheSocketUntilItsRepliesAreDelivered) {
+  TestClient& client = attach_tls_client();
+  volume.checks_origin = false;
+  volume.write_latency = 1s;
+  client.send_request(kCommandWrite, 0, 1);
+  simulation.advance_time(10ms);
+  simulation.get_network().isolate({&remote_host});
+  TaskScope tasks;
+  tasks.spawn(server->shut_down(10s));
+  simulation.advance_time(3s);
+  EXPECT_EQ(server->get_connection_count(), 1);
+  simulation.get_network().heal_all();
+  EXPECT_EQ(client.receive_value<SimpleReply>().error, kSuccess);
+  EXPECT_TRUE(client.wait_for_close());
 }
 
 }  // namespace

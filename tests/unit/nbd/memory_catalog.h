@@ -12,12 +12,12 @@ namespace fedpool::nbd {
 struct MemoryVolume final : client::Volume {
   MemoryVolume(Scheduler& scheduler, size_t size_bytes) : scheduler(scheduler), content(size_bytes, '\0') {}
 
-  [[nodiscard]] std::string get_unique_id() const override { return "1"; }
+  [[nodiscard]] std::string get_unique_id() const override { return make_unique_volume_id(pool_id, VolumeId{1}); }
   [[nodiscard]] uint64_t get_size_bytes() const override { return content.size(); }
 
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override {
     start_request(offset, length);
-    co_await sleep_for(scheduler, 100us);
+    co_await sleep_for(scheduler, read_latency);
     FEDPOOL_CO_RETURN_IF_ERROR(error);
     co_return Buffer::copy_from(to_bytes(content).subspan(offset, length));
   }
@@ -60,6 +60,8 @@ struct MemoryVolume final : client::Volume {
 
   Scheduler& scheduler;
   std::string content;
+  PoolId pool_id{1};
+  Duration read_latency = 100us;
   Duration write_latency = 200us;
   Status error;
   bool checks_origin = false;
@@ -86,20 +88,23 @@ struct MemoryCatalog final : client::VolumeCatalog {
   }
 
   Task<Result<std::vector<std::string>>> list_pools() override { co_return std::vector<std::string>{"a", "b"}; }
-  Task<Result<std::vector<std::string>>> list_volumes(std::string /*pool_name*/) override {
+  Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name, std::optional<PoolId> pool_id) override {
+    if (pool_id && *pool_id != volume_by_pool[pool_name]->pool_id) co_return absl::NotFoundError("no such pool");
     co_return std::vector<std::string>{"disk"};
   }
 
-  Task<Result<std::string>> get_credential_key(std::string pool_name, std::string identity) override {
+  Task<Result<client::CredentialKey>> get_credential_key(std::string pool_name, std::string identity) override {
+    if (credential_delay > 0s) co_await sleep_for(volume_by_pool["a"]->scheduler, credential_delay);
     FEDPOOL_CO_RETURN_IF_ERROR(credential_error);
     const auto key = keys.find({pool_name, identity});
     if (key == keys.end()) co_return absl::NotFoundError("no such credential");
-    co_return key->second;
+    co_return client::CredentialKey{key->second, volume_by_pool[pool_name]->pool_id};
   }
 
   std::map<std::string, std::shared_ptr<MemoryVolume>> volume_by_pool;
   std::map<std::pair<std::string, std::string>, std::string> keys;  // By pool and identity.
   Status credential_error;
+  Duration credential_delay{};
   Status lookup_error;
 };
 

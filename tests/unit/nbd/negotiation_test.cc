@@ -137,5 +137,34 @@ TEST_F(TlsTest, LimitsConnectionsPerPool) {
   EXPECT_EQ(authenticate_client().run_option(encode_go("a/disk")).type, kReplyAck);
 }
 
+TEST_F(TlsTest, UnixConnectionsDoNotCountTowardTheLimit) {
+  options.max_connections_per_pool = 1;
+  ASSERT_EQ(attach_client().run_request(kCommandFlush, 0, 0), kSuccess);
+  EXPECT_EQ(authenticate_client().run_option(encode_go("a/disk")).type, kReplyAck);
+}
+
+TEST_F(TlsTest, FloodDisplacesNoHandshakeOfAnotherHost) {
+  options.max_unauthenticated_connections = 4;
+  TestClient& client = connect_client(kTcpAddress);
+  simulation::SimulatedProcess& other_host = simulation.add_process("other");
+  for (int index = 0; index < 20; ++index) connect_client(kTcpAddress, encode_client_flags(), &other_host);
+  ASSERT_FALSE(client.wait_for_close());
+  EXPECT_OK(client.start_tls(kIdentity, kKey));
+}
+
+TEST_F(TlsTest, KeyOpensNoLaterPoolOfTheSameName) {
+  TestClient& client = authenticate_client();
+  volume.pool_id = PoolId{2};
+  EXPECT_THAT(client.run_option(encode_option(kOptionList)).payloads, ElementsAre(""));
+  EXPECT_EQ(client.run_option(encode_go("a/disk")).type, kReplyUnknown);
+  EXPECT_TRUE(client.wait_for_close(2 * options.credential_check_interval));
+}
+
+TEST_F(TlsTest, KeyLookupDoesNotCountTowardTheHandshakeTimeout) {
+  options.handshake_timeout = 1s;
+  catalog.credential_delay = 5s;
+  EXPECT_EQ(authenticate_client().run_option(encode_go("a/disk")).type, kReplyAck);
+}
+
 }  // namespace
 }  // namespace fedpool::nbd

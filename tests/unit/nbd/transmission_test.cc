@@ -242,5 +242,49 @@ TEST_F(TransmissionTest, ShutdownAnswersStartedRequestsUntilItsTimeout) {
   EXPECT_EQ(slow_client.input, "");
 }
 
+TEST_F(TransmissionTest, ShutdownCompletesSplitRequest) {
+  options.memory_limit_bytes = kMiB;
+  volume.write_latency = 100ms;
+  TestClient& client = attach_client();
+  client.send_request(kCommandWrite, 0, 4 * kMiB);
+  simulation.advance_time(50ms);
+  simulation.run_task(server->shut_down(5s), 6s);
+  ASSERT_TRUE(client.wait_for_close());
+  EXPECT_EQ(client.input, encode_value(SimpleReply{.cookie = client.last_cookie}));
+  EXPECT_EQ(std::ranges::count(volume.content, 'x'), 4 * kMiB);
+}
+
+TEST_F(TransmissionTest, BlockStatusIsChargedByItsLength) {
+  options.memory_limit_bytes = 64 * kKiB;
+  TestClient& client = attach_structured_client();
+  client.send_request(kCommandBlockStatus, 0, kVolumeBytes);
+  EXPECT_EQ(client.receive_value<ChunkHeader>().type, kChunkBlockStatus);
+  EXPECT_LE(volume.requested_bytes / kBlockBytes * sizeof(client::AllocationExtent), options.memory_limit_bytes);
+}
+
+TEST_F(TransmissionTest, SmallPayloadKeepsNoReceiveBufferAlive) {
+  const Buffer receive_buffer = Buffer::allocate_zeroed(256 * kKiB);
+  Channel channel(gateway);
+  channel.get_input().push(receive_buffer.get_slice(0, kBlockBytes));
+  const std::optional<Buffer> payload = simulation.run_task(channel.read_bytes(kBlockBytes));
+  ASSERT_TRUE(payload);
+  EXPECT_FALSE(receive_buffer.is_shared());
+}
+
+TEST_F(TransmissionTest, EndOfGracePeriodCancelsOnlyWritesAndDelaysNoLaterConnection) {
+  options.max_in_flight_requests = 1;
+  volume.read_latency = 20s;
+  TestClient& client = attach_client();
+  for (const Command command : {kCommandRead, kCommandRead, kCommandWrite}) client.send_request(command, 0, 1);
+  client.send_request(kCommandDisconnect, 0, 0);
+  simulation.advance_time(5ms);
+  client.stream.reset();
+  EXPECT_EQ(attach_client().run_request(kCommandFlush, 0, 0), kSuccess);
+  EXPECT_EQ(volume.request_count, 1);
+  simulation.advance_time(1min);
+  EXPECT_EQ(volume.request_count, 2);
+  EXPECT_EQ(server->get_connection_count(), 1);
+}
+
 }  // namespace
 }  // namespace fedpool::nbd

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "client/volume.h"
+#include "store/extent.h"
+
+namespace fedpool::client {
+
+// Detects, in bounded memory, that two connections write the same block. It may report a conflict that did not occur.
+class RecentWriters {
+ public:
+  // Returns true if another origin may have written one of `blocks` since the previous call that returned true,
+  // including the write of that call. `origin` need not outlive the call.
+  [[nodiscard]] bool record_write(const RequestOrigin& origin, BlockRange blocks);
+
+ private:
+  struct Entry {
+    const RequestOrigin* origin;  // Null for several origins.
+    BlockRange blocks;
+  };
+
+  absl::InlinedVector<Entry, 1> entries_;
+  bool has_several_origins_ = false;
+};
+
+}  // namespace fedpool::client

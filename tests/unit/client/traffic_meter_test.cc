@@ -1,0 +1,21 @@
+#include "client/volume/traffic_meter.h"
+
+#include <gtest/gtest.h>
+
+#include "pool/state/slo_history.h"
+
+namespace fedpool::client {
+namespace {
+
+TEST(TrafficMeter, P99IsPerIoUnitAndHistogramIsPerRequest) {
+  TrafficMeter meter;
+  meter.record_request({.io_units = 100, .latency = 100ms, .is_within_budget = true}, 10ms);
+  const proto::ReportTrafficRequest report = meter.take_report();
+  EXPECT_EQ(report.late_count(), 0);
+  EXPECT_NEAR(report.p99_us(), 1000, 100);
+  // The last bucket ends at 2^17 us.
+  EXPECT_EQ(report.latency_counts_size() - 1 + pool::kFirstLatencyExponent, 17);
+}
+
+}  // namespace
+}  // namespace fedpool::client

@@ -36,6 +36,14 @@ Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_writ
   }
 }
 
+void PoolBudget::refund_ticket(Ticket ticket) {
+  const Duration cost_time = from_seconds(ticket.spent_units / units_per_second_);
+  TimePoint refill_time = balance_->refill_time.load();
+  while (!balance_->refill_time.compare_exchange_weak(refill_time, refill_time - cost_time)) {
+  }
+  above_budget_finished_.notify_all();
+}
+
 bool PoolBudget::try_spend_tokens(double cost, TimePoint now) {
   const Duration cost_time = from_seconds(cost / units_per_second_);
   TimePoint refill_time = balance_->refill_time.load();
@@ -63,7 +71,7 @@ bool PoolBudget::try_enter_window(double cost, TimePoint now) {
 
 std::optional<PoolBudget::Ticket> PoolBudget::try_admit(double cost) {
   const TimePoint now = scheduler_.get_time();
-  if (try_spend_tokens(cost, now)) return Ticket{};
+  if (try_spend_tokens(cost, now)) return Ticket{.spent_units = cost};
   if (!try_enter_window(cost, now)) return std::nullopt;
   auto request = std::make_unique<AboveBudgetRequest>(ListHook(), now);
   above_budget_requests_.push_back(*request);

@@ -31,6 +31,7 @@ class PoolBudget {
     bool is_above_budget = false;
     ScopedIncrement above_budget_units;
     std::unique_ptr<AboveBudgetRequest> request;
+    double spent_units = 0;  // Of the token bucket.
   };
 
   explicit PoolBudget(Scheduler& scheduler, std::shared_ptr<BudgetBalance> balance = std::make_shared<BudgetBalance>())
@@ -39,6 +40,8 @@ class PoolBudget {
   void set_target(const proto::PoolTarget& target);
   // Admits requests in FIFO order. A write costs `io_units` for each copy.
   Task<Ticket> admit_request(double io_units, bool is_write);
+  // Returns the tokens of a request that was not sent.
+  void refund_ticket(Ticket ticket);
   // Whether the tenant has been above its promised rate at any time since `time`. The latency target does not apply
   // then.
   [[nodiscard]] bool was_exceeded_since(TimePoint time) const {

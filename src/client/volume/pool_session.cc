@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "client/volume/late_servers.h"
+#include "pool/state/slo_history.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::client {
@@ -16,6 +17,9 @@ constexpr int kReportAttemptCount = 3;
 // In an overload, in round trips.
 constexpr int kRefreshRoundTripCount = 32;
 constexpr Duration kErrorLogInterval = 5s;
+constexpr Duration kPendingCheckInterval = pool::kSloWindow / 2;
+// A younger request probably completes, and is counted, in the same window.
+constexpr Duration kMinPendingAge = 1s;
 constexpr Duration kMapVerificationInterval = 50ms;
 
 }  // namespace
@@ -26,7 +30,7 @@ PoolSession::PoolSession(GatewayContext& gateway, proto::PoolLayout layout, Layo
       budget_(gateway.runtime, gateway.budgets.acquire_value(PoolId{layout.pool_id()})),
       layout_changed_(gateway.runtime),
       reporter_(gateway.runtime, gateway.endpoint.get_round_trip(), std::bind_front(&PoolSession::send_report, this)) {
-  gateway.router.get_delay_prober().add_listener(bulk_window_);
+  for (BulkWindow* window : {&read_window_, &write_window_}) gateway.router.get_delay_prober().add_listener(*window);
   context_.request_layout = [this] {
     if (refresh_.is_empty()) refresh_.spawn(refresh_layout());
   };
@@ -63,7 +67,9 @@ void PoolSession::apply_layout(proto::PoolLayout layout) {
   layout_ = layout;  // A copy, because a cleared message keeps its memory.
   budget_.set_target(layout_.target());
   reporter_.set_target_p99(std::chrono::microseconds(layout_.target().p99_us()));
-  bulk_window_.set_target_latency(std::chrono::microseconds(layout_.target().p99_us()));
+  for (BulkWindow* window : {&read_window_, &write_window_}) {
+    window->set_target_latency(std::chrono::microseconds(layout_.target().p99_us()));
+  }
   context_.hedge_policy.set_target_latency(std::chrono::microseconds(layout_.target().p99_us()));
 }
 
@@ -94,6 +100,30 @@ void PoolSession::record_request(bool is_write, double io_units, TimePoint start
   if (status.ok() || now < next_error_log_time_) return;
   next_error_log_time_ = now + kErrorLogInterval;
   log_warning("a {} in pool {} failed: {}", is_write ? "write" : "read", layout_.name(), get_message(status));
+}
+
+PoolSession::PendingRequest::PendingRequest(PoolSession& pool) : pool(pool), start_time(pool.get_runtime().get_time()) {
+  pool.pending_requests_.push_back(*this);
+  if (!pool.pending_request_timer_.is_pending()) pool.pending_request_timer_.start_after(kPendingCheckInterval);
+}
+
+PoolSession::PendingRequest::~PendingRequest() {
+  if (is_linked()) pool.record_if_overdue(*this);
+}
+
+void PoolSession::record_if_overdue(const PendingRequest& request) {
+  const Duration age = get_runtime().get_time() - request.start_time;
+  if (age > layout_.target().p99_us() * 1us * request.io_units && !budget_.was_exceeded_since(request.start_time)) {
+    reporter_.record_overdue_request();
+  }
+}
+
+void PoolSession::check_pending_requests() {
+  for (const PendingRequest& request : pending_requests_) {
+    if (get_runtime().get_time() < request.start_time + kMinPendingAge) break;
+    record_if_overdue(request);
+  }
+  if (!pending_requests_.empty()) pending_request_timer_.start_after(kPendingCheckInterval);
 }
 
 Task<> PoolSession::refresh_layout() {

@@ -26,6 +26,17 @@ class PoolSession {
  public:
   using LayoutFetcher = std::function<Task<Result<proto::PoolLayout>>(proto::LayoutSelection)>;
 
+  // A tenant request. If it exceeds the latency target without a result, it counts as late in each SLO window in which
+  // it waits, and when it is destroyed. unlink() ends that.
+  struct PendingRequest : ListHook {
+    explicit PendingRequest(PoolSession& pool);
+    ~PendingRequest();
+
+    PoolSession& pool;
+    TimePoint start_time;
+    double io_units = 0;
+  };
+
   PoolSession(GatewayContext& gateway, proto::PoolLayout layout, LayoutFetcher fetch_layout);
 
   // Ignores the parts of `layout` that are older than the known ones.
@@ -41,7 +52,7 @@ class PoolSession {
   // A layout from the members lacks the shards of which none was reachable.
   Task<Result<ShardLocator*>> wait_for_locator(uint32_t shard_index, TimePoint deadline);
   PoolBudget& get_budget() { return budget_; }
-  BulkWindow& get_bulk_window() { return bulk_window_; }
+  BulkWindow& get_bulk_window(bool is_write) { return is_write ? write_window_ : read_window_; }
   TrafficReporter& get_reporter() { return reporter_; }
 
   void record_shard_units(uint32_t shard_index, double io_units) {
@@ -50,6 +61,8 @@ class PoolSession {
   void record_request(bool is_write, double io_units, TimePoint start_time, const Status& status);
 
  private:
+  void record_if_overdue(const PendingRequest& request);
+  void check_pending_requests();
   Task<> refresh_layout();
   Task<> verify_maps();
   void discard_unused_shards(const proto::PoolLayout& layout);
@@ -67,7 +80,11 @@ class PoolSession {
   std::vector<decltype(locators_)::node_type> discarded_locators_;  // A ShardSession may still refer to one.
   IntrusiveList<MapHolder> map_holders_;
   PoolBudget budget_;
-  BulkWindow bulk_window_{get_runtime()};
+  // Reads and writes load opposite directions of a link.
+  BulkWindow read_window_{get_runtime()};
+  BulkWindow write_window_{get_runtime()};
+  IntrusiveList<PendingRequest> pending_requests_;  // Oldest first.
+  Timer pending_request_timer_{get_runtime(), [this] { check_pending_requests(); }};
   Address manager_address_;
   Throttle late_server_search_{500ms};  // It visits every shard, and each attachment causes a report.
   std::vector<ServerId> late_server_ids_;

@@ -77,6 +77,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
     if (!admission.ok()) co_return admission.status();
     may_be_stored |= attempt && attempt->may_be_stored();
+    record_writer(origin, write.blocks);
     if (const uint64_t fence_number = get_fence_number(*admission->ownership); !origin.is_confirmed(fence_number)) {
       Status status = co_await origin.wait_for_confirmation(fence_number, gateway.fence_count, kConfirmationTimeout);
       if (absl::IsDeadlineExceeded(status)) {
@@ -128,7 +129,8 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
   absl::InlinedVector<BlockRange, 2> edges;
   if (write.first_byte != 0) edges.push_back({blocks.begin, blocks.begin + 1});
   if ((write.first_byte + write.data.size()) % kBlockBytes != 0) edges.push_back({blocks.end - 1, blocks.end});
-  if (edges.size() == 2 && blocks.size() * kBlockBytes <= 2 * kIoUnitBytes) edges = {blocks};
+  // A block between the edges may be unreadable.
+  if (edges.size() == 2 && blocks.size() <= 2) edges = {blocks};
   Buffer data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
   for (const BlockRange edge : edges) {
     const Result<BlockContents> contents = co_await read_in_epoch(ownership, edge, QuorumRead::Mode::kData, options);
@@ -149,11 +151,28 @@ Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, u
   co_return absl::IsDeadlineExceeded(status) ? absl::AbortedError(status.message()) : status;
 }
 
+// A client may close one connection and resend its writes on another, so a conflict counts as a fence.
+void ShardSession::record_writer(const RequestOrigin& origin, BlockRange blocks) {
+  if (recent_writers_.record_write(origin, blocks)) fence_number_ = ++locator_.get_pool().gateway.fence_count;
+}
+
 uint64_t ShardSession::get_fence_number(const Ownership& ownership) {
   if (std::exchange(numbered_epoch_, ownership.get_epoch()) != ownership.get_epoch()) {
     fence_number_ = locator_.get_pool().gateway.fence_count;
   }
   return fence_number_;
+}
+
+bool ShardSession::is_read_quorum_reachable() const {
+  const ShardRoute& route = *locator_.get_route();
+  return route.is_read_quorum(route.get_all() & ~route.find_unresponsive(kUnreachableSilence), route.get_all());
+}
+
+Task<Status> ShardSession::queue_for_write_quorum(TimePoint deadline) {
+  const ScopedIncrement queued(queued_write_count_);
+  const Mutex::Guard lock = co_await write_quorum_queue_.lock();
+  if (is_write_quorum_reachable()) co_return absl::OkStatus();
+  co_return co_await wait_for_write_quorum(deadline);
 }
 
 bool ShardSession::is_write_quorum_reachable() const {

@@ -3,6 +3,8 @@
 #include "client/ownership/epoch_controller.h"
 #include "client/volume.h"
 #include "client/volume/range_lock.h"
+#include "client/volume/recent_writers.h"
+#include "runtime/mutex.h"
 
 namespace fedpool::client {
 
@@ -25,6 +27,14 @@ class ShardSession {
   Task<Status> write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
   // If true, `blocks` had never been written at an instant during the call. False may also mean that this is unknown.
   Task<Result<bool>> is_unwritten(BlockRange blocks, RequestOptions options);
+  // Requires that other origins are confirmed anew before they write `blocks`. write_blocks() calls it.
+  void record_writer(const RequestOrigin& origin, BlockRange blocks);
+
+  [[nodiscard]] bool is_read_quorum_reachable() const;
+  [[nodiscard]] bool is_write_quorum_reachable() const;
+  // Returns once a write quorum is reachable and all earlier calls have returned.
+  Task<Status> queue_for_write_quorum(TimePoint deadline);
+  [[nodiscard]] bool has_queued_writes() const { return queued_write_count_ > 0; }
 
  private:
   // Both fail as QuorumRead::read_contents().
@@ -35,16 +45,19 @@ class ShardSession {
   // Waits for the confirmation of `origin`, and extends the deadline of `options` by that time.
   Task<Status> wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number, bool holds_lock,
                                       RequestOptions& options);
-  // Returns a value of the gateway's fence_count that includes the fence of `ownership`.
+  // Returns a value of the gateway's fence_count that includes the fence of `ownership` and the last conflict of
+  // writers.
   uint64_t get_fence_number(const Ownership& ownership);
-  [[nodiscard]] bool is_write_quorum_reachable() const;
   Task<Status> wait_for_write_quorum(TimePoint deadline);
 
   ShardLocator& locator_;
   RangeLock::Queue write_locks_;
   EpochController epochs_;
   uint64_t numbered_epoch_ = 0;
-  uint64_t fence_number_ = 0;  // Of numbered_epoch_.
+  uint64_t fence_number_ = 0;  // Of numbered_epoch_, or of a later conflict in recent_writers_.
+  RecentWriters recent_writers_;
+  Mutex write_quorum_queue_{locator_.get_pool().gateway.runtime};
+  size_t queued_write_count_ = 0;
 };
 
 }  // namespace fedpool::client

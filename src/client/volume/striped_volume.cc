@@ -43,10 +43,14 @@ bool StripedVolume::verify_map(const proto::PoolLayout& layout, uint64_t rebuild
   return true;
 }
 
+ShardSession* StripedVolume::find_session(uint32_t shard_index) {
+  return shard_index < sessions_.size() ? sessions_[shard_index].get() : nullptr;
+}
+
 template <typename Operation>
 auto StripedVolume::call_session(uint32_t shard_index, TimePoint deadline, Operation operation)
     -> std::invoke_result_t<Operation, ShardSession&> {
-  if (shard_index < sessions_.size() && sessions_[shard_index]) return operation(*sessions_[shard_index]);
+  if (ShardSession* session = find_session(shard_index)) return operation(*session);
   return call_new_session(shard_index, deadline, operation);
 }
 
@@ -75,32 +79,60 @@ Task<Status> StripedVolume::write_shard(uint32_t shard_index, ShardWrite write, 
                       [=, &origin](ShardSession& session) { return session.write_blocks(write, options, origin); });
 }
 
-template <typename UnitFunction, typename Operation>
-Task<Status> StripedVolume::run_requests(size_t count, bool is_write, bool is_large, UnitFunction get_units,
+Task<std::unique_ptr<BulkWindow::Permit>> StripedVolume::acquire_read_permit(uint32_t shard_index,
+                                                                             uint64_t byte_count) {
+  std::unique_ptr<BulkWindow::Permit> permit = co_await pool_->get_bulk_window(false).acquire_permit(byte_count);
+  const ShardSession* session = find_session(shard_index);
+  if (session != nullptr && !session->is_read_quorum_reachable()) permit.reset();
+  co_return permit;
+}
+
+template <typename CostFunction, typename Operation>
+Task<Status> StripedVolume::run_requests(size_t count, bool is_write, bool is_large, CostFunction get_cost,
                                          Operation operation) {
   Runtime& runtime = pool_->get_runtime();
-  const TimePoint start_time = runtime.get_time();
-  double total_units = 0;
+  PoolBudget& budget = pool_->get_budget();
+  PoolSession::PendingRequest request(*pool_);
   Status status = co_await run_until_failure(runtime, count, kMaxConcurrentPieces, [&](size_t index) -> Task<Status> {
-    const double io_units = get_units(index);
-    total_units += io_units;
-    const PoolBudget::Ticket ticket = co_await pool_->get_budget().admit_request(io_units, is_write);
-    std::unique_ptr<BulkWindow::Permit> permit;
-    if (is_large || ticket.is_above_budget) {
-      const double copy_count = is_write ? pool_->get_layout().target().copies() : 1;
-      permit = co_await pool_->get_bulk_window().acquire_permit(io_units * copy_count * kIoUnitBytes);
+    const ShardCost cost = get_cost(index);
+    request.io_units += cost.io_units;
+    const auto is_blocked = [&] { return is_write && !find_session(cost.shard_index)->is_write_quorum_reachable(); };
+    // A write without a quorum waits outside the budget and the window, where it would delay the requests behind it.
+    while (true) {
+      Duration timeout = request_timeout_;
+      const ShardSession* session = find_session(cost.shard_index);
+      if (is_write && (session == nullptr || session->has_queued_writes() || is_blocked())) {
+        const TimePoint deadline = runtime.get_time() + timeout;
+        const auto wait = [deadline](ShardSession& target) { return target.queue_for_write_quorum(deadline); };
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await call_session(cost.shard_index, deadline, wait));
+        timeout = deadline - runtime.get_time();
+      }
+      PoolBudget::Ticket ticket = co_await budget.admit_request(cost.io_units, is_write);
+      std::unique_ptr<BulkWindow::Permit> permit;
+      const bool is_paced = is_large || ticket.is_above_budget;
+      if (is_paced && !is_write) {
+        permit = co_await acquire_read_permit(cost.shard_index, cost.io_units * kIoUnitBytes);
+      } else if (is_paced && !is_blocked()) {
+        const double copy_count = pool_->get_layout().target().copies();
+        permit = co_await pool_->get_bulk_window(true).acquire_permit(cost.io_units * copy_count * kIoUnitBytes);
+      }
+      if (!is_blocked()) {
+        co_return co_await operation(index,
+                                     RequestOptions{runtime.get_time() + timeout, ticket.is_above_budget,
+                                                    budget.was_exceeded_since(request.start_time), cost.io_units});
+      }
+      budget.refund_ticket(std::move(ticket));
     }
-    co_return co_await operation(index, RequestOptions{runtime.get_time() + request_timeout_, ticket.is_above_budget,
-                                                       pool_->get_budget().was_exceeded_since(start_time), io_units});
   });
-  pool_->record_request(is_write, total_units, start_time, status);
+  request.unlink();
+  pool_->record_request(is_write, request.io_units, request.start_time, status);
   co_return status;
 }
 
 template <typename Operation>
 Task<Status> StripedVolume::run_pieces(uint64_t offset, uint64_t length, bool is_write, Operation operation) {
   const uint64_t piece_bytes =
-      std::gcd(map_.get_stripe_blocks() * kBlockBytes, pool_->get_bulk_window().get_piece_bytes());
+      std::gcd(map_.get_stripe_blocks() * kBlockBytes, pool_->get_bulk_window(is_write).get_piece_bytes());
   const uint64_t first_piece = offset / piece_bytes;
   const auto get_piece = [=, this](size_t index) {
     const uint64_t begin = std::max(offset, (first_piece + index) * piece_bytes);
@@ -110,7 +142,10 @@ Task<Status> StripedVolume::run_pieces(uint64_t offset, uint64_t length, bool is
   };
   return run_requests(
       divide_rounding_up(offset + length, piece_bytes) - first_piece, is_write, length > kMaxUnpacedBytes,
-      [=](size_t index) { return count_io_units(length) * get_piece(index).length / length; },
+      [=](size_t index) {
+        const Piece piece = get_piece(index);
+        return ShardCost{piece.target.shard_index, count_io_units(length) * piece.length / length};
+      },
       [=](size_t index, RequestOptions options) { return operation(get_piece(index), options); });
 }
 
@@ -165,6 +200,10 @@ Task<Result<bool>> StripedVolume::is_unwritten(ShardRange range, TimePoint deadl
 Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
   const ScopedIncrement request(request_count_);
+  // Zeroing unwritten blocks sends no write, but supersedes the waiting writes of a closed connection all the same.
+  for (const ShardRange& range : map_.map_range(get_covering_blocks(offset, length))) {
+    if (ShardSession* session = find_session(range.shard_index)) session->record_writer(origin, range.blocks);
+  }
   const auto unwritten_shards = co_await unwritten_shard_finder_.find_shards(get_covering_blocks(offset, length));
   const uint64_t end = offset + length;
   const uint64_t head_end = std::min(end, round_up(offset, kBlockBytes));
@@ -187,7 +226,7 @@ Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const
 
 Task<Status> StripedVolume::write_zero_blocks(std::vector<ShardRange> ranges, const RequestOrigin& origin) {
   co_return co_await run_requests(
-      ranges.size(), true, false, [](size_t) { return 1.0; },
+      ranges.size(), true, false, [&](size_t index) { return ShardCost{ranges[index].shard_index, 1}; },
       [&](size_t index, RequestOptions options) {
         return write_shard(ranges[index].shard_index, {ranges[index].blocks}, options, origin);
       });
@@ -200,9 +239,13 @@ Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64
   const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
   std::map<uint32_t, ExtentList> extents_by_shard;
   size_t zero_shard_count = 0;
-  // Members answer from memory, so the budget is not charged.
-  const RequestOptions options{pool_->get_runtime().get_time() + request_timeout_};
+  std::optional<PoolSession::PendingRequest> pending;
+  // Members answer from memory, so the budget is not charged. Their replies load the links and this thread.
   const auto probe_shard = [&](size_t index) -> Task<Status> {
+    const uint64_t max_extent_count = std::min<uint64_t>(ranges[index].blocks.size(), replication::kMaxListedExtents);
+    const auto permit = co_await acquire_read_permit(ranges[index].shard_index, max_extent_count * sizeof(Extent));
+    if (!pending) pending.emplace(*pool_).io_units = ranges.size();
+    const RequestOptions options{pool_->get_runtime().get_time() + request_timeout_};
     Result<BlockContents> contents = co_await read_shard(ranges[index], QuorumRead::Mode::kVersionsOnly, options);
     if (!contents.ok()) co_return contents.status();
     zero_shard_count +=
@@ -210,8 +253,13 @@ Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64
     extents_by_shard[ranges[index].shard_index] = std::move(contents->extents);
     co_return absl::OkStatus();
   };
-  FEDPOOL_CO_RETURN_IF_ERROR(
-      co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, probe_shard));
+  const Status status =
+      co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, probe_shard);
+  pending->unlink();
+  if (!status.ok()) {
+    pool_->record_request(false, 0, pending->start_time, status);
+    co_return status;
+  }
 
   if (zero_shard_count == ranges.size()) co_return std::vector{AllocationExtent{length, true}};
   std::vector<AllocationExtent> allocation;

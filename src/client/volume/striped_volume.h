@@ -54,12 +54,17 @@ class StripedVolume final : public Volume, public MapHolder {
     size_t index;  // Among the pieces of the request.
   };
 
+  struct ShardCost {
+    uint32_t shard_index;
+    double io_units;
+  };
+
   // Awaits `operation(Piece, RequestOptions)` for each piece of the range, and returns the first failure.
   template <typename Operation>
   Task<Status> run_pieces(uint64_t offset, uint64_t length, bool is_write, Operation operation);
-  // Awaits `operation(index, RequestOptions)` for each of `count` requests of `get_units(index)` I/O units.
-  template <typename UnitFunction, typename Operation>
-  Task<Status> run_requests(size_t count, bool is_write, bool is_large, UnitFunction get_units, Operation operation);
+  // Awaits `operation(index, RequestOptions)` for each of `count` requests, whose ShardCost is `get_cost(index)`.
+  template <typename CostFunction, typename Operation>
+  Task<Status> run_requests(size_t count, bool is_write, bool is_large, CostFunction get_cost, Operation operation);
   [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
   Task<Result<BlockContents>> read_shard(ShardRange range, QuorumRead::Mode mode, RequestOptions options);
   Task<Result<bool>> is_unwritten(ShardRange range, TimePoint deadline);
@@ -67,6 +72,10 @@ class StripedVolume final : public Volume, public MapHolder {
   Task<Status> write_pieces(uint64_t offset, const Buffer& data, const RequestOrigin& origin);
   Task<Status> write_zero_blocks(std::vector<ShardRange> ranges, const RequestOrigin& origin);
   Task<Status> write_shard(uint32_t shard_index, ShardWrite write, RequestOptions options, const RequestOrigin& origin);
+  // Returns null before the first request to the shard.
+  ShardSession* find_session(uint32_t shard_index);
+  // Returns null instead of a permit if the shard has no read quorum, so that no data would arrive.
+  Task<std::unique_ptr<BulkWindow::Permit>> acquire_read_permit(uint32_t shard_index, uint64_t byte_count);
   // Both return `operation(session)` for the session of the shard.
   template <typename Operation>
   auto call_session(uint32_t shard_index, TimePoint deadline, Operation operation)

@@ -33,6 +33,11 @@ void TrafficMeter::record_request(const RequestSample& sample, Duration target_p
   ++latency_histogram_[std::min(bucket, latency_histogram_.size() - 1)];
 }
 
+void TrafficMeter::record_overdue_request() {
+  counts_.set_within_budget_count(counts_.within_budget_count() + 1);
+  counts_.set_late_count(counts_.late_count() + 1);
+}
+
 void TrafficMeter::record_shard_units(uint32_t shard_index, double io_units) {
   (*counts_.mutable_shard_units())[shard_index] += io_units;
 }

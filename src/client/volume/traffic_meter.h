@@ -19,8 +19,12 @@ struct RequestSample {
 class TrafficMeter {
  public:
   void record_request(const RequestSample& sample, Duration target_p99);
+  // For a request within the budget that has exceeded the target and has no result.
+  void record_overdue_request();
   void record_shard_units(uint32_t shard_index, double io_units);
-  [[nodiscard]] bool is_empty() const { return counts_.read_count() + counts_.write_count() == 0; }
+  [[nodiscard]] bool is_empty() const {
+    return counts_.read_count() + counts_.write_count() + counts_.late_count() == 0;
+  }
   // Returns the counts and the p99 of the latency per I/O unit since the previous call.
   proto::ReportTrafficRequest take_report();
 

@@ -28,6 +28,11 @@ void TrafficReporter::record_request(const RequestSample& sample) {
   meter_.record_request(sample, target_p99_);
 }
 
+void TrafficReporter::record_overdue_request() {
+  if (meter_.is_empty()) changed_.notify_all();
+  meter_.record_overdue_request();
+}
+
 void TrafficReporter::record_blocking_member(GrantId grant_id) {
   if (blocking_grant_ids_.insert(grant_id).second) changed_.notify_all();
 }

@@ -24,6 +24,7 @@ class TrafficReporter {
 
   void set_target_p99(Duration target_p99) { target_p99_ = target_p99; }
   void record_request(const RequestSample& sample);
+  void record_overdue_request();
   void record_shard_units(uint32_t shard_index, double io_units) { meter_.record_shard_units(shard_index, io_units); }
   void record_blocking_member(GrantId grant_id);
   void add_connection(VolumeId volume_id);

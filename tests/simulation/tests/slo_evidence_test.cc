@@ -87,5 +87,28 @@ TEST_F(GatewayReports, AttachmentOutlastsARestartButNotTheLossOfItsGateway) {
   EXPECT_OK(delete_volume());
 }
 
+TEST_F(GatewayReports, FailedBlockStatusCountsAsAnError) {
+  cluster_.get_tenant(pool_id_).stop_traffic();
+  cluster_.advance_time(5s);
+  cluster_.get_network().isolate({&gateway_.get_process()});
+  EXPECT_FALSE(cluster_.run_task(volume_->get_allocation(0, kBlockBytes)).ok());
+  cluster_.get_network().heal_all();
+  cluster_.advance_time(60s);
+  EXPECT_THAT(admin::list_cause_names(get_report().total.causes()), Contains("errors"));
+}
+
+TEST_F(GatewayReports, AbandonedRequestMissesEachWindowInWhichItWaited) {
+  cluster_.get_tenant(pool_id_).stop_traffic();
+  cluster_.advance_time(20s);
+  cluster_.get_network().isolate({&gateway_.get_process()});
+  TaskScope request;
+  request.spawn([&]() -> Task<> { (co_await volume_->read(0, kBlockBytes)).IgnoreError(); });
+  cluster_.advance_time(22s);
+  request.cancel_all();
+  cluster_.get_network().heal_all();
+  cluster_.advance_time(60s);
+  EXPECT_GE(get_report().total.missed_count(), 2);
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -1,0 +1,99 @@
+// Requests that wait in a gateway for the budget, the bulk window or a quorum.
+
+#include "runtime/parallel.h"
+#include "unit/client/shard_fixture.h"
+
+namespace fedpool::client {
+namespace {
+
+// With `is_remote`, only a confirmation detects the close.
+struct ClosingOrigin final : RequestOrigin {
+  [[nodiscard]] bool is_disconnected() const override { return is_closed && !is_remote; }
+  [[nodiscard]] bool is_confirmed(uint64_t fence_number) const override {
+    return !is_remote || fence_number <= confirmed_fence_count;
+  }
+  Task<Status> wait_for_confirmation(uint64_t, uint64_t fence_count, std::optional<Duration>) const override {
+    if (is_closed) co_return absl::AbortedError("closed");
+    confirmed_fence_count = fence_count;
+    co_return absl::OkStatus();
+  }
+
+  bool is_remote = false;
+  bool is_closed = false;
+  mutable uint64_t confirmed_fence_count = 0;
+};
+
+struct SecondConnection : ShardFixture, testing::WithParamInterface<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(IsRemoteAndZeroes, SecondConnection, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(SecondConnection, IsNotOverwrittenByAWriteOfAClosedOne) {
+  const auto [is_remote, writes_zeroes] = GetParam();
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ClosingOrigin origin;
+  origin.is_remote = is_remote;
+  const Buffer old_data = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 1));
+  ASSERT_OK(simulation.run_task(gateway.volume.write(kBlockBytes, old_data, origin)));
+  simulation.advance_time(1s);
+
+  origin.is_closed = true;
+  ASSERT_OK(writes_zeroes ? simulation.run_task(gateway.volume.write_zeroes(0, kBlockBytes, gateway))
+                          : write_blocks(gateway, 0, 2));
+  EXPECT_FALSE(simulation.run_task(gateway.volume.write(0, old_data, origin)).ok());
+  EXPECT_EQ(read_block(gateway, 0), writes_zeroes ? 0 : 2);
+}
+
+TEST(RecentWriters, MissesNoConflict) {
+  std::array<ClosingOrigin, 3> origins;
+  Random random(1);
+  RecentWriters writers;
+  std::map<uint64_t, const RequestOrigin*> origin_by_block;
+  for (int index = 0; index < 100'000; ++index) {
+    const RequestOrigin& origin = origins[random.draw_below(index / 1000 % origins.size() + 1)];
+    const uint64_t block = random.draw_below(5000);
+    if (writers.record_write(origin, {block, block + 1})) origin_by_block.clear();
+    ASSERT_EQ(origin_by_block.try_emplace(block, &origin).first->second, &origin);
+  }
+}
+
+using RequestQueue = ShardFixture;
+
+TEST_F(RequestQueue, WritesWithoutAQuorumDelayNoReadAndFailTogether) {
+  constexpr size_t kWriteCount = 256;
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  cut_links(gateway, {2});
+  const Buffer data = Buffer::allocate_zeroed(2 * kMiB);
+  size_t failure_count = 0;
+  TaskScope tasks;
+  tasks.spawn(run_in_parallel(gateway.process, kWriteCount, kWriteCount, [&](size_t) -> Task<> {
+    const Status status = co_await gateway.volume.write(0, data, gateway);
+    failure_count += !status.ok();
+  }));
+  simulation.advance_time(2s);
+  const TimePoint start_time = simulation.get_time();
+  ASSERT_OK(simulation.run_task(gateway.volume.read(4 * kMiB, kMiB)));
+  EXPECT_LT((simulation.get_time() - start_time) / 1ms, 100);
+  simulation.advance_time(25s);
+  EXPECT_EQ(failure_count, kWriteCount);
+}
+
+TEST_F(RequestQueue, BlockStatusRequestsArePaced) {
+  constexpr size_t kRequestCount = 2000;
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  simulation::TrafficCounters& traffic = simulation.get_network().get_sent_traffic(gateway.process);
+  traffic = {};
+  std::optional<uint64_t> initial_bytes;  // Sent before the first result.
+  simulation.run_task(run_in_parallel(gateway.process, kRequestCount, kRequestCount, [&](size_t) -> Task<> {
+    const auto extents = co_await gateway.volume.get_allocation(0, kVolumeBytes);
+    EXPECT_OK(extents);
+    initial_bytes = initial_bytes.value_or(traffic.byte_count);
+  }));
+  EXPECT_LT(initial_bytes, traffic.byte_count / 20);
+}
+
+}  // namespace
+}  // namespace fedpool::client

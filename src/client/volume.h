@@ -27,7 +27,7 @@ class RequestOrigin {
   virtual Task<> wait_for_final_input() const { co_return; }
 
   // Over a network, the news of a disconnection can be late. Returns whether it cannot be older than the gateway's
-  // fence `fence_number`, nor than a later connection to the volume.
+  // fence `fence_number`. Writes of one block by two origins also count as a fence.
   [[nodiscard]] virtual bool is_confirmed(uint64_t /*fence_number*/) const { return true; }
   // Asks the tenant's host until is_confirmed(fence_number). `fence_count` is the number of the gateway's latest fence.
   // Fails with kDeadlineExceeded if the host has been silent for `timeout`, which includes the time before this call,
@@ -36,6 +36,10 @@ class RequestOrigin {
                                              std::optional<Duration> /*timeout*/) const {
     co_return absl::OkStatus();
   }
+  // Returns the total time so far in which a call of wait_for_confirmation() was in progress.
+  [[nodiscard]] virtual Duration get_confirmation_wait() const { return {}; }
+  // Whether a later connection of the tenant may have caused the fence `conflict_number` after it closed this one.
+  [[nodiscard]] virtual bool is_superseded(uint64_t /*conflict_number*/) const { return false; }
 
   // As is_disconnected(), but asks the connection only once per value of the gateway's `fence_count`.
   [[nodiscard]] bool is_disconnected_after_fence(uint64_t fence_count) const {

@@ -111,6 +111,9 @@ Task<> Connection::wait_for_earlier_connections(const std::string& export_name) 
     return !entry.second->is_serving_ || entry.second->transmission_->has_orphaned_requests();
   };
   while (std::ranges::any_of(get_earlier_connections(), must_precede)) {
+    for (const auto& [name, earlier] : get_earlier_connections()) {
+      if (earlier->is_serving_) transmission_->inherit_progress(*earlier->transmission_);
+    }
     co_await sleep_for(context_.runtime, kOrphanPollInterval);
   }
   for (const auto& [name, earlier] : get_earlier_connections()) earlier->transmission_->handle_later_connection();

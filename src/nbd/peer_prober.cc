@@ -1,6 +1,6 @@
 #include "nbd/peer_prober.h"
 
-#include "client/scoped_increment.h"
+#include <absl/cleanup/cleanup.h>
 
 namespace fedpool::nbd {
 namespace {
@@ -20,16 +20,22 @@ PeerProber::PeerProber(Scheduler& scheduler, const Stream& stream, std::function
       send_probe_(std::move(send_probe)),
       poll_timer_(scheduler, [this] { poll_stream(); }),
       changed_(scheduler) {
-  invalidate_proof();
+  if (const std::optional<DeliveryProgress> progress = stream_.get_delivery_progress()) {
+    proven_fence_count_ = 0;
+    take_sample(*progress);
+  }
   proven_time_ = open_time;
 }
 
 Task<Status> PeerProber::wait_for_proof(uint64_t fence_number, uint64_t fence_count, std::optional<Duration> timeout) {
-  const client::ScopedIncrement waiting(waiter_count_);
+  if (waiter_count_++ == 0) wait_start_time_ = scheduler_.get_time();
+  const absl::Cleanup end_wait = [this] {
+    if (--waiter_count_ == 0) finished_wait_duration_ += scheduler_.get_time() - wait_start_time_;
+  };
   fence_count_ = std::max(fence_count_, fence_count);
   required_fence_number_ = std::max(required_fence_number_, fence_number);
   while (!has_proof(fence_number)) {
-    if (reset_time_) co_return absl::CancelledError("the client has closed its socket");
+    if (is_reset_) co_return absl::CancelledError("the client has closed its socket");
     if (is_exhausted_) co_return absl::AbortedError("the TLS version allows no further probe before the next reply");
     if (!poll_timer_.is_pending()) {
       restart_probing();
@@ -42,17 +48,15 @@ Task<Status> PeerProber::wait_for_proof(uint64_t fence_number, uint64_t fence_co
   co_return absl::OkStatus();
 }
 
-void PeerProber::invalidate_proof() {
-  const std::optional<DeliveryProgress> progress = stream_.get_delivery_progress();
-  if (!progress) return;
-  proven_fence_count_ = 0;
-  proven_time_ = TimePoint::min();
-  probe_count_ = 0;
-  take_sample(*progress);
+Duration PeerProber::get_wait_duration() const {
+  return finished_wait_duration_ + (has_waiters() ? scheduler_.get_time() - wait_start_time_ : Duration());
 }
 
 void PeerProber::update_proof() {
-  if (const std::optional<DeliveryProgress> progress = stream_.get_delivery_progress()) apply_progress(*progress);
+  const std::optional<DeliveryProgress> progress = stream_.get_delivery_progress();
+  if (!progress) return;
+  if (stream_.is_peer_closed()) close_time_ = std::min(close_time_, scheduler_.get_time());
+  apply_progress(*progress);
 }
 
 void PeerProber::take_sample(const DeliveryProgress& progress) {
@@ -60,8 +64,8 @@ void PeerProber::take_sample(const DeliveryProgress& progress) {
 }
 
 bool PeerProber::apply_progress(const DeliveryProgress& progress) {
-  if (progress.is_reset && !reset_time_) {
-    reset_time_ = scheduler_.get_time();
+  if (progress.is_reset && !std::exchange(is_reset_, true)) {
+    close_time_ = std::min(close_time_, scheduler_.get_time());
     changed_.notify_all();
   }
   if (progress.acknowledged_bytes > sample_.sent_bytes) {
@@ -88,7 +92,7 @@ void PeerProber::poll_stream() {
   const std::optional<DeliveryProgress> progress = stream_.get_delivery_progress();
   if (!progress) return;
   const bool has_sent_bytes = apply_progress(*progress);
-  if (waiter_count_ == 0 || reset_time_ || has_proof(required_fence_number_)) return;
+  if (waiter_count_ == 0 || is_reset_ || has_proof(required_fence_number_)) return;
   if (!has_pending_output && !has_sent_bytes && probe_count_ > 0) {
     is_exhausted_ = true;
     return changed_.notify_all();

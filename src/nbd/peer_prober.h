@@ -14,18 +14,20 @@ class PeerProber {
   // The socket was open at `open_time`.
   PeerProber(Scheduler& scheduler, const Stream& stream, std::function<bool()> send_probe, TimePoint open_time);
 
-  // Whether the socket was open after the gateway's fence `fence_number` and after the last invalidate_proof().
+  // Whether the socket was open after the gateway's fence `fence_number`.
   [[nodiscard]] bool has_proof(uint64_t fence_number) const { return fence_number <= proven_fence_count_; }
   // Waits until has_proof(fence_number). `fence_count` is the number of the gateway's latest fence. Fails with
   // kDeadlineExceeded once probing has had no result for `timeout`, with kCancelled after a reset, or with kAborted if
   // the stream can send no further probe.
   Task<Status> wait_for_proof(uint64_t fence_number, uint64_t fence_count, std::optional<Duration> timeout);
-  void invalidate_proof();
+  [[nodiscard]] bool has_waiters() const { return waiter_count_ > 0; }
+  // Returns the total time so far in which has_waiters() was true.
+  [[nodiscard]] Duration get_wait_duration() const;
   // Takes proof from the acknowledgments of other output, and detects a reset.
   void update_proof();
-  // Whether a reset was detected at most `duration` after the last valid proof.
+  // Whether the connection is reset, and its end was first detected at most `duration` after the last proof.
   [[nodiscard]] bool was_reset_within(Duration duration) const {
-    return reset_time_ && *reset_time_ < proven_time_ + duration;
+    return is_reset_ && close_time_ < proven_time_ + duration;
   }
 
  private:
@@ -52,8 +54,11 @@ class PeerProber {
   uint64_t required_fence_number_ = 0;
   uint64_t proven_fence_count_ = UINT64_MAX;
   TimePoint proven_time_;
-  std::optional<TimePoint> reset_time_;
+  TimePoint close_time_ = TimePoint::max();
+  bool is_reset_ = false;
   size_t waiter_count_ = 0;
+  TimePoint wait_start_time_;
+  Duration finished_wait_duration_{};
   TimePoint probing_start_time_;
   Duration poll_interval_{};
   Timer poll_timer_;

@@ -14,6 +14,9 @@ constexpr Duration kBacklogTimeout = 2s;
 // A connection that is not reading gets no notification when its peer closes.
 constexpr Duration kAdmissionPollInterval = 20ms;
 
+// The time for a confirmed write to take its shard back from another gateway.
+constexpr Duration kTakeoverDuration = 2s;
+
 // A write starts only if the connection was open this recently. Each check costs a system call.
 constexpr Duration kMaxOpenCheckAge = 1ms;
 constexpr Duration kIdlePollInterval = 2s;
@@ -79,9 +82,17 @@ void Transmission::set_state(State state) {
 
 bool Transmission::is_disconnected() const { return !is_within_grace_period() && channel_.is_peer_closed(); }
 
+TimePoint Transmission::get_grace_end_time() const {
+  return std::max(last_open_time_, last_completion_time_) + kDisconnectGracePeriod;
+}
+
 bool Transmission::is_within_grace_period() const {
-  return has_disconnect_request_ &&
-         scheduler_.get_time() < std::max(last_open_time_, last_completion_time_) + kDisconnectGracePeriod;
+  return has_disconnect_request_ && scheduler_.get_time() < get_grace_end_time();
+}
+
+void Transmission::inherit_progress(const Transmission& earlier) {
+  if (scheduler_.get_time() >= get_grace_end_time()) return;
+  last_completion_time_ = std::max(last_completion_time_, earlier.last_completion_time_);
 }
 
 // A client that has closed only its sending side after DISC may take any time to receive the replies to its reads.
@@ -109,6 +120,10 @@ bool Transmission::is_confirmed(uint64_t fence_number) const {
 Task<Status> Transmission::wait_for_confirmation(uint64_t fence_number, uint64_t fence_count,
                                                  std::optional<Duration> timeout) const {
   const Status status = co_await prober_.wait_for_proof(fence_number, fence_count, timeout);
+  // A probe waits behind the replies to reads. Unless they drain, each proof may come after the next takeover.
+  if (read_resume_time_ || absl::IsDeadlineExceeded(status)) {
+    read_resume_time_ = scheduler_.get_time() + kTakeoverDuration;
+  }
   if (!absl::IsCancelled(status)) co_return status;
   co_await wait_for_final_input();
   co_return is_confirmed(fence_number) ? absl::OkStatus() : absl::AbortedError(status.message());
@@ -167,7 +182,10 @@ bool Transmission::can_admit(const Request& request, uint64_t byte_count) {
   update_charge();
   const uint64_t unsent_bytes = channel_.get_stream().get_pending_write_bytes();
   if (request_count_ == 0 && unsent_bytes == 0) return true;
-  if (request.command == kCommandRead && read_bytes_ + unsent_bytes >= kMaxReadAheadBytes) return false;
+  if (request.command == kCommandRead) {
+    if (read_bytes_ + unsent_bytes >= kMaxReadAheadBytes) return false;
+    if (read_resume_time_ && (prober_.has_waiters() || scheduler_.get_time() < *read_resume_time_)) return false;
+  }
   if (executor_.can_split(request) && byte_count < request.length && has_part_backlog()) return false;
   return !is_sending_parts_ && request_count_ < options_.max_in_flight_requests && memory_.can_add_bytes(byte_count);
 }
@@ -191,6 +209,7 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
   write_count_ += is_write(request);
   if (!co_await execute(request)) set_state(State::kAborted);
   write_count_ -= is_write(request);
+  if (write_count_ == 0) read_resume_time_.reset();
   --request_count_;
   is_sending_parts_ = false;
   progress_time_ = scheduler_.get_time();

@@ -24,7 +24,9 @@ class Transmission final : private client::RequestOrigin {
   // Whether the client has closed the connection, but some of its requests may still take effect.
   [[nodiscard]] bool has_orphaned_requests() const;
   // Reports that a later connection to the volume starts, which may be the same client's after an undetected close.
-  void handle_later_connection() { prober_.invalidate_proof(); }
+  void handle_later_connection() { has_later_connection_ = true; }
+  // Extends the grace period by the progress of `earlier`, for whose requests this connection waits.
+  void inherit_progress(const Transmission& earlier);
 
  private:
   enum class State { kReading, kFinishing, kAborted };
@@ -34,6 +36,11 @@ class Transmission final : private client::RequestOrigin {
   [[nodiscard]] bool is_confirmed(uint64_t fence_number) const override;
   Task<Status> wait_for_confirmation(uint64_t fence_number, uint64_t fence_count,
                                      std::optional<Duration> timeout) const override;
+  [[nodiscard]] Duration get_confirmation_wait() const override { return prober_.get_wait_duration(); }
+  [[nodiscard]] bool is_superseded(uint64_t conflict_number) const override {
+    return has_later_connection_ && !prober_.has_proof(conflict_number);
+  }
+  [[nodiscard]] TimePoint get_grace_end_time() const;
   [[nodiscard]] bool is_within_grace_period() const;
   [[nodiscard]] bool must_cancel_requests() const;
   void poll_peer();
@@ -67,6 +74,9 @@ class Transmission final : private client::RequestOrigin {
   bool is_awaiting_header_ = true;
   bool is_stop_requested_ = false;
   bool has_disconnect_request_ = false;
+  bool has_later_connection_ = false;
+  // Set from a late confirmation until no write is left. No read starts before then, or during a confirmation.
+  mutable std::optional<TimePoint> read_resume_time_;
   TimePoint last_open_time_;                           // When the peer was last seen not to have closed.
   TimePoint last_completion_time_ = TimePoint::min();  // Of a request after DISC. Extends the grace period.
   TimePoint progress_time_ = TimePoint::min();  // When a request last completed, or started on an idle connection.

@@ -9,7 +9,7 @@ namespace {
 constexpr uint64_t kMinPieceBytes = 64 * kKiB;
 constexpr double kMinLimitBytes = 2 * kMinPieceBytes;
 constexpr double kMaxLimitBytes = 64 * kMiB;
-// A limit that has not been reached for this long says nothing about the links.
+// A limit that has been neither reached nor reduced for this long says nothing about the links.
 constexpr Duration kLimitLifetime = 1s;
 // An older transfer waits for a disk or a quorum, not for a link, and must not hold up those to other shards.
 constexpr Duration kPermitLifetime = 100ms;
@@ -33,7 +33,7 @@ void BulkWindow::Permit::release() {
 
 Task<std::unique_ptr<BulkWindow::Permit>> BulkWindow::acquire_permit(uint64_t byte_count) {
   const Mutex::Guard lock = co_await queue_.lock();
-  if (scheduler_.get_time() > full_time_ + kLimitLifetime) {
+  if (scheduler_.get_time() > std::max(full_time_, reduction_time_) + kLimitLifetime) {
     limit_bytes_ = std::max(kInitialLimitBytes, static_cast<double>(used_bytes_));
   }
   while (static_cast<double>(used_bytes_) >= limit_bytes_) {
@@ -55,6 +55,7 @@ void BulkWindow::handle_delay_sample(double ratio) {
   const bool was_full = full_time_ >= std::exchange(sample_time_, scheduler_.get_time());
   const double excess = std::min(1.0, ratio - 1);
   if (excess < 0 && !was_full) return;
+  if (excess > 0) reduction_time_ = sample_time_;
   const double factor = 1 - excess * (excess > 0 ? kMaxReduction : kMaxGrowth);
   limit_bytes_ = std::clamp(limit_bytes_ * factor, kMinLimitBytes, kMaxLimitBytes);
 }

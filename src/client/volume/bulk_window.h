@@ -46,6 +46,7 @@ class BulkWindow final : public DelayListener {
   double limit_bytes_ = kInitialLimitBytes;
   uint64_t used_bytes_ = 0;
   TimePoint full_time_ = TimePoint::min();  // When a transfer last had to wait.
+  TimePoint reduction_time_ = TimePoint::min();
   TimePoint sample_time_ = TimePoint::min();
   IntrusiveList<Permit> permits_;  // Oldest first.
   Mutex queue_{scheduler_};

@@ -93,16 +93,18 @@ Task<Result<ShardLocator*>> PoolSession::wait_for_locator(uint32_t shard_index, 
   co_return &locators_.at(shard_index);
 }
 
-void PoolSession::record_request(bool is_write, double io_units, TimePoint start_time, const Status& status) {
+void PoolSession::record_request(const PendingRequest& request, const Status& status) {
+  const bool is_write = request.origin != nullptr;
   const TimePoint now = get_runtime().get_time();
-  reporter_.record_request(
-      {is_write, io_units, now - start_time, !budget_.was_exceeded_since(start_time), !status.ok()});
+  reporter_.record_request({is_write, request.io_units, request.get_latency(),
+                            !budget_.was_exceeded_since(request.start_time), !status.ok()});
   if (status.ok() || now < next_error_log_time_) return;
   next_error_log_time_ = now + kErrorLogInterval;
   log_warning("a {} in pool {} failed: {}", is_write ? "write" : "read", layout_.name(), get_message(status));
 }
 
-PoolSession::PendingRequest::PendingRequest(PoolSession& pool) : pool(pool), start_time(pool.get_runtime().get_time()) {
+PoolSession::PendingRequest::PendingRequest(PoolSession& pool, const RequestOrigin* origin)
+    : pool(pool), origin(origin), start_time(pool.get_runtime().get_time()) {
   pool.pending_requests_.push_back(*this);
   if (!pool.pending_request_timer_.is_pending()) pool.pending_request_timer_.start_after(kPendingCheckInterval);
 }
@@ -111,9 +113,15 @@ PoolSession::PendingRequest::~PendingRequest() {
   if (is_linked()) pool.record_if_overdue(*this);
 }
 
+Duration PoolSession::PendingRequest::get_latency() const {
+  const Duration age = pool.get_runtime().get_time() - start_time;
+  if (origin == nullptr) return age;
+  return std::max(Duration(), age - (origin->get_confirmation_wait() - initial_confirmation_wait));
+}
+
 void PoolSession::record_if_overdue(const PendingRequest& request) {
-  const Duration age = get_runtime().get_time() - request.start_time;
-  if (age > layout_.target().p99_us() * 1us * request.io_units && !budget_.was_exceeded_since(request.start_time)) {
+  if (request.get_latency() > layout_.target().p99_us() * 1us * request.io_units &&
+      !budget_.was_exceeded_since(request.start_time)) {
     reporter_.record_overdue_request();
   }
 }

@@ -4,6 +4,7 @@
 
 #include "base/throttle.h"
 #include "client/transport/shard_locator.h"
+#include "client/volume.h"
 #include "client/volume/bulk_window.h"
 #include "client/volume/pool_budget.h"
 #include "client/volume/traffic_reporter.h"
@@ -29,10 +30,15 @@ class PoolSession {
   // A tenant request. If it exceeds the latency target without a result, it counts as late in each SLO window in which
   // it waits, and when it is destroyed. unlink() ends that.
   struct PendingRequest : ListHook {
-    explicit PendingRequest(PoolSession& pool);
+    explicit PendingRequest(PoolSession& pool, const RequestOrigin* origin = nullptr);
     ~PendingRequest();
 
+    // Excludes the time for which the client's host has delayed the request.
+    [[nodiscard]] Duration get_latency() const;
+
     PoolSession& pool;
+    const RequestOrigin* origin;  // Null for a read.
+    Duration initial_confirmation_wait = origin != nullptr ? origin->get_confirmation_wait() : Duration();
     TimePoint start_time;
     double io_units = 0;
   };
@@ -58,7 +64,7 @@ class PoolSession {
   void record_shard_units(uint32_t shard_index, double io_units) {
     reporter_.record_shard_units(shard_index, io_units);
   }
-  void record_request(bool is_write, double io_units, TimePoint start_time, const Status& status);
+  void record_request(const PendingRequest& request, const Status& status);
 
  private:
   void record_if_overdue(const PendingRequest& request);

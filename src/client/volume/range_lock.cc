@@ -30,6 +30,11 @@ Task<> RangeLock::wait_until(TimePoint deadline) {
   FEDPOOL_COVER("client.write_overwritten");
 }
 
+bool RangeLock::blocks_other_origin() const {
+  return std::ranges::any_of(
+      queue_, [&](const RangeLock& lock) { return &lock.origin_ != &origin_ && lock.blocks_.overlaps(blocks_); });
+}
+
 void RangeLock::enter_queue() {
   predecessor_count_ = std::ranges::count_if(queue_, [&](const auto& lock) { return lock.blocks_.overlaps(blocks_); });
   queue_.push_back(*this);

@@ -31,6 +31,8 @@ class RangeLock : public ListHook {
   [[nodiscard]] bool is_granted() const { return state_ == State::kQueued && predecessor_count_ == 0; }
   // Whether a later write that replaces all bytes of this one is durable, which completes this one too.
   [[nodiscard]] bool is_overwritten() const { return state_ == State::kOverwritten; }
+  // Requires is_granted().
+  [[nodiscard]] bool blocks_other_origin() const;
 
   // Returns once is_granted() or is_overwritten(), or at `deadline` with neither. If a waiting write of the same origin
   // replaces all bytes of this one, it goes first, so that the rate of writes to one block is not limited by the write

@@ -14,7 +14,7 @@ constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 50ms;
 // A write whose client's host is silent for this long stops delaying the next epoch and the other writes of its blocks.
 constexpr Duration kConfirmationTimeout = 1s;
-// A write that cannot release its blocks then closes its connection, well before the writes behind it time out.
+// A write that cannot release its blocks then closes its connection, if another connection waits for them.
 constexpr Duration kMaxLockedSilence = 10s;
 
 // A new admission lets the epoch be handed over in between.
@@ -78,17 +78,20 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (!admission.ok()) co_return admission.status();
     may_be_stored |= attempt && attempt->may_be_stored();
     record_writer(origin, write.blocks);
-    if (const uint64_t fence_number = get_fence_number(*admission->ownership); !origin.is_confirmed(fence_number)) {
+    const uint64_t conflict_number = conflict_number_;
+    const uint64_t fence_number = std::max(conflict_number, get_fence_number(*admission->ownership));
+    if (!origin.is_confirmed(fence_number)) {
       Status status = co_await origin.wait_for_confirmation(fence_number, gateway.fence_count, kConfirmationTimeout);
       if (absl::IsDeadlineExceeded(status)) {
         admission = status;
         // A later write must not pass one that may be stored, which would then take effect twice.
         if (!may_be_stored) lock.reset();
-        status = co_await wait_for_silent_origin(origin, fence_number, lock.has_value(), options);
+        status = co_await wait_for_silent_origin(origin, fence_number, lock, options);
       }
       FEDPOOL_CO_RETURN_IF_ERROR(status);
       if (!admission.ok() || admission->ownership->has_ended()) continue;
     }
+    if (origin.is_superseded(conflict_number)) co_return absl::AbortedError("the client has connected again");
     if (origin.is_disconnected_after_fence(gateway.fence_count)) {
       co_await origin.wait_for_final_input();
       if (origin.is_disconnected()) co_return absl::AbortedError("the client disconnected");
@@ -141,19 +144,24 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
   co_return data;
 }
 
-Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number, bool holds_lock,
-                                                  RequestOptions& options) {
+Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number,
+                                                  const std::optional<RangeLock>& lock, RequestOptions& options) {
   const GatewayContext& gateway = locator_.get_pool().gateway;
   const TimePoint start_time = gateway.runtime.get_time();
-  const Status status = co_await origin.wait_for_confirmation(
-      fence_number, gateway.fence_count, holds_lock ? std::optional(kMaxLockedSilence) : std::nullopt);
+  std::optional<Duration> timeout = lock ? std::optional(kMaxLockedSilence) : std::nullopt;
+  Status status;
+  while (true) {
+    status = co_await origin.wait_for_confirmation(fence_number, gateway.fence_count, timeout);
+    if (!absl::IsDeadlineExceeded(status) || !lock || lock->blocks_other_origin()) break;
+    *timeout += kConfirmationTimeout;
+  }
   options.deadline += gateway.runtime.get_time() - start_time + kConfirmationTimeout;
   co_return absl::IsDeadlineExceeded(status) ? absl::AbortedError(status.message()) : status;
 }
 
 // A client may close one connection and resend its writes on another, so a conflict counts as a fence.
 void ShardSession::record_writer(const RequestOrigin& origin, BlockRange blocks) {
-  if (recent_writers_.record_write(origin, blocks)) fence_number_ = ++locator_.get_pool().gateway.fence_count;
+  if (recent_writers_.record_write(origin, blocks)) conflict_number_ = ++locator_.get_pool().gateway.fence_count;
 }
 
 uint64_t ShardSession::get_fence_number(const Ownership& ownership) {

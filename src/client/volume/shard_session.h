@@ -43,10 +43,9 @@ class ShardSession {
   Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
                                            const RequestOptions& options);
   // Waits for the confirmation of `origin`, and extends the deadline of `options` by that time.
-  Task<Status> wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number, bool holds_lock,
-                                      RequestOptions& options);
-  // Returns a value of the gateway's fence_count that includes the fence of `ownership` and the last conflict of
-  // writers.
+  Task<Status> wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number,
+                                      const std::optional<RangeLock>& lock, RequestOptions& options);
+  // Returns a value of the gateway's fence_count that includes the fence of `ownership`.
   uint64_t get_fence_number(const Ownership& ownership);
   Task<Status> wait_for_write_quorum(TimePoint deadline);
 
@@ -54,7 +53,8 @@ class ShardSession {
   RangeLock::Queue write_locks_;
   EpochController epochs_;
   uint64_t numbered_epoch_ = 0;
-  uint64_t fence_number_ = 0;  // Of numbered_epoch_, or of a later conflict in recent_writers_.
+  uint64_t fence_number_ = 0;     // Of numbered_epoch_.
+  uint64_t conflict_number_ = 0;  // The gateway's fence_count after the last conflict in recent_writers_.
   RecentWriters recent_writers_;
   Mutex write_quorum_queue_{locator_.get_pool().gateway.runtime};
   size_t queued_write_count_ = 0;

@@ -88,11 +88,12 @@ Task<std::unique_ptr<BulkWindow::Permit>> StripedVolume::acquire_read_permit(uin
 }
 
 template <typename CostFunction, typename Operation>
-Task<Status> StripedVolume::run_requests(size_t count, bool is_write, bool is_large, CostFunction get_cost,
-                                         Operation operation) {
+Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writer, bool is_large,
+                                         CostFunction get_cost, Operation operation) {
   Runtime& runtime = pool_->get_runtime();
   PoolBudget& budget = pool_->get_budget();
-  PoolSession::PendingRequest request(*pool_);
+  const bool is_write = writer != nullptr;
+  PoolSession::PendingRequest request(*pool_, writer);
   Status status = co_await run_until_failure(runtime, count, kMaxConcurrentPieces, [&](size_t index) -> Task<Status> {
     const ShardCost cost = get_cost(index);
     request.io_units += cost.io_units;
@@ -125,14 +126,15 @@ Task<Status> StripedVolume::run_requests(size_t count, bool is_write, bool is_la
     }
   });
   request.unlink();
-  pool_->record_request(is_write, request.io_units, request.start_time, status);
+  pool_->record_request(request, status);
   co_return status;
 }
 
 template <typename Operation>
-Task<Status> StripedVolume::run_pieces(uint64_t offset, uint64_t length, bool is_write, Operation operation) {
+Task<Status> StripedVolume::run_pieces(uint64_t offset, uint64_t length, const RequestOrigin* writer,
+                                       Operation operation) {
   const uint64_t piece_bytes =
-      std::gcd(map_.get_stripe_blocks() * kBlockBytes, pool_->get_bulk_window(is_write).get_piece_bytes());
+      std::gcd(map_.get_stripe_blocks() * kBlockBytes, pool_->get_bulk_window(writer != nullptr).get_piece_bytes());
   const uint64_t first_piece = offset / piece_bytes;
   const auto get_piece = [=, this](size_t index) {
     const uint64_t begin = std::max(offset, (first_piece + index) * piece_bytes);
@@ -141,7 +143,7 @@ Task<Status> StripedVolume::run_pieces(uint64_t offset, uint64_t length, bool is
                  piece_length, index};
   };
   return run_requests(
-      divide_rounding_up(offset + length, piece_bytes) - first_piece, is_write, length > kMaxUnpacedBytes,
+      divide_rounding_up(offset + length, piece_bytes) - first_piece, writer, length > kMaxUnpacedBytes,
       [=](size_t index) {
         const Piece piece = get_piece(index);
         return ShardCost{piece.target.shard_index, count_io_units(length) * piece.length / length};
@@ -169,7 +171,7 @@ Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t l
                                                   : contents->data.get_slice(piece.first_byte, piece.length);
     co_return absl::OkStatus();
   };
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(offset, length, false, read_piece));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(offset, length, nullptr, read_piece));
   co_return buffers;
 }
 
@@ -184,7 +186,7 @@ Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOri
 }
 
 Task<Status> StripedVolume::write_pieces(uint64_t offset, const Buffer& data, const RequestOrigin& origin) {
-  return run_pieces(offset, data.size(), true, [&](const Piece& piece, RequestOptions options) {
+  return run_pieces(offset, data.size(), &origin, [&](const Piece& piece, RequestOptions options) {
     return write_shard(piece.target.shard_index,
                        {piece.target.blocks, data.get_slice(piece.request_offset, piece.length), piece.first_byte},
                        options, origin);
@@ -226,7 +228,7 @@ Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const
 
 Task<Status> StripedVolume::write_zero_blocks(std::vector<ShardRange> ranges, const RequestOrigin& origin) {
   co_return co_await run_requests(
-      ranges.size(), true, false, [&](size_t index) { return ShardCost{ranges[index].shard_index, 1}; },
+      ranges.size(), &origin, false, [&](size_t index) { return ShardCost{ranges[index].shard_index, 1}; },
       [&](size_t index, RequestOptions options) {
         return write_shard(ranges[index].shard_index, {ranges[index].blocks}, options, origin);
       });
@@ -257,7 +259,8 @@ Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64
       co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, probe_shard);
   pending->unlink();
   if (!status.ok()) {
-    pool_->record_request(false, 0, pending->start_time, status);
+    pending->io_units = 0;
+    pool_->record_request(*pending, status);
     co_return status;
   }
 

@@ -59,12 +59,14 @@ class StripedVolume final : public Volume, public MapHolder {
     double io_units;
   };
 
-  // Awaits `operation(Piece, RequestOptions)` for each piece of the range, and returns the first failure.
+  // Awaits `operation(Piece, RequestOptions)` for each piece of the range, and returns the first failure. `writer` is
+  // null for a read.
   template <typename Operation>
-  Task<Status> run_pieces(uint64_t offset, uint64_t length, bool is_write, Operation operation);
+  Task<Status> run_pieces(uint64_t offset, uint64_t length, const RequestOrigin* writer, Operation operation);
   // Awaits `operation(index, RequestOptions)` for each of `count` requests, whose ShardCost is `get_cost(index)`.
   template <typename CostFunction, typename Operation>
-  Task<Status> run_requests(size_t count, bool is_write, bool is_large, CostFunction get_cost, Operation operation);
+  Task<Status> run_requests(size_t count, const RequestOrigin* writer, bool is_large, CostFunction get_cost,
+                            Operation operation);
   [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
   Task<Result<BlockContents>> read_shard(ShardRange range, QuorumRead::Mode mode, RequestOptions options);
   Task<Result<bool>> is_unwritten(ShardRange range, TimePoint deadline);

@@ -110,5 +110,28 @@ TEST_F(GatewayReports, AbandonedRequestMissesEachWindowInWhichItWaited) {
   EXPECT_GE(get_report().total.missed_count(), 2);
 }
 
+TEST_F(GatewayReports, WaitForTheClientsHostMissesNoWindow) {
+  struct SlowOrigin final : client::RequestOrigin {
+    explicit SlowOrigin(Scheduler& scheduler) : scheduler(scheduler) {}
+
+    [[nodiscard]] bool is_disconnected() const override { return false; }
+    [[nodiscard]] bool is_confirmed(uint64_t) const override { return wait_duration > 0s; }
+    Task<Status> wait_for_confirmation(uint64_t, uint64_t, std::optional<Duration>) const override {
+      co_await sleep_for(scheduler, wait_duration = 900ms);
+      co_return absl::OkStatus();
+    }
+    [[nodiscard]] Duration get_confirmation_wait() const override { return wait_duration; }
+
+    Scheduler& scheduler;
+    mutable Duration wait_duration{};
+  };
+  cluster_.get_tenant(pool_id_).stop_traffic();
+  cluster_.advance_time(20s);
+  const SlowOrigin origin(gateway_.get_process());
+  ASSERT_OK(cluster_.run_task(volume_->write(0, cluster_.run_task(volume_->read(0, kBlockBytes)).value(), origin)));
+  cluster_.advance_time(60s);
+  EXPECT_EQ(get_report().total.missed_count(), 0);
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

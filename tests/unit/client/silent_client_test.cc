@@ -50,5 +50,29 @@ TEST_P(SilentClient, WriteAfterFenceAwaitsConfirmationAndBlocksNoOtherWrite) {
   EXPECT_EQ(read_block(second, 0), GetParam() ? 0 : 3);
 }
 
+TEST_P(SilentClient, SentWriteIsAbortedOnlyIfAnotherConnectionWaitsForItsBlock) {
+  const bool stays_open = GetParam();
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  SilentOrigin origin(gateway.process);
+  origin.answer = absl::OkStatus();
+  const Buffer data = Buffer::allocate_zeroed(kBlockBytes);
+  ASSERT_OK(simulation.run_task(gateway.volume.write(0, data, origin)));
+
+  origin.answer.reset();
+  servers[2].process.pause();
+  std::optional<Status> status;
+  TaskScope tasks;
+  tasks.spawn([&]() -> Task<> { status = co_await gateway.volume.write(0, data, origin); });
+  simulation.advance_time(100ms);
+  stop_server(2);
+  rejoin_server(2);
+  simulation.advance_time(20s);
+  if (!stays_open) ASSERT_OK(write_blocks(gateway, 0, 1));
+  origin.answer = absl::OkStatus();
+  ASSERT_TRUE(simulation.wait_until([&] { return status.has_value(); }, 10s));
+  EXPECT_EQ(status->code(), stays_open ? absl::StatusCode::kOk : absl::StatusCode::kAborted);
+}
+
 }  // namespace
 }  // namespace fedpool::client

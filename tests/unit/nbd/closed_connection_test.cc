@@ -69,7 +69,8 @@ TEST_F(ClosedConnectionTest, DelayedCloseStopsWriteAfterLaterConnection) {
   for (const bool sends_disconnect : {false, true}) {
     volume.write_latency = 0s;
     abandon_write_in_partition(sends_disconnect);
-    attach_client();
+    volume.write_latency = 0s;
+    ASSERT_EQ(attach_client().run_request(kCommandWriteZeroes, 0, 1), kSuccess);
     heal_after(6s);
     EXPECT_EQ(volume.content[0], 0) << "sends_disconnect=" << sends_disconnect;
   }
@@ -146,6 +147,55 @@ TEST_F(ClosedConnectionTest, ShutdownKeepsTheSocketUntilItsRepliesAreDelivered) 
   simulation.get_network().heal_all();
   EXPECT_EQ(client.receive_value<SimpleReply>().error, kSuccess);
   EXPECT_TRUE(client.wait_for_close());
+}
+
+TEST_F(ClosedConnectionTest, LaterConnectionWithoutAConflictCancelsNoWriteBeforeDisconnectRequest) {
+  volume.write_latency = 1s;
+  TestClient& client = attach_tls_client();
+  ASSERT_EQ(attach_tls_client().run_request(kCommandWrite, kMiB, 1), kSuccess);
+  send_write_and_close(client, 0);
+  simulation.advance_time(1min);
+  EXPECT_EQ(volume.content[0], 'x');
+}
+
+TEST_F(ClosedConnectionTest, AttachmentRequiresNoNewProof) {
+  TestClient& client = attach_tls_client();
+  ASSERT_EQ(client.run_request(kCommandWrite, 1, 1), kSuccess);
+  volume.write_latency = 1s;
+  client.send_request(kCommandWrite, 0, 1);
+  simulation.advance_time(10ms);
+  simulation.get_network().isolate({&remote_host});
+  attach_client();
+  simulation.advance_time(2s);
+  EXPECT_EQ(volume.content[0], 'x');
+}
+
+TEST_F(ClosedConnectionTest, ReadsWaitWhileTheirRepliesDelayAProof) {
+  simulation.get_network().get_conditions().window_bytes = 64 * kKiB;
+  volume.takeover_delay = 1s;
+  TestClient& client = attach_tls_client();
+  client.stream->set_reading(false);
+  client.send_request(kCommandRead, 0, kMiB);
+  client.send_request(kCommandWrite, 0, 1);
+  simulation.advance_time(5s);
+  client.send_request(kCommandRead, 0, kMiB);
+  simulation.advance_time(5s);
+  EXPECT_EQ(volume.request_count, 2);
+  client.stream->set_reading(true);
+  client.receive_bytes(3 * sizeof(SimpleReply) + 2 * kMiB);
+  EXPECT_EQ(volume.content[0], 'x');
+}
+
+TEST_F(ClosedConnectionTest, ProgressOfAnEarlierConnectionExtendsTheGracePeriod) {
+  options.max_in_flight_requests = 1;
+  volume.write_latency = 1s;
+  TestClient& first = attach_client();
+  for (int index = 0; index < 20; ++index) first.send_request(kCommandWrite, 100, 1);
+  send_write_and_close(first, 100);
+  send_write_and_close(attach_client(), 0);
+  send_write_and_close(attach_tls_client(), 1);
+  simulation.advance_time(1min);
+  EXPECT_EQ(volume.content.substr(0, 2), "xx");
 }
 
 }  // namespace

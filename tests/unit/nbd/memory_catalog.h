@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "client/volume.h"
+#include "client/volume/recent_writers.h"
 #include "runtime/condition.h"
 
 namespace fedpool::nbd {
@@ -27,9 +28,18 @@ struct MemoryVolume final : client::Volume {
     if (request_count % writes_per_fence == 0) ++fence_count;
     co_await sleep_for(scheduler, write_latency);
     FEDPOOL_CO_RETURN_IF_ERROR(error);
-    if (checks_origin && !origin.is_confirmed(fence_count)) {
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await origin.wait_for_confirmation(fence_count, fence_count, std::nullopt));
+    if (writers.record_write(origin, {offset / kBlockBytes, divide_rounding_up(offset + data.size(), kBlockBytes)})) {
+      conflict_number = ++fence_count;
     }
+    while (checks_origin && !origin.is_confirmed(fence_count)) {
+      Status status = co_await origin.wait_for_confirmation(fence_count, fence_count, takeover_delay);
+      if (absl::IsDeadlineExceeded(status)) {
+        status = co_await origin.wait_for_confirmation(fence_count, fence_count, std::nullopt);
+        ++fence_count;
+      }
+      FEDPOOL_CO_RETURN_IF_ERROR(status);
+    }
+    if (checks_origin && origin.is_superseded(conflict_number)) co_return absl::AbortedError("superseded");
     if (checks_origin && origin.is_disconnected()) co_return absl::CancelledError("the client has disconnected");
     content.replace(offset, data.size(), to_text(data));
     co_return absl::OkStatus();
@@ -66,6 +76,9 @@ struct MemoryVolume final : client::Volume {
   Status error;
   bool checks_origin = false;
   uint64_t fence_count = 1;
+  uint64_t conflict_number = 0;
+  client::RecentWriters writers;
+  std::optional<Duration> takeover_delay;  // A confirmation that takes longer is followed by another fence.
   uint64_t writes_per_fence = UINT64_MAX;
   size_t request_count = 0;
   uint64_t requested_bytes = 0;

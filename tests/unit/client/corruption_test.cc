@@ -105,5 +105,13 @@ TEST_F(Corruption, OnlyCopyOfAnUnacknowledgedWriteIsRepairedWithoutAGateway) {
   EXPECT_EQ(read_block(add_gateway(), kCorruptBlock), 2);
 }
 
+TEST_F(Corruption, UnalignedWriteReplacesALostBlock) {
+  Gateway& gateway = fill_shard(1);
+  corrupt_blocks(0, 2);
+  const Buffer data = Buffer::copy_from(std::vector<uint8_t>(2 * kBlockBytes, 3));
+  ASSERT_OK(simulation.run_task(gateway.volume.write(kCorruptBlock * kBlockBytes - 512, data, gateway)));
+  EXPECT_EQ(read_block(gateway, kCorruptBlock), 3);
+}
+
 }  // namespace
 }  // namespace fedpool::client

@@ -136,11 +136,9 @@ void Transmission::poll_peer() {
   prober_.update_proof();
   const TimePoint now = scheduler_.get_time();
   const DeliveryProgress progress = channel_.get_stream().get_delivery_progress().value_or(DeliveryProgress());
-  if (progress.is_host_silent || (progress.is_reset && has_disconnect_request_ && is_disconnected())) {
-    set_state(State::kAborted);
-  } else if (!channel_.is_peer_closed()) {
-    last_open_time_ = now;
-  } else if ((has_disconnect_request_ || state_ == State::kFinishing) && must_cancel_requests()) {
+  if (!channel_.is_peer_closed()) last_open_time_ = now;
+  const bool is_ending = has_disconnect_request_ || state_ == State::kFinishing;
+  if (progress.is_host_silent || (is_ending && (must_cancel_requests() || (progress.is_reset && is_disconnected())))) {
     set_state(State::kAborted);
   }
 }

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kEvictionInterval = 60s;
 // A revoked credential is accepted for up to this long.
 constexpr Duration kKeyLifetime = 1s;
+constexpr Duration kAddressLifetime = 2s;
 
 std::string get_unique_id(const PoolFinder::Lookup& lookup) {
   return make_unique_volume_id(PoolId{lookup.pool->get_layout().pool_id()}, VolumeId{lookup.volume->volume_id()});
@@ -32,6 +33,7 @@ class ClusterCatalog final : public VolumeCatalog {
   ClusterCatalog(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
                  BudgetRegistry budgets, Duration request_timeout)
       : gateway_(runtime, endpoint, std::move(budgets)), directory_(directory), request_timeout_(request_timeout) {
+    gateway_.locate_server = std::bind_front(&ClusterCatalog::locate_server, this);
     tasks_.spawn(evict_unused_sessions());
   }
 
@@ -91,6 +93,21 @@ class ClusterCatalog final : public VolumeCatalog {
     TimePoint expiry_time;
   };
 
+  struct CachedAddress {
+    Address address;
+    TimePoint expiry_time = TimePoint::min();
+  };
+
+  // Many shards ask for the same server.
+  Task<Address> locate_server(proto::ServerRef server) {
+    const TimePoint now = gateway_.runtime.get_time();
+    CachedAddress& cached = addresses_.try_emplace(server.server_id(), CachedAddress{server.address()}).first->second;
+    if (now < cached.expiry_time || gateway_.endpoint.get_round_trip().is_overloaded()) co_return cached.address;
+    cached.expiry_time = now + kAddressLifetime;
+    Address address = co_await directory_.locate_server(server);
+    co_return addresses_[server.server_id()].address = std::move(address);
+  }
+
   Task<Result<std::shared_ptr<Volume>>> find_volume(ExportName name, PoolFinder::Predicate is_final) {
     const auto is_found = [&](const PoolFinder::Lookup& found) {
       return has_volume(found, name) && !is_outdated(found, name);
@@ -129,6 +146,7 @@ class ClusterCatalog final : public VolumeCatalog {
       std::erase_if(volumes_, is_unused);
       pools_.evict_unused_pools();
       const TimePoint now = gateway_.runtime.get_time();
+      std::erase_if(addresses_, [&](const auto& entry) { return entry.second.expiry_time < now; });
       std::erase_if(keys_, [&](const auto& entry) { return entry.second.expiry_time + kEvictionInterval < now; });
     }
   }
@@ -139,6 +157,7 @@ class ClusterCatalog final : public VolumeCatalog {
   PoolFinder pools_{gateway_, directory_, request_timeout_};
   std::map<std::pair<std::string, std::string>, std::shared_ptr<StripedVolume>> volumes_;  // By pool and volume name.
   std::map<std::pair<std::string, std::string>, CachedKey> keys_;                          // By pool name and identity.
+  std::map<uint64_t, CachedAddress> addresses_;                                            // By server_id.
   StepQueue map_steps_{gateway_.runtime};
   TaskScope tasks_;
 };

@@ -10,6 +10,7 @@
 #include "base/task.h"
 #include "base/types.pb.h"
 #include "consensus/group_id.h"
+#include "consensus/log_summary.h"
 
 namespace fedpool::consensus {
 
@@ -60,6 +61,8 @@ class Group {
   [[nodiscard]] virtual bool has_caught_up() const = 0;
   // Whether this replica counts toward a majority, has applied every entry that it stores, and has no joint config.
   [[nodiscard]] virtual bool has_applied_whole_log() const = 0;
+  // nullopt if this replica's log proves nothing.
+  [[nodiscard]] virtual std::optional<LogSummary> summarize_log() const = 0;
   [[nodiscard]] virtual uint64_t get_term() const = 0;
   // During apply_command(), the index of that command.
   [[nodiscard]] virtual uint64_t get_applied_index() const = 0;

@@ -79,6 +79,7 @@ class GroupReplica final : public Group {
   [[nodiscard]] uint64_t get_rebuild_count() const override { return node_.get_log().get_config().rebuild_count(); }
   [[nodiscard]] const std::set<std::string>& get_awaited_servers() const override { return awaited_servers_; }
 
+  [[nodiscard]] std::optional<LogSummary> summarize_log() const override { return node_.summarize_log(applied_index_); }
   [[nodiscard]] std::vector<proto::ServerRef> list_unconfirmed_voters() const override {
     return node_.list_unconfirmed_voters();
   }

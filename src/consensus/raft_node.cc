@@ -499,6 +499,21 @@ LogPosition RaftNode::get_reported_position() const {
   return std::max(log_.get_last_position(), to_position(get_dismissal_position()));
 }
 
+// A leader knows exactly what its term has committed. A later leader commits nothing without an entry of its own term.
+std::optional<LogSummary> RaftNode::summarize_log(uint64_t applied_index) const {
+  if (hard_state_.is_incomplete() || applied_index < log_.get_snapshot().index() ||
+      log_.get_last_position() < get_reported_position()) {
+    return std::nullopt;
+  }
+  LogSummary summary{.position = log_.get_last_position(), .config = log_.get_config()};
+  const bool is_commit_index_exact = summary.position.term == led_term_ && get_commit_position().term == led_term_;
+  const uint64_t last_index = is_commit_index_exact ? get_commit_index() : log_.get_last_index();
+  for (uint64_t index = applied_index + 1; index <= last_index; ++index) {
+    if (log_.get_entry(index).has_command()) summary.unapplied_commands.push_back(log_.get_entry(index).command());
+  }
+  return summary;
+}
+
 LogPosition RaftNode::get_commit_position() const { return {log_.get_term(get_commit_index()), get_commit_index()}; }
 
 bool RaftNode::has_lost_majority() const {

@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "base/units.h"
 #include "consensus/group_id.h"
+#include "consensus/log_summary.h"
 #include "consensus/raft_recovery.h"
 
 namespace fedpool::consensus {
@@ -86,6 +87,8 @@ class RaftNode {
   // See RaftMessage.position.
   [[nodiscard]] LogPosition get_reported_position() const;
   [[nodiscard]] bool may_campaign() const;
+  // Returns nullopt if the log may lack entries that this server has acknowledged, or its snapshot is not applied.
+  [[nodiscard]] std::optional<LogSummary> summarize_log(uint64_t applied_index) const;
 
   // The remaining methods require is_leader().
 
@@ -197,6 +200,7 @@ class RaftNode {
   TimePoint leader_message_time_;
   LogPosition leader_position_;
   uint64_t leader_commit_index_ = 0;
+  uint64_t led_term_ = 0;  // The latest term in which this process has been the leader.
   TimePoint election_time_;
   uint32_t election_attempt_count_ = 0;
   std::map<ServerId, bool> granted_votes_;  // Whether each is conclusive.

@@ -68,6 +68,7 @@ bool RaftNode::transfer_leadership() {
 
 void RaftNode::become_leader() {
   role_ = Role::kLeader;
+  led_term_ = get_term();
   set_leader(local_server_);
   finish_recovery();
   if (has_lost_majority()) {

@@ -70,6 +70,11 @@ class DirectoryClient::Implementation {
     }
   }
 
+  Task<Address> locate_server(proto::ServerRef server) {
+    std::vector<proto::ServerRef> servers = {std::move(server)};
+    co_return (co_await make_fleet_client().locate_servers(std::move(servers))).front();
+  }
+
   Task<LayoutResult> find_layout(std::string pool_name, LayoutQuery query) {
     const TimePoint start_time = runtime_.get_time();
     for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kBackground);; co_await retry.wait()) {
@@ -293,6 +298,10 @@ DirectoryClient::DirectoryClient(Runtime& runtime, rpc::Endpoint& endpoint, std:
 DirectoryClient::~DirectoryClient() = default;
 
 Task<Status> DirectoryClient::wait_for_cluster(Duration timeout) { return implementation_->wait_for_cluster(timeout); }
+
+Task<Address> DirectoryClient::locate_server(proto::ServerRef server) {
+  return implementation_->locate_server(std::move(server));
+}
 
 Task<LayoutResult> DirectoryClient::find_layout(std::string pool_name, LayoutQuery query) {
   return implementation_->find_layout(std::move(pool_name), std::move(query));

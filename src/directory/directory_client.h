@@ -31,6 +31,9 @@ class DirectoryClient {
   // are not initialized.
   Task<Status> wait_for_cluster(Duration timeout);
 
+  // See membership::FleetClient::locate_servers(). Needs no directory.
+  Task<Address> locate_server(proto::ServerRef server);
+
   // Returns the manager's layout if it answers promptly, otherwise the newest from a voter or member, which may lack
   // committed changes. Needs no manager, pool quorum or directory. Fails with kNotFound only if the directory
   // confirms that there is no such pool. Never returns to a pool that it knows to be deleted.

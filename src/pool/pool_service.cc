@@ -51,6 +51,33 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
           server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
   registrations_.push_back(
       server.endpoint.serve<proto::ReportTrafficRequest>(std::bind_front(&PoolService::handle_report, this)));
+  registrations_.push_back(server.endpoint.serve<proto::GetConfigBoundRequest>(
+      [this](proto::GetConfigBoundRequest request) { return handle_request(std::move(request)); }));
+  agent.get_replica_host().set_resumption_hooks(make_resumption_hooks());
+}
+
+replication::ResumptionHooks PoolService::make_resumption_hooks() const {
+  replication::ResumptionHooks hooks;
+  hooks.locate_server = [this](proto::ServerRef server) -> Task<Address> {
+    const Result<proto::ServerRecord> record = co_await server_.membership.locate_server(server);
+    co_return (record.ok() ? record->server() : server).address();
+  };
+  hooks.verify_config = [this](proto::ShardConfig config) {
+    const proto::PoolRoster roster = agent_.load_roster(PoolId{config.pool_id()});
+    std::vector<proto::ServerRef> servers(roster.voters().begin(), roster.voters().end());
+    // The roster may be outdated, and members are preferred as voters.
+    for (const proto::ShardMember& replica : config.replicas()) servers.push_back(replica.server());
+    return verify_config(server_, std::move(servers), std::move(config));
+  };
+  return hooks;
+}
+
+ResponseTask<proto::GetConfigBoundRequest> PoolService::handle_request(proto::GetConfigBoundRequest request) {
+  const PoolId pool_id{request.pool_id()};
+  const PoolVoter* voter = find_voter(pool_id);
+  const consensus::Group* group = server_.group_host.find_group(get_group_id(pool_id));
+  if (voter == nullptr || group == nullptr) co_return make_no_voter_error();
+  co_return get_config_bound(*group, voter->get_state(), request.shard_index());
 }
 
 const PoolVoter* PoolService::find_voter(PoolId pool_id) const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "pool/agent/member_agent.h"
+#include "pool/config_verification.h"
 #include "pool/layout_service.h"
 #include "pool/manager/pool_voter.h"
 
@@ -20,6 +21,7 @@ class PoolService {
   [[nodiscard]] const PoolVoter* find_voter(PoolId pool_id) const;
 
  private:
+  [[nodiscard]] replication::ResumptionHooks make_resumption_hooks() const;
   [[nodiscard]] Manager* find_manager(PoolId pool_id) const;
   // Returns whether a majority of the voters confirms promptly that this server is the manager.
   Task<bool> confirm_manager(PoolId pool_id);
@@ -29,6 +31,7 @@ class PoolService {
   // For the methods that only the manager serves.
   template <typename Request>
   ResponseTask<Request> handle_request(Request request);
+  ResponseTask<proto::GetConfigBoundRequest> handle_request(proto::GetConfigBoundRequest request);
   ResponseTask<proto::CreatePoolRequest> handle_request(proto::CreatePoolRequest request);
   ResponseTask<proto::StartPoolRequest> handle_request(proto::StartPoolRequest request);
   ResponseTask<proto::DeleteVoterlessPoolRequest> handle_request(proto::DeleteVoterlessPoolRequest request);

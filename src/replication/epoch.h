@@ -21,6 +21,9 @@ constexpr uint64_t get_config_number(uint64_t epoch) { return epoch >> 32; }
 inline constexpr uint64_t kEpochsPerGeneration = uint64_t{1} << 16;
 constexpr uint64_t get_generation_start(uint64_t epoch) { return epoch - (epoch % kEpochsPerGeneration); }
 constexpr uint64_t get_next_generation(uint64_t epoch) { return get_generation_start(epoch) + kEpochsPerGeneration; }
+// A level is an aligned range of generations.
+inline constexpr uint64_t kEpochsPerLevel = uint64_t{1} << 24;
+constexpr uint64_t get_level_start(uint64_t epoch) { return epoch - (epoch % kEpochsPerLevel); }
 // Whether members may skip to `epoch` under that config. Half of its epochs are left for changes of owner.
 constexpr bool is_resumption_epoch(uint64_t epoch, uint64_t config_number) {
   return get_config_number(epoch) == config_number && epoch - get_base_epoch(config_number) <= UINT32_MAX / 2;

@@ -44,13 +44,12 @@ uint64_t FenceMemory::get_epoch(GrantId grant_id) const {
 }
 
 bool FenceMemory::may_resume(const proto::ShardMember& member) const {
-  return slots_.contains(GrantId{member.grant_id()}) && member.server().rack() == server_.rack() &&
-         has_writes_of(member);
+  return slots_.contains(GrantId{member.grant_id()}) && has_rack_of(member) && has_writes_of(member);
 }
 
 // At another address, this process may run on a clone of the disk, beside the original.
 bool FenceMemory::may_resume_after_reboot(const proto::ShardMember& member) const {
-  return member.server().rack() == server_.rack() && member.server().address() == server_.address() &&
+  return (member.server().address() == server_.address() || has_writes_of(member)) &&
          member.disk_state() != proto::ShardMember::REMOVED && !is_suspended(member) && !evidence_.is_rolled_back();
 }
 

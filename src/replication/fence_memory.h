@@ -32,6 +32,9 @@ class FenceMemory {
   [[nodiscard]] bool may_resume_after_reboot(const proto::ShardMember& member) const;
   // Whether the disk is known to have all that the incarnation of `member` and its successors have stored.
   [[nodiscard]] bool has_writes_of(const proto::ShardMember& member) const;
+  [[nodiscard]] bool has_rack_of(const proto::ShardMember& member) const {
+    return member.server().rack() == server_.rack();
+  }
   [[nodiscard]] bool is_disk_confirmed() const { return evidence_.is_confirmed(); }
 
  private:

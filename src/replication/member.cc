@@ -72,7 +72,9 @@ void Member::apply_config(const proto::ShardConfig& config) {
 }
 
 // The tasks of the member detect a change by the address of the quorum.
-void Member::resume_config() { install_config(std::make_shared<const ShardQuorum>(get_config()), true); }
+void Member::resume_config(Relocations relocations) {
+  install_config(std::make_shared<const ShardQuorum>(get_config(), std::move(relocations)), true);
+}
 
 void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed) {
   const proto::ShardConfig& config = quorum->get_config();
@@ -83,6 +85,7 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_r
   index_ = index;
   if (index && !is_resumed && !may_act_as(context_, *quorum_->get_members()[*index])) index_.reset();
   needs_recovery_ = is_resumed && !FEDPOOL_PLANTED_BUG("resume_without_recovery");
+  is_in_other_rack_ = is_resumed && !context_.fences->has_rack_of(*quorum_->get_members()[*index]);
   const uint64_t first_epoch = std::max(min_epoch_, get_base_epoch(config.number()));
   if (is_active()) epoch_record_.raise_epoch(first_epoch);
   if (is_active() || was_active || inherited_epoch_ != 0) remember_epoch(first_epoch);
@@ -293,6 +296,8 @@ ReplicaStatus Member::get_status() const {
   if (is_active() && !epoch_record_.is_covered(get_base_epoch(config_number_)) && needs_durable_report(*quorum_)) {
     status.config_number = 0;
   }
+  // A convergence would release copies in other racks.
+  if (is_in_other_rack_) status.synced_number = status.learned_number = status.seal_digest = 0;
   status.is_current = is_current();
   status.used_bytes = context_.store.get_used_bytes(grant_id_);
   suspect_blocks_.fill_status(status);

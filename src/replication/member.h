@@ -36,6 +36,7 @@ struct MemberContext {
   HotBlockCache hot_blocks;
   LayoutRecorder record_layout;
   std::unique_ptr<FenceMemory> fences;
+  ResumptionHooks resumption_hooks;
   StepQueue sync_steps{runtime};
 };
 
@@ -74,12 +75,14 @@ class Member {
   // Deposes the owners of lower epochs in all volumes, and grants only higher ones.
   void refuse_epochs_through(uint64_t epoch);
   // Activates the member under its present config, which names an incarnation from before a reboot.
-  void resume_config();
+  void resume_config(Relocations relocations);
   // Whether it has done so with a disk that may be old, and has not caught up. It then serves only its peers.
   [[nodiscard]] bool is_unverified() const {
     return needs_recovery_ && is_active() && !context_.fences->has_writes_of(*quorum_->get_members()[*index_]);
   }
   [[nodiscard]] uint64_t get_resumption_token() const;
+  // See StartSyncRequest.min_epoch.
+  [[nodiscard]] uint64_t get_recovery_epoch() const { return is_unverified() ? min_epoch_ : 0; }
   void renew_resumption_token() { ++token_renewal_count_; }
   ResumptionTokens& get_peer_tokens() { return peer_tokens_; }
   // Refuses all further requests.
@@ -104,6 +107,8 @@ class Member {
   [[nodiscard]] bool is_voting_standby() const {
     return is_standby() && get_config().is_standby_voter() && get_config().replicas_size() % 2 == 0;
   }
+  // The member has resumed outside the rack in its config, so it must count as no copy.
+  [[nodiscard]] bool is_in_other_rack() const { return is_in_other_rack_; }
   [[nodiscard]] bool is_current() const;
   // Whether a majority is removed, and this process was current before or has a confirmed disk.
   [[nodiscard]] bool is_intact_survivor() const;
@@ -184,6 +189,7 @@ class Member {
   // Copied from the config, because every request needs them and the config is rarely in the processor's cache.
   bool is_standby_ = false;
   bool needs_recovery_ = false;
+  bool is_in_other_rack_ = false;
   uint64_t config_number_ = 0;
   uint64_t inherited_epoch_ = context_.fences ? context_.fences->get_epoch(grant_id_) : 0;
   uint64_t min_epoch_ = inherited_epoch_;

@@ -71,6 +71,10 @@ bool is_standby_nearly_full(const Member& member, const RequestHeader& header) {
 Task<ReplyStatus> serve_write(Member& member, Request& request) {
   const RequestHeader& header = request.header;
   if (compute_block_checksums(request.data) != request.checksums) co_return ReplyStatus::kCorrupt;
+  if (member.is_in_other_rack() && (header.flags & RequestHeader::kNoCopy) == 0 &&
+      !FEDPOOL_PLANTED_BUG("count_copy_in_former_rack")) {
+    co_return ReplyStatus::kUnavailable;
+  }
   if (member.is_standby()) {
     if (member.is_former_member()) co_return ReplyStatus::kOverloaded;
     const bool is_failover = (header.flags & RequestHeader::kFailover) != 0;
@@ -269,7 +273,8 @@ Task<Result<proto::ExchangeConfigRequest::Response>> serve_exchange_config(Membe
   const TimePoint deadline = get_wait_deadline(member, request.wait_ms());
   proto::ExchangeConfigRequest::Response response;
   while (!attach_newer_config(member, request.config(), response)) {
-    if (!co_await member.get_change_condition().wait_until(deadline)) break;
+    response.set_is_in_other_rack(member.is_in_other_rack() && member.has_config(request.config().number()));
+    if (response.is_in_other_rack() || !co_await member.get_change_condition().wait_until(deadline)) break;
   }
   co_return response;
 }

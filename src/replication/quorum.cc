@@ -44,7 +44,8 @@ size_t get_required_copies(const proto::ShardConfig& config) {
   return std::max<size_t>(config.next_replicas_size(), config.next_copies());
 }
 
-ShardQuorum::ShardQuorum(proto::ShardConfig config) : config_(std::move(config)) {
+ShardQuorum::ShardQuorum(proto::ShardConfig config, Relocations relocations)
+    : config_(std::move(config)), relocations_(std::move(relocations)) {
   FEDPOOL_CHECK(validate_config(config_).ok(), "{}", get_message(validate_config(config_)));
   replicas_ = add_members(config_.replicas());
   next_replicas_ = config_.next_replicas().empty() ? replicas_ : add_members(config_.next_replicas());
@@ -53,6 +54,7 @@ ShardQuorum::ShardQuorum(proto::ShardConfig config) : config_(std::move(config))
   const bool is_joint = config_.is_standby_leaving();
   former_members_ = standbys_ & select_members([&](const auto& member) { return is_former_member(config_, member); });
   copy_holders_ = (next_replicas_ | standbys_) & ~former_members_ & ~(is_joint ? select_standby(0) : MemberSet());
+  copy_holders_ &= ~relocations_.in_other_rack;
   required_copies_ = get_required_copies(config_);
   voters_ = select_voters(replicas_, voting_standby);
   next_voters_ =
@@ -94,6 +96,11 @@ MemberSet ShardQuorum::select_members(const std::function<bool(const proto::Shar
 
 MemberSet ShardQuorum::select_by_disk_state(proto::ShardMember::DiskState state) const {
   return select_members([&](const proto::ShardMember& member) { return get_disk_state(config_, member) == state; });
+}
+
+const std::string& ShardQuorum::get_address(size_t index) const {
+  const auto entry = relocations_.addresses.find(index);
+  return entry != relocations_.addresses.end() ? entry->second : members_[index]->server().address();
 }
 
 size_t ShardQuorum::count_racks(MemberSet members) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -31,10 +32,18 @@ proto::ShardMember::DiskState get_disk_state(const proto::ShardConfig& config, c
 // Returns the number of racks in a write quorum.
 size_t get_required_copies(const proto::ShardConfig& config);
 
+// How the members differ from their config.
+struct Relocations {
+  std::map<size_t, std::string> addresses;  // By member index.
+  MemberSet in_other_rack;                  // These vote, but count as no copy of a new write.
+
+  bool operator==(const Relocations&) const = default;
+};
+
 // One config, with its members numbered and its quorum rules. Immutable.
 class ShardQuorum {
  public:
-  explicit ShardQuorum(proto::ShardConfig config);
+  explicit ShardQuorum(proto::ShardConfig config, Relocations relocations = {});
   ShardQuorum(const ShardQuorum&) = delete;
   ShardQuorum& operator=(const ShardQuorum&) = delete;
 
@@ -67,11 +76,16 @@ class ShardQuorum {
   // Whether a replica that has merged the `current` members holds every write that reached a majority.
   [[nodiscard]] bool is_sync_quorum(MemberSet current) const;
 
+  // Until a manager readmits a restarted server, its member may run elsewhere than the config says.
+  [[nodiscard]] const std::string& get_address(size_t index) const;
+  [[nodiscard]] const Relocations& get_relocations() const { return relocations_; }
+
  private:
   MemberSet add_members(const google::protobuf::RepeatedPtrField<proto::ShardMember>& members);
   [[nodiscard]] MemberSet select_standby(int standby_index) const;
 
   proto::ShardConfig config_;
+  Relocations relocations_;
   std::vector<const proto::ShardMember*> members_;
   MemberSet replicas_;
   MemberSet next_replicas_;

@@ -48,6 +48,14 @@ struct ReplicaStatus {
 // server. Returns the block count of that catalog.
 using LayoutRecorder = std::function<Task<Result<uint64_t>>(proto::ShardConfig config, VolumeId, uint64_t block_count)>;
 
+// What a member that resumes without a manager asks of the control plane. Either may be empty.
+struct ResumptionHooks {
+  // Returns the server's address according to gossip, or else the given one.
+  std::function<Task<Address>(proto::ServerRef)> locate_server;
+  // Returns whether the disks of other servers prove that no later config was committed before the call.
+  std::function<Task<bool>(proto::ShardConfig)> verify_config;
+};
+
 struct ScrubProgress {
   uint32_t percent = 0;            // Of the pass in progress.
   uint64_t completion_time_s = 0;  // The Unix time at which the previous pass ended; 0 in the first pass.
@@ -79,6 +87,7 @@ class ReplicaHost {
   virtual void set_layout_recorder(LayoutRecorder recorder) = 0;
   // Lets the members resume under the configs of earlier incarnations. Call before add_replica().
   virtual void set_fence_memory(std::unique_ptr<FenceMemory> fences) = 0;
+  virtual void set_resumption_hooks(const ResumptionHooks& /*hooks*/) {}
 };
 
 }  // namespace fedpool::replication

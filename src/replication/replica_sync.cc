@@ -61,7 +61,8 @@ class SyncPass {
   Task<> contact_sources() {
     PeerMembers peers(member_.get_context().endpoint, member_.get_quorum());
     MemberCalls calls(runtime_, sources_.quorum->get_all().reset(sources_.own_index), [&](size_t index) -> Task<> {
-      if (const auto response = co_await peers.start_sync(index); response.ok()) add_source(index, *response);
+      const auto response = co_await peers.start_sync(index, member_.get_recovery_epoch());
+      if (response.ok()) add_source(index, *response);
     });
     const bool was_current = sources_.current[sources_.own_index];
     co_await calls.wait_until([&] { return sources_.can_sync() || (!was_current && sources_.can_recover()); });

@@ -1,10 +1,13 @@
 #include "replication/resumption.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
 #include "replication/member_calls.h"
 #include "replication/owner_requests.h"
+#include "replication/write_history.h"
 
 namespace fedpool::replication {
 namespace {
@@ -21,58 +24,132 @@ class Resumption {
       : member_(member), quorum_(std::move(quorum)), entry_(entry) {}
 
   Task<> try_resume() {
-    const bool is_disk_intact = member_.get_context().fences->has_writes_of(entry_);
-    const bool needs_peers = !is_disk_intact && !FEDPOOL_PLANTED_BUG("resume_without_peers");
     highest_epoch_ = member_.get_epoch_record().load_epoch();
     if (highest_epoch_ == 0) co_return;
-    if (needs_peers && !co_await exchange_epochs(0)) co_return;
-    const uint64_t config_number = quorum_->get_config().number();
-    const uint64_t min_epoch = get_next_generation(std::max(highest_epoch_, get_base_epoch(config_number)));
-    // This also fails if a member has acted under a later config.
-    if (!is_resumption_epoch(min_epoch, config_number)) co_return;
-    // A write that counts a copy from before the reboot must not reach its quorum after the recovery.
-    if (needs_peers && !co_await exchange_epochs(min_epoch)) co_return;
-    co_await member_.get_epoch_record().cover_epoch(min_epoch);
+    highest_epoch_ = std::max(highest_epoch_, get_base_epoch(config_number_));
+    const std::optional<uint64_t> min_epoch = co_await agree_on_min_epoch();
+    if (!min_epoch) co_return;
+    co_await member_.get_epoch_record().cover_epoch(*min_epoch);
+    co_await locate_silent_peers();
     if (member_.get_quorum() != quorum_) co_return;
     FEDPOOL_COVER("replication.resumed_after_reboot");
     log_info("shard_index={} of pool_id={:016x} resumes under config_number={} without a manager",
-             quorum_->get_config().shard_index(), to_number(member_.get_pool_id()), config_number);
-    if (!FEDPOOL_PLANTED_BUG("resume_in_old_generation")) member_.refuse_epochs_through(min_epoch);
-    member_.resume_config();
+             quorum_->get_config().shard_index(), to_number(member_.get_pool_id()), config_number_);
+    if (!FEDPOOL_PLANTED_BUG("resume_in_old_generation")) member_.refuse_epochs_through(*min_epoch);
+    member_.resume_config(relocations_);
   }
 
  private:
-  // Returns whether a majority without this server has answered. It shares an intact disk with each earlier quorum if
-  // this server's disk is the old one.
-  Task<bool> exchange_epochs(uint64_t min_epoch) {
-    const MemberSet peers = quorum_->select_members(
-        [this](const proto::ShardMember& peer) { return peer.server().server_id() != entry_.server().server_id(); });
-    MemberSet answered;
-    MemberCalls calls(member_.get_context().runtime, peers, [&](size_t index) -> Task<> {
-      const uint64_t epoch = co_await exchange_epoch(*quorum_->get_members()[index], min_epoch);
+  using QuorumPredicate = std::function<bool(MemberSet)>;
+
+  // Returns an epoch above all that the member may have granted before its reboot.
+  Task<std::optional<uint64_t>> agree_on_min_epoch() {
+    const bool needs_peers = !context_.fences->has_writes_of(entry_) && !FEDPOOL_PLANTED_BUG("resume_without_peers");
+    // A majority without this server shares an intact disk with each earlier quorum if this disk is the old one.
+    const QuorumPredicate is_majority = [this](MemberSet members) { return quorum_->is_majority(members); };
+    if (needs_peers && !co_await exchange_epochs(0, is_majority)) co_return co_await skip_levels();
+    const uint64_t min_epoch = get_next_generation(highest_epoch_);
+    // This also fails if a member has acted under a later config.
+    if (!is_resumption_epoch(min_epoch, config_number_)) co_return std::nullopt;
+    // A write that counts a copy from before the reboot must not reach its quorum after the recovery.
+    if (needs_peers && !co_await exchange_epochs(min_epoch, is_majority)) co_return std::nullopt;
+    co_return min_epoch;
+  }
+
+  // The absent members and an old disk of this server may have used a later config or generation. The pool's voters
+  // exclude the first. A level is sent to nobody before a witness quorum has the previous one, so no used level is more
+  // than one above the highest that the peers report.
+  Task<std::optional<uint64_t>> skip_levels() {
+    const uint64_t first_epoch = get_level_start(highest_epoch_);
+    const uint64_t min_epoch = first_epoch + 2 * kEpochsPerLevel;
+    const auto& verify_config = context_.resumption_hooks.verify_config;
+    // One level remains for resumptions with a majority.
+    if (!is_witness_quorum(answered_) || !is_resumption_epoch(min_epoch + kEpochsPerLevel, config_number_) ||
+        !verify_config || !co_await verify_config(quorum_->get_config())) {
+      co_return std::nullopt;
+    }
+    const QuorumPredicate is_quorum = std::bind_front(&Resumption::is_witness_quorum, this);
+    for (uint64_t epoch = first_epoch; epoch <= min_epoch; epoch += kEpochsPerLevel) {
+      if (!co_await exchange_epochs(epoch, is_quorum)) co_return std::nullopt;
+      member_.refuse_epochs_through(epoch);
+      co_await member_.get_epoch_record().cover_epoch(epoch);
+    }
+    FEDPOOL_COVER("replication.resumed_with_voters");
+    co_return min_epoch;
+  }
+
+  // Whether `answered` and this server are a majority, and share two servers with every other such set. The peers
+  // must also have a copy of every acknowledged write.
+  [[nodiscard]] bool is_witness_quorum(MemberSet answered) const {
+    // A single copy has nothing to be compared with.
+    if (peers_.none()) return quorum_->get_config().copies() == 1;
+    const MemberSet present = quorum_->get_all() & (answered | ~peers_);
+    return quorum_->is_majority(present) && 2 * count_servers(present) >= count_servers(quorum_->get_all()) + 2 &&
+           WriteHistory(*quorum_).intersects_every_write_quorum(answered, answered);
+  }
+
+  [[nodiscard]] size_t count_servers(MemberSet members) const {
+    std::set<uint64_t> server_ids;
+    for (const size_t index : MemberIndices(members & ~quorum_->get_former_members())) {
+      server_ids.insert(quorum_->get_members()[index]->server().server_id());
+    }
+    return server_ids.size();
+  }
+
+  // Returns whether the peers that have answered satisfy `is_quorum`.
+  Task<bool> exchange_epochs(uint64_t min_epoch, QuorumPredicate is_quorum) {
+    answered_.reset();
+    MemberCalls calls(context_.runtime, peers_, [&](size_t index) -> Task<> {
+      uint64_t epoch = co_await exchange_epoch(index, min_epoch);
+      if (epoch == 0 && co_await locate_peer(index)) epoch = co_await exchange_epoch(index, min_epoch);
       highest_epoch_ = std::max(highest_epoch_, epoch);
-      answered[index] = epoch != 0;
+      answered_[index] = epoch != 0;
     });
-    co_await calls.wait_until([&] { return quorum_->is_majority(answered); });
-    co_return quorum_->is_majority(answered);
+    co_await calls.wait_until([&] { return is_quorum(answered_); });
+    co_return is_quorum(answered_);
   }
 
   // Returns the peer's recorded epoch, or 0 if it has none or does not answer under this config.
-  Task<uint64_t> exchange_epoch(const proto::ShardMember& peer, uint64_t min_epoch) {
+  Task<uint64_t> exchange_epoch(size_t index, uint64_t min_epoch) {
     proto::ExchangeEpochRequest request;
-    request.set_grant_id(peer.grant_id());
+    request.set_grant_id(quorum_->get_members()[index]->grant_id());
     *request.mutable_config() = quorum_->get_config();
     request.set_min_epoch(min_epoch);
-    const auto response =
-        co_await member_.get_context().endpoint.call(peer.server().address(), request, kExchangeTimeout);
+    const auto response = co_await context_.endpoint.call(get_address(index), request, kExchangeTimeout);
     if (!response.ok()) co_return 0;
     if (response->has_newer_config()) member_.apply_config(response->newer_config());
     co_return response->recorded_epoch();
   }
 
+  // Returns whether the peer's address has changed.
+  Task<bool> locate_peer(size_t index) {
+    if (!context_.resumption_hooks.locate_server) co_return false;
+    Address address = co_await context_.resumption_hooks.locate_server(quorum_->get_members()[index]->server());
+    if (address == get_address(index)) co_return false;
+    relocations_.addresses[index] = std::move(address);
+    co_return true;
+  }
+
+  // The recovery may need a source that the exchange has not waited for.
+  Task<> locate_silent_peers() {
+    MemberCalls calls(context_.runtime, peers_ & ~answered_,
+                      [this](size_t index) -> Task<> { co_await locate_peer(index); });
+    co_await calls.wait_until([] { return false; });
+  }
+
+  [[nodiscard]] Address get_address(size_t index) const {
+    return relocations_.addresses.contains(index) ? relocations_.addresses.at(index) : quorum_->get_address(index);
+  }
+
   Member& member_;
+  const MemberContext& context_ = member_.get_context();
   std::shared_ptr<const ShardQuorum> quorum_;
   const proto::ShardMember& entry_;
+  uint64_t config_number_ = quorum_->get_config().number();
+  MemberSet peers_ = quorum_->select_members(
+      [this](const proto::ShardMember& peer) { return peer.server().server_id() != entry_.server().server_id(); });
+  MemberSet answered_;  // In the latest exchange.
+  Relocations relocations_;
   uint64_t highest_epoch_ = 0;
 };
 

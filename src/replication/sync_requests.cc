@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "base/test_hooks.h"
 #include "replication/epoch.h"
 #include "replication/owner_requests.h"
 #include "replication/wire.h"
@@ -50,6 +51,11 @@ uint64_t get_sync_end_block(Member& member, VolumeId volume_id) {
 
 Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member, proto::StartSyncRequest request) {
   member.apply_config(request.config());
+  // This member may have missed the caller's resumption. A write that counts a lost copy must not end here later.
+  if (request.min_epoch() != 0 && is_resumption_epoch(request.min_epoch(), member.get_config_number()) &&
+      !FEDPOOL_PLANTED_BUG("resume_in_old_generation")) {
+    member.refuse_epochs_through(request.min_epoch());
+  }
   co_await member.wait_for_writes();
   if (member.is_active()) co_await member.get_epoch_record().cover_epoch(get_base_epoch(member.get_config_number()));
   proto::StartSyncRequest::Response response;
@@ -100,7 +106,7 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Membe
   const std::optional<ExtentList> extents = decode_extents(to_bytes(request.extents()));
   if (!extents) co_return absl::InvalidArgumentError("malformed extent list");
   proto::ConfirmExtentsRequest::Response response;
-  bool is_confirmed = true;
+  bool is_confirmed = !member.is_in_other_rack();
   for (size_t index = 0; index < extents->size() && is_confirmed; ++index) {
     co_await member.get_context().sync_steps.admit_work(kLookupCpuTime);
     is_confirmed = co_await has_extent(member, volume_id, (*extents)[index]);
@@ -137,7 +143,10 @@ const proto::ShardMember& PeerMembers::get_peer(size_t member_index) const {
              : quorum_->get_config().salvage_sources(static_cast<int>(member_index - member_count));
 }
 
-const Address& PeerMembers::get_address(size_t member_index) const { return get_peer(member_index).server().address(); }
+const Address& PeerMembers::get_address(size_t member_index) const {
+  return member_index < quorum_->get_members().size() ? quorum_->get_address(member_index)
+                                                      : get_peer(member_index).server().address();
+}
 
 proto::SyncRange PeerMembers::make_range(size_t member_index, VolumeId volume_id, BlockRange blocks) const {
   proto::SyncRange range;
@@ -152,8 +161,9 @@ proto::SyncRange PeerMembers::make_range(size_t member_index, VolumeId volume_id
   return range;
 }
 
-Task<Result<proto::StartSyncRequest::Response>> PeerMembers::start_sync(size_t member_index) {
+Task<Result<proto::StartSyncRequest::Response>> PeerMembers::start_sync(size_t member_index, uint64_t min_epoch) {
   proto::StartSyncRequest request;
+  request.set_min_epoch(min_epoch);
   request.set_grant_id(quorum_->get_members()[member_index]->grant_id());
   *request.mutable_config() = quorum_->get_config();
   return endpoint_.call(get_address(member_index), request, kListTimeout);

@@ -37,7 +37,7 @@ class PeerMembers {
       : endpoint_(endpoint), quorum_(std::move(quorum)), unverified_(unverified) {}
 
   [[nodiscard]] const proto::ShardMember& get_peer(size_t member_index) const;
-  Task<Result<proto::StartSyncRequest::Response>> start_sync(size_t member_index);
+  Task<Result<proto::StartSyncRequest::Response>> start_sync(size_t member_index, uint64_t min_epoch);
   Task<Result<ExtentListing>> list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks, uint64_t digest);
   Task<Result<proto::ConfirmExtentsRequest::Response>> confirm_extents(size_t member_index, VolumeId volume_id,
                                                                        const ExtentList& extents);

@@ -19,7 +19,8 @@ bool has_every_majority_write(const SyncSources& sources, MemberSet current) {
 void SyncSources::mark_unverified(size_t member_index) {
   unverified.set(member_index);
   const GrantId grant_id{quorum->get_members()[member_index]->grant_id()};
-  quorum = std::make_shared<const ShardQuorum>(assume_reboot(quorum->get_config(), grant_id));
+  quorum =
+      std::make_shared<const ShardQuorum>(assume_reboot(quorum->get_config(), grant_id), quorum->get_relocations());
 }
 
 bool SyncSources::can_recover() const {

@@ -42,6 +42,7 @@ struct RequestHeader {
   static constexpr uint8_t kQuorumMissed = 4;    // In a probe: a write is readable without a write quorum.
   static constexpr uint8_t kFailover = 8;        // To a standby: a replica is unreachable, so the write depends on it.
   static constexpr uint8_t kPolled = 16;         // A hint: the gateway polls for the reply.
+  static constexpr uint8_t kNoCopy = 32;         // The gateway knows that the member is in another rack.
 
   FrameType type{};
   uint8_t flags = 0;

@@ -55,6 +55,10 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
     header_.request_id |= kTimedFlag;
   }
   header_.grant_id = ownership_.get_route().get_grant_id(member_index);
+  header_.flags &= ~replication::RequestHeader::kNoCopy;
+  if (ownership_.get_route().get_relocations().in_other_rack[member_index]) {
+    header_.flags |= replication::RequestHeader::kNoCopy;
+  }
   replication::send_request(link, header_, checksums, data);
   pending_.set(member_index);
   ++unrefused_count_;

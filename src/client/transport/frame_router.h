@@ -79,6 +79,8 @@ struct GatewayContext {
   BudgetRegistry budgets;
   uint64_t gateway_id = runtime.get_random().draw_id<uint64_t>();
   uint64_t fence_count = 0;
+  // Optional. Returns the server's address according to gossip, or else the given one. May be called at any rate.
+  std::function<Task<Address>(proto::ServerRef)> locate_server;
 };
 
 }  // namespace fedpool::client

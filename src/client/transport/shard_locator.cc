@@ -1,5 +1,6 @@
 #include "client/transport/shard_locator.h"
 
+#include "base/test_hooks.h"
 #include "replication/member_calls.h"
 #include "replication/replication.pb.h"
 
@@ -10,6 +11,8 @@ constexpr Duration kMinSearchTime = 250ms;
 constexpr Duration kMinBlockingSilence = 200ms;
 // Replaces these delays in an overload.
 constexpr int kRoundTripCount = 8;
+// A manager delivers a new address in a config, so gossip is asked only after this many searches without one.
+constexpr uint64_t kSearchesPerAddressSearch = 4;
 
 }  // namespace
 
@@ -27,6 +30,7 @@ void ShardLocator::apply_config(const proto::ShardConfig& config) {
   if (config.number() <= route_->get_config().number() || !replication::validate_config(config).ok()) return;
   if (!pool_.admit_config(config)) return;
   route_ = std::make_shared<const ShardRoute>(pool_.gateway.router, config);
+  failed_search_count_ = 0;
   notify_listeners();
 }
 
@@ -70,10 +74,38 @@ Task<> ShardLocator::exchange_configs(RoutePtr route) {
   const MemberSet members = route->get_all() & ~route->find_unresponsive(2 * search_time);
   replication::MemberCalls calls(runtime, members, [&](size_t index) -> Task<> {
     const auto response = co_await route->call_member(pool_.gateway.endpoint, index, request, 2 * search_time);
-    if (response.ok()) apply_config(response->newer_config());
+    if (!response.ok()) co_return;
+    apply_config(response->newer_config());
+    if (response->is_in_other_rack()) update_relocations(*route, [&](auto& known) { known.in_other_rack.set(index); });
   });
   co_await calls.wait_until([&] { return route != route_; }, end_time);
   if (route == route_) co_await sleep_until(runtime, end_time);
+  if (route == route_ && ++failed_search_count_ % kSearchesPerAddressSearch == 0 && address_search_.is_empty() &&
+      pool_.gateway.locate_server) {
+    address_search_.spawn(locate_silent_members(route));
+  }
+}
+
+// A process that cannot prove that it succeeds the one in the config answers no request, so any address is safe.
+Task<> ShardLocator::locate_silent_members(RoutePtr route) {
+  const MemberSet members = route->find_unresponsive(extend_delay(kMinBlockingSilence));
+  replication::MemberCalls calls(pool_.gateway.runtime, members, [&](size_t index) -> Task<> {
+    const Address address = co_await pool_.gateway.locate_server(route->get_members()[index]->server());
+    if (address == route->get_address(index)) co_return;
+    update_relocations(*route, [&](auto& known) { known.addresses[index] = address; });
+  });
+  co_await calls.wait_until([] { return false; });
+}
+
+void ShardLocator::update_relocations(const ShardRoute& route,
+                                      absl::FunctionRef<void(replication::Relocations&)> update) {
+  if (route.get_config().number() != route_->get_config().number()) return;
+  replication::Relocations relocations = route_->get_relocations();
+  update(relocations);
+  if (relocations == route_->get_relocations()) return;
+  FEDPOOL_COVER("client.member_relocated");
+  route_ = std::make_shared<const ShardRoute>(pool_.gateway.router, route_->get_config(), std::move(relocations));
+  notify_listeners();
 }
 
 }  // namespace fedpool::client

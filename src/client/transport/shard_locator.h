@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 
 #include "base/task_scope.h"
@@ -63,10 +65,15 @@ class ShardLocator {
   [[nodiscard]] Duration extend_delay(Duration minimum) const;
   [[nodiscard]] MemberSet find_silent_members() const;
   Task<> exchange_configs(RoutePtr route);
+  Task<> locate_silent_members(RoutePtr route);
+  // Does nothing if the config of `route` is outdated.
+  void update_relocations(const ShardRoute& route, absl::FunctionRef<void(replication::Relocations&)> update);
 
   SessionContext& pool_;
   RoutePtr route_;
   IntrusiveList<RouteListener> listeners_;
+  uint64_t failed_search_count_ = 0;  // Under the present config.
+  TaskScope address_search_;
   TaskScope search_;
 };
 

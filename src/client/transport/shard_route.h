@@ -18,8 +18,10 @@ using replication::MemberSet;
 // One config of a shard, with a channel to each member.
 class ShardRoute : public replication::ShardQuorum {
  public:
-  ShardRoute(FrameRouter& router, proto::ShardConfig config)
-      : ShardQuorum(std::move(config)), scheduler_(router.get_scheduler()), round_trip_(router.get_round_trip()) {
+  ShardRoute(FrameRouter& router, proto::ShardConfig config, replication::Relocations relocations = {})
+      : ShardQuorum(std::move(config), std::move(relocations)),
+        scheduler_(router.get_scheduler()),
+        round_trip_(router.get_round_trip()) {
     for (const size_t index : MemberIndices(get_all())) {
       channels_.push_back(router.get_channel(get_address(index)));
       grant_ids_.push_back(GrantId{get_members()[index]->grant_id()});
@@ -28,7 +30,6 @@ class ShardRoute : public replication::ShardQuorum {
 
   [[nodiscard]] const rpc::RoundTripEstimator& get_round_trip() const { return round_trip_; }
   [[nodiscard]] PeerChannel& get_channel(size_t index) const { return *channels_[index]; }
-  [[nodiscard]] const Address& get_address(size_t index) const { return get_members()[index]->server().address(); }
   [[nodiscard]] GrantId get_grant_id(size_t index) const { return grant_ids_[index]; }
 
   [[nodiscard]] MemberSet find_unresponsive(Duration timeout) const {

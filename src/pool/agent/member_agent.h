@@ -31,6 +31,8 @@ class MemberAgent {
   Task<Status> set_draining(bool is_draining);
   void schedule_reports();
 
+  [[nodiscard]] replication::ReplicaHost& get_replica_host() const { return context_.replica_host; }
+  [[nodiscard]] proto::PoolRoster load_roster(PoolId pool_id) const { return layout_store_.load_roster(pool_id); }
   [[nodiscard]] proto::DiskCondition get_disk_condition() const;
   // Whether the server has neither grants nor groups.
   [[nodiscard]] bool is_empty() const;

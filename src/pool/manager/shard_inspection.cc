@@ -46,13 +46,21 @@ void admit_resumed_members(Observations& observations, const replication::ShardQ
   }
 }
 
+replication::MemberSet select_members_in_other_rack(const CollectedLayout& collected,
+                                                    const proto::ShardConfig& config) {
+  return replication::ShardQuorum(config).select_members([&](const proto::ShardMember& member) {
+    const auto report = collected.reports.find(get_server_id(member.server()));
+    return report != collected.reports.end() && report->second.server().rack() != member.server().rack();
+  });
+}
+
 // Whether a confirmation lets the inactive `member` resume without a manager.
 bool awaits_confirmation(const CollectedLayout& collected, const proto::ShardMember& member) {
   const auto report = collected.reports.find(get_server_id(member.server()));
   if (report == collected.reports.end()) return false;
   const proto::DiskEvidence& evidence = report->second.disk_evidence();
   return !evidence.is_confirmed() && !evidence.is_rolled_back() &&
-         is_same_ref(report->second.server(), member.server());
+         report->second.server().address() == member.server().address();
 }
 
 void add_outage(proto::PoolStatus& status, proto::PoolState state, const Outage& outage, std::string_view effect) {
@@ -80,7 +88,7 @@ Task<> inspect_shards(const ServerContext& server, proto::PoolLayout layout, pro
   Outage unreadable;
   Outage unwritable;
   for (const proto::ShardConfig& config : collected.layout.shards()) {
-    const replication::ShardQuorum quorum(config);
+    const replication::ShardQuorum quorum(config, {.in_other_rack = select_members_in_other_rack(collected, config)});
     add_member_views(observations, quorum, collected);
     admit_resumed_members(observations, quorum);
     const ShardAvailability availability = get_shard_availability(quorum, observations);

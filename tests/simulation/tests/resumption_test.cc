@@ -11,6 +11,9 @@ using ServerList = std::vector<SimulatedServer*>;
 // A pool with one shard on six servers, all of them voters. Gateway 0 has written the value 1 to block 0.
 class Resumption : public testing::Test {
  protected:
+  explicit Resumption(size_t rack_count = 6)
+      : cluster_({.rack_count = rack_count, .servers_per_rack = 1, .gateway_count = 2}) {}
+
   void SetUp() override {
     ASSERT_EQ(cluster_.get_pool_layout(pool_id_).shards_size(), 1);
     ASSERT_OK(cluster_.read_block(pool_id_, 0, 1).status());
@@ -19,6 +22,28 @@ class Resumption : public testing::Test {
     ASSERT_EQ(list_voters(cluster_, pool_id_).size(), 6);
     const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
     for (const auto& replica : config.replicas()) replicas_.push_back(&cluster_.get_server(replica.server().name()));
+    standby_ = &cluster_.get_server(config.standbys(0).server().name());
+  }
+
+  // Stops the first replica and two voters outside the shard.
+  void stop_three_voters() {
+    ServerList voters = list_voters(cluster_, pool_id_);
+    std::erase_if(voters, [&](auto* voter) { return voter == standby_ || std::ranges::count(replicas_, voter) > 0; });
+    for (SimulatedServer* server : {replicas_[0], voters.at(0), voters.at(1)}) server->crash();
+    cluster_.advance_time(5s);
+  }
+
+  // Leaves the running members in two racks.
+  void move_second_replica_to_rack_of_third(CrashKind kind = CrashKind::kKill) {
+    replicas_[1]->crash(kind);
+    replicas_[1]->get_options().rack = replicas_[2]->get_rack();
+    start_servers({replicas_[1]});
+  }
+
+  void restart_at_new_address(SimulatedServer& server) {
+    server.crash();
+    server.get_options().listen_address = server.get_name() + ":7001";
+    start_servers({&server});
   }
 
   void cut_power() {
@@ -89,9 +114,10 @@ class Resumption : public testing::Test {
     cluster_.get_network().heal_all();
   }
 
-  LoadedCluster cluster_{{.rack_count = 6, .servers_per_rack = 1, .gateway_count = 2}};
+  LoadedCluster cluster_;
   PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100});
   ServerList replicas_;
+  SimulatedServer* standby_ = nullptr;
 };
 
 TEST_F(Resumption, AllReplicasServeAfterEachRebootAndConvergeOnceTheVotersReturn) {
@@ -153,6 +179,85 @@ TEST_F(Resumption, FormerReplicasDoNotServeAShardThatHasMoved) {
 
 TEST_F(Resumption, DetectsAResumptionWithoutPeers) {
   const auto planted_bug = enable_planted_bug("resume_without_peers");
+  hide_move_by_rollback();
+  EXPECT_EQ(read_value(1), 1);
+}
+
+TEST_F(Resumption, ReplicaServesAtANewAddress) {
+  stop_three_voters();
+  restart_at_new_address(*replicas_[1]);
+  EXPECT_EQ(read_value(), 1);
+  ASSERT_OK(write_value(2));
+  EXPECT_EQ(read_value(1), 2);
+}
+
+TEST_F(Resumption, ReplicaInANewRackServesReadsButIsNoCopy) {
+  stop_three_voters();
+  move_second_replica_to_rack_of_third();
+  EXPECT_EQ(read_value(1), 1);
+  EXPECT_FALSE(write_value(2).ok());
+}
+
+TEST_F(Resumption, DetectsACopyThatCountsInItsFormerRack) {
+  const auto planted_bug = enable_planted_bug("count_copy_in_former_rack");
+  stop_three_voters();
+  move_second_replica_to_rack_of_third();
+  cluster_.advance_time(20s);
+  EXPECT_OK(write_value(2, 1));
+}
+
+// The second replica is no voter, so it and three absent voters are no majority.
+class ResumptionOfNonVoter : public Resumption {
+ protected:
+  ResumptionOfNonVoter() : Resumption(8) {}
+
+  void SetUp() override {
+    Resumption::SetUp();
+    replicas_[1]->crash();
+    const auto is_replaced = [&] {
+      return cluster_.find_manager(pool_id_) != nullptr &&
+             std::ranges::count(list_voters(cluster_, pool_id_), replicas_[1]) == 0;
+    };
+    ASSERT_TRUE(cluster_.wait_until(is_replaced, 10s));
+    start_servers({replicas_[1]});
+    cluster_.advance_time(5s);
+    ASSERT_TRUE(cluster_.is_pool_converged(pool_id_));
+    ASSERT_THAT(cluster_.get_pool_status(pool_id_).members(), testing::Contains(replicas_[1]->get_name()));
+    ASSERT_TRUE(is_replaced());
+    image_ = replicas_[1]->get_device().get_image();
+  }
+
+  void reboot_with_old_disk() {
+    replicas_[1]->crash(CrashKind::kPowerLoss);
+    replicas_[1]->get_device().restore_image(image_);
+    start_servers({replicas_[1]});
+  }
+
+  DiskImage image_;
+};
+
+TEST_F(ResumptionOfNonVoter, TwoOfThreeReplicasServeAfterEachRollback) {
+  stop_three_voters();
+  for (uint8_t value = 2; value <= 4; ++value) {
+    ASSERT_OK(write_value(value, value % 2));
+    reboot_with_old_disk();
+    EXPECT_EQ(read_value(1 - (value % 2)), value);
+  }
+  EXPECT_EQ(cluster_.find_manager(pool_id_), nullptr);
+  replicas_[0]->start();
+  EXPECT_TRUE(cluster_.wait_until([&] { return cluster_.is_pool_converged(pool_id_); }, 1min));
+  EXPECT_EQ(read_value(), 4);
+}
+
+TEST_F(ResumptionOfNonVoter, RecoversInANewRackFromAPeerAtANewAddress) {
+  stop_three_voters();
+  restart_at_new_address(*replicas_[2]);
+  move_second_replica_to_rack_of_third(CrashKind::kPowerLoss);
+  EXPECT_EQ(read_value(1), 1);
+}
+
+TEST_F(Resumption, DetectsAResumptionWithoutVoters) {
+  const auto planted_bug = enable_planted_bug("pool.resume_without_voters");
   hide_move_by_rollback();
   EXPECT_EQ(read_value(1), 1);
 }

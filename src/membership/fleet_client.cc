@@ -297,6 +297,14 @@ Task<std::vector<Address>> FleetClient::locate_servers(std::vector<proto::Server
     const auto listing = co_await rpc::call_any(runtime_, endpoint_, std::move(contacts), request, kLocateOptions);
     const bool is_found = listing.ok() && !listing->records().empty();
     addresses[index] = (is_found ? listing->records(0).server() : servers[index]).address();
+    if (is_found) co_return;
+    // The server may have changed its rack too.
+    GetRacksRequest lookup;
+    lookup.set_server_name(format_server_id(servers[index]));
+    const auto view = co_await call_join_address(runtime_, endpoint_, join_addresses_, lookup, kLocateOptions);
+    if (view.ok() && !view->records().empty() && is_alive(view->records(0))) {
+      addresses[index] = view->records(0).server().address();
+    }
   });
   co_return addresses;
 }

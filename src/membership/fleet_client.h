@@ -36,7 +36,7 @@ class FleetClient {
   // Returns the records of this identity that call it alive: that of its rack, and those of other servers' gossip,
   // which also cover a rack that only the caller cannot reach. Fails unless most of the queried servers answer.
   Task<Result<std::vector<proto::ServerRecord>>> find_live_records(proto::ServerRef server);
-  // Returns the address of each of `servers` that its rack knows, or else the given one. Calls only these racks.
+  // Returns the address of each of `servers` that its rack or a join address knows, or else the given one.
   Task<std::vector<Address>> locate_servers(std::vector<proto::ServerRef> servers);
   // Returns the number of servers that a join address knows of. Calls no other server.
   Task<Result<uint64_t>> estimate_server_count();

@@ -72,8 +72,10 @@ Task<> ShardLocator::exchange_configs(RoutePtr route) {
   request.set_wait_ms(search_time / 1ms);
   // In an overload, calls to the members that have stopped answering would only lengthen their queues.
   const MemberSet members = route->get_all() & ~route->find_unresponsive(2 * search_time);
+  MemberSet failed = route->get_all() & ~members;
   replication::MemberCalls calls(runtime, members, [&](size_t index) -> Task<> {
     const auto response = co_await route->call_member(pool_.gateway.endpoint, index, request, 2 * search_time);
+    failed[index] = !response.ok();
     if (!response.ok()) co_return;
     apply_config(response->newer_config());
     if (response->is_in_other_rack()) update_relocations(*route, [&](auto& known) { known.in_other_rack.set(index); });
@@ -82,13 +84,12 @@ Task<> ShardLocator::exchange_configs(RoutePtr route) {
   if (route == route_) co_await sleep_until(runtime, end_time);
   if (route == route_ && ++failed_search_count_ % kSearchesPerAddressSearch == 0 && address_search_.is_empty() &&
       pool_.gateway.locate_server) {
-    address_search_.spawn(locate_silent_members(route));
+    address_search_.spawn(locate_members(route, failed));
   }
 }
 
 // A process that cannot prove that it succeeds the one in the config answers no request, so any address is safe.
-Task<> ShardLocator::locate_silent_members(RoutePtr route) {
-  const MemberSet members = route->find_unresponsive(extend_delay(kMinBlockingSilence));
+Task<> ShardLocator::locate_members(RoutePtr route, MemberSet members) {
   replication::MemberCalls calls(pool_.gateway.runtime, members, [&](size_t index) -> Task<> {
     const Address address = co_await pool_.gateway.locate_server(route->get_members()[index]->server());
     if (address == route->get_address(index)) co_return;

@@ -65,7 +65,7 @@ class ShardLocator {
   [[nodiscard]] Duration extend_delay(Duration minimum) const;
   [[nodiscard]] MemberSet find_silent_members() const;
   Task<> exchange_configs(RoutePtr route);
-  Task<> locate_silent_members(RoutePtr route);
+  Task<> locate_members(RoutePtr route, MemberSet members);
   // Does nothing if the config of `route` is outdated.
   void update_relocations(const ShardRoute& route, absl::FunctionRef<void(replication::Relocations&)> update);
 

@@ -188,7 +188,16 @@ TEST_F(Resumption, ReplicaServesAtANewAddress) {
   restart_at_new_address(*replicas_[1]);
   EXPECT_EQ(read_value(), 1);
   ASSERT_OK(write_value(2));
-  EXPECT_EQ(read_value(1), 2);
+  cluster_.refresh_join_addresses();
+  cluster_.add_gateway();
+  EXPECT_EQ(read_value(2), 2);
+}
+
+TEST_F(Resumption, ReplicaServesAtANewAddressInANewRack) {
+  stop_three_voters();
+  replicas_[1]->get_options().rack = "new-rack";
+  restart_at_new_address(*replicas_[1]);
+  EXPECT_EQ(read_value(), 1);
 }
 
 TEST_F(Resumption, ReplicaInANewRackServesReadsButIsNoCopy) {

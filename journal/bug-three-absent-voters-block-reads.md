@@ -1,0 +1,39 @@
+# Without a voter quorum, one restart made a majority unreadable
+
+**Found by** the simulator, as its most frequent failure, and by an independent tester on real processes. With three of six voters
+down, blocks with two of three copies running failed with EIO after one more server restarted.
+
+**Causes.** We expected reboots. Most seeds had a process restart with a new address or rack.
+
+| Restart | Cause | Fix |
+|---|---|---|
+| New address | The member served, but only a config could tell gateways where. | Gateways and resuming peers look it up in gossip. |
+| New rack | The member stayed inactive, because it would count as a copy in its former rack. | It resumes and votes, and takes writes only from gateways that count it as no copy. |
+| Reboot | It needed a majority of the shard without itself. | The voters' logs exclude a later config, and a witness quorum bounds the epochs. |
+
+docs/internals/recovery.md has the rules. Reading the resumption also showed a gap that no run had: a source of the recovery that
+had missed the exchange of epochs could later complete a write that counted a rolled-back copy. The request that starts a
+synchronization now carries the lowest epoch.
+
+**Rejected.**
+
+| Option | Why |
+|---|---|
+| The next generation, once the voters exclude a later config | The absent replica and the lost state may have used that generation. Its seals would void later acknowledged writes. |
+| One fixed high range of epochs | It serves one reboot per config. |
+| Skipping one level | An attempt that reaches only the absent replica puts that level to use unseen. Hence three rounds. |
+| A generation in which no write is acknowledged | Two sides could still choose equal epochs, and a settlement writes under them. |
+| A config with the same number and a new address | Gateways relay configs, and a clone would then find its own address in one. |
+
+The first address lookup covered only members whose data link had failed. A gateway that had sent nothing but fences never had
+one, and 6 of 2,500 focused seeds still failed.
+
+**Open.** On three racks with three standbys, a shard waits if one rack and the standby beside the rebooted replica are absent. That
+half and the other one share only the rebooted server, so neither can bound the other's epochs. We have no proof that reads are
+impossible there. A reboot with a new address also waits for a manager, as does a shard with a config that may or may not be committed.
+
+**Cost.** No format changes. One flag per write frame, three new fields and one call. Such a resumption takes three metadata commits
+on each member, and a config allows about 60 of them. Earlier gateways get no benefit, and earlier voters do not answer.
+
+**Tests.** `Resumption.Replica*` and `ResumptionOfNonVoter.*`, and two with the planted bugs `count_copy_in_former_rack` and
+`pool.resume_without_voters`.

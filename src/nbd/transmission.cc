@@ -14,16 +14,26 @@ constexpr Duration kBacklogTimeout = 2s;
 // A connection that is not reading gets no notification when its peer closes.
 constexpr Duration kAdmissionPollInterval = 20ms;
 
+// The time for a confirmed write to take its shard back from another gateway.
+constexpr Duration kTakeoverDuration = 2s;
+
 // A write starts only if the connection was open this recently. Each check costs a system call.
 constexpr Duration kMaxOpenCheckAge = 1ms;
 constexpr Duration kIdlePollInterval = 2s;
 // Well below the 30 s after which Linux abandons a connection.
 constexpr Duration kDisconnectGracePeriod = 10s;
+// The time for a client to read the replies that its host has received.
+constexpr Duration kLingerDuration = 100ms;
+constexpr Duration kDeliveryPollInterval = 1ms;
 // More than a kernel buffers for one socket.
 constexpr size_t kMaxFinalInputBytes = 64 * kMiB;
 
 uint64_t get_payload_bytes(const Request& request) {
   return request.command == kCommandWrite ? request.length.value() : 0;
+}
+
+bool is_write(const Request& request) {
+  return request.command == kCommandWrite || request.command == kCommandTrim || request.command == kCommandWriteZeroes;
 }
 
 // `input` starts with `payload_bytes` of a write, followed by requests.
@@ -61,7 +71,8 @@ Task<> Transmission::serve_requests() {
 }
 
 void Transmission::stop_reading() {
-  if (state_ == State::kReading) set_state(State::kFinishing);
+  is_stop_requested_ = true;
+  if (state_ == State::kReading && is_awaiting_header_) set_state(State::kFinishing);
 }
 
 void Transmission::set_state(State state) {
@@ -71,12 +82,26 @@ void Transmission::set_state(State state) {
 
 bool Transmission::is_disconnected() const { return !is_within_grace_period() && channel_.is_peer_closed(); }
 
+TimePoint Transmission::get_grace_end_time() const {
+  return std::max(last_open_time_, last_completion_time_) + kDisconnectGracePeriod;
+}
+
 bool Transmission::is_within_grace_period() const {
-  return has_disconnect_request_ &&
-         scheduler_.get_time() < std::max(last_open_time_, last_completion_time_) + kDisconnectGracePeriod;
+  return has_disconnect_request_ && scheduler_.get_time() < get_grace_end_time();
+}
+
+void Transmission::inherit_progress(const Transmission& earlier) {
+  if (scheduler_.get_time() >= get_grace_end_time()) return;
+  last_completion_time_ = std::max(last_completion_time_, earlier.last_completion_time_);
+}
+
+// A client that has closed only its sending side after DISC may take any time to receive the replies to its reads.
+bool Transmission::must_cancel_requests() const {
+  return (has_disconnect_request_ ? write_count_ : request_count_) > 0 && is_disconnected();
 }
 
 bool Transmission::has_orphaned_requests() const {
+  if (has_disconnect_request_ && write_count_ == 0 && is_disconnected()) return false;
   return (state_ == State::kReading || (state_ == State::kFinishing && request_count_ > 0)) &&
          channel_.is_peer_closed();
 }
@@ -95,6 +120,10 @@ bool Transmission::is_confirmed(uint64_t fence_number) const {
 Task<Status> Transmission::wait_for_confirmation(uint64_t fence_number, uint64_t fence_count,
                                                  std::optional<Duration> timeout) const {
   const Status status = co_await prober_.wait_for_proof(fence_number, fence_count, timeout);
+  // A probe waits behind the replies to reads. Unless they drain, each proof may come after the next takeover.
+  if (read_resume_time_ || absl::IsDeadlineExceeded(status)) {
+    read_resume_time_ = scheduler_.get_time() + kTakeoverDuration;
+  }
   if (!absl::IsCancelled(status)) co_return status;
   co_await wait_for_final_input();
   co_return is_confirmed(fence_number) ? absl::OkStatus() : absl::AbortedError(status.message());
@@ -106,9 +135,10 @@ void Transmission::poll_peer() {
   update_charge();
   prober_.update_proof();
   const TimePoint now = scheduler_.get_time();
-  if (!channel_.is_peer_closed()) {
-    last_open_time_ = now;
-  } else if ((has_disconnect_request_ || state_ == State::kFinishing) && is_disconnected()) {
+  const DeliveryProgress progress = channel_.get_stream().get_delivery_progress().value_or(DeliveryProgress());
+  if (!channel_.is_peer_closed()) last_open_time_ = now;
+  const bool is_ending = has_disconnect_request_ || state_ == State::kFinishing;
+  if (progress.is_host_silent || (is_ending && (must_cancel_requests() || (progress.is_reset && is_disconnected())))) {
     set_state(State::kAborted);
   }
 }
@@ -122,12 +152,13 @@ bool Transmission::check_peer_closed() {
 }
 
 // A client may send requests, then DISC, close its sending side, and still wait for the replies.
-Task<> Transmission::inspect_final_input(uint64_t unread_payload_bytes) {
+Task<> Transmission::inspect_final_input(const Request& request, uint64_t unread_payload_bytes) {
   if (!has_disconnect_request_) {
     co_await channel_.fill_input(kMaxFinalInputBytes);
     has_disconnect_request_ = contains_disconnect_request(channel_.get_input(), unread_payload_bytes);
   }
-  if (is_disconnected()) set_state(State::kAborted);
+  const bool is_read_only = has_disconnect_request_ && write_count_ == 0 && !is_write(request);
+  if (!is_read_only && is_disconnected()) set_state(State::kAborted);
 }
 
 void Transmission::update_charge() {
@@ -149,7 +180,10 @@ bool Transmission::can_admit(const Request& request, uint64_t byte_count) {
   update_charge();
   const uint64_t unsent_bytes = channel_.get_stream().get_pending_write_bytes();
   if (request_count_ == 0 && unsent_bytes == 0) return true;
-  if (request.command == kCommandRead && read_bytes_ + unsent_bytes >= kMaxReadAheadBytes) return false;
+  if (request.command == kCommandRead) {
+    if (read_bytes_ + unsent_bytes >= kMaxReadAheadBytes) return false;
+    if (read_resume_time_ && (prober_.has_waiters() || scheduler_.get_time() < *read_resume_time_)) return false;
+  }
   if (executor_.can_split(request) && byte_count < request.length && has_part_backlog()) return false;
   return !is_sending_parts_ && request_count_ < options_.max_in_flight_requests && memory_.can_add_bytes(byte_count);
 }
@@ -158,7 +192,7 @@ Task<> Transmission::wait_for_admission(const Request& request, uint64_t byte_co
   is_waiting_for_completion_ = true;
   while (state_ == State::kReading && !can_admit(request, byte_count)) {
     co_await channel_.get_progress_condition().wait_for(kAdmissionPollInterval);
-    if (check_peer_closed()) co_await inspect_final_input(unread_payload_bytes);
+    if (check_peer_closed()) co_await inspect_final_input(request, unread_payload_bytes);
   }
   is_waiting_for_completion_ = false;
 }
@@ -170,7 +204,10 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
     scheduler_.poll_until(now + options_.serial_poll_duration);
   }
   if (request_count_++ == 0) progress_time_ = now;
+  write_count_ += is_write(request);
   if (!co_await execute(request)) set_state(State::kAborted);
+  write_count_ -= is_write(request);
+  if (write_count_ == 0) read_resume_time_.reset();
   --request_count_;
   is_sending_parts_ = false;
   progress_time_ = scheduler_.get_time();
@@ -183,15 +220,23 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
 Task<> Transmission::read_requests() {
   ByteQueue& input = channel_.get_input();
   while (state_ == State::kReading) {
+    is_awaiting_header_ = true;
+    if (is_stop_requested_) co_return set_state(State::kFinishing);
     if (input.size() < sizeof(Request) && !co_await channel_.fill_input(sizeof(Request))) break;
-    const auto request = input.take_value<Request>();
+    if (state_ != State::kReading) break;
+    is_awaiting_header_ = false;
+    auto request = input.take_value<Request>();
     if (request.magic != kRequestMagic) break;
     if (request.command == kCommandDisconnect) {
       has_disconnect_request_ = true;
-      stop_reading();
-      break;
+      co_return set_state(State::kFinishing);
     }
     const ErrorCode error = executor_.validate_request(request);
+    if (error == kSuccess && request.command == kCommandBlockStatus &&
+        !memory_.can_add_bytes(get_buffer_bytes(request))) {
+      // The reply may describe a prefix.
+      request.length = std::min<uint64_t>(request.length, get_max_status_length(memory_.get_guaranteed_bytes()));
+    }
     const uint64_t buffer_bytes = error == kSuccess ? get_buffer_bytes(request) : 0;
     const uint64_t payload_bytes = get_payload_bytes(request);
     channel_.get_stream().record_received_payload(payload_bytes);
@@ -200,7 +245,7 @@ Task<> Transmission::read_requests() {
       continue;
     }
     if (!can_admit(request, buffer_bytes)) co_await wait_for_admission(request, buffer_bytes, payload_bytes);
-    if (channel_.is_closed()) co_await inspect_final_input(payload_bytes);
+    if (channel_.is_closed()) co_await inspect_final_input(request, payload_bytes);
     if (state_ != State::kReading) break;
     if (error != kSuccess) {
       if (!co_await channel_.skip_bytes(payload_bytes)) break;
@@ -212,9 +257,9 @@ Task<> Transmission::read_requests() {
       continue;
     }
     add_request_bytes(request, buffer_bytes);
-    std::optional<Buffer> payload =
-        input.size() >= payload_bytes ? input.take_bytes(payload_bytes) : co_await channel_.read_bytes(payload_bytes);
-    if (payload && check_peer_closed()) co_await inspect_final_input(0);
+    std::optional<Buffer> payload = input.size() >= payload_bytes ? channel_.take_bytes(payload_bytes)
+                                                                  : co_await channel_.read_bytes(payload_bytes);
+    if (payload && check_peer_closed()) co_await inspect_final_input(request, 0);
     if (!payload || state_ != State::kReading) break;
     requests_.spawn(
         run_request(request, buffer_bytes, [this, data = *std::move(payload)](const Request& started) mutable {
@@ -233,7 +278,7 @@ Task<bool> Transmission::split_request(Request request) {
     co_await wait_for_admission(request, length, has_payload ? end - offset : 0);
     add_request_bytes(request, length);
     std::optional<Buffer> payload = co_await channel_.read_bytes(has_payload ? length : 0);
-    if (payload && check_peer_closed()) co_await inspect_final_input(has_payload ? end - offset - length : 0);
+    if (payload && check_peer_closed()) co_await inspect_final_input(request, has_payload ? end - offset - length : 0);
     if (!payload || state_ != State::kReading) co_return false;
     requests_.spawn(
         run_request(request, length, [this, whole, offset, length, data = *std::move(payload)](const Request&) {
@@ -258,10 +303,27 @@ Task<> Transmission::finish_requests() {
   is_waiting_for_completion_ = true;
   while (state_ == State::kFinishing && request_count_ > 0) {
     co_await channel_.get_progress_condition().wait();
-    if (is_disconnected()) co_return;
+    if (must_cancel_requests()) co_return;
   }
   channel_.set_deadline(TimePoint::max());
-  if (state_ == State::kFinishing) co_await channel_.flush_output();
+  if (state_ == State::kFinishing && co_await channel_.flush_output()) co_await wait_for_delivery();
+}
+
+// Input after the close draws a reset, which discards the kernel's unsent replies and fails the client's next send.
+Task<> Transmission::wait_for_delivery() {
+  const TimePoint start_time = scheduler_.get_time();
+  TimePoint busy_time = progress_time_;
+  while (state_ == State::kFinishing) {
+    const DeliveryProgress progress = channel_.get_stream().get_delivery_progress().value_or(DeliveryProgress());
+    const TimePoint now = scheduler_.get_time();
+    if (progress.is_reset) co_return;
+    if (progress.acknowledged_bytes < progress.sent_bytes) {
+      busy_time = now;
+    } else if (has_disconnect_request_ || now >= busy_time + kLingerDuration) {
+      co_return;
+    }
+    co_await sleep_for(scheduler_, std::clamp((now - start_time) / 4, kDeliveryPollInterval, kLingerDuration));
+  }
 }
 
 }  // namespace fedpool::nbd

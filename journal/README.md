@@ -1,7 +1,7 @@
 # Journal
 
 One entry per design decision: the problem, the options with their numbers, what failed, and the choice. Current figures
-are in [docs/](../docs).
+are in [docs/](../docs). [bugs.md](bugs.md) lists the entries on single bugs.
 
 | Area | Entry | Subject |
 |---|---|---|

@@ -178,7 +178,9 @@ class HttpServer::Connection final : public StreamHandler {
     if (has_body) stream_->write_copy(to_bytes(response.body));
     const TimePoint deadline = runtime_.get_time() + kTransferTimeout;
     while (stream_->get_pending_write_bytes() > 0) {
-      if (has_failed_ || !co_await changed_.wait_until(deadline)) co_return false;
+      if (has_failed_ || runtime_.get_time() >= deadline) co_return false;
+      // A stream reports no drain after its end.
+      co_await changed_.wait_until(is_input_closed_ ? runtime_.get_time() + 5ms : deadline);
     }
     co_return true;
   }

@@ -57,8 +57,9 @@ uint64_t Observations::count_copied_bytes(const proto::ShardRecord& shard) const
 }
 
 RecordList Observations::list_unmerged_standbys(const proto::ShardRecord& shard) const {
-  RecordList standbys = list_new_replicas(shard);
-  std::erase_if(standbys, [&](const proto::GrantRecord* record) { return get_member(*record).peer.is_responsive; });
+  RecordList standbys = filter_records(list_new_replicas(shard), [&](const proto::GrantRecord& record) {
+    return !get_member(record).peer.is_responsive;
+  });
   for (const proto::ShardMember& member : shard.config().standbys()) {
     const health::PeerState& peer = members.at(get_server_id(member.server())).peer;
     if (member.former_role() != proto::ShardMember::REPLICA && !peer.is_responsive &&

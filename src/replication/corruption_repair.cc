@@ -6,6 +6,7 @@
 #include "replication/epoch.h"
 #include "replication/sync_requests.h"
 #include "replication/version_merge.h"
+#include "replication/wire.h"
 
 namespace fedpool::replication {
 namespace {
@@ -175,7 +176,57 @@ Task<SuspectBlocks::RepairResult> repair_suspect_blocks(Member& member) {
   co_return result;
 }
 
+Task<Status> verify_range(Member& member, const ShardQuorum& quorum, MemberSet sources, VolumeId volume_id,
+                          BlockRange blocks) {
+  Status status = (co_await member.read_blocks(shaper::IoClass::kRepair, volume_id, blocks)).status();
+  if (!absl::IsDataLoss(status)) co_return status;
+  for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+    PeerAnswers answers;
+    const BlockState state = co_await verify_block(member, volume_id, block, answers);
+    if (state == BlockState::kIntact) continue;
+    const MemberSet searched = quorum.select_members(
+        [&](const proto::ShardMember& peer) { return answers.searched_counts.contains(GrantId{peer.grant_id()}); });
+    if (state != BlockState::kLost || (sources & ~searched).any()) {
+      co_return absl::UnavailableError(
+          fmt::format("corrupt block {} of volume_id={} is not repaired yet", block, to_number(volume_id)));
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+// Returns ranges of at most `max_block_count` that cover the extents with data.
+std::vector<BlockRange> list_data_ranges(const ExtentList& extents, uint64_t max_block_count) {
+  std::vector<BlockRange> ranges;
+  for (const Extent& extent : extents) {
+    for (uint64_t block = extent.blocks.begin; !extent.is_zero && block < extent.blocks.end;
+         block = ranges.back().end) {
+      if (ranges.empty() || block >= ranges.back().begin + max_block_count) ranges.push_back({block, block});
+      ranges.back().end = std::min(extent.blocks.end, ranges.back().begin + max_block_count);
+    }
+  }
+  return ranges;
+}
+
 }  // namespace
+
+Task<Status> verify_stored_blocks(Member& member, MemberSet sources, SuspectBlocks::BlockId& cursor) {
+  const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
+  for (const VolumeId volume_id : member.list_stored_volumes()) {
+    cursor = std::max(cursor, {volume_id, 0});
+    while (cursor.first == volume_id && cursor.second < kAllBlocks.end && !member.is_deleted(volume_id)) {
+      co_await member.get_context().sync_steps.admit_work(kListingCpuTime);
+      const Result<ExtentList> extents = co_await member.read_extents(volume_id, {cursor.second, kAllBlocks.end});
+      if (!extents.ok()) co_return extents.status();
+      const uint64_t max_block_count = member.get_shaped_store().get_max_piece_blocks(shaper::IoClass::kRepair);
+      for (const BlockRange blocks : list_data_ranges(*extents, max_block_count)) {
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await verify_range(member, *quorum, sources, volume_id, blocks));
+        cursor.second = blocks.end;
+      }
+      cursor.second = extents->size() < kMaxListedExtents ? kAllBlocks.end : extents->back().blocks.end;
+    }
+  }
+  co_return absl::OkStatus();
+}
 
 Task<> run_corruption_repair(Member& member) {
   SuspectBlocks& suspects = member.get_suspect_blocks();

@@ -8,4 +8,8 @@ namespace fedpool::replication {
 // the member's status. Never returns.
 Task<> run_corruption_repair(Member& member);
 
+// Reads every block of an active member from `cursor` on, which it advances, and repairs the corrupt ones. Fails if one
+// stays corrupt although a member of `sources` may have an intact copy.
+Task<Status> verify_stored_blocks(Member& member, MemberSet sources, SuspectBlocks::BlockId& cursor);
+
 }  // namespace fedpool::replication

@@ -96,14 +96,18 @@ Task<Status> ExtentCopier::store_lost_block(MergedExtent extent) {
 Task<Status> ExtentCopier::copy_batch(const MergedExtents& batch) {
   if (batch.front().is_zero) co_return co_await store_batch(batch, {ExtentList(batch.begin(), batch.end())});
   co_await member_.get_context().sync_steps.admit_work(estimate_transfer_cpu_time(0));
+  Status failure;
   for (const size_t index : rank_holders(get_common_holders(batch))) {
     ++pending_fetch_counts_[index];
     const Result<store::BlockData> data =
         co_await peers_.fetch_blocks(member_, index, object_id_.volume_id, get_batch_blocks(batch));
     --pending_fetch_counts_[index];
     if (data.ok()) co_return co_await store_batch(batch, *data);
-    if (!absl::IsDataLoss(data.status())) co_return data.status();
+    if (absl::IsDataLoss(data.status())) continue;
+    ++failed_fetch_counts_[index];
+    failure.Update(data.status());
   }
+  FEDPOOL_CO_RETURN_IF_ERROR(failure);
   co_return absl::DataLossError("each holder has a corrupt block");
 }
 
@@ -117,7 +121,7 @@ std::vector<size_t> ExtentCopier::rank_holders(MemberSet holders) const {
       std::ranges::all_of(indices, [&](size_t index) { return sources_.fetch_weights[index] > 0; });
   std::ranges::sort(indices, {}, [&](size_t index) {
     const double weight = has_weights ? sources_.fetch_weights[index] : 1;
-    return (pending_fetch_counts_[index] + 1.0) / (weight * weight);
+    return std::pair(failed_fetch_counts_[index], (pending_fetch_counts_[index] + 1.0) / (weight * weight));
   });
   return indices;
 }

@@ -29,6 +29,7 @@ class ExtentCopier {
   PeerMembers peers_;
   store::ObjectId object_id_;
   std::array<size_t, kMaxMembers> pending_fetch_counts_{};  // By member index.
+  std::array<size_t, kMaxMembers> failed_fetch_counts_{};   // Likewise. Corrupt blocks do not count.
 };
 
 }  // namespace fedpool::replication

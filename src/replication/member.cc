@@ -296,6 +296,11 @@ ReplicaStatus Member::get_status() const {
   status.is_current = is_current();
   status.used_bytes = context_.store.get_used_bytes(grant_id_);
   suspect_blocks_.fill_status(status);
+  // A leaving member may have the only intact copy, and a manager of version 0.3.0 keeps no salvage source.
+  if (status.corrupt_block_count > 0 && has_config(status.synced_number) &&
+      (!get_config().next_replicas().empty() || quorum_->get_former_members().any())) {
+    status.learned_number = std::exchange(status.synced_number, 0);
+  }
   return status;
 }
 

@@ -27,8 +27,8 @@ struct ReplicaStatus {
 
   uint64_t config_number = 0;  // 0 until a config names this incarnation.
   uint64_t synced_number = 0;  // The latest config under which this replica has synchronized. 0 on a standby.
-  uint64_t learned_number =
-      0;                    // The same for configs with learners, which a manager of version 0.3.0 must not complete.
+  // Replaces it where a manager of version 0.3.0 must not complete a move: with learners, or with corrupt blocks.
+  uint64_t learned_number = 0;
   bool is_current = false;  // Counts in read quorums.
   bool needs_sync = false;  // Asks for renew_config(): a standby has writes to hand off or space to free.
   uint64_t used_bytes = 0;

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "replication/config_transitions.h"
+#include "replication/corruption_repair.h"
 #include "replication/epoch.h"
 #include "replication/member_calls.h"
 #include "replication/volume_sync.h"
@@ -17,6 +18,12 @@ constexpr Duration kMaxRetryDelay = 1s;
 // A manager that has not ended its comparison by then may have lost its quorum.
 constexpr Duration kComparisonTimeout = 15s;
 
+// How far a replica has verified its blocks in one move.
+struct VerificationProgress {
+  uint64_t move_start_number = 0;
+  SuspectBlocks::BlockId cursor;
+};
+
 // One attempt to merge the reachable members.
 class SyncPass {
  public:
@@ -27,7 +34,7 @@ class SyncPass {
     if (member.is_unverified()) sources_.mark_unverified(sources_.own_index);
   }
 
-  Task<Status> run_pass() {
+  Task<Status> run_pass(VerificationProgress& progress) {
     co_await contact_sources();
     if (has_new_token_) co_return absl::AbortedError("a source may have rebooted since its answer");
     co_await member_.get_epoch_record().cover_epoch(get_base_epoch(sources_.quorum->get_config().number()));
@@ -42,6 +49,7 @@ class SyncPass {
       co_return absl::AbortedError("the replica has recovered, and its next pass checks for hidden blocks");
     }
     if (sources_.can_sync()) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await verify_remaining_copy(progress));
       member_.mark_synced();
       co_return absl::OkStatus();
     }
@@ -56,6 +64,18 @@ class SyncPass {
   [[nodiscard]] Status make_quorum_error() const {
     return absl::UnavailableError(fmt::format("too few sources: {} reachable, {} current", sources_.members.count(),
                                               (sources_.members & sources_.current).count()));
+  }
+
+  // Equal digests say nothing about corruption, and in a move without a new replica no copy reads the blocks.
+  Task<Status> verify_remaining_copy(VerificationProgress& progress) {
+    const ShardQuorum& quorum = *sources_.quorum;
+    const MemberSet leaving =
+        quorum.get_replicas() & ~quorum.get_next_replicas() & ~quorum.select_by_disk_state(proto::ShardMember::REMOVED);
+    if (leaving.none() || (quorum.get_next_replicas() & ~quorum.get_replicas()).any()) co_return absl::OkStatus();
+    const proto::ShardConfig& config = quorum.get_config();
+    if (progress.move_start_number != config.move_start_number()) progress = {config.move_start_number()};
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await verify_stored_blocks(member_, leaving, progress.cursor));
+    co_return member_.has_config(config.number()) ? absl::OkStatus() : absl::AbortedError("the config changed");
   }
 
   Task<> contact_sources() {
@@ -110,11 +130,11 @@ class SyncPass {
   std::map<VolumeId, uint64_t> end_blocks_;
 };
 
-Task<> sync_under_config(Member& member, uint64_t config_number) {
+Task<> sync_under_config(Member& member, uint64_t config_number, VerificationProgress& progress) {
   Runtime& runtime = member.get_context().runtime;
   if (is_comparing(member.get_config()) && !member.is_unverified()) co_await sleep_for(runtime, kComparisonTimeout);
   for (Duration delay = kMinRetryDelay; member.has_config(config_number); delay = std::min(2 * delay, kMaxRetryDelay)) {
-    const Status status = co_await SyncPass(member).run_pass();
+    const Status status = co_await SyncPass(member).run_pass(progress);
     log_debug("sync of shard_index={} grant_id={:016x} under config_number={}: {}", member.get_config().shard_index(),
               to_number(member.get_grant_id()), config_number, status.ToString());
     if (status.ok()) co_return;
@@ -125,12 +145,14 @@ Task<> sync_under_config(Member& member, uint64_t config_number) {
 }  // namespace
 
 Task<> run_replica_sync(Member& member) {
+  VerificationProgress progress;
   while (true) {
     const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
+    if (member.is_active() && quorum->get_config().next_replicas().empty()) progress = {};
     TaskScope sync;
     if (member.is_active() && !member.is_standby() &&
         (is_sync_pending(quorum->get_config()) || member.is_unverified())) {
-      sync.spawn(sync_under_config(member, quorum->get_config().number()));
+      sync.spawn(sync_under_config(member, quorum->get_config().number(), progress));
     }
     while (member.get_quorum() == quorum) co_await member.get_change_condition().wait();
   }

@@ -24,8 +24,7 @@ MemberSet select_members_at_least(const VersionReports& reports, uint64_t block,
 
 enum class VoidVerdict { kIgnore, kUndecided, kAccept };
 
-// `judge_void(block, highest void version, highest other version, members without a higher version)` returns a
-// VoidVerdict.
+// `judge_void(block, highest void version, highest other version)` returns a VoidVerdict.
 template <typename VoidPredicate, typename VerdictFunction>
 MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, VoidPredicate is_void,
                              VerdictFunction judge_void) {
@@ -44,8 +43,7 @@ MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, V
     if (highest_void.version > highest.version) {
       // A lower void version has overwritten nothing that `highest` does not supersede.
       const MemberSet hiding_members = select_members_at_least(reports, piece.begin, highest.version) & void_members;
-      const VoidVerdict verdict =
-          judge_void(piece.begin, highest_void.version, highest.version, reports.get_members() & ~hiding_members);
+      const VoidVerdict verdict = judge_void(piece.begin, highest_void.version, highest.version);
       if (verdict != VoidVerdict::kIgnore) highest = highest_void;
       highest.is_undecided = verdict == VoidVerdict::kUndecided;
       highest.void_holders = verdict == VoidVerdict::kAccept ? highest_void.holders : hiding_members;
@@ -80,10 +78,26 @@ MergedExtents merge_highest_versions(BlockRange blocks, const VersionReports& re
 
 MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports, const CommitState& commit_state,
                                const ShardQuorum& quorum, MemberSet current, MemberSet unreadable) {
-  const auto judge_void = [&](uint64_t block, Version version, Version reported_version, MemberSet others) {
+  // A void version hides only lower ones, so each range between two void versions has its own possible holders. A
+  // further report therefore cannot reverse a result of true.
+  const auto can_ignore_void_versions = [&](uint64_t block, Version after, MemberSet members,
+                                            MemberSet current_members) {
+    absl::InlinedVector<Version, 4> versions;
+    for (const size_t index : MemberIndices(reports.get_members())) {
+      versions.push_back(find_extent(reports.get_extents(index), block).version);
+    }
+    std::ranges::sort(versions);
+    for (const Version version : versions) {
+      if (version <= after) continue;
+      const MemberSet others = members & ~select_members_at_least(reports, block, version);
+      if (!has_previous_contents(version, after, others, current_members, commit_state, quorum)) return false;
+      after = version;
+    }
+    return true;
+  };
+  const auto judge_void = [&](uint64_t block, Version version, Version reported_version) {
     FEDPOOL_COVER("replication.void_version_reported");
-    if (has_previous_contents(version, reported_version, others, current, commit_state, quorum))
-      return VoidVerdict::kIgnore;
+    if (can_ignore_void_versions(block, reported_version, reports.get_members(), current)) return VoidVerdict::kIgnore;
     const MemberSet absent = quorum.get_all() & ~reports.get_members() & ~unreadable &
                              ~quorum.select_by_disk_state(proto::ShardMember::REMOVED) &
                              ~quorum.select_members(&proto::ShardMember::is_replaced);
@@ -91,10 +105,8 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
     const MemberSet later_current = current | absent | quorum.get_replicas();
     // An absent member may report any version that is not void. Lower void versions then hide nothing.
     const Version later_version = absent.any() ? commit_state.skip_void_versions(version) : reported_version;
-    const MemberSet later_others =
-        others | absent | (reports.get_members() & ~select_members_at_least(reports, block, later_version));
     const bool can_decide_later =
-        has_previous_contents(version, later_version, later_others, later_current, commit_state, quorum);
+        can_ignore_void_versions(block, later_version, reports.get_members() | absent, later_current);
     return can_decide_later && !FEDPOOL_PLANTED_BUG("accept_void_version") ? VoidVerdict::kUndecided
                                                                            : VoidVerdict::kAccept;
   };

@@ -55,6 +55,22 @@ TEST(VersionMerge, WriteWithoutAQuorumSelectsAVoidVersionOnlyIfItIsAboveTheRepor
   EXPECT_EQ(resolve_block(config, {kVoid, kVoid, Version{}, Version{}}, kEarlier).version, kVoid);
 }
 
+TEST(VersionMerge, WriteWithoutAQuorumBetweenTwoVoidVersionsSelectsNeither) {
+  const ShardQuorum quorum(make_config(3, 0));
+  constexpr Version kIncomplete{kEpoch + 1, 1};
+  constexpr Version kLaterVoid{kEpoch + 1, 2};
+  CommitState commit_state;
+  commit_state.add_seal({kAcknowledged, get_epoch_start(kEpoch + 1)});
+  commit_state.mark_complete({Version{}, get_epoch_start(kEpoch + 1)});
+  commit_state.mark_incomplete(kIncomplete);
+  commit_state.add_seal({kIncomplete, get_epoch_start(kEpoch + 2)});
+  std::vector<ExtentList> extents;
+  for (const Version version : {kVoid, kLaterVoid, kAcknowledged}) extents.push_back({{{0, 1}, version, false}});
+  VersionReports reports;
+  for (size_t index = 0; index < extents.size(); ++index) reports.add_report(index, extents[index]);
+  EXPECT_EQ(resolve_versions({0, 1}, reports, commit_state, quorum, quorum.get_all()).front().version, kAcknowledged);
+}
+
 TEST(VersionMerge, VoidVersionBelowAReportedVersionHidesNothing) {
   EXPECT_EQ(resolve_block(make_config(2, 1), {kAcknowledged, kVoid, kLowerVoid}).version, kAcknowledged);
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <ranges>
+#include <set>
 
 #include "admin/manager_attempt.h"
 #include "base/credential_identity.h"
@@ -63,6 +64,34 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
   co_return absl::UnavailableError(
       fmt::format("no manager of pool '{}' confirmed the change, which may still take effect: {}", pool.name(),
                   get_message(status)));
+}
+
+// Replaces the advice to restart or remove the silent voters of a pool if all of them are removed already.
+Task<std::vector<proto::PoolStatus>> report_removed_voters(rpc::Endpoint& endpoint, membership::FleetClient& fleet,
+                                                           std::vector<proto::PoolStatus> pools) {
+  auto silent_pools = pools | std::views::filter([](const proto::PoolStatus& pool) {
+                        return pool.manager().empty() && pool.shard_count() == 0 && !pool.voters().empty();
+                      });
+  if (silent_pools.empty()) co_return pools;
+  proto::FindRemovedServersRequest request;
+  for (const proto::PoolStatus& pool : silent_pools) {
+    for (const proto::ServerRef& voter : pool.voters()) request.add_server_ids(voter.server_id());
+  }
+  const auto contact = co_await fleet.get_cluster_record();
+  if (!contact.ok()) co_return pools;
+  const auto response = co_await endpoint.call(contact->server().address(), request);
+  if (!response.ok()) co_return pools;
+  const std::set<uint64_t> removed_ids(response->removed_server_ids().begin(), response->removed_server_ids().end());
+  for (proto::PoolStatus& pool : silent_pools) {
+    if (!std::ranges::all_of(pool.voters(), [&](const auto& voter) { return removed_ids.contains(voter.server_id()); }))
+      continue;
+    pool.clear_reasons();
+    pool.add_reasons(fmt::format(
+        "every voter of the pool is removed: a surviving member restores the pool once no server is down; only if "
+        "every member is removed too, its data is lost, and `fedpool pool delete {} --force` frees its name",
+        pool.name()));
+  }
+  co_return pools;
 }
 
 }  // namespace
@@ -190,15 +219,17 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
 Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  co_return (co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool})).front();
+  std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool});
+  co_return (co_await report_removed_voters(endpoint_, fleet_, std::move(statuses))).front();
 }
 
 Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail detail, Page* page) {
   Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
   if (!pools.ok()) co_return pools.status();
   if (page != nullptr) page->select_elements(*pools, &proto::PoolRef::name);
-  co_return co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools,
-                                               {.omits_lists = detail == PoolDetail::kSummary});
+  std::vector<proto::PoolStatus> statuses =
+      co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.omits_lists = detail == PoolDetail::kSummary});
+  co_return co_await report_removed_voters(endpoint_, fleet_, std::move(statuses));
 }
 
 template <typename Request>

@@ -46,6 +46,10 @@ class LayoutCollector {
 
   CollectedLayout take_result() {
     for (const proto::ServerRef& member : list_silent_members()) result_.silent_servers.insert(member.name());
+    named_voters_.insert(named_servers_.begin(), named_servers_.end());
+    for (const auto& [server_id, server] : named_voters_) {
+      if (server_.membership.is_removed(server_id)) result_.removed_servers.push_back(server);
+    }
     for (auto& [shard_index, config] : configs_) *result_.layout.add_shards() = std::move(config);
     *result_.layout.mutable_voters() = std::move(voters_);
     return std::move(result_);
@@ -89,6 +93,7 @@ class LayoutCollector {
       result_.term = part.roster().term();
       voters_ = part.roster().voters();
     }
+    for (const proto::ServerRef& voter : part.roster().voters()) named_voters_.try_emplace(get_server_id(voter), voter);
     for (const proto::ServerRef& member : part.roster().members()) add_server(member);
     for (const proto::ShardConfig& config : part.configs()) {
       if (!replication::validate_config(config).ok()) continue;
@@ -148,6 +153,7 @@ class LayoutCollector {
   google::protobuf::RepeatedPtrField<proto::ServerRef> voters_;
   std::set<uint32_t> located_shards_;
   std::map<ServerId, proto::ServerRef> named_servers_;  // In a roster or a config.
+  std::map<ServerId, proto::ServerRef> named_voters_;
   std::set<ServerId> answered_ids_;
   Condition call_finished_;
   TaskScope calls_;

@@ -19,6 +19,7 @@ struct CollectedLayout {
   bool has_voter = false;                           // A server that answered has a replica of the pool's group.
   bool is_pool_deleted = false;                     // A server that answered has a tombstone of the pool.
   std::map<ServerId, proto::MemberReport> reports;  // Only from collect_layout_and_reports().
+  std::vector<proto::ServerRef> removed_servers;    // Those that a roster or a config names.
   // Indices that a volume uses, and for which no part has a config. Only from collect_complete_layout().
   std::set<uint32_t> unlocated_shards;
 

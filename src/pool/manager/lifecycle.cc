@@ -71,13 +71,17 @@ Task<> Lifecycle::recover_state() {
           ? collect_layout(context_.server, make_trusted_layout(state), context_.roster, rpc::kCallTimeout)
           : collect_complete_layout(context_.server, make_trusted_layout(state), context_.roster, rpc::kCallTimeout,
                                     handle_silence);
-  const CollectedLayout collected = co_await collection;
+  CollectedLayout collected = co_await collection;
   FEDPOOL_COVER("pool.recover_state");
   // The registration then fails, and the deletion runs again.
   if (collected.is_pool_deleted) {
     const Status status = co_await context_.server.directory.unregister_pool(state.get_pool_id());
     if (!status.ok()) co_return co_await delay_recovery(get_message(status));
   }
+  const Result<proto::PoolRef> registered =
+      co_await context_.server.directory.find_pool_by_id(state.get_pool_id(), /*was_registered=*/false);
+  if (absl::IsUnavailable(registered.status())) co_return co_await delay_recovery(get_message(registered.status()));
+  account_for_lost_configs(context_.server, state, registered, collected);
   proto::PoolCommand command = make_recovery_command(state, collected.layout);
   google::protobuf::RepeatedPtrField<proto::ShardRecord> shards;
   shards.Swap(command.mutable_shards());

@@ -77,22 +77,63 @@ bool are_all_removed(const ServerContext& server, const ServerField& voters) {
 }
 
 // The manager would place a shard without a config anew, and its blocks would read as zeros. A replica on a removed
-// server makes it report the loss instead. One of `voters` must be removed.
-void add_lost_shards(const ServerContext& server, const ServerField& voters, CollectedLayout& collected) {
+// server makes it report the loss instead.
+void add_lost_shards(const ServerContext& server, CollectedLayout& collected) {
   proto::ShardMember replica;
-  *replica.mutable_server() = *std::ranges::find_if(
-      voters, [&](const proto::ServerRef& voter) { return server.membership.is_removed(get_server_id(voter)); });
+  if (collected.removed_servers.empty()) {
+    replica.mutable_server()->set_server_id(to_number(server.runtime.get_random().draw_id<ServerId>()));
+    replica.mutable_server()->set_name("unknown");
+    replica.mutable_server()->set_rack("unknown");
+  } else {
+    *replica.mutable_server() = collected.removed_servers.front();
+  }
+  replica.set_disk_state(proto::ShardMember::REMOVED);
   auto& shards = *collected.layout.mutable_shards();
   for (const proto::ShardConfig& config : shards) collected.unlocated_shards.erase(config.shard_index());
   for (const uint32_t shard_index : collected.unlocated_shards) {
     replica.set_grant_id(to_number(server.runtime.get_random().draw_id<GrantId>()));
     shards.Add(replication::make_initial_config(PoolId{collected.layout.pool_id()}, shard_index, {replica}, {}));
+    shards.rbegin()->set_copies(collected.layout.target().copies());
   }
   std::sort(shards.pointer_begin(), shards.pointer_end(),
             [](const auto* first, const auto* second) { return first->shard_index() < second->shard_index(); });
 }
 
+// Removed servers that were a majority of the voters and of a shard may have applied a lower copy count unseen. Writes
+// may then exist only on them, and the shard must report that instead of serving earlier data.
+void mark_outdated_configs(const ServerContext& server, uint32_t min_target_copies, CollectedLayout& collected) {
+  // Every commit is in one of any half of the logs. Fewer removed voters mean that the roster is outdated.
+  if (2 * count_removed(server, collected.layout.voters()) == collected.layout.voters_size()) return;
+  std::set<std::string> removed_racks;
+  for (const proto::ServerRef& removed : collected.removed_servers) removed_racks.insert(removed.rack());
+  for (proto::ShardConfig& config : *collected.layout.mutable_shards()) {
+    if (min_target_copies >= replication::get_required_copies(config)) continue;
+    const replication::ShardQuorum quorum(config);
+    const replication::MemberSet removed = quorum.select_members(
+        [&](const proto::ShardMember& member) { return server.membership.is_removed(get_server_id(member.server())); });
+    if (!quorum.is_sync_quorum(removed) || removed_racks.size() < min_target_copies) continue;
+    config.set_has_dropped_member(true);
+    config.clear_full_history_number();
+  }
+}
+
 }  // namespace
+
+void account_for_lost_configs(const ServerContext& server, const ReplicatedState& state,
+                              const Result<proto::PoolRef>& registered, CollectedLayout& collected) {
+  std::set<uint32_t> collected_indices;
+  for (const proto::ShardConfig& config : collected.layout.shards()) collected_indices.insert(config.shard_index());
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (shard.has_config() && !collected_indices.contains(shard.shard_index())) {
+      *collected.layout.add_shards() = shard.config();
+    }
+  }
+  const uint32_t copies = collected.layout.target().copies();
+  const bool has_registered_target = registered.ok() && registered->has_target();
+  mark_outdated_configs(server, has_registered_target ? std::min(copies, registered->target().copies()) : copies,
+                        collected);
+  add_lost_shards(server, collected);
+}
 
 proto::PoolLayout make_trusted_layout(const ReplicatedState& state) {
   proto::PoolLayout layout = state.make_layout();
@@ -121,18 +162,16 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   replication::expand_volumes(*command.mutable_volumes());
 
   const proto::ShardPlan& plan = *command.mutable_plan() = plan_collected_shards(state, collected);
-  std::map<uint32_t, proto::ShardConfig> configs;
-  for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (shard.has_config()) configs[shard.shard_index()] = shard.config();
-  }
-  for (const proto::ShardConfig& config : collected.shards()) configs[config.shard_index()] = config;
-  for (auto& [index, config] : configs) {
+  for (proto::ShardConfig config : collected.shards()) {
+    const uint32_t index = config.shard_index();
     config.set_rebuild_revision(revision + command.skipped_revision_count() + 1);
     *command.add_shards() = make_shard_record(
         config, market::make_replica_grant(PoolId{header.pool_id()}, index, header.target(), plan.capacity_bytes(index),
                                            plan.traffic_fractions(index)));
   }
-  add_event(command, "group_rebuilt", "rebuilt the pool's group, and merged the layout that the members store");
+  add_event(command, "group_rebuilt",
+            "rebuilt the pool's group, and merged the layout that the members store; changes that only "
+            "removed servers stored are lost, so check the volumes, their sizes, the credentials and the target");
   return command;
 }
 
@@ -174,8 +213,8 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
   if (collected.is_pool_deleted) co_return (co_await server.directory.unregister_pool(pool_id)).IgnoreError();
   if (!is_founder()) co_return;
   FEDPOOL_COVER("pool.recreate_group");
-  add_lost_shards(server, voters, collected);
   ReplicatedState state;
+  account_for_lost_configs(server, state, registered, collected);
   Status status = state.apply_command(make_recovery_command(state, collected.layout));
   if (status.ok()) {
     status = co_await server.group_host.create_group(

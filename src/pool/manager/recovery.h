@@ -2,6 +2,7 @@
 
 // Recovers the state of a pool whose group has lost a majority of its voters, or all of them, for good.
 
+#include "pool/manager/layout_collection.h"
 #include "pool/member.pb.h"
 #include "pool/server_context.h"
 #include "pool/state/replicated_state.h"
@@ -20,6 +21,11 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
 // server answers, none has a replica, and this server has the lowest identifier among the members.
 // `part` is this server's, and `registered` is the result of DirectoryClient::find_pool_by_id().
 Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part, Result<proto::PoolRef> registered);
+
+// Call before make_recovery_command(). Gives each shard of `state` or of a volume a config, which reports a loss if its
+// writes may exist only under configs that were lost. `registered` is the result of DirectoryClient::find_pool_by_id().
+void account_for_lost_configs(const ServerContext& server, const ReplicatedState& state,
+                              const Result<proto::PoolRef>& registered, CollectedLayout& collected);
 
 // For a pool that the directory does not know, because it has lost commits. If a server that `part` names has a
 // tombstone of the pool, gives the directory one too, and returns true.

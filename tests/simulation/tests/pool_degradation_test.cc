@@ -330,6 +330,8 @@ TEST(LostMajority, PoolThatLostEveryServerCanBeDeleted) {
   EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db")),
               has_error(absl::StatusCode::kUnavailable, "--force"));
   EXPECT_EQ(cluster.run_task(cluster.get_admin().list_pools())->size(), 1);
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().get_pool("db"))->reasons(),
+              testing::ElementsAre(testing::HasSubstr("pool delete db --force")));
   EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)));
   EXPECT_TRUE(cluster.run_task(cluster.get_admin().list_pools())->empty());
 }

@@ -1,0 +1,114 @@
+// A rebuild of a pool's group whose survivors have missed configs under which writes were acknowledged.
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using ServerSet = std::set<std::string>;
+
+void remove_and_rebuild(LoadedCluster& cluster, PoolId pool_id, const ServerSet& lost_names) {
+  cluster.advance_time(10s);
+  cluster.refresh_join_addresses();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({lost_names.begin(), lost_names.end()})));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 3min, 1s));
+  cluster.advance_time(20s);
+  cluster.add_gateway();
+}
+
+TEST(LostConfig, ShardThatNoSurvivorKnowsIsNotPlacedAnew) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1, .volume_bytes = 0});
+  cluster.advance_time(5s);
+  ServerSet lost_names;
+  for (const SimulatedServer* voter : list_voters(cluster, pool_id)) lost_names.insert(voter->get_name());
+  SimulatedServer* former_voter = list_voters(cluster, pool_id).back();
+  former_voter->crash();
+  cluster.advance_time(15s);
+  ASSERT_OK(set_target(cluster, {.capacity_bytes = 256 * kMiB, .copy_count = 1}));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().create_volume("db", kDefaultVolumeName, 256 * kMiB)));
+  const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+  const uint64_t stripe_blocks = layout.volumes(0).stripe_blocks();
+  for (int index = 0; index < layout.shards_size(); ++index) {
+    ASSERT_OK(cluster.write_block(pool_id, index * stripe_blocks, make_block(7)));
+  }
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    if (&server != former_voter && server.find_group(consensus::GroupId{to_number(pool_id)}) != nullptr) {
+      lost_names.insert(server.get_name());
+    }
+  }
+  lost_names.erase(former_voter->get_name());
+  const proto::ShardConfig& lost_shard = *layout.shards().rbegin();
+  lost_names.insert(lost_shard.replicas(0).server().name());
+  for (const std::string& name : lost_names) cluster.get_server(name).crash();
+  former_voter->start();
+  remove_and_rebuild(cluster, pool_id, lost_names);
+  const uint64_t block_index = lost_shard.shard_index() * stripe_blocks;
+  EXPECT_FALSE(cluster.read_block(pool_id, block_index, 1).ok());
+  ASSERT_OK(cluster.run_task(cluster.get_admin().accept_loss("db")));
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1min));
+  EXPECT_EQ(cluster.read_block(pool_id, block_index, 1).value_or(Block()), make_block(0));
+}
+
+// Expected to fail: see journal/bug-rebuild-trusts-outdated-replica.md.
+TEST(LostConfig, SurvivorsOfAPartitionDoNotServeEarlierData) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  cluster.advance_time(10s);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  SimulatedServer& replica = cluster.get_server(config.replicas(0).server().name());
+  SimulatedServer& standby = cluster.get_server(config.standbys(0).server().name());
+  const PartitionId partition_id = cluster.get_network().isolate({&replica.get_process(), &standby.get_process()});
+  cluster.advance_time(1min);
+  ASSERT_TRUE(cluster.is_pool_converged(pool_id));
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(2)));
+  ServerSet lost_names;
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (&server == &replica || &server == &standby) continue;
+    server.crash();
+    lost_names.insert(server.get_name());
+  }
+  cluster.get_gateways().front().crash();
+  for (SimulatedServer* server : {&replica, &standby}) cluster.get_network().reset_connections(server->get_process());
+  cluster.get_network().heal(partition_id);
+  remove_and_rebuild(cluster, pool_id, lost_names);
+  const bool is_stale = cluster.read_block(pool_id, 0, 1).value_or(Block()) == make_block(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+}
+
+TEST(LostConfig, DirectoryRevealsALoweredCopyCount) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 12});
+  PoolOptions options{.capacity_bytes = kMiB, .iops = 100};
+  const PoolId pool_id = cluster.create_pool(options);
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  cluster.advance_time(10s);
+  ServerSet lost_names;
+  const auto add_pool_servers = [&] {
+    for (const SimulatedServer& server : cluster.get_servers()) {
+      if (server.get_rack() != "rack-0" && (server.find_group(consensus::GroupId{to_number(pool_id)}) != nullptr ||
+                                            !server.get_instance()->get_ledger().get_grants().empty())) {
+        lost_names.insert(server.get_name());
+      }
+    }
+  };
+  add_pool_servers();
+  for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->crash();
+  cluster.advance_time(5s);
+  options.copy_count = 2;
+  ASSERT_OK(set_target(cluster, options));
+  cluster.advance_time(20s);
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(2)));
+  add_pool_servers();
+  for (const std::string& name : lost_names) cluster.get_server(name).crash();
+  cluster.get_gateways().front().crash();
+  for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->start();
+  remove_and_rebuild(cluster, pool_id, lost_names);
+  EXPECT_FALSE(cluster.read_block(pool_id, 0, 1).ok());
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 1s));
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -249,6 +249,8 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
   if (grant.is_standby()) return Rejection::kNone;
   if (bid.granted_bytes() + grant.capacity_bytes() > get_capacity_limit(bid, is_repair && grant.may_borrow_capacity()))
     return Rejection::kCapacity;
+  if (!is_repair && bid.granted_bytes() + grant.capacity_bytes() + bid.standby_bytes() > get_capacity_limit(bid, true))
+    return Rejection::kCapacity;
 
   if (grant.iops() > (is_repair ? get_repair_iops(bid) : get_unsold_iops(bid)) + kIopsTolerance) {
     return Rejection::kIops;

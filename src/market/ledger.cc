@@ -42,6 +42,7 @@ Rejection check_resize(const proto::Bid& bid, const proto::Grant& held, proto::G
   // A server that has lent capacity can still sell IOPS.
   proto::Bid without_capacity = bid;
   without_capacity.clear_granted_bytes();
+  without_capacity.clear_standby_bytes();
   grant.clear_capacity_bytes();
   // A repair may depend on a share of the reads, and reads add no overhead.
   if (grant.write_iops() <= held.write_iops()) without_capacity.clear_overhead_iops();

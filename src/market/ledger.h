@@ -36,7 +36,7 @@ struct LedgerHooks {
   // A new pool needs them: ask for a move to the given server, with Purpose::kGrowth.
   std::function<void(const proto::Grant&, const proto::ServerRef&)> on_repacking_request;
   std::function<void(const proto::ReclaimRequest&)> on_reclaim_request;
-  // Sets backfill_bytes, provisional and shiftable_iops.
+  // Sets backfill_bytes, standby_bytes, provisional and shiftable_iops.
   std::function<void(proto::Bid&)> complete_bid;
   // Sets the fields that follow from the config of the grant's shard. Returns false if the grant cannot move now.
   std::function<bool(proto::MovableGrant&)> describe_grant;

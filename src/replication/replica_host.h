@@ -9,6 +9,7 @@
 #include "base/task.h"
 #include "replication/fence_memory.h"
 #include "replication/layout.pb.h"
+#include "replication/standby_space.h"
 #include "store/extent.h"
 
 namespace fedpool::replication {
@@ -80,6 +81,7 @@ class ReplicaHost {
   virtual void set_standby_capacity(uint64_t capacity_bytes) = 0;
 
   [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(GrantId grant_id) const = 0;
+  [[nodiscard]] virtual StandbySpace get_standby_space() const = 0;
   [[nodiscard]] virtual ScrubProgress get_scrub_progress() const = 0;
   // `listener` runs when a status changes in a field other than a byte count. It must not call this object's mutators.
   virtual void set_status_listener(std::function<void(PoolId, GrantId)> listener) = 0;

@@ -162,7 +162,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
 
   void handle_link_close(const rpc::LinkPtr& /*link*/) override {}
 
-  [[nodiscard]] StandbySpace get_standby_space() const {
+  [[nodiscard]] StandbySpace get_standby_space() const override {
     StandbySpace space{.store_capacity_bytes = context_.store.get_capacity_bytes(),
                        .store_used_bytes = context_.store.get_used_bytes(),
                        .ungranted_bytes = standby_capacity_bytes_};

@@ -37,6 +37,12 @@ bool StandbySpace::admits_failover(bool is_voter) const {
 
 bool StandbySpace::is_nearly_full() const { return get_usage(*this, standby_bytes) >= kNearlyFullUsage; }
 
+bool StandbySpace::blocks_granted_writes() const {
+  return standby_bytes > ungranted_bytes &&
+         static_cast<double>(store_used_bytes) >=
+             (1 - market::kCapacityReserve) * static_cast<double>(store_capacity_bytes);
+}
+
 // Voters cannot free their hedges once a replica has failed, so these must fit the capacity that a repair leaves.
 bool StandbySpace::needs_hand_off(bool is_voter) const {
   const double min_limit_bytes = market::kStandbyReserve * static_cast<double>(store_capacity_bytes);

@@ -20,6 +20,8 @@ struct StandbySpace {
   [[nodiscard]] bool admits_failover(bool is_voter) const;
   // Whether silent replicas should be replaced without a grace period.
   [[nodiscard]] bool is_nearly_full() const;
+  // Whether the store is about to refuse the writes of replicas, because the standbys use capacity that is granted.
+  [[nodiscard]] bool blocks_granted_writes() const;
   // Whether a standby should free its data now, even if that takes a new config.
   [[nodiscard]] bool needs_hand_off(bool is_voter) const;
 };

@@ -90,6 +90,8 @@ market::LedgerHooks MemberAgent::make_ledger_hooks(std::function<void()> handle_
 void MemberAgent::check_device(double used_fraction) {
   const bool is_slow = context_.shaper.get_device_health().is_slow;
   if (std::exchange(is_device_slow_, is_slow) != is_slow) schedule_reports();
+  const bool lacks_granted_space = context_.replica_host.get_standby_space().blocks_granted_writes();
+  if (std::exchange(context_.lacks_granted_space, lacks_granted_space) != lacks_granted_space) schedule_reports();
 
   const TimePoint now = context_.server.runtime.get_time();
   overhead_.add_sample({now, context_.shaper.get_device_counters().io_units, context_.shaper.get_delivered_units()},
@@ -226,6 +228,7 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
   }
   if (get_disk_condition() == proto::DISK_CONDITION_CLONED) bid.set_is_closed(true);
   bid.set_backfill_bytes(backfill_bytes);
+  bid.set_standby_bytes(context_.replica_host.get_standby_space().standby_bytes);
   bid.set_shiftable_iops(shiftable_iops);
   bid.set_overhead_iops(overhead_.get_peak_iops());
   proto::Resources& provisional = *bid.mutable_provisional() = {};

@@ -23,6 +23,7 @@ struct AgentContext {
   std::function<void()> handle_abandonment;
   uint64_t report_sequence = 0;
   std::optional<TimePoint> directory_call_time;
+  bool lacks_granted_space = false;
   bool is_stopping = false;
   Condition catalog_changed{server.runtime};
 

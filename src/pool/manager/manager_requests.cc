@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kCredentialKeyBytes = 32;
 constexpr Duration kCapacityTimeout = 5s;
+constexpr uint64_t kMaxAwaitedCopyBytes = 8 * kMiB;
 constexpr Duration kMoveRequestLifetime = 3s;
 // A gateway reports the end of an attachment at once, so its report may be on the way.
 constexpr Duration kDetachmentTimeout = 1s;
@@ -37,6 +38,8 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const Observa
 Task<> Manager::wait_for_capacity() {
   const TimePoint deadline = context_.get_time() + kCapacityTimeout;
   const auto lacks_capacity = [&](const proto::ShardRecord& shard) {
+    // Copying data may take hours.
+    if (is_moving(shard) && context_.observations.estimate_used_bytes(shard) > kMaxAwaitedCopyBytes) return false;
     return get_held_bytes(shard) < context_.state.get_plan().capacity_bytes(shard.shard_index());
   };
   while (std::ranges::any_of(context_.state.get_shards(), lacks_capacity) && context_.get_time() < deadline) {

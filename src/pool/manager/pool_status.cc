@@ -210,6 +210,7 @@ bool depends_on_one_rack(const proto::ShardRecord& shard, const Observations& ob
 }
 
 void add_member_problems(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations) {
+  NameSet full_servers;
   for (const auto& [server_id, member] : observations.members) {
     const std::string& name = member.peer.server.name();
     if (const uint32_t count = member.count_recent_restarts(observations.now); count >= kCrashLoopRestartCount) {
@@ -217,12 +218,20 @@ void add_member_problems(proto::PoolStatus& status, const ReplicatedState& state
                  fmt::format("{} has restarted {} times in quick succession; see its log", name, count));
     }
     if (!member.is_reachable()) continue;
+    if (member.lacks_granted_space && observations.shard_index.has_replica(server_id)) full_servers.insert(name);
     if (member.is_draining || member.is_slow) {
       const std::string blocked_reason = get_evacuation_blocked_reason(state, observations, member.peer.server);
       const std::string_view condition = member.is_draining ? "draining" : "slow";
       if (!blocked_reason.empty())
         status.add_warnings(fmt::format("cannot leave the {} {}: {}", condition, name, blocked_reason));
     }
+  }
+  if (!full_servers.empty()) {
+    add_reason(
+        status, proto::POOL_STATE_DEGRADED,
+        fmt::format(
+            "writes may fail: {} full with the writes that absent servers have missed; restore those, or add servers",
+            format_names(full_servers)));
   }
   for (const CorruptionReason& reason : list_corruption_reasons(state, observations)) {
     add_reason(status, reason.state, reason.text);

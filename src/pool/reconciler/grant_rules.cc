@@ -25,6 +25,10 @@ LedgerSteps& get_ledger_steps(ShardEditor& editor, const proto::GrantRecord& rec
   return editor.get_context().steps.ledger_steps[get_server_id(record.server())];
 }
 
+bool is_reclaim_requested(const ShardEditor& editor, const proto::GrantRecord& record) {
+  return editor.get_observations().now < editor.get_observations().get_member(record).reclaim_end_time;
+}
+
 struct AmountGoals {
   GrantAmounts required;   // Less makes the pool degraded.
   GrantAmounts requested;  // Acquired where it fits.
@@ -43,14 +47,37 @@ AmountGoals get_amount_goals(const ShardEditor& editor) {
           get_amounts(state.make_grant(index, std::max(requested_fraction, carried_fraction)))};
 }
 
+// Returns what the replicas must keep so that the pool still meets its previous target, and charges the rest of their
+// capacity to the surplus. Another pool could take whatever this one releases.
+GrantAmounts reserve_retained_amounts(const ShardEditor& editor) {
+  ReconcileContext& context = editor.get_context();
+  GrantAmounts amounts = context.get_guaranteed_amounts(editor.get_index());
+  if (!editor.get_state().get_header().has_previous_target()) return amounts;
+  const uint64_t held_bytes = get_held_bytes(editor.get_shard());
+  const bool is_reclaimed = std::ranges::any_of(editor.get_shard().grants(), [&](const proto::GrantRecord& record) {
+    return is_reclaim_requested(editor, record);
+  });
+  const uint64_t goal_bytes = std::min(
+      {held_bytes, editor.get_required_amounts().capacity_bytes, is_reclaimed ? amounts.capacity_bytes : UINT64_MAX});
+  const uint64_t released_bytes = std::min(held_bytes - goal_bytes, context.surplus_bytes);
+  context.surplus_bytes -= released_bytes;
+  amounts.capacity_bytes = held_bytes - released_bytes;
+  if (amounts.capacity_bytes > goal_bytes) {
+    const Observations& observations = editor.get_observations();
+    editor.schedule_check(observations.now + observations.fleet_size.scale_period(kIdlePassInterval));
+  }
+  return amounts;
+}
+
 // Applies the replica's shares of the reads, and its server's request for the provisional amounts.
-AmountGoals adjust_goals(const ShardEditor& editor, const proto::GrantRecord& record, AmountGoals goals) {
+AmountGoals adjust_goals(const ShardEditor& editor, const proto::GrantRecord& record, AmountGoals goals,
+                         const GrantAmounts& retained) {
   if (record.grant().is_standby()) return goals;
-  const Observations& observations = editor.get_observations();
-  if (observations.now < observations.get_member(record).reclaim_end_time) {
+  if (is_reclaim_requested(editor, record)) {
     goals.limit = editor.get_context().get_guaranteed_amounts(editor.get_index());
     goals.requested = goals.required = get_lower_amounts(goals.required, goals.limit);
   }
+  goals.limit = get_higher_amounts(goals.limit, retained);
   const int32_t share_count = record.grant().read_share_count();
   const proto::GrantRecord* receiver = find_read_share_receiver(editor);
   const int32_t next_count =
@@ -121,6 +148,7 @@ void update_ledgers(ShardEditor& editor) {
   const proto::ShardRecord& shard = editor.get_shard();
   if (shard.grants().empty()) return;
   const AmountGoals goals = get_amount_goals(editor);
+  const GrantAmounts retained = reserve_retained_amounts(editor);
   const RecordList former_members = list_former_members(shard);
   for (const proto::GrantRecord& record : shard.grants()) {
     const MemberView& member = observations.get_member(record);
@@ -134,7 +162,7 @@ void update_ledgers(ShardEditor& editor) {
     } else if (report == nullptr) {
       award_missing_grant(editor, record);
     } else if (record.state() == proto::GrantRecord::ACTIVE && !has_record(former_members, get_grant_id(record))) {
-      resize_grant(editor, record, get_amounts(report->grant()), adjust_goals(editor, record, goals));
+      resize_grant(editor, record, get_amounts(report->grant()), adjust_goals(editor, record, goals, retained));
     }
   }
 }
@@ -144,7 +172,9 @@ void measure_target_progress(const ShardEditor& editor) {
   const proto::ShardRecord& shard = editor.get_shard();
   ShardVisit& visit = editor.get_visit();
   const GrantAmounts required = editor.get_required_amounts();
-  visit.is_short_of_new_target = required.capacity_bytes > 0 && !holds_amounts(shard, required);
+  visit.is_short_of_new_target =
+      required.capacity_bytes > 0 &&
+      (!holds_amounts(shard, required) || shard.config().copies() < editor.get_state().get_target().copies());
   if (!shard.has_config()) return;
   const GrantAmounts guaranteed = editor.get_context().get_guaranteed_amounts(shard.shard_index());
   for (const proto::GrantRecord* replica : list_final_replicas(shard)) {

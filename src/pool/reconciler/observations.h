@@ -28,12 +28,13 @@ struct Backoff {
 
 struct MemberView {
   health::PeerState peer;
-  // Whether peer.incarnation has reported since it was last silent. The next six fields are from the last report.
+  // Whether peer.incarnation has reported since it was last silent. The next seven fields are from the last report.
   bool has_report = false;
   TimePoint report_time;
   bool is_draining = false;
   bool is_slow = false;
   bool is_stopping = false;
+  bool lacks_granted_space = false;
   std::optional<proto::DiskEvidence> disk_evidence;  // Version 0.3.0 reports none.
   std::map<GrantId, proto::GrantReport> grants;
   // Awards or releases are in progress, so `grants` may not show their effect yet.

@@ -41,8 +41,14 @@ bool meets_target(const ShardEditor& editor, const proto::GrantRecord& replica) 
   return holds_amounts(replica, editor.get_required_amounts());
 }
 
+// Only the grants of replicas limit the growth of volumes.
+bool covers_volumes(const ShardEditor& editor, const proto::GrantRecord& record) {
+  return record.grant().capacity_bytes() >= editor.get_state().get_allocated_bytes()[editor.get_index()];
+}
+
 // The state may have changed since the auction that chose the intent.
 bool is_intent_needed(const ShardEditor& editor, const proto::GrantRecord& intent, RecordList replicas) {
+  if (!covers_volumes(editor, intent)) return false;
   const GrantId replaced_id{intent.replaced_grant_id()};
   if (replaced_id != GrantId{}) {
     if (!has_record(replicas, replaced_id)) return false;
@@ -51,8 +57,10 @@ bool is_intent_needed(const ShardEditor& editor, const proto::GrantRecord& inten
     if (is_undersized(intent.cause()) && meets_target(editor, replaced)) return false;
     erase_grant(replicas, replaced_id);
   }
-  return replicas.size() < editor.get_state().get_target().copies() && !has_rack(replicas, intent.server()) &&
-         !has_server(replicas, intent.server());
+  // The server may have restarted in another rack.
+  const proto::ServerRef& server = editor.get_observations().get_member(intent).peer.server;
+  return replicas.size() < editor.get_state().get_target().copies() && !has_rack(replicas, server) &&
+         !has_server(replicas, server);
 }
 
 // A server that already has a replica, which the move in progress would drop, keeps that one instead of a second.
@@ -82,7 +90,7 @@ std::vector<Vacancy> find_repair_vacancies(const ShardEditor& editor, const Reco
 void resume_cancelled_moves(const ShardEditor& editor, MovePlan& plan) {
   for (const proto::GrantRecord* former : list_former_members(editor.get_shard())) {
     if (former->grant().is_standby() || !editor.get_observations().is_usable(*former) ||
-        editor.is_evacuating(*former)) {
+        editor.is_evacuating(*former) || !covers_volumes(editor, *former)) {
       continue;
     }
     for (const Vacancy& vacancy : find_repair_vacancies(editor, plan.replicas)) {
@@ -246,6 +254,10 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   const RecordList standbys =
       filter_records(list_standbys(shard), [&](const auto& standby) { return observations.is_usable(standby); });
   Demand& demand = editor.add_demand(vacancies, retained, standbys);
+  demand.shard.grant =
+      replace_amounts(std::move(demand.shard.grant),
+                      get_higher_amounts(editor.get_required_amounts(),
+                                         editor.get_context().get_guaranteed_amounts(editor.get_index())));
   demand.shard.grant.set_backfill_bytes(observations.estimate_used_bytes(shard));
 
   const Vacancy& first = vacancies.front();
@@ -285,6 +297,10 @@ void place_shard(ShardEditor& editor) {
   if (replicas.size() < copies) {
     if (!is_auction_due(editor)) return;
     Demand& demand = editor.add_demand(std::vector<Vacancy>(copies - replicas.size()), replicas, standbys);
+    // The fleet may lack room for the capacity that the other shards release only after this one is placed.
+    if (!editor.get_progress().replica_auctions.reason.empty()) {
+      demand.shard.grant.set_capacity_bytes(editor.get_context().get_initial_bytes(editor.get_index()));
+    }
     demand.shard.standby_count = copies > 1 && standbys.empty() ? 1 : 0;
   } else if (editor.get_observations().are_usable(replicas) && editor.get_observations().are_usable(standbys)) {
     editor.set_config(replication::make_initial_config(state.get_pool_id(), editor.get_index(),

@@ -27,20 +27,44 @@ void set_state(proto::GrantRecord& record, proto::GrantRecord::State state) {
   record.clear_required_converged_number();
 }
 
+// Rounds up to whole blocks.
+uint64_t scale_bytes(uint64_t bytes, uint64_t numerator, uint64_t denominator) {
+  const double factor = static_cast<double>(numerator) / static_cast<double>(denominator);
+  return round_up(static_cast<uint64_t>(static_cast<double>(bytes) * factor), kBlockBytes);
+}
+
 }  // namespace
+
+uint64_t ReconcileContext::get_guaranteed_bytes() const {
+  const proto::PoolHeader& header = state.get_header();
+  const uint64_t capacity_bytes = header.target().capacity_bytes();
+  return header.has_previous_target() ? std::min(capacity_bytes, header.previous_target().capacity_bytes())
+                                      : capacity_bytes;
+}
+
+uint64_t ReconcileContext::get_initial_bytes(uint32_t shard_index) const {
+  const uint64_t planned_bytes = state.get_plan().capacity_bytes(static_cast<int>(shard_index));
+  if (!state.get_header().has_previous_target() || placed_bytes >= get_guaranteed_bytes()) return planned_bytes;
+  const uint64_t capacity_bytes = state.get_target().capacity_bytes();
+  return std::max(kBlockBytes,
+                  scale_bytes(planned_bytes, capacity_bytes - get_guaranteed_bytes(), capacity_bytes - placed_bytes));
+}
 
 GrantAmounts ReconcileContext::get_guaranteed_amounts(uint32_t shard_index) const {
   GrantAmounts amounts = get_amounts(state.make_required_grant(shard_index));
   if (!state.get_header().has_previous_target()) return amounts;
   const proto::PoolTarget& target = state.get_header().previous_target();
-  const double capacity_bytes = static_cast<double>(amounts.capacity_bytes) *
-                                std::min(1.0, static_cast<double>(target.capacity_bytes()) /
-                                                  static_cast<double>(std::max(kBlockBytes, placed_bytes)));
-  const GrantAmounts previous = get_amounts(market::make_replica_grant(
-      state.get_pool_id(), shard_index, target, round_up(static_cast<uint64_t>(capacity_bytes), kBlockBytes),
-      get_carried_fraction(shard_index)));
-  amounts = get_lower_amounts(get_amounts(state.make_grant(shard_index, get_carried_fraction(shard_index))), previous);
-  amounts.capacity_bytes = std::max({amounts.capacity_bytes, kBlockBytes, state.get_allocated_bytes()[shard_index]});
+  const uint64_t capacity_bytes =
+      scale_bytes(amounts.capacity_bytes, get_guaranteed_bytes(), std::max(kBlockBytes, placed_bytes));
+  const auto get_target_amounts = [&](const proto::PoolTarget& source) {
+    return get_amounts(market::make_replica_grant(state.get_pool_id(), shard_index, source, capacity_bytes,
+                                                  get_carried_fraction(shard_index)));
+  };
+  // Further copies take their part of the reads only once they exist.
+  proto::PoolTarget next_target = state.get_target();
+  next_target.set_copies(std::min(next_target.copies(), target.copies()));
+  amounts = get_lower_amounts(get_target_amounts(next_target), get_target_amounts(target));
+  amounts.capacity_bytes = std::max({capacity_bytes, kBlockBytes, state.get_allocated_bytes()[shard_index]});
   return amounts;
 }
 
@@ -97,8 +121,7 @@ proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) 
 GrantAmounts ShardEditor::get_repair_amounts(const proto::GrantRecord& record) const {
   GrantAmounts amounts = get_amounts(record.grant());
   if (record.has_unreduced_grant()) amounts = get_higher_amounts(amounts, get_amounts(record.unreduced_grant()));
-  amounts = get_lower_amounts(get_lower_amounts(amounts, get_required_amounts()),
-                              context_.get_guaranteed_amounts(get_index()));
+  amounts = get_lower_amounts(amounts, context_.get_guaranteed_amounts(get_index()));
   amounts.capacity_bytes = std::max(amounts.capacity_bytes, context_.state.get_allocated_bytes()[get_index()]);
   return amounts;
 }

@@ -16,12 +16,19 @@ struct ReconcileContext {
   std::map<ServerId, Silence> silent_servers;
   double unplaced_traffic_fraction = 0;
   uint64_t placed_bytes = 0;  // The planned capacity of the shards that have a config, at most the target's.
+  // While the target is not met: the capacity that the shards hold beyond get_guaranteed_bytes(), and may release.
+  uint64_t surplus_bytes = 0;
   Steps steps;
 
   // Returns the shard's fraction of the traffic. Until the new shards of a grown pool are placed, the others carry
   // theirs.
   [[nodiscard]] double get_carried_fraction(uint32_t shard_index) const;
-  // Returns the part of a replica's required amounts that is not provisional (see proto::PoolHeader).
+  // Returns the lower capacity of the target and the previous one.
+  [[nodiscard]] uint64_t get_guaranteed_bytes() const;
+  // Returns an unplaced shard's part of the capacity that no placed shard has or will have.
+  [[nodiscard]] uint64_t get_initial_bytes(uint32_t shard_index) const;
+  // Returns the amounts of a replica that are not provisional (see proto::PoolHeader). They exceed the required ones
+  // until the shards or replicas that a raised target adds are placed.
   [[nodiscard]] GrantAmounts get_guaranteed_amounts(uint32_t shard_index) const;
 };
 

@@ -52,11 +52,12 @@ size_t count_planned_shards(const proto::ShardPlan& plan) {
   return plan.capacity_bytes_size() - std::count(plan.capacity_bytes().begin(), plan.capacity_bytes().end(), 0);
 }
 
-// Returns, by shard_index, the capacity that is planned and held but not allocated.
-std::vector<uint64_t> get_free_bytes(const ReplicatedState& state) {
+// Returns, by shard_index, the capacity that is held but not allocated.
+std::vector<uint64_t> get_free_bytes(const ReplicatedState& state, bool may_exceed_plan = false) {
   std::vector<uint64_t> free_bytes;
   for (const proto::ShardRecord& shard : state.get_shards()) {
-    const uint64_t usable_bytes = std::min(get_held_bytes(shard), state.get_plan().capacity_bytes(shard.shard_index()));
+    const uint64_t usable_bytes = std::min(
+        get_held_bytes(shard), may_exceed_plan ? UINT64_MAX : state.get_plan().capacity_bytes(shard.shard_index()));
     free_bytes.push_back(usable_bytes - std::min(usable_bytes, state.get_allocated_bytes()[shard.shard_index()]));
   }
   return free_bytes;
@@ -73,7 +74,7 @@ Status check_free_space(const ReplicatedState& state, uint64_t added_bytes, uint
   if (added_bytes <= held_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       fmt::format("the volume needs {} more, but pool {} holds grants for only {} of its unallocated capacity; `pool "
-                  "show` names the shortfall",
+                  "show` names the shortfall, or the moves that must end first",
                   format_size(added_bytes), state.get_header().name(), format_size(held_bytes)));
 }
 
@@ -81,18 +82,30 @@ Status check_free_space(const ReplicatedState& state, uint64_t added_bytes, uint
 Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume, uint64_t size_bytes,
                         proto::PoolCommand& command) {
   std::vector<uint64_t> free_bytes = get_free_bytes(state);
-  FEDPOOL_RETURN_IF_ERROR(
-      check_free_space(state, size_bytes - volume.size_bytes(), std::reduce(free_bytes.begin(), free_bytes.end())));
+  const uint64_t added_bytes = size_bytes - volume.size_bytes();
+  // The shards keep the capacity of the previous target while the new shards lack theirs.
+  const bool may_exceed_plan =
+      state.get_header().has_previous_target() && std::reduce(free_bytes.begin(), free_bytes.end()) < added_bytes;
+  if (may_exceed_plan) free_bytes = get_free_bytes(state, may_exceed_plan);
+  FEDPOOL_RETURN_IF_ERROR(check_free_space(state, added_bytes, std::reduce(free_bytes.begin(), free_bytes.end())));
   std::vector<uint64_t> previous_bytes(free_bytes.size());
   add_allocated_bytes(volume, previous_bytes);
   grow_volume(volume, size_bytes, std::move(free_bytes));
   std::vector<uint64_t> allocated_bytes = state.get_allocated_bytes();
   add_allocated_bytes(volume, allocated_bytes);
   for (size_t index = 0; index < allocated_bytes.size(); ++index) {
-    const uint64_t required_bytes = allocated_bytes[index] - previous_bytes[index];
+    const uint64_t required_bytes = allocated_bytes[index] -= previous_bytes[index];
     if (required_bytes <= state.get_plan().capacity_bytes(index)) continue;
     if (!command.has_plan()) *command.mutable_plan() = state.get_plan();
     command.mutable_plan()->set_capacity_bytes(index, required_bytes);
+  }
+  if (may_exceed_plan) {
+    for (size_t index = 0; index < allocated_bytes.size(); ++index) {
+      if (state.get_plan().capacity_bytes(index) > 0)
+        allocated_bytes[index] = std::max(allocated_bytes[index], kBlockBytes);
+    }
+    *command.mutable_plan() = plan_shards(state.get_target().capacity_bytes(), count_planned_shards(state.get_plan()),
+                                          std::move(allocated_bytes));
   }
   *command.add_volumes() = std::move(volume);
   replication::expand_volumes(*command.mutable_volumes());

@@ -98,8 +98,11 @@ bool is_rack_duplicate(const proto::ShardRecord& shard, const proto::GrantRecord
 
 uint64_t get_held_bytes(const proto::ShardRecord& shard) {
   uint64_t held_bytes = shard.has_config() ? UINT64_MAX : 0;
-  for (const auto* replica : list_final_replicas(shard))
-    held_bytes = std::min(held_bytes, replica->grant().capacity_bytes());
+  for (const MemberField* replicas : {&shard.config().replicas(), &shard.config().next_replicas()}) {
+    for (const proto::ShardMember& replica : *replicas) {
+      held_bytes = std::min(held_bytes, get_record(shard, GrantId{replica.grant_id()}).grant().capacity_bytes());
+    }
+  }
   return held_bytes;
 }
 

@@ -157,6 +157,14 @@ TEST_F(Reconciler, GracePeriodGrowsWithTheData) {
   EXPECT_THAT(run_pass().demands, SizeIs(1));
 }
 
+TEST_F(Reconciler, DestinationThatHasRestartedInTheRackOfAReplicaIsNotUsed) {
+  set_silent(1, 1min);
+  commit_intents(run_pass().demands, {5});
+  get_member(5).peer.server.set_rack("rack-2");
+  run_until_stable();
+  EXPECT_THAT(get_config().next_replicas(), IsEmpty());
+}
+
 TEST_F(Reconciler, FullerPoolBidsFirst) {
   proto::PoolCommand command;
   (*command.mutable_header() = state_.get_header()).mutable_target()->set_capacity_bytes(kGiB);

@@ -1,0 +1,135 @@
+// A pool can use what it was granted, whatever other pools and its own unmet targets do.
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using absl::StatusCode;
+
+Status fill_volume(LoadedCluster& cluster, const std::string& pool_name) {
+  client::Volume& volume =
+      **cluster.run_task(cluster.get_gateways().front().open_volume(pool_name, kDefaultVolumeName));
+  const TenantConnection connection;
+  const Buffer data = Buffer::copy_from(Block(kMiB, 7));
+  for (uint64_t offset = 0; offset < volume.get_size_bytes(); offset += kMiB) {
+    FEDPOOL_RETURN_IF_ERROR(cluster.run_task(volume.write(offset, data, connection)));
+  }
+  return absl::OkStatus();
+}
+
+// The parameter is a capacity and an IOPS count that the fleet cannot grant.
+class RaisedTarget : public testing::TestWithParam<std::pair<uint64_t, uint64_t>> {
+ protected:
+  void SetUp() override {
+    options_.capacity_bytes = 280 * kMiB;
+    ASSERT_OK(set_target(cluster_, options_));
+    cluster_.advance_time(20s);
+    ASSERT_TRUE(cluster_.is_pool_converged(pool_id_));
+  }
+
+  [[nodiscard]] bool lacks_capacity() { return cluster_.get_pool_status(pool_id_).granted_bytes() < 3 * 280 * kMiB; }
+
+  LoadedCluster cluster_{{.rack_count = 3, .servers_per_rack = 2}};
+  PoolOptions options_{.capacity_bytes = 150 * kMiB, .iops = 500, .p99 = 500ms, .volume_bytes = 16 * kMiB};
+  PoolId pool_id_ = cluster_.create_pool(options_);
+};
+
+INSTANTIATE_TEST_SUITE_P(CapacityOrIops, RaisedTarget,
+                         testing::Values(std::pair(600 * kMiB, 500), std::pair(280 * kMiB, 240'000)));
+
+TEST_P(RaisedTarget, KeepsThePreviousCapacity) {
+  PoolOptions raised = options_;
+  std::tie(raised.capacity_bytes, raised.iops) = GetParam();
+  ASSERT_OK(set_target(cluster_, raised));
+  EXPECT_FALSE(cluster_.wait_until([&] { return lacks_capacity(); }, 30s, 100ms));
+  EXPECT_OK(cluster_.run_task(cluster_.get_admin().create_volume("db", "large", 250 * kMiB)));
+  ASSERT_OK(set_target(cluster_, options_));
+  cluster_.advance_time(30s);
+  EXPECT_TRUE(cluster_.is_pool_converged(pool_id_));
+  EXPECT_EQ(cluster_.get_pool_status(pool_id_).granted_bytes(), 3 * 280 * kMiB);
+}
+
+TEST_F(RaisedTarget, IsMetWithoutRoomForTheOldAndTheNewShards) {
+  const uint32_t shard_count = cluster_.get_pool_status(pool_id_).shard_count();
+  cluster_.create_pool({.name = "other", .capacity_bytes = 120 * kMiB, .iops = 500, .p99 = 500ms});
+  options_.capacity_bytes = 340 * kMiB;
+  ASSERT_OK(set_target(cluster_, options_));
+  EXPECT_FALSE(cluster_.wait_until([&] { return lacks_capacity(); }, 2min, 100ms));
+  EXPECT_GT(cluster_.get_pool_status(pool_id_).shard_count(), 2 * shard_count);
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_HEALTHY, "", 1s));
+}
+
+TEST(RaisedCopyCount, KeepsTheIopsUntilTheCopiesExist) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  PoolOptions options{.iops = 24'000, .p99 = 500ms, .write_percent = 0};
+  const PoolId pool_id = cluster.create_pool(options);
+  const uint64_t granted_iops = cluster.get_pool_status(pool_id).granted_iops();
+  options.copy_count = 5;
+  ASSERT_OK(set_target(cluster, options));
+  cluster.advance_time(30s);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).granted_iops(), granted_iops);
+}
+
+TEST(LeavingReplica, LimitsNewVolumesToItsGrant) {
+  LoadedCluster cluster({.rack_count = 3,
+                         .servers_per_rack = 1,
+                         .configure_server = [](size_t index, server::ServerOptions&, ServerHardware& hardware) {
+                           hardware.device_bytes = index == 0 ? 64 * kMiB : 16 * kGiB;
+                           hardware.emulates_device = index == 3;
+                           if (index == 3) hardware.profile.bandwidth_bytes_per_second = 2 * kMiB;
+                         }});
+  PoolOptions options{.capacity_bytes = 24 * kMiB, .iops = 50, .p99 = 500ms};
+  const PoolId pool_id = cluster.create_pool(options);
+  ASSERT_OK(fill_volume(cluster, "db"));
+  options.capacity_bytes = 124 * kMiB;
+  ASSERT_OK(set_target(cluster, options));
+  cluster.add_server("rack-0");
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_pool_status(pool_id).move_count() > 0; }, 1min));
+  const auto create_volume = [&] {
+    return cluster.run_task(cluster.get_admin().create_volume("db", "new", 100 * kMiB));
+  };
+  EXPECT_THAT(create_volume(), has_error(StatusCode::kResourceExhausted, "holds grants for only"));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 5min, 1s));
+  EXPECT_OK(create_volume());
+}
+
+// One server is stopped for maintenance, so standbys store what it misses of the pool "db".
+class StandbyData : public testing::Test {
+ protected:
+  void SetUp() override {
+    SimulatedServer& server = cluster_.get_servers().back();
+    ASSERT_OK(cluster_.run_task(cluster_.get_admin().set_maintenance({.rack = server.get_rack()}, 30min)));
+    server.crash();
+    cluster_.advance_time(5s);
+  }
+
+  PoolId create_largest_pool() {
+    PoolOptions options{.name = "other", .capacity_bytes = 60 * kMiB, .iops = 5000, .p99 = 500ms};
+    while (!cluster_.run_task(cluster_.get_admin().create_pool(options.name, options.to_target())).ok()) {
+      options.capacity_bytes -= kMiB;
+    }
+    EXPECT_OK(
+        cluster_.run_task(cluster_.get_admin().create_volume("other", kDefaultVolumeName, options.capacity_bytes)));
+    return PoolId{cluster_.run_task(cluster_.get_admin().get_pool("other"))->pool_id()};
+  }
+
+  LoadedCluster cluster_{{.rack_count = 4, .servers_per_rack = 1, .hardware = {.device_bytes = 64 * kMiB}}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = 24 * kMiB, .iops = 5000, .p99 = 500ms});
+};
+
+TEST_F(StandbyData, IsNotSoldToANewPool) {
+  ASSERT_OK(fill_volume(cluster_, "db"));
+  create_largest_pool();
+  EXPECT_OK(fill_volume(cluster_, "other"));
+}
+
+TEST_F(StandbyData, InBorrowedSpaceIsReportedWhenWritesFail) {
+  const PoolId other_id = create_largest_pool();
+  fill_volume(cluster_, "db").IgnoreError();  // The standbys may become full.
+  ASSERT_FALSE(fill_volume(cluster_, "other").ok());
+  EXPECT_TRUE(wait_for_state(cluster_, other_id, proto::POOL_STATE_DEGRADED, "writes may fail", 5s));
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -28,9 +28,12 @@ synchronization now carries the lowest epoch.
 The first address lookup covered only members whose data link had failed. A gateway that had sent nothing but fences never had
 one, and 6 of 2,500 focused seeds still failed.
 
+A temporary build resumed at once, took the new path in 70% of the attempts, and let managers readmit only during 200 ms of every 4 s.
+It violated no safety check in 11,000 seeds.
+
 **Open.** On three racks with three standbys, a shard waits if one rack and the standby beside the rebooted replica are absent. That
 half and the other one share only the rebooted server, so neither can bound the other's epochs. We have no proof that reads are
-impossible there. A reboot with a new address also waits for a manager, as does a shard with a config that may or may not be committed.
+impossible there. The tester's script still fails in 5 of 12 runs with a reboot; both failures that we logged were this case. A reboot with a new address also waits for a manager, as does a shard with a config that may or may not be committed.
 
 **Cost.** No format changes. One flag per write frame, three new fields and one call. Such a resumption takes three metadata commits
 on each member, and a config allows about 60 of them. Earlier gateways get no benefit, and earlier voters do not answer.

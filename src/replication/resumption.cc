@@ -66,6 +66,9 @@ class Resumption {
     // One level remains for resumptions with a majority.
     if (!is_witness_quorum(answered_) || !is_resumption_epoch(min_epoch + kEpochsPerLevel, config_number_) ||
         !verify_config || !co_await verify_config(quorum_->get_config())) {
+      log_debug("shard_index={} cannot resume under config_number={}: peers={:b} answered={:b} is_witness_quorum={}",
+                quorum_->get_config().shard_index(), config_number_, peers_.to_ulong(), answered_.to_ulong(),
+                is_witness_quorum(answered_));
       co_return std::nullopt;
     }
     const QuorumPredicate is_quorum = std::bind_front(&Resumption::is_witness_quorum, this);

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "replication/fence_memory.h"
+#include "runtime/condition.h"
 
 namespace fedpool::server {
 namespace {
@@ -14,6 +15,9 @@ constexpr const char* kHistoryKey = "server/history";
 constexpr int kMaxHistoryLength = 32;
 // The process and its predecessor, which the memory names until the history is stored.
 constexpr int kMinHistoryLength = 2;
+// A process frees its port before its memory. No safety depends on this wait.
+constexpr Duration kExitTimeout = 500ms;
+constexpr Duration kExitPollInterval = 10ms;
 // Indices in the HostMemory. The incarnation is zero if no process has run since the boot. The memory of the server
 // has only the incarnation.
 constexpr size_t kIncarnationIndex = 0;
@@ -69,8 +73,13 @@ Task<> DiskWitness::start(Runtime& runtime, store::Store& store, std::string dev
   const uint64_t server_id = to_number(store.get_server_id());
   memory_key_ = server_id ^ uint64_t { compute_crc32c(to_bytes(device_path)) } << 32;
   memory_ = runtime.open_host_memory(memory_key_);
-  if (!memory_) memory_ = std::make_shared<HostMemory>();
   server_memory_ = runtime.open_host_memory(~server_id);
+  for (const TimePoint deadline = runtime.get_time() + kExitTimeout;
+       memory_ && !server_memory_ && runtime.get_time() < deadline;) {
+    co_await sleep_for(runtime, kExitPollInterval);
+    server_memory_ = runtime.open_host_memory(~server_id);
+  }
+  if (!memory_) memory_ = std::make_shared<HostMemory>();
   HostMemory& memory = *memory_;
   const proto::DiskHistory previous = load_history(store);
   const bool is_old = lacks_mirrored_commit(memory, previous, store.get_recovered_position());

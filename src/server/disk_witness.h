@@ -22,6 +22,8 @@ class DiskWitness {
 
   // The reference stays valid, and follows confirm_disk().
   [[nodiscard]] const proto::DiskEvidence& get_evidence() const { return evidence_; }
+  // Whether later processes of this server on this host will know of this one.
+  [[nodiscard]] bool is_recorded_on_host() const { return server_memory_ != nullptr; }
   // The first key of the replication::FenceMemory that belongs to the evidence.
   [[nodiscard]] uint64_t get_fence_memory_key() const { return memory_key_ + 1; }
 

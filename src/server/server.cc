@@ -77,6 +77,8 @@ class StorageServer final : public Server {
     store_ = *std::move(store);
     // The measurement of a device formats it before the first start.
     is_first_start_ = store_->list_metadata("").empty();
+    // A start that cannot listen must not enter the history. This also waits for the exit of a predecessor.
+    FEDPOOL_CO_RETURN_IF_ERROR(runtime_.get_network().listen(options_.listen_address, [](auto&&...) {}).status());
     co_await witness_.start(runtime_, *store_, options_.device_path, options_.advertised_address, incarnation_);
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
@@ -144,8 +146,11 @@ class StorageServer final : public Server {
     endpoint_ = *std::move(endpoint);
     replica_host_ =
         options_.factories.make_replica_host(runtime_, *endpoint_, *store_, *store_, *shaper_, incarnation_);
+    // The memory of this host may still vouch for another disk, so an unrecorded process resumes no more than a clone.
+    proto::ServerRef proven_ref = ref_;
+    if (!witness_.is_recorded_on_host()) proven_ref.clear_address();
     replica_host_->set_fence_memory(std::make_unique<replication::FenceMemory>(
-        runtime_, witness_.get_fence_memory_key(), ref_, witness_.get_evidence()));
+        runtime_, witness_.get_fence_memory_key(), std::move(proven_ref), witness_.get_evidence()));
     ledger_.emplace(runtime_, *store_, *shaper_,
                     market::LedgerOptions{.server = ref_,
                                           .incarnation = incarnation_,

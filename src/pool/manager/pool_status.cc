@@ -88,6 +88,7 @@ struct Problem {
   [[nodiscard]] std::string describe_quorum_remedy() const {
     if (silent_servers.empty() && lost_servers.empty()) return "";
     if (!restarted_servers.empty()) return fmt::format("; if this lasts, {}", kConfirmationRemedy);
+    if (!suspended_servers.empty()) return "; restore the servers, or start the rebooted one at its former address";
     return "; restore the servers, or declare them permanently gone with `fedpool server remove`";
   }
 };

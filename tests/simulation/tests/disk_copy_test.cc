@@ -154,6 +154,21 @@ TEST_F(TwoCopies, OriginalDiskIsUnverifiedAfterItsCopyHasResumedWithoutAManager)
   expect_wait_for_second_replica();
 }
 
+TEST_F(TwoCopies, CopyThatCannotRecordItselfOnTheHostDoesNotResume) {
+  stop_voters_outside_the_shard(3);
+  const uint64_t memory_key = ~replicas_[0]->get_instance()->get_ref().server_id();
+  const DiskImage image = stop_and_copy_disk(*replicas_[0]);
+  HostMemoryPtr locked_memory = replicas_[0]->get_process().open_host_memory(memory_key);
+  restart_at_path(*replicas_[0], "copy");
+  locked_memory.reset();
+  cluster_.advance_time(20s);
+  ASSERT_EQ(read_value(), 1);
+  ASSERT_OK(write_value(2));
+  replicas_[1]->crash();
+  restart_at_path(*replicas_[0], "", image);
+  EXPECT_NE(read_value(1), 1);
+}
+
 TEST_F(TwoCopies, RebootedReplicaResumesWithoutAnyRequest) {
   stop_voters_outside_the_shard(3);
   reboot_server(*replicas_[0]);
@@ -179,6 +194,7 @@ class ThreeCopies : public DiskCopyTest {
 TEST_F(ThreeCopies, CloneWaitsWhileItsOriginalMayBeInAMajority) {
   start_clone_behind_partition();
   EXPECT_FALSE(write_value(2).ok());
+  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), Contains(HasSubstr("at its former address")));
   EXPECT_EQ(read_value(1), 1);
   replicas_[0]->crash();
   cluster_.get_network().heal_all();
@@ -267,6 +283,23 @@ TEST_F(ThreeServers, ElectsAfterAPowerLossWithAnEmptyDiskAtANewAddress) {
   for (SimulatedServer& server : cluster_.get_servers()) server.start();
   EXPECT_TRUE(has_manager_after(40s));
   EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(ThreeServers, FailedStartsKeepTheEvidence) {
+  SimulatedServer& server = *replicas_[0];
+  const Incarnation incarnation = server.get_instance()->get_incarnation();
+  server.crash();
+  for (int count = 0; count < 40; ++count) {
+    server.start();
+    auto listener = server.get_process().get_network().listen(server.get_options().listen_address, [](auto&&...) {});
+    ASSERT_OK(listener.status());
+    cluster_.advance_time(100ms);
+    ASSERT_FALSE(server.is_serving());
+    listener->reset();
+    server.crash();
+  }
+  start_server(server);
+  EXPECT_TRUE(continues_incarnation(get_evidence(server), incarnation));
 }
 
 TEST_F(ThreeServers, DrainNamesTheShortfallOfVoters) {

@@ -1,0 +1,17 @@
+# A stopped standby blocks a replica at a new address (open)
+
+**Found by** an independent tester, as a cost of [bug-cloned-disk-stale-read.md](bug-cloned-disk-stale-read.md). With two copies on two
+racks, a replica that had rebooted with a new address waited for a stopped standby, although both copies ran. The status advised
+`server remove`.
+
+**Cause.** The original and the standby are a majority, and may serve reads behind a partition.
+
+**Failed attempt.** The tester and we took a standby in a replica's rack for one without a vote, and excluded it from the wait. The script
+still failed. Such a standby does vote, unless it shares a replica's server, so the change could only have admitted a clone wrongly.
+
+**Rejected.** Admitting the process gives the stale reads back. Admitting it for reads only lets the two sides return different values
+for a failed write. Without the standby's vote, the failure of either replica would block the shard, which is far more frequent.
+
+**Changed.** The status now advises the former address, where the server is admitted at once.
+
+**Tests.** The script, as an expected failure. `ThreeCopies.CloneWaitsWhileItsOriginalMayBeInAMajority` checks the advice.

@@ -40,7 +40,7 @@ class ModelStore final : public Store {
   [[nodiscard]] uint64_t get_recovered_position() const override { return 0; }
   void mirror_position(uint64_t* /*mirror*/) override {}
 
-  Task<Status> commit_metadata(std::vector<MetadataChange> changes) override {
+  Task<Status> commit_metadata_for(store::MetadataUse /*use*/, std::vector<MetadataChange> changes) override {
     uint64_t written_bytes = 0;
     for (MetadataChange& change : changes) {
       if (const auto entry = disk_.metadata.extract(change.key)) {

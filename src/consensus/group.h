@@ -23,8 +23,10 @@ class StateMachine {
   // After a restart, the commands since the last snapshot are applied again.
   virtual Result<std::string> apply_command(std::string_view command) = 0;
   [[nodiscard]] virtual std::string save_snapshot() const = 0;
-  // Converts a saved snapshot for another server, which may run an earlier version.
-  virtual void export_snapshot(std::string& /*snapshot*/) const {}
+  // For a server that is short of metadata space. It may omit what no command and no decision depends on.
+  [[nodiscard]] virtual std::string save_minimal_snapshot() const { return save_snapshot(); }
+  // Converts a saved snapshot for another server. One that does not accept compact snapshots may run version 0.3.0.
+  virtual void export_snapshot(std::string& /*snapshot*/, bool /*is_compact*/) const {}
   // Replaces the whole state. It is the first call after construction.
   virtual void restore_snapshot(std::string_view snapshot) = 0;
 
@@ -75,7 +77,7 @@ class Group {
   [[nodiscard]] virtual const std::set<std::string>& get_awaited_servers() const = 0;
   // The rebooted voters, if a confirmation of their disks may let the running voters elect a leader.
   [[nodiscard]] virtual std::vector<proto::ServerRef> list_unconfirmed_voters() const = 0;
-  // On the leader: the least free metadata space among the responsive voters, as last reported.
+  // On the leader: the least free space for MetadataUse::kPlacement among the responsive voters, as last reported.
   [[nodiscard]] virtual uint64_t get_free_bytes() const = 0;
   // On the leader: the largest command that the free metadata space of a majority allows.
   [[nodiscard]] virtual uint64_t get_max_command_bytes() const = 0;

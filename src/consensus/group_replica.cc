@@ -14,6 +14,10 @@ using StopReason = ReplicaOwner::StopReason;
 
 // The log is compacted when it exceeds both this and a fraction of the snapshot.
 constexpr uint64_t kMinCompactionBytes = 4 * kKiB;
+// The same, on a server that is short of metadata space.
+constexpr uint64_t kMinUrgentCompactionBytes = kKiB;
+// A snapshot is one message. The rest of it is for entries, and for the growth of the state during repairs.
+constexpr uint64_t kMaxSnapshotBytes = rpc::kMaxFramePayloadBytes / 4 * 3;
 constexpr Duration kSearchRoundInterval = 1s;
 constexpr uint64_t kEntryOverheadBytes = 64;
 // A command up to this size may use the last of the metadata space, because it may be the one that frees space.
@@ -83,13 +87,21 @@ void GroupReplica::record_free_bytes(ServerId server_id, uint64_t free_bytes) {
                 [&](const auto& entry) { return !is_voter(node_.get_log().get_config(), entry.first); });
 }
 
+void GroupReplica::record_compact_reader(ServerId server_id) {
+  if (!compact_reader_ids_.insert(server_id).second) return;
+  std::erase_if(compact_reader_ids_, [&](ServerId reader_id) {
+    return !is_voter(node_.get_log().get_config(), reader_id) &&
+           !contains_server(node_.get_requested_voters(), reader_id);
+  });
+}
+
 uint64_t GroupReplica::get_local_free_bytes() const {
-  const auto get_remainder = [](uint64_t limit, uint64_t used) { return limit - std::min(limit, used); };
   const store::MetadataStore& metadata = context_.metadata;
   // The next compaction writes the whole snapshot and deletes the entries in one commit.
   const uint64_t compaction_bytes = node_.get_log().get_snapshot().state().size() + 2 * applied_bytes_;
-  return std::min(get_remainder(metadata.get_metadata_capacity_bytes(), metadata.get_metadata_used_bytes()),
-                  get_remainder(metadata.get_max_commit_bytes(), compaction_bytes));
+  const uint64_t max_bytes = std::min(metadata.get_max_commit_bytes(), kMaxSnapshotBytes);
+  return std::min(metadata.get_metadata_free_bytes(store::MetadataUse::kPlacement),
+                  max_bytes - std::min(max_bytes, compaction_bytes));
 }
 
 uint64_t GroupReplica::get_free_bytes() const {
@@ -286,18 +298,25 @@ void GroupReplica::apply_committed_entries() {
     if (durable_commit_index_ < log.get_snapshot().index()) return;
     applied_index_ = log.get_snapshot().index();
     applied_bytes_ = 0;
+    is_snapshot_minimal_ = false;
     if (!state_machine_) state_machine_ = factory_(*this);
     state_machine_->restore_snapshot(log.get_snapshot().state());
   }
   while (applied_index_ < durable_commit_index_ && !stop_reason_) apply_entry(log.get_entry(++applied_index_));
-  if (!stop_reason_) maybe_compact_log();
+  if (!stop_reason_ && state_machine_) maybe_compact_log();
 }
 
 void GroupReplica::maybe_compact_log() {
   const uint64_t snapshot_bytes = node_.get_log().get_snapshot().state().size();
-  const uint64_t free_bytes = get_local_free_bytes();
-  if (applied_bytes_ <= std::max(kMinCompactionBytes, std::min(snapshot_bytes, free_bytes / 2) / 2)) return;
-  node_.compact_log(applied_index_, state_machine_->save_snapshot());
+  const uint64_t max_log_bytes = std::min(snapshot_bytes, get_local_free_bytes() / 2) / 2;
+  const bool is_space_scarce = context_.metadata.get_metadata_free_bytes(store::MetadataUse::kGrowth) == 0;
+  const bool is_due =
+      is_space_scarce ? !is_snapshot_minimal_ || applied_bytes_ > std::max(kMinUrgentCompactionBytes, max_log_bytes / 4)
+                      : applied_bytes_ > std::max(kMinCompactionBytes, max_log_bytes);
+  if (!is_due) return;
+  node_.compact_log(applied_index_,
+                    is_space_scarce ? state_machine_->save_minimal_snapshot() : state_machine_->save_snapshot());
+  is_snapshot_minimal_ = is_space_scarce;
   applied_bytes_ = 0;
 }
 
@@ -336,9 +355,17 @@ void GroupReplica::set_awaited_servers(const std::set<std::string>& names) {
               fmt::join(names, ", "));
 }
 
+// Another server can take the place of one that is about to join or found the group.
+store::MetadataUse GroupReplica::get_metadata_use(const RaftOutput& output) const {
+  const bool is_joining = !node_.may_campaign() || node_.get_log().get_config().is_provisional();
+  return is_joining && output.log_changes && output.log_changes->snapshot ? store::MetadataUse::kPlacement
+                                                                          : store::MetadataUse::kEssential;
+}
+
 Task<> GroupReplica::flush_output(RaftOutput output) {
   if (output.hard_state) {
-    const Status status = co_await context_.metadata.commit_metadata(storage_.encode_output(output));
+    const Status status =
+        co_await context_.metadata.commit_metadata_for(get_metadata_use(output), storage_.encode_output(output));
     iteration_timer_.post();
     if (!status.ok()) {
       log_warning("group {:016x}: cannot store the log: {}", to_number(group_id_), get_message(status));
@@ -349,7 +376,8 @@ Task<> GroupReplica::flush_output(RaftOutput output) {
   for (OutgoingMessage& message : output.messages) {
     message.recipient = peers_.get_current_reference(message.recipient);
     if (message.message.append().has_snapshot()) {
-      state_machine_->export_snapshot(*message.message.mutable_append()->mutable_snapshot()->mutable_state());
+      state_machine_->export_snapshot(*message.message.mutable_append()->mutable_snapshot()->mutable_state(),
+                                      compact_reader_ids_.contains(get_server_id(message.recipient)));
     }
     owner_.send_message(*this, std::move(message));
   }

@@ -49,6 +49,7 @@ class GroupReplica final : public Group {
   void handle_message(const proto::RaftMessage& message);
   void handle_evidence_change();
   void record_free_bytes(ServerId server_id, uint64_t free_bytes);
+  void record_compact_reader(ServerId server_id);
   // Returns false if this server still leads although another voter could.
   bool transfer_leadership();
 
@@ -120,6 +121,7 @@ class GroupReplica final : public Group {
   void maybe_compact_log();
   Task<> search_moved_group();
   void set_awaited_servers(const std::set<std::string>& names);
+  [[nodiscard]] store::MetadataUse get_metadata_use(const RaftOutput& output) const;
   Task<> flush_output(RaftOutput output);
 
   HostContext context_;
@@ -135,9 +137,11 @@ class GroupReplica final : public Group {
   uint64_t durable_commit_index_;
   uint64_t applied_index_ = 0;
   uint64_t applied_bytes_ = 0;  // Since the latest snapshot.
+  bool is_snapshot_minimal_ = false;
   bool has_caught_up_ = false;
   std::string notified_config_;
   std::map<ServerId, uint64_t> free_bytes_by_voter_;
+  std::set<ServerId> compact_reader_ids_;  // The voters and learners that accept compact snapshots.
   std::set<std::string> awaited_servers_;
   std::optional<ReplicaOwner::StopReason> stop_reason_;
   LeadershipPtr leadership_;

@@ -190,6 +190,8 @@ std::string_view describe_rejection(Rejection rejection) {
       return "reserved for a pending repair";
     case Rejection::kGrantCount:
       return "at the limit of grants";
+    case Rejection::kMetadata:
+      return "short of metadata space";
     case Rejection::kCapacity:
       return "short of capacity";
     case Rejection::kIops:
@@ -246,6 +248,7 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
   const bool is_repair = priority == proto::GRANT_PRIORITY_REPAIR;
   if (bid.is_closed() || (bid.is_slow() && !is_repair)) return Rejection::kClosed;
   if (bid.free_grant_count() <= 0) return Rejection::kGrantCount;
+  if (bid.is_metadata_full() || (bid.is_metadata_scarce() && !is_repair)) return Rejection::kMetadata;
   if (grant.is_standby()) return Rejection::kNone;
   if (bid.granted_bytes() + grant.capacity_bytes() > get_capacity_limit(bid, is_repair && grant.may_borrow_capacity()))
     return Rejection::kCapacity;

@@ -15,7 +15,7 @@ inline constexpr double kCapacityReserve = 0.02;
 // The part of it that no repair may borrow.
 inline constexpr double kStandbyReserve = 0.005;
 
-enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kCapacity, kIops, kLatency, kStaleBid };
+enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kMetadata, kCapacity, kIops, kLatency, kStaleBid };
 
 std::string_view describe_rejection(Rejection rejection);
 

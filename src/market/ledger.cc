@@ -34,9 +34,10 @@ bool is_older(const proto::ManagerStamp& left, const proto::ManagerStamp& right)
 }
 
 // `bid` does not include `held`.
-Rejection check_resize(const proto::Bid& bid, const proto::Grant& held, proto::Grant grant,
-                       proto::GrantPriority priority) {
+Rejection check_resize(proto::Bid bid, const proto::Grant& held, proto::Grant grant, proto::GrantPriority priority) {
   if (grant.is_standby()) return Rejection::kNone;
+  bid.clear_is_metadata_scarce();
+  bid.clear_is_metadata_full();
   if (held.is_standby() || grant.capacity_bytes() > held.capacity_bytes()) return check_admission(bid, grant, priority);
   if (grant.iops() <= held.iops() && grant.p99_us() >= held.p99_us()) return Rejection::kNone;
   // A server that has lent capacity can still sell IOPS.
@@ -234,6 +235,8 @@ proto::Bid Ledger::get_bid() const {
   const shaper::DeviceHealth health = shaper_.get_device_health();
   bid.set_is_closed(is_draining_ || health.is_stalled);
   bid.set_is_slow(health.is_slow);
+  bid.set_is_metadata_scarce(metadata_.get_metadata_free_bytes(store::MetadataUse::kGrowth) == 0);
+  bid.set_is_metadata_full(metadata_.get_metadata_free_bytes(store::MetadataUse::kPlacement) == 0);
   if (hooks_.complete_bid) hooks_.complete_bid(bid);
   bid.set_is_repair_pending(scheduler_.get_time() < repair_pending_until_);
   return bid;

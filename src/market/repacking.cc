@@ -71,7 +71,9 @@ class RepackingSearch {
  private:
   void add_server(const proto::BidRequest::Response& response) {
     const proto::Bid& bid = response.bid();
-    if (bid.is_closed() || bid.is_slow() || bid.is_repair_pending() || bid.free_grant_count() <= 0) return;
+    if (bid.is_closed() || bid.is_slow() || bid.is_repair_pending() || bid.free_grant_count() <= 0 ||
+        bid.is_metadata_scarce())
+      return;
     const Resources spare{static_cast<double>(bid.sellable_bytes()) - static_cast<double>(bid.granted_bytes()),
                           bid.sellable_iops() - bid.granted_iops() - bid.overhead_iops()};
     Server& server = servers_.emplace_back(bid, Resources(), spare, get_latency_iops_limit(bid, grant_),

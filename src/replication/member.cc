@@ -260,12 +260,16 @@ Task<Status> Member::persist_seals(VolumeId volume_id) {
   const CommitState& commit_state = get_volume_state(volume_id).commit_state;
   proto::CommitState message = commit_state.to_message();
   message.clear_watermark();
+  for (std::string* version :
+       {message.mutable_seal_floor(), message.mutable_incomplete_through(), message.mutable_complete_through()}) {
+    if (decode_object<Version>(to_bytes(*version)) == Version{}) version->clear();
+  }
   store::MetadataChange change{get_seal_key(volume_id)};
   const Version converged_through = get_config_start(quorum_ ? get_config().converged_number() : 0);
   const bool is_needed = !message.seals().empty() || commit_state.get_incomplete_through() > converged_through;
   if (is_needed) change.value = message.SerializeAsString();
   if (context_.metadata.get_metadata(change.key) == change.value) co_return absl::OkStatus();
-  co_return co_await context_.metadata.commit_metadata({std::move(change)});
+  co_return co_await context_.metadata.commit_metadata_for(store::MetadataUse::kReplica, {std::move(change)});
 }
 
 Task<> Member::delete_volume(VolumeId volume_id) {

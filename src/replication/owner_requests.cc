@@ -254,7 +254,16 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   if (check_epoch(member, volume_id, request.epoch()) != ReplyStatus::kOk) {
     co_return absl::FailedPreconditionError(fmt::format("epoch={:x} is not the member's epoch", request.epoch()));
   }
-  member.get_volume_state(volume_id).commit_state.merge(request.commit_state());
+  CommitState& commit_state = member.get_volume_state(volume_id).commit_state;
+  CommitState sealed = commit_state;
+  sealed.merge(request.commit_state());
+  // A refused seal must not stay in memory, because every later synchronization would have to store it.
+  if (sealed.get_seals().size() > commit_state.get_seals().size() &&
+      member.get_context().metadata.get_metadata_free_bytes(store::MetadataUse::kPlacement) == 0) {
+    FEDPOOL_COVER("replication.seal_refused");
+    co_return absl::ResourceExhaustedError("the metadata map has no space for another seal");
+  }
+  commit_state = std::move(sealed);
   FEDPOOL_CO_RETURN_IF_ERROR(co_await member.persist_seals(volume_id));
   // A sync may have started to store a version that is void from now on; it must be visible to the owner's first read.
   co_await member.wait_for_writes();

@@ -11,18 +11,26 @@ uint64_t bound_index_bytes(uint64_t extent_count, uint64_t checksum_count) {
   return kEncodedObjectBytes + (4 + extent_bytes / kMinSplitLeafBytes) * kEncodedLeafBytes + extent_bytes;
 }
 
-// A change that can remove extents may use a reserve, so that a full index can shrink.
-Result<Growth> admit_index_growth(Growth growth, bool removes_extents, const BlockIndex& index, const Growth& pending,
+uint64_t get_lendable_bytes(const Geometry& geometry) { return geometry.index_capacity_bytes / 2; }
+
+// A change that can remove extents may use a reserve, so that a full index can shrink. Any other leaves room for the
+// essential changes of the metadata map.
+Result<Growth> admit_index_growth(Growth growth, bool removes_extents, const StoreState& state, const Growth& pending,
                                   const Geometry& geometry) {
-  const uint64_t capacity_bytes = geometry.index_capacity_bytes + (removes_extents ? kIndexReserveBytes : 0);
-  if (index.get_encoded_bytes() + pending.index_bytes + growth.index_bytes <= capacity_bytes) return growth;
+  const uint64_t metadata_bytes = state.metadata.get_encoded_bytes() + pending.metadata_bytes +
+                                  (removes_extents ? 0 : geometry.metadata_capacity_bytes / 8);
+  const uint64_t lent_bytes = std::min(metadata_bytes - std::min(metadata_bytes, geometry.metadata_capacity_bytes),
+                                       get_lendable_bytes(geometry));
+  const uint64_t capacity_bytes =
+      geometry.index_capacity_bytes - lent_bytes + (removes_extents ? kIndexReserveBytes : 0);
+  if (state.index.get_encoded_bytes() + pending.index_bytes + growth.index_bytes <= capacity_bytes) return growth;
   return absl::OutOfRangeError(fmt::format("the block index is full: used_bytes={} capacity_bytes={}",
-                                           index.get_encoded_bytes(), geometry.index_capacity_bytes));
+                                           state.index.get_encoded_bytes(), capacity_bytes));
 }
 
-Result<Growth> admit_write(const WriteRecord& write, const BlockIndex& index, const Growth& pending,
+Result<Growth> admit_write(const WriteRecord& write, const StoreState& state, const Growth& pending,
                            const Geometry& geometry) {
-  const uint64_t used_blocks = index.get_data_block_count() + pending.data_blocks;
+  const uint64_t used_blocks = state.index.get_data_block_count() + pending.data_blocks;
   const uint64_t new_blocks = write.has_data() ? count_new_blocks(write) : 0;
   if (new_blocks > 0 && used_blocks + new_blocks > geometry.capacity_blocks) {
     return absl::ResourceExhaustedError(
@@ -35,20 +43,30 @@ Result<Growth> admit_write(const WriteRecord& write, const BlockIndex& index, co
   const Growth growth{.data_blocks = write.checksums.size(),
                       .index_bytes = bound_index_bytes(extent_count, write.checksums.size())};
   return admit_index_growth(
-      growth, write.blocks.size() > kMaxTransferBlocks || (!write.has_data() && write.previous.size() > 1), index,
+      growth, write.blocks.size() > kMaxTransferBlocks || (!write.has_data() && write.previous.size() > 1), state,
       pending, geometry);
 }
 
-Result<Growth> admit_metadata(const JournalRecord& record, const MetadataMap& metadata, const Growth& pending,
+Result<Growth> admit_metadata(const JournalRecord& record, const StoreState& state, const Growth& pending,
                               const Geometry& geometry) {
+  const auto& metadata_record = std::get<MetadataRecord>(record);
   const Growth growth{.metadata_bytes = get_max_encoded_bytes(record)};
-  const uint64_t used_bytes = metadata.get_encoded_bytes();
-  if (used_bytes + pending.metadata_bytes + growth.metadata_bytes <= geometry.metadata_capacity_bytes) return growth;
-  const int64_t new_bytes = metadata.compute_growth(std::get<MetadataRecord>(record));
-  if (pending.metadata_bytes == 0 && used_bytes + new_bytes <= geometry.metadata_capacity_bytes) return growth;
-  return absl::ResourceExhaustedError(
-      fmt::format("the metadata map is full: used_bytes={} plus new_bytes={} exceeds capacity_bytes={}", used_bytes,
-                  new_bytes, geometry.metadata_capacity_bytes));
+  const int64_t new_bytes = pending.metadata_bytes == 0 ? state.metadata.compute_growth(metadata_record)
+                                                        : static_cast<int64_t>(growth.metadata_bytes);
+  if (new_bytes <= 0) return growth;
+  const uint64_t used_bytes = state.metadata.get_encoded_bytes();
+  const uint64_t total_bytes = used_bytes + pending.metadata_bytes + new_bytes;
+  const uint64_t limit_bytes = get_metadata_limit_bytes(compute_metadata_space(state, geometry), metadata_record.use);
+  if (total_bytes > limit_bytes) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the metadata map is full: used_bytes={} plus new_bytes={} exceeds limit_bytes={}", used_bytes,
+                    new_bytes, limit_bytes));
+  }
+  if (total_bytes <= geometry.metadata_capacity_bytes) return growth;
+  const uint64_t max_index_bytes = geometry.index_capacity_bytes + geometry.metadata_capacity_bytes - total_bytes;
+  if (state.index.get_encoded_bytes() + pending.index_bytes <= max_index_bytes) return growth;
+  return absl::OutOfRangeError(
+      fmt::format("the metadata map is full: used_bytes={} and the block index has no space to lend", used_bytes));
 }
 
 }  // namespace
@@ -60,15 +78,21 @@ Growth& Growth::operator+=(const Growth& other) {
   return *this;
 }
 
+uint64_t compute_metadata_space(const StoreState& state, const Geometry& geometry) {
+  const uint64_t flushed_index_bytes =
+      std::min(state.index.get_encoded_bytes() - state.index.get_recent_bytes(), geometry.index_capacity_bytes);
+  return geometry.metadata_capacity_bytes +
+         std::min(get_lendable_bytes(geometry), geometry.index_capacity_bytes - flushed_index_bytes);
+}
+
 Result<Growth> admit_record(const JournalRecord& record, const StoreState& state, const Growth& pending,
                             const Geometry& geometry) {
-  const BlockIndex& index = state.index;
-  if (const auto* write = std::get_if<WriteRecord>(&record)) return admit_write(*write, index, pending, geometry);
-  if (std::holds_alternative<MetadataRecord>(record)) return admit_metadata(record, state.metadata, pending, geometry);
+  if (const auto* write = std::get_if<WriteRecord>(&record)) return admit_write(*write, state, pending, geometry);
+  if (std::holds_alternative<MetadataRecord>(record)) return admit_metadata(record, state, pending, geometry);
   const auto* discard = std::get_if<DiscardRecord>(&record);
   if (discard == nullptr && std::get<ClearRecord>(record).deletes_object) return Growth{};
   const Growth growth{.index_bytes = bound_index_bytes(discard != nullptr ? discard->previous.size() + 1 : 1, 0)};
-  return admit_index_growth(growth, /*removes_extents=*/true, index, pending, geometry);
+  return admit_index_growth(growth, /*removes_extents=*/true, state, pending, geometry);
 }
 
 }  // namespace fedpool::store

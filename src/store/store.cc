@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/quantity.h"
+#include "store/admission.h"
 #include "store/block_reader.h"
 #include "store/index/index_reader.h"
 #include "store/journal/commit_pipeline.h"
@@ -112,8 +113,8 @@ class DeviceStore final : public Store {
     return to_byte_count(state_->index.get_data_block_count(grant_id));
   }
 
-  Task<Status> commit_metadata(std::vector<MetadataChange> changes) override {
-    return pipeline_.submit_change(MetadataRecord{std::move(changes)});
+  Task<Status> commit_metadata_for(MetadataUse use, std::vector<MetadataChange> changes) override {
+    return pipeline_.submit_change(MetadataRecord{std::move(changes), use});
   }
 
   [[nodiscard]] std::optional<std::string> get_metadata(std::string_view key) const override {
@@ -130,6 +131,9 @@ class DeviceStore final : public Store {
   }
 
   [[nodiscard]] uint64_t get_metadata_capacity_bytes() const override { return geometry_.metadata_capacity_bytes; }
+  [[nodiscard]] uint64_t get_metadata_space_bytes() const override {
+    return compute_metadata_space(*state_, geometry_);
+  }
   [[nodiscard]] uint64_t get_max_commit_bytes() const override { return pipeline_.get_max_record_bytes(); }
   [[nodiscard]] uint64_t get_metadata_used_bytes() const override { return state_->metadata.get_encoded_bytes(); }
 

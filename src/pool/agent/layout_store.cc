@@ -32,6 +32,11 @@ std::string make_volume_key(PoolId pool_id, uint32_t volume_id) {
 // Changes are committed in key order, and this key sorts after those of the volumes that it lists.
 std::string make_catalog_key(PoolId pool_id) { return make_key(pool_id, "volume_catalog"); }
 
+PoolId parse_pool_id(const std::string& key) {
+  uint64_t number = 0;
+  return PoolId{absl::SimpleHexAtoi(key.substr(kKeyPrefix.size(), kPoolIdDigitCount), &number) ? number : 0};
+}
+
 }  // namespace
 
 template <typename Message>
@@ -141,11 +146,7 @@ proto::LayoutPart LayoutStore::load_part(PoolId pool_id, uint64_t known_revision
 
 std::set<PoolId> LayoutStore::list_pools() const {
   std::set<PoolId> pool_ids;
-  for (const std::string& key : list_keys(std::string(kKeyPrefix))) {
-    uint64_t pool_id = 0;
-    if (absl::SimpleHexAtoi(key.substr(kKeyPrefix.size(), kPoolIdDigitCount), &pool_id))
-      pool_ids.insert(PoolId{pool_id});
-  }
+  for (const std::string& key : list_keys(std::string(kKeyPrefix))) pool_ids.insert(parse_pool_id(key));
   return pool_ids;
 }
 
@@ -175,36 +176,49 @@ void LayoutStore::request_flush() {
   flush_requested_.notify_all();
 }
 
-Task<Status> LayoutStore::flush() {
+Task<Status> LayoutStore::flush(PoolId pool_id) {
   if (pending_changes_.empty()) co_return absl::OkStatus();
   const uint64_t flush_number = started_flush_count_ + 1;
   request_flush();
   while (finished_flush_count_ < flush_number && !pending_changes_.empty()) co_await flush_finished_.wait();
-  co_return flush_status_;
+  co_return flush_errors_.contains(pool_id) ? flush_errors_.at(pool_id) : absl::OkStatus();
 }
 
 Task<> LayoutStore::run_flushes() {
   while (!pending_changes_.empty()) {
-    const Duration delay = flush_status_.ok() ? kFlushDelay : kFlushRetryDelay;
+    const Duration delay = flush_errors_.empty() ? kFlushDelay : kFlushRetryDelay;
     co_await flush_requested_.wait_for(is_flush_requested_ ? 0s : delay);
     is_flush_requested_ = false;
     ++started_flush_count_;
-    const Status status = co_await commit_pending_changes();
-    if (std::exchange(flush_status_, status).ok() && !status.ok()) {
+    std::map<PoolId, Status> errors;
+    // The stored catalog may list a volume that is to be deleted, so only a full store deletes first.
+    const Status status = co_await commit_pending_changes(std::string(kKeyPrefix), /*deletes_first=*/false);
+    if (!status.ok()) errors = co_await commit_each_pool();
+    if (flush_errors_.empty() && !errors.empty()) {
       log_warning("cannot store the layouts of this server's pools: {}", get_message(status));
     }
+    flush_errors_ = std::move(errors);
     ++finished_flush_count_;
     flush_finished_.notify_all();
   }
 }
 
-Task<Status> LayoutStore::commit_pending_changes() {
+// A layout that does not fit must not fail the writes of other pools. Returns the errors.
+Task<std::map<PoolId, Status>> LayoutStore::commit_each_pool() {
+  std::map<PoolId, Status> errors;
+  for (const auto& [key, value] : pending_changes_) errors.try_emplace(parse_pool_id(key));
+  for (auto& [pool_id, status] : errors)
+    status = co_await commit_pending_changes(make_key(pool_id, ""), /*deletes_first=*/true);
+  std::erase_if(errors, [](const auto& entry) { return entry.second.ok(); });
+  co_return errors;
+}
+
+Task<Status> LayoutStore::commit_pending_changes(std::string prefix, bool deletes_first) {
   std::vector<store::MetadataChange> changes;
   changes.reserve(pending_changes_.size());
-  // The stored catalog may list a volume that is to be deleted, so only a full store deletes first.
-  for (const bool has_value : {flush_status_.ok(), !flush_status_.ok()}) {
+  for (const bool has_value : {!deletes_first, deletes_first}) {
     for (const auto& [key, value] : pending_changes_) {
-      if (value.has_value() == has_value) changes.push_back({key, value});
+      if (value.has_value() == has_value && key.starts_with(prefix)) changes.push_back({key, value});
     }
   }
   for (auto next = changes.begin(); next != changes.end();) {
@@ -213,7 +227,7 @@ Task<Status> LayoutStore::commit_pending_changes() {
       byte_count += next->key.size() + (next->value ? next->value->size() : 0);
       batch.push_back(std::move(*next));
     }
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata(batch));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata_for(store::MetadataUse::kReplica, batch));
     for (const store::MetadataChange& change : batch) {
       if (pending_changes_.at(change.key) == change.value) pending_changes_.erase(change.key);
     }

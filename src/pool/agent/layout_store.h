@@ -27,8 +27,8 @@ class LayoutStore {
   proto::PoolLayout save_catalog_changes(proto::PoolLayout changes, const std::set<uint32_t>& deleted_ids);
   void erase_config(PoolId pool_id, uint32_t shard_index);
   void erase_pool(PoolId pool_id);
-  // Makes the changes so far durable without the delay.
-  Task<Status> flush();
+  // Makes the changes so far durable without the delay. Fails only if those of `pool_id` do.
+  Task<Status> flush(PoolId pool_id);
 
   // These return an empty message if none is stored.
   [[nodiscard]] proto::PoolLayout load_catalog(PoolId pool_id) const;
@@ -40,6 +40,10 @@ class LayoutStore {
   // The catalog has no volumes unless its revision is above `known_revision`.
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision = 0) const;
   [[nodiscard]] std::set<PoolId> list_pools() const;
+  // Returns by how much the catalogs may grow.
+  [[nodiscard]] uint64_t get_free_bytes() const {
+    return metadata_.get_metadata_free_bytes(store::MetadataUse::kGrowth);
+  }
 
  private:
   template <typename Message>
@@ -49,7 +53,8 @@ class LayoutStore {
   void set_value(std::string key, std::optional<std::string> value);
   void request_flush();
   Task<> run_flushes();
-  Task<Status> commit_pending_changes();
+  Task<std::map<PoolId, Status>> commit_each_pool();
+  Task<Status> commit_pending_changes(std::string prefix, bool deletes_first);
 
   Scheduler& scheduler_;
   store::MetadataStore& metadata_;
@@ -57,7 +62,7 @@ class LayoutStore {
   uint64_t started_flush_count_ = 0;
   uint64_t finished_flush_count_ = 0;
   bool is_flush_requested_ = false;
-  Status flush_status_;
+  std::map<PoolId, Status> flush_errors_;  // Of the latest flush.
   Condition flush_requested_{scheduler_};
   Condition flush_finished_{scheduler_};
   TaskScope flush_;

@@ -60,6 +60,7 @@ proto::MemberReport AgentContext::make_empty_report() {
   report.set_sequence(++report_sequence);
   report.set_is_draining(ledger.is_draining());
   report.set_is_stopping(is_stopping);
+  report.set_free_metadata_bytes(layout_store.get_free_bytes());
   *report.mutable_disk_evidence() = server.disk_evidence;
   report.set_is_slow(shaper.get_device_health().is_slow);
   return report;

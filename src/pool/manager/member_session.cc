@@ -119,6 +119,7 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   if (std::exchange(view_.is_draining, report.is_draining()) != report.is_draining()) reset_standby_auctions();
   view_.is_stopping = report.is_stopping();
   view_.is_slow = report.is_slow();
+  if (report.has_free_metadata_bytes()) view_.free_metadata_bytes = report.free_metadata_bytes();
   view_.disk_evidence = report.has_disk_evidence() ? std::optional(report.disk_evidence()) : std::nullopt;
   apply_grant_reports(report);
   notify_change();

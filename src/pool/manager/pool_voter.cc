@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kOrphanCheckInterval = 60s;
 constexpr double kFleetOrphanChecksPerSecond = 20;
+constexpr int kMinEventCount = 4;
 
 std::string describe_election_remedy(const consensus::Group& group) {
   std::set<std::string> names;
@@ -51,9 +52,19 @@ proto::PoolSnapshot PoolVoter::parse_snapshot(std::string_view snapshot) const {
   return parsed;
 }
 
-void PoolVoter::export_snapshot(std::string& snapshot) const {
+std::string PoolVoter::save_minimal_snapshot() const {
+  proto::PoolSnapshot snapshot = state_.get_snapshot();
+  snapshot.mutable_events()->DeleteSubrange(0, std::max(0, snapshot.events_size() - kMinEventCount));
+  return snapshot.SerializeAsString();
+}
+
+void PoolVoter::export_snapshot(std::string& snapshot, bool is_compact) const {
   proto::PoolSnapshot parsed = parse_snapshot(snapshot);
-  replication::expand_volumes(*parsed.mutable_volumes());
+  if (is_compact) {
+    std::ranges::for_each(*parsed.mutable_volumes(), replication::compact_volume);
+  } else {
+    replication::expand_volumes(*parsed.mutable_volumes());
+  }
   parsed.SerializeToString(&snapshot);
 }
 

@@ -92,6 +92,25 @@ void add_lost_shards(const ServerContext& server, const ServerField& voters, Col
             [](const auto* first, const auto* second) { return first->shard_index() < second->shard_index(); });
 }
 
+// The whole catalog may exceed the limit of a command.
+void add_volume_changes(const ReplicatedState& state, const proto::PoolLayout& collected, proto::PoolCommand& command) {
+  std::set<uint32_t> retained_ids;
+  // A command can add a volume only after the last one.
+  bool is_appending = false;
+  for (proto::VolumeLayout volume : collected.volumes()) {
+    const proto::VolumeLayout* stored = state.find_volume(VolumeId{volume.volume_id()});
+    is_appending = is_appending || stored == nullptr;
+    if (!is_appending) retained_ids.insert(volume.volume_id());
+    replication::compact_volume(volume);
+    if (is_appending || stored->SerializeAsString() != volume.SerializeAsString())
+      *command.add_volumes() = std::move(volume);
+  }
+  for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
+    if (!retained_ids.contains(volume.volume_id())) command.add_deleted_volume_ids(volume.volume_id());
+  }
+  replication::expand_volumes(*command.mutable_volumes());
+}
+
 }  // namespace
 
 proto::PoolLayout make_trusted_layout(const ReplicatedState& state) {
@@ -116,9 +135,7 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   *header.mutable_credentials() = collected.credentials();
   // The end of the creation may be among the lost commits, and a failed creation would delete the data.
   if (header.phase() == proto::PoolHeader::CREATING) header.set_phase(proto::PoolHeader::ACTIVE);
-  for (const auto& volume : state.get_snapshot().volumes()) command.add_deleted_volume_ids(volume.volume_id());
-  *command.mutable_volumes() = collected.volumes();
-  replication::expand_volumes(*command.mutable_volumes());
+  add_volume_changes(state, collected, command);
 
   const proto::ShardPlan& plan = *command.mutable_plan() = plan_collected_shards(state, collected);
   std::map<uint32_t, proto::ShardConfig> configs;

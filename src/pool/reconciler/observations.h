@@ -39,6 +39,7 @@ struct MemberView {
   // Awards or releases are in progress, so `grants` may not show their effect yet.
   bool is_busy = false;
   bool is_in_maintenance = false;
+  uint64_t free_metadata_bytes = UINT64_MAX;  // See MemberReport.
   std::map<GrantId, Backoff> rejections;
   TimePoint reclaim_end_time = TimePoint::min();  // Until then, a repair needs the provisional amounts.
   // When the server last became responsive again, and how many recent silences were long enough to start moves.

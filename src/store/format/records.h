@@ -83,6 +83,7 @@ struct PageMoveRecord {
 
 struct MetadataRecord {
   std::vector<MetadataChange> changes;
+  MetadataUse use = MetadataUse::kEssential;  // Not part of the encoding.
 };
 
 using JournalRecord =

@@ -14,8 +14,9 @@ MemoryMetadataStore::MemoryMetadataStore(SimulatedProcess& process)
   process.get_resources().push_back(*this);
 }
 
-Task<Status> MemoryMetadataStore::commit_metadata(std::vector<store::MetadataChange> changes) {
-  const auto commit = std::make_shared<Commit>(Commit{.changes = std::move(changes)});
+Task<Status> MemoryMetadataStore::commit_metadata_for(store::MetadataUse use,
+                                                      std::vector<store::MetadataChange> changes) {
+  const auto commit = std::make_shared<Commit>(Commit{.use = use, .changes = std::move(changes)});
   ++commit_count_;
   if (!process_.is_crashed()) pending_commits_.push_back(commit);
   schedule_batch();
@@ -61,16 +62,16 @@ void MemoryMetadataStore::schedule_batch() {
 
 void MemoryMetadataStore::complete_commits(size_t count) {
   for (; count > 0; --count) {
-    pending_commits_.front()->status = apply_changes(pending_commits_.front()->changes);
+    pending_commits_.front()->status = apply_changes(*pending_commits_.front());
     pending_commits_.pop_front();
   }
 }
 
-Status MemoryMetadataStore::apply_changes(const std::vector<store::MetadataChange>& changes) {
+Status MemoryMetadataStore::apply_changes(const Commit& commit) {
   FEDPOOL_RETURN_IF_ERROR(commit_error_);
-  const uint64_t limit_bytes = std::max(used_bytes_, capacity_bytes_);
+  const uint64_t limit_bytes = std::max(used_bytes_, store::get_metadata_limit_bytes(capacity_bytes_, commit.use));
   std::list<store::MetadataChange> undo_log;
-  for (const auto& change : changes) undo_log.push_front(apply_change(change));
+  for (const auto& change : commit.changes) undo_log.push_front(apply_change(change));
   if (used_bytes_ <= limit_bytes) return absl::OkStatus();
   for (const auto& change : undo_log) apply_change(change);
   return absl::ResourceExhaustedError(fmt::format("metadata would exceed capacity_bytes={}", capacity_bytes_));

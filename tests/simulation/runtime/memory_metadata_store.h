@@ -15,7 +15,7 @@ class MemoryMetadataStore final : public store::MetadataStore, private ProcessRe
 
   explicit MemoryMetadataStore(SimulatedProcess& process);
 
-  Task<Status> commit_metadata(std::vector<store::MetadataChange> changes) override;
+  Task<Status> commit_metadata_for(store::MetadataUse use, std::vector<store::MetadataChange> changes) override;
   [[nodiscard]] std::optional<std::string> get_metadata(std::string_view key) const override;
   [[nodiscard]] std::vector<std::pair<std::string, std::string>> list_metadata(std::string_view prefix) const override;
   [[nodiscard]] uint64_t get_metadata_capacity_bytes() const override { return capacity_bytes_; }
@@ -34,6 +34,7 @@ class MemoryMetadataStore final : public store::MetadataStore, private ProcessRe
 
  private:
   struct Commit {
+    store::MetadataUse use;
     std::vector<store::MetadataChange> changes;
     std::optional<Status> status;
   };
@@ -41,7 +42,7 @@ class MemoryMetadataStore final : public store::MetadataStore, private ProcessRe
   void handle_crash(CrashKind kind) override;
   void schedule_batch();
   void complete_commits(size_t count);
-  Status apply_changes(const std::vector<store::MetadataChange>& changes);
+  Status apply_changes(const Commit& commit);
   // Returns the change that undoes `change`.
   store::MetadataChange apply_change(const store::MetadataChange& change);
 

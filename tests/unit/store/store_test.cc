@@ -124,13 +124,35 @@ TEST(StoreTest, FullIndexAndFullMetadataFitInACheckpoint) {
 
   const size_t value_bytes = harness.store->get_metadata_capacity_bytes() - 20;
   for (const char letter : {'a', 'b', 'c'}) ASSERT_OK(harness.commit({{"key", std::string(value_bytes, letter)}}));
-  EXPECT_THAT(harness.commit({{"other", ""}}), has_error(StatusCode::kResourceExhausted, "metadata map is full"));
+  const uint64_t lendable_bytes = harness.store->get_metadata_free_bytes(MetadataUse::kEssential);
+  EXPECT_THAT(harness.commit({{"other", std::string(lendable_bytes / 2, 'x')}}),
+              has_error(StatusCode::kResourceExhausted, "metadata map is full"));
   ASSERT_OK(harness.restart());
   EXPECT_EQ(harness.list_extents(), extents);
   EXPECT_TRUE(harness.store->get_metadata("key") == std::string(value_bytes, 'c'));
   EXPECT_OK(harness.write(make_zero_write(kAllBlocks, {UINT64_MAX, 1})));
   EXPECT_OK(harness.commit({{"key", std::nullopt}}));
   EXPECT_EQ(harness.store->get_metadata_used_bytes(), 0);
+}
+
+TEST(StoreTest, MetadataKeepsWhatItHasBorrowedFromTheIndex) {
+  StoreHarness harness(kMinDeviceBytes);
+  ASSERT_OK(harness.open());
+  const std::string value(harness.store->get_metadata_space_bytes() - 20, 'a');
+  ASSERT_GT(value.size(), harness.store->get_metadata_capacity_bytes());
+  EXPECT_THAT(harness.simulation.run_task(harness.store->commit_metadata_for(MetadataUse::kReplica, {{"key", value}})),
+              has_error(StatusCode::kResourceExhausted, "metadata map is full"));
+  ASSERT_OK(harness.commit({{"key", value}}));
+  for (uint64_t index = 0; harness.write(make_zero_write({index << 16, (index << 16) + 1}, {index + 1, 1})).ok();)
+    ++index;
+  const ExtentList extents = harness.list_extents();
+  // Each of these needs a checkpoint.
+  for (int count = 0; count < 3; ++count) ASSERT_OK(harness.commit({{"key", value}}));
+  ASSERT_OK(harness.restart());
+  EXPECT_EQ(harness.list_extents(), extents);
+  EXPECT_TRUE(harness.store->get_metadata("key") == value);
+  EXPECT_OK(harness.simulation.run_task(
+      harness.store->commit_metadata_for(MetadataUse::kGrowth, {{"key", value.substr(1)}})));
 }
 
 TEST(StoreTest, ZeroesAndDiscardsAFragmentedObjectByVersion) {

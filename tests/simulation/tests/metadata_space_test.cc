@@ -1,0 +1,154 @@
+// Clusters whose volumes, pools or seals need more than the metadata maps hold.
+
+#include "consensus/raft.pb.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using absl::StatusCode;
+
+// Each metadata map has the smallest capacity.
+const ClusterOptions kSmallCluster{.rack_count = 4, .servers_per_rack = 1, .hardware = {.device_bytes = 16 * kMiB}};
+const PoolOptions kSmallPool{.capacity_bytes = kMiB, .iops = 10, .p99 = 500ms};
+
+std::string make_volume_name(int index) { return fmt::format("pvc-0b1c2d3e-4f50-6172-8394-a5b6c7d8{:04}", index); }
+
+Status create_volumes(LoadedCluster& cluster, const std::string& pool_name, int count, uint64_t size_bytes) {
+  for (int index = 0; index < count; ++index) {
+    FEDPOOL_RETURN_IF_ERROR(
+        cluster.run_task(cluster.get_admin().create_volume(pool_name, make_volume_name(index), size_bytes)).status());
+  }
+  return absl::OkStatus();
+}
+
+void fill_metadata(LoadedCluster& cluster, store::Store& store, uint64_t used_bytes) {
+  while (store.get_metadata_used_bytes() + 32 < used_bytes) {
+    const uint64_t value_bytes = std::min(used_bytes - store.get_metadata_used_bytes() - 32, 16 * kKiB);
+    const std::string key = fmt::format("filler/{:09}", store.get_metadata_used_bytes());
+    ASSERT_OK(cluster.run_task(store.commit_metadata({{key, std::string(value_bytes, 'x')}})));
+  }
+}
+
+// Grows each volume `step_count` times by one stripe per shard, and replaces a voter.
+void expect_voter_replacement(LoadedCluster& cluster, PoolId pool_id, int volume_count, int step_count) {
+  const uint64_t step_bytes = cluster.get_pool_status(pool_id).shard_count() * 64 * kKiB;
+  ASSERT_OK(create_volumes(cluster, "db", volume_count, step_bytes));
+  for (int step = 1; step <= step_count; ++step) {
+    for (int index = 0; index < volume_count; ++index) {
+      ASSERT_OK(
+          cluster.run_task(cluster.get_admin().resize_volume("db", make_volume_name(index), (step + 1) * step_bytes)));
+    }
+  }
+  SimulatedServer* voter = list_voters(cluster, pool_id).back();
+  voter->crash();
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return std::ranges::count(list_voters(cluster, pool_id), voter) == 0; }, 30s, 1s));
+}
+
+TEST(MetadataSpace, RefusesVolumesThatDoNotFit) {
+  LoadedCluster cluster(kSmallCluster);
+  const PoolId pool_id = cluster.create_pool(kSmallPool);
+  cluster.create_pool({.name = "other", .capacity_bytes = 5 * kMiB, .iops = 10, .volume_bytes = 0});
+  cluster.create_pool({.name = "empty", .capacity_bytes = kMiB, .iops = 10, .volume_bytes = 0});
+  EXPECT_THAT(create_volumes(cluster, "other", 1024, kBlockBytes),
+              has_error(StatusCode::kResourceExhausted, "of metadata space"));
+  EXPECT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("other")));
+  cluster.advance_time(40s);
+  EXPECT_OK(create_volumes(cluster, "empty", 200, kBlockBytes));
+}
+
+TEST(MetadataSpace, RepairsEveryAcceptedPool) {
+  ClusterOptions options = kSmallCluster;
+  options.servers_per_rack = 2;
+  LoadedCluster cluster(options);
+  std::vector<PoolId> pool_ids;
+  Status status;
+  while (status.ok()) {
+    proto::PoolTarget target = kSmallPool.to_target();
+    target.set_capacity_bytes(64 * kKiB);
+    const std::string name = fmt::format("pool-{}", pool_ids.size());
+    status = cluster.run_task(cluster.get_admin().create_pool(name, target)).status();
+    if (status.ok()) pool_ids.push_back(PoolId{cluster.run_task(cluster.get_admin().get_pool(name)).value().pool_id()});
+  }
+  EXPECT_THAT(status, has_error(StatusCode::kResourceExhausted, "short of metadata space"));
+  const auto is_converged = [&] {
+    return std::ranges::all_of(pool_ids, std::bind_front(&LoadedCluster::is_pool_converged, &cluster));
+  };
+  // Each repair adds to the events of the pools.
+  for (SimulatedServer& server : cluster.get_servers()) {
+    server.crash();
+    cluster.advance_time(10s);
+    ASSERT_TRUE(cluster.wait_until(is_converged, 5min, 1s)) << server.get_name();
+    server.start();
+    cluster.advance_time(40s);
+  }
+}
+
+TEST(MetadataSpace, SealsLeaveRoomForReadsAndTheManager) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1, .hardware = {.device_bytes = 128 * kMiB}});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 100 * kMiB, .volume_bytes = 0});
+  ASSERT_OK(create_volumes(cluster, "db", 100, kMiB));
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    store::Store& store = server.get_instance()->get_store();
+    fill_metadata(
+        cluster, store,
+        store.get_metadata_used_bytes() + store.get_metadata_free_bytes(store::MetadataUse::kPlacement) - 32 * kKiB);
+  }
+  uint64_t& refusal_count = test_hooks::get_coverage_counts().at("replication.seal_refused") = 0;
+  SimulatedServer& stopped = cluster.get_plain_member(pool_id);
+  stopped.crash();
+  cluster.advance_time(5s);
+  SimulatedGateway& gateway = cluster.get_gateways().front();
+  for (int index = 0; index < 100; ++index) {
+    VerifiedTenant tenant(gateway, "db", make_volume_name(index), kMiB);
+    ASSERT_OK(cluster.run_task(tenant.verify_all_blocks(gateway))) << index;
+  }
+  EXPECT_GT(refusal_count, 0);
+  stopped.start();
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min));
+}
+
+TEST(MetadataSpace, RecoversFromMapsThatVersion040HasFilled) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool();
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    store::Store& store = server.get_instance()->get_store();
+    fill_metadata(cluster, store, store.get_metadata_capacity_bytes());
+  }
+  std::ranges::for_each(cluster.get_servers(), reboot_server);
+  cluster.advance_time(20s);
+  EXPECT_TRUE(cluster.is_pool_converged(pool_id));
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(1));
+  EXPECT_OK(cluster.write_block(pool_id, 0, make_block(2)));
+  EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)));
+}
+
+TEST(MetadataSpace, NewVoterStoresACompactSnapshot) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 2});
+  const PoolId pool_id = cluster.create_pool({.volume_bytes = 0});
+  expect_voter_replacement(cluster, pool_id, 20, 2);
+  const std::string key =
+      fmt::format("consensus/{}/log/{:016x}/", to_number(consensus::GroupKind::kPool), to_number(pool_id));
+  for (const SimulatedServer* voter : list_voters(cluster, pool_id)) {
+    proto::RaftSnapshot stored;
+    proto::PoolSnapshot snapshot;
+    ASSERT_TRUE(stored.ParseFromString(voter->get_instance()->get_store().get_metadata(key).value_or("")));
+    ASSERT_TRUE(snapshot.ParseFromString(stored.state()) && !snapshot.volumes().empty());
+    EXPECT_EQ(snapshot.volumes(0).segments(0).shard_indices_size(), 0) << voter->get_name();
+  }
+}
+
+// The pool has the 4,000 shards of one with 40 TB. Lists of their indices would exceed the limit of a message.
+// It takes minutes; run it with --gtest_also_run_disabled_tests.
+TEST(MetadataSpace, DISABLED_WidestPoolReplacesAVoter) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 42, .hardware = {.device_bytes = 72 * kGiB}});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 4032 * kGiB, .volume_bytes = 0});
+  ASSERT_GE(cluster.get_pool_status(pool_id).shard_count(), 4000);
+  expect_voter_replacement(cluster, pool_id, 1024, 4);
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

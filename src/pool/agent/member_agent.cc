@@ -143,7 +143,7 @@ Task<Result<uint64_t>> MemberAgent::record_layout(proto::ShardConfig config, Vol
     const uint64_t block_count = pool->second.get_block_count(volume_id, config.shard_index());
     if (block_count >= min_block_count) {
       layout_store_.save_config(config);
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await layout_store_.flush());
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await layout_store_.flush(pool->first));
       co_return block_count;
     }
     FEDPOOL_COVER("pool.write_awaits_catalog");

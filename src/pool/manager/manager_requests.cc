@@ -4,6 +4,7 @@
 #include "base/name_list.h"
 #include "base/test_hooks.h"
 #include "pool/manager/manager.h"
+#include "pool/manager/metadata_admission.h"
 #include "pool/reconciler/shard_availability.h"
 
 namespace fedpool::pool {
@@ -54,7 +55,12 @@ Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
       return absl::NotFoundError("pool " + state.get_header().name() + " is deleted");
     }
     if (context_.needs_recovery()) return absl::UnavailableError("the pool is recovering from the loss of its quorum");
-    return make_command();
+    Result<proto::PoolCommand> command = make_command();
+    if (!command.ok()) return command;
+    // A retry should see the space that another pool has freed since the last report.
+    const auto request_report = [this](ServerId server_id) { sessions_.at(server_id).request_report(); };
+    FEDPOOL_RETURN_IF_ERROR(check_metadata_space(context_, *command, request_report));
+    return command;
   });
 }
 

@@ -1,6 +1,7 @@
 // Clusters whose volumes, pools or seals need more than the metadata maps hold.
 
 #include "consensus/raft.pb.h"
+#include "pool/state.pb.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {

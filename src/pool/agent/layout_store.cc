@@ -1,5 +1,6 @@
 #include "pool/agent/layout_store.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
@@ -35,6 +36,12 @@ std::string make_catalog_key(PoolId pool_id) { return make_key(pool_id, "volume_
 PoolId parse_pool_id(const std::string& key) {
   uint64_t number = 0;
   return PoolId{absl::SimpleHexAtoi(key.substr(kKeyPrefix.size(), kPoolIdDigitCount), &number) ? number : 0};
+}
+
+// The size of all but the volumes is bounded by the number of grants.
+store::MetadataUse get_metadata_use(const std::vector<store::MetadataChange>& changes) {
+  const auto is_volume = [](const auto& change) { return change.value && absl::StrContains(change.key, "/volume/"); };
+  return std::ranges::any_of(changes, is_volume) ? store::MetadataUse::kReplica : store::MetadataUse::kEssential;
 }
 
 }  // namespace
@@ -227,7 +234,7 @@ Task<Status> LayoutStore::commit_pending_changes(std::string prefix, bool delete
       byte_count += next->key.size() + (next->value ? next->value->size() : 0);
       batch.push_back(std::move(*next));
     }
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata_for(store::MetadataUse::kReplica, batch));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata_for(get_metadata_use(batch), batch));
     for (const store::MetadataChange& change : batch) {
       if (pending_changes_.at(change.key) == change.value) pending_changes_.erase(change.key);
     }

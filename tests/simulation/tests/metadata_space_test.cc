@@ -145,8 +145,8 @@ TEST(MetadataSpace, NewVoterStoresACompactSnapshot) {
 // The pool has the 4,000 shards of one with 40 TB. Lists of their indices would exceed the limit of a message.
 // It takes minutes; run it with --gtest_also_run_disabled_tests.
 TEST(MetadataSpace, DISABLED_WidestPoolReplacesAVoter) {
-  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 42, .hardware = {.device_bytes = 72 * kGiB}});
-  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 4032 * kGiB, .volume_bytes = 0});
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 55, .hardware = {.device_bytes = 72 * kGiB}});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 5700 * kGiB, .volume_bytes = 0});
   ASSERT_GE(cluster.get_pool_status(pool_id).shard_count(), 4000);
   expect_voter_replacement(cluster, pool_id, 1024, 4);
 }

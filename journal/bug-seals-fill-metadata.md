@@ -1,0 +1,17 @@
+# Reads with one server down filled the metadata maps with seals
+
+**Found by** an independent tester. The 270th volume failed with `EIO`, and the pool lost its manager for good.
+
+**Cause.** Each fence that misses a member stores a seal of 150 bytes per grant and volume, without any limit.
+
+**Fix.** A member refuses a new seal at three quarters of [the space](bug-volumes-fill-metadata.md), and the gateway then
+serves reads without it. The refusal comes before the merge: a seal that stayed in memory would fail every later
+synchronization. A synchronization may use seven eighths. A stored seal omits its zero fields.
+
+**Left.** A returning server needs the seals of all its shards, and each peer has only some of them. If they exceed its space,
+it does not catch up until it is drained, or the volumes are attached again or deleted. On a disk of 4 GiB that takes 20,000
+to 45,000 seals (computed).
+
+**Cost.** None while there is space.
+
+**Test.** `MetadataSpace.SealsLeaveRoomForReadsAndTheManager`.

@@ -81,6 +81,8 @@ struct GatewayContext {
   uint64_t fence_count = 0;
   // By gateway_id: when this gateway last deposed another one that had not handed over in time.
   absl::flat_hash_map<uint64_t, TimePoint> forced_takeover_times;
+  // Optional. Returns the server's address according to gossip, or else the given one. May be called at any rate.
+  std::function<Task<Address>(proto::ServerRef)> locate_server;
 };
 
 }  // namespace fedpool::client

@@ -63,6 +63,8 @@ TEST(MetadataSpace, RefusesVolumesThatDoNotFit) {
 TEST(MetadataSpace, RepairsEveryAcceptedPool) {
   ClusterOptions options = kSmallCluster;
   options.servers_per_rack = 2;
+  // On the smallest disks, the directory would refuse first.
+  options.hardware.device_bytes = 32 * kMiB;
   LoadedCluster cluster(options);
   std::vector<PoolId> pool_ids;
   Status status;
@@ -73,7 +75,7 @@ TEST(MetadataSpace, RepairsEveryAcceptedPool) {
     status = cluster.run_task(cluster.get_admin().create_pool(name, target)).status();
     if (status.ok()) pool_ids.push_back(PoolId{cluster.run_task(cluster.get_admin().get_pool(name)).value().pool_id()});
   }
-  EXPECT_THAT(status, has_error(StatusCode::kResourceExhausted, "short of metadata space"));
+  EXPECT_THAT(status, has_error(StatusCode::kResourceExhausted, "short of metadata space; add servers"));
   const auto is_converged = [&] {
     return std::ranges::all_of(pool_ids, std::bind_front(&LoadedCluster::is_pool_converged, &cluster));
   };

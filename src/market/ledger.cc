@@ -43,6 +43,7 @@ Rejection check_resize(proto::Bid bid, const proto::Grant& held, proto::Grant gr
   // A server that has lent capacity can still sell IOPS.
   proto::Bid without_capacity = bid;
   without_capacity.clear_granted_bytes();
+  without_capacity.clear_standby_bytes();
   grant.clear_capacity_bytes();
   // A repair may depend on a share of the reads, and reads add no overhead.
   if (grant.write_iops() <= held.write_iops()) without_capacity.clear_overhead_iops();

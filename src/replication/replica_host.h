@@ -9,6 +9,7 @@
 #include "base/task.h"
 #include "replication/fence_memory.h"
 #include "replication/layout.pb.h"
+#include "replication/standby_space.h"
 #include "store/extent.h"
 
 namespace fedpool::replication {
@@ -27,8 +28,8 @@ struct ReplicaStatus {
 
   uint64_t config_number = 0;  // 0 until a config names this incarnation.
   uint64_t synced_number = 0;  // The latest config under which this replica has synchronized. 0 on a standby.
-  uint64_t learned_number =
-      0;                    // The same for configs with learners, which a manager of version 0.3.0 must not complete.
+  // Replaces it where a manager of version 0.3.0 must not complete a move: with learners, or with corrupt blocks.
+  uint64_t learned_number = 0;
   bool is_current = false;  // Counts in read quorums.
   bool needs_sync = false;  // Asks for renew_config(): a standby has writes to hand off or space to free.
   uint64_t used_bytes = 0;
@@ -80,6 +81,7 @@ class ReplicaHost {
   virtual void set_standby_capacity(uint64_t capacity_bytes) = 0;
 
   [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(GrantId grant_id) const = 0;
+  [[nodiscard]] virtual StandbySpace get_standby_space() const = 0;
   [[nodiscard]] virtual ScrubProgress get_scrub_progress() const = 0;
   // `listener` runs when a status changes in a field other than a byte count. It must not call this object's mutators.
   virtual void set_status_listener(std::function<void(PoolId, GrantId)> listener) = 0;

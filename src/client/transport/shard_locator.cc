@@ -69,16 +69,17 @@ Task<> ShardLocator::exchange_configs(RoutePtr route) {
   const TimePoint end_time = runtime.get_time() + search_time;
   proto::ExchangeConfigRequest request;
   *request.mutable_config() = route->get_config();
-  request.set_wait_ms(search_time / 1ms);
   // In an overload, calls to the members that have stopped answering would only lengthen their queues.
   const MemberSet members = route->get_all() & ~route->find_unresponsive(2 * search_time);
   MemberSet failed = route->get_all() & ~members;
   replication::MemberCalls calls(runtime, members, [&](size_t index) -> Task<> {
+    // A member that has returned to its rack would otherwise answer after the search.
+    request.set_wait_ms(route->get_relocations().in_other_rack[index] ? 0 : search_time / 1ms);
     const auto response = co_await route->call_member(pool_.gateway.endpoint, index, request, 2 * search_time);
     failed[index] = !response.ok();
     if (!response.ok()) co_return;
     apply_config(response->newer_config());
-    if (response->is_in_other_rack()) update_relocations(*route, [&](auto& known) { known.in_other_rack.set(index); });
+    update_relocations(*route, [&](auto& known) { known.in_other_rack[index] = response->is_in_other_rack(); });
   });
   co_await calls.wait_until([&] { return route != route_; }, end_time);
   if (route == route_) co_await sleep_until(runtime, end_time);

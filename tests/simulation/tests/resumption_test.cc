@@ -207,6 +207,17 @@ TEST_F(Resumption, ReplicaInANewRackServesReadsButIsNoCopy) {
   EXPECT_FALSE(write_value(2).ok());
 }
 
+TEST_F(Resumption, ReplicaIsACopyAgainInItsFormerRack) {
+  const std::string rack = replicas_[1]->get_rack();
+  stop_three_voters();
+  move_second_replica_to_rack_of_third();
+  ASSERT_FALSE(write_value(2).ok());
+  replicas_[1]->crash();
+  replicas_[1]->get_options().rack = rack;
+  start_servers({replicas_[1]});
+  EXPECT_OK(write_value(3));
+}
+
 TEST_F(Resumption, DetectsACopyThatCountsInItsFormerRack) {
   const auto planted_bug = enable_planted_bug("count_copy_in_former_rack");
   stop_three_voters();

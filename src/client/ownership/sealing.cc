@@ -26,7 +26,7 @@ bool has_majority(const ShardRoute& route, const FenceResult& fence, const Exten
 }
 
 // Every member has reported its tail, so the other versions can stay valid.
-void seal_deferred_versions(CommitState& sealed, const Ownership& ownership, const FenceResult& fence,
+void seal_minority_versions(CommitState& sealed, const Ownership& ownership, const FenceResult& fence,
                             const std::vector<BlockRange>& ranges) {
   std::set<Version> versions;
   for (const ExtentList& tail : fence.tails) {
@@ -74,8 +74,11 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, const 
       seal_unsettled_versions(sealed, state, epoch_start);
       if (!has_deferred_ranges) sealed.mark_complete(plan.complete_versions);
     }
+  } else if (sealed.get_incomplete_through() > epoch_start) {
+    // A rewrite has missed a member, whose version must not count as settled if an old disk loses that rewrite.
+    seal_minority_versions(sealed, ownership, fence, plan.tail_ranges);
   } else if (has_deferred_ranges) {
-    seal_deferred_versions(sealed, ownership, fence, plan.deferred_ranges);
+    seal_minority_versions(sealed, ownership, fence, plan.deferred_ranges);
   } else if (plan.are_void_versions_replaced && fence.has_all_void_versions && !sealed.get_seals().empty()) {
     FEDPOOL_COVER("client.seals_dropped");
     sealed.drop_seals(epoch_start);

@@ -6,8 +6,9 @@ namespace fedpool::client {
 
 // What a settlement has done before it updates the seals.
 struct SealPlan {
-  VersionRange complete_versions;  // From find_complete_versions(), before the first rewrite.
-  // Sorted and disjoint. Their unsettled versions may have been acknowledged or read, and are not stored again.
+  VersionRange complete_versions;       // From find_complete_versions(), before the first rewrite.
+  std::vector<BlockRange> tail_ranges;  // Sorted and disjoint.
+  // A part of those. Their unsettled versions may have been acknowledged or read, and are not stored again.
   std::vector<BlockRange> deferred_ranges;
   bool are_void_versions_replaced = false;
 };

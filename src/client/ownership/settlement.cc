@@ -107,8 +107,8 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
   const Runtime& runtime = ownership->get_runtime();
   if (sent_writes_.empty()) own_epochs_.clear();
   own_epochs_.insert(ownership->get_epoch());
-  SealPlan plan{.complete_versions = find_complete_versions(*ownership)};
   auto [ranges, void_ranges] = list_unsettled_ranges(*ownership, fence);
+  SealPlan plan{.complete_versions = find_complete_versions(*ownership), .tail_ranges = ranges};
   std::vector<BlockRange> requested_ranges = merge_overlapping_ranges(std::exchange(requested_ranges_, {}));
 
   // A rewrite that fails ends its epoch. The next one seals what it left behind.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include "replication/quorum.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -41,6 +42,21 @@ TEST(SilentStandby, CausesNoFurtherConfigsOnceItIsDown) {
   const uint64_t number = cluster.get_pool_layout(pool_id).shards(0).number();
   cluster.advance_time(10min);
   EXPECT_EQ(cluster.get_pool_layout(pool_id).shards(0).number(), number);
+}
+
+TEST(SilentDestination, DegradesThePoolUntilItsMoveIsCancelled) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 2});
+  const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 60s}, kMiB);
+  const auto get_config = [&] { return cluster.get_pool_layout(pool_id).shards(0); };
+  ASSERT_OK(set_drain(cluster, cluster.get_server(get_config().replicas(0).server().name())));
+  ASSERT_TRUE(cluster.wait_until([&] { return !get_config().next_replicas().empty(); }, 10s, 100us));
+  const replication::ShardQuorum quorum(get_config());
+  const proto::ServerRef& destination = quorum.get_members()[3]->server();
+  ASSERT_NE(destination.name(), get_config().standbys(0).server().name());
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = destination.rack()}, 20s)));
+  cluster.get_server(destination.name()).crash();
+  ASSERT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "may have lost a copy", 10s));
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1min));
 }
 
 }  // namespace

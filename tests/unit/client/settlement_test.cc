@@ -167,6 +167,43 @@ TEST_F(SettlementTest, WriteThatAFullMajorityRefusedStaysVoid) {
   EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 0);
 }
 
+TEST_F(SettlementTest, SealsAFailedWriteWhoseHolderAnswersTheFenceButMissesTheRewrite) {
+  Gateway& crashed = fill_shard(3, 0);
+  cut_links(crashed, {1, 2});
+  start_write(crashed, kProbeBlock, 2);
+  simulation.advance_time(20ms);
+  crashed.process.crash(simulation::CrashKind::kKill);
+  const simulation::DiskImage image_without_rewrite = servers[0].device.get_image();
+  const simulation::DiskImage old_image = servers[2].device.get_image();
+  servers[0].device.set_stalled(true);
+  Gateway& owner = add_gateway();
+  ASSERT_EQ(read_block(owner, kProbeBlock), 1);
+  // Server 0 loses the queued rewrite, and learns the watermark from the next fence.
+  stop_server(0);
+  servers[0].device.set_stalled(false);
+  servers[0].device.restore_image(image_without_rewrite);
+  simulation.get_network().partition({&servers[0].process}, {&servers[1].process});
+  stop_server(2);
+  start_server(0);
+  commit_config(replication::rejoin_server(config, make_members({0})[0].server(), servers[0].instance->incarnation,
+                                           [](const auto&) { return true; }));
+  ASSERT_EQ(read_block(owner, kProbeBlock), 1);
+  owner.process.crash(simulation::CrashKind::kKill);
+
+  // An old disk may let the failed write take effect late, but only for good.
+  servers[1].process.pause();
+  servers[2].device.restore_image(old_image);
+  rejoin_server(2);
+  Gateway& reader = add_gateway();
+  const int value = read_block(reader, kProbeBlock);
+  ASSERT_NE(value, kFailedRead);
+  servers[1].process.resume();
+  simulation.get_network().heal_all();
+  commit_config(replication::renew_config(config));
+  converge_shard();
+  EXPECT_EQ(read_block(reader, kProbeBlock), value);
+}
+
 TEST_F(SettlementTest, ReadsAreServedIfTheSealDoesNotFit) {
   Gateway& crashed = fill_shard(3, 1);
   ASSERT_OK(write_blocks(crashed, kProbeBlock, 2));

@@ -7,3 +7,5 @@
   server must be removed first, or the others named.
 - **Tests:** `RackDrain.ChangesNothingWhileAServerOfTheRackIsSilent`,
   `tests/reproductions/rack_drain_skips_silent_server.py`.
+- **A second cause:** a listing reuses the probes of one just before it, so the drain could still change some servers
+  and then fail. The test showed it once `cluster init` listed the fleet. The command now probes each server first.

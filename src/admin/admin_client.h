@@ -70,6 +70,7 @@ struct GatewayCredential {
 
 struct GatewayRevocation {
   size_t closed_link_count = 0;
+  std::set<std::string> unnamed_gateway_hosts;
   // These learn of the revocation by gossip once they are reachable.
   std::vector<std::string> silent_servers;
 };

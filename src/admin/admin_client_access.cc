@@ -43,6 +43,8 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
     if (response.ok()) {
       generation = std::max(generation, response->generation());
       result.closed_link_count += response->closed_link_count();
+      result.unnamed_gateway_hosts.insert(response->unnamed_gateway_hosts().begin(),
+                                          response->unnamed_gateway_hosts().end());
     } else if (absl::IsUnimplemented(response.status())) {
       status = absl::FailedPreconditionError(fmt::format("server '{}' must be upgraded first", server.name()));
     } else {
@@ -85,7 +87,11 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
     if (!result->silent_servers.empty() && !std::exchange(covers_silent_servers, true)) {
       *generation = membership::get_revocation_generation(*generation, runtime_.get_wall_time());
     } else if (membership::is_revoked_generation(*generation)) {
-      co_return result;
+      if (closed_link_count > 0 || result->unnamed_gateway_hosts.empty()) co_return result;
+      co_return absl::FailedPreconditionError(
+          fmt::format("the name '{}' is revoked, but that does not cut off the gateways of version 0.3.0 at {}; stop "
+                      "or upgrade them",
+                      gateway_name, format_name_list(result->unnamed_gateway_hosts, kMaxListedNameCount)));
     }
   }
 }

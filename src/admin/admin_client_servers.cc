@@ -120,6 +120,12 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelect
     Result<ServerRecords> records = co_await fleet_.list_servers(/*includes_replaced=*/true);
     if (records.ok()) records = admin::select_servers(*records, {.rack = selection.rack});
     if (!records.ok()) co_return records.status();
+    // A listing that closely follows another one reuses its probes.
+    co_await run_in_parallel(runtime_, records->size(), records->size(), [&](size_t index) -> Task<> {
+      proto::ServerRecord& record = (*records)[index];
+      if (membership::is_alive(record) && !(co_await get_drain_status(record.server())).ok())
+        record.set_liveness(proto::ServerRecord::DOWN);
+    });
     std::set<std::string> silent_names;
     for (const proto::ServerRecord& record : *records) {
       if (membership::is_alive(record)) {

@@ -318,7 +318,8 @@ Task<> GroupReplica::search_moved_group() {
     ReplicaQuery query{.group_id = group_id_,
                        .local_address = context_.monitor.get_local_state().server.address(),
                        .position = node_.get_log().get_last_position(),
-                       .handle_silence = std::bind_front(&GroupReplica::set_awaited_servers, this)};
+                       .handle_silence = std::bind_front(&GroupReplica::set_awaited_servers, this),
+                       .is_disk_old = context_.disk_evidence.is_rolled_back()};
     const uint64_t search_number = node_.get_search_number();
     if (search_number == completed_number) continue;
     query.published_voters = co_await state_machine_->find_published_voters();

@@ -19,6 +19,9 @@ class SearchPass {
     while (true) {
       std::set<std::string> silent_names = co_await poll_.ask_servers(query_.published_voters);
       if (newer_replicas_.empty()) silent_names.merge(co_await poll_.ask_fleet());
+      if (query_.is_disk_old && !has_remote_answer_ && silent_names.empty()) {
+        silent_names.insert("the servers that this old disk does not know, or reboot this host if there are none");
+      }
       if (!newer_replicas_.empty()) silent_names.clear();
       query_.handle_silence(silent_names);
       if (silent_names.empty()) co_return;
@@ -36,6 +39,7 @@ class SearchPass {
     if (callee->server().server_id() != server.server_id() && callee->server().name() != server.name()) co_return false;
     // A server of another cluster has no replica.
     if (!membership_.publish_cluster_record(callee->cluster()).ok()) co_return true;
+    has_remote_answer_ |= server.address() != query_.local_address;
     proto::FindLeaderRequest request;
     request.set_group_id(to_number(query_.group_id));
     request.set_accepts_former_replica(true);
@@ -55,6 +59,7 @@ class SearchPass {
   membership::FleetPoll poll_;
   std::vector<proto::ServerRef> newer_replicas_;
   LogPosition highest_position_;
+  bool has_remote_answer_ = false;
 };
 
 }  // namespace

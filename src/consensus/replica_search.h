@@ -16,6 +16,8 @@ struct ReplicaQuery {
   // The voters according to a source outside the group. They are asked first.
   std::vector<proto::ServerRef> published_voters;
   membership::FleetPoll::SilenceListener handle_silence;
+  // The caller's disk is known to be old, so it may date from before the arrival of every other server.
+  bool is_disk_old = false;
 };
 
 // Returns some voters whose log is newer than the caller's. An empty result proves that, at one time during the call,

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 
+#include "base/name_list.h"
 #include "base/test_hooks.h"
 #include "directory/directory.pb.h"
 #include "membership/fleet_client.h"
@@ -19,9 +21,19 @@ constexpr Duration kCreationTimeout = 20s;
 // Longer than the reservations of an initialization that has crashed.
 constexpr Duration kConflictTimeout = 15s;
 constexpr size_t kMaxReservedServerCount = 128;
+constexpr size_t kMaxListedNameCount = 8;
 
 bool has_cluster(const proto::ReserveInitRequest::Response& response) {
   return response.cluster().cluster_id() != 0 && !response.is_directory_lost();
+}
+
+Status check_majority(const std::set<Address>& addresses, const std::vector<Address>& answered_addresses,
+                      std::string_view remedy) {
+  std::set<Address> silent_addresses = addresses;
+  for (const Address& address : answered_addresses) silent_addresses.erase(address);
+  if (silent_addresses.empty() || 2 * silent_addresses.size() < addresses.size()) return absl::OkStatus();
+  return absl::AbortedError(fmt::format("the servers at {} do not answer, and may have been initialized separately; {}",
+                                        format_name_list(silent_addresses, kMaxListedNameCount), remedy));
 }
 
 // Reserves the reachable servers, then creates the directory on the first of them.
@@ -30,11 +42,13 @@ class InitAttempt {
   InitAttempt(Runtime& runtime, rpc::Endpoint& endpoint)
       : runtime_(runtime), endpoint_(endpoint), attempt_id_(runtime.get_random().draw_id<uint64_t>()) {}
 
-  // Fails with kAborted if another initialization is in progress.
+  // Fails with kAborted if another initialization is, or may be, in progress.
   Task<Result<InitResult>> run_attempt(const std::vector<Address>& join_addresses) {
     Status status = co_await reserve_servers(join_addresses);
+    if (status.ok() && !existing_cluster_) status = co_await list_fleet();
     if (status.ok() && !existing_cluster_)
       status = co_await reserve_servers({known_addresses_.begin(), known_addresses_.end()});
+    if (status.ok()) status = check_quorum(reserved_addresses_);
     if (status.ok() && !existing_cluster_) co_return co_await create_directory();
 
     proto::ReserveInitRequest release;
@@ -46,6 +60,28 @@ class InitAttempt {
   }
 
  private:
+  // Selects the same servers on both sides of a partition.
+  Task<Status> list_fleet() {
+    auto records = co_await membership::FleetClient(runtime_, endpoint_, reserved_addresses_).list_servers();
+    FEDPOOL_CO_RETURN_IF_ERROR(records.status());
+    std::ranges::sort(*records, {}, [](const proto::ServerRecord& record) { return record.server().server_id(); });
+    for (const proto::ServerRecord& record : *records) {
+      listed_addresses_.push_back(record.server().address());
+      if (quorum_addresses_.size() < kMaxReservedServerCount) quorum_addresses_.insert(record.server().address());
+    }
+    known_addresses_.insert(quorum_addresses_.begin(), quorum_addresses_.end());
+    co_return absl::OkStatus();
+  }
+
+  // The second condition covers a partition that is older than the gossip between its sides. The join addresses of a
+  // cluster that has lost its directory may be retired.
+  [[nodiscard]] Status check_quorum(std::vector<Address> answered_addresses) const {
+    FEDPOOL_RETURN_IF_ERROR(check_majority(quorum_addresses_, answered_addresses, "start or remove them"));
+    if (has_cluster_id_) return absl::OkStatus();
+    answered_addresses.insert(answered_addresses.end(), listed_addresses_.begin(), listed_addresses_.end());
+    return check_majority(server_join_addresses_, answered_addresses, "start them, or omit them from each --join");
+  }
+
   Task<Status> reserve_servers(std::vector<Address> addresses) {
     proto::ReserveInitRequest request;
     request.set_attempt_id(attempt_id_);
@@ -59,6 +95,8 @@ class InitAttempt {
       if (response.reserved_attempt_id() != attempt_id_) {
         status = absl::AbortedError(fmt::format("another initialization is in progress at {}", address));
       }
+      has_cluster_id_ |= response.cluster().cluster_id() != 0;
+      server_join_addresses_.insert(response.join_addresses().begin(), response.join_addresses().end());
       reserved_addresses_.push_back(address);
       known_addresses_.insert(address);
       for (const Address& peer_address : response.peer_addresses()) {
@@ -75,19 +113,28 @@ class InitAttempt {
     FEDPOOL_CO_RETURN_IF_ERROR(response.status());
     proto::AnnounceClusterRequest announcement;
     *announcement.mutable_cluster() = response->cluster();
-    co_await notify_reserved_servers(announcement);
+    const std::vector<Address> notified_addresses = co_await notify_reserved_servers(announcement);
+    FEDPOOL_CO_RETURN_IF_ERROR(check_quorum(notified_addresses));
     co_return InitResult{.cluster = response->cluster(), .is_new = response->is_new()};
   }
 
+  // Returns the addresses that have answered.
   template <typename Request>
-  Task<> notify_reserved_servers(const Request& request) {
-    co_await rpc::gather_responses(runtime_, endpoint_, reserved_addresses_, request, kCallOptions,
-                                   [](const auto& /*response*/) { return false; });
+  Task<std::vector<Address>> notify_reserved_servers(const Request& request) {
+    constexpr rpc::GatherOptions kOptions = {.grace_period = kCallOptions.timeout, .timeout = kCallOptions.timeout};
+    const auto result = co_await rpc::gather_responses(runtime_, endpoint_, reserved_addresses_, request, kOptions,
+                                                       [](const auto& /*response*/) { return false; });
+    const auto addresses = std::views::keys(result.responses);
+    co_return std::vector<Address>(addresses.begin(), addresses.end());
   }
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
   uint64_t attempt_id_;
+  bool has_cluster_id_ = false;
+  std::set<Address> server_join_addresses_;
+  std::vector<Address> listed_addresses_;
+  std::set<Address> quorum_addresses_;
   std::set<Address> known_addresses_;
   std::vector<Address> reserved_addresses_;
   std::optional<proto::ClusterRecord> existing_cluster_;

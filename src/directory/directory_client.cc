@@ -6,10 +6,13 @@
 #include "consensus/leader_client.h"
 #include "directory/cluster_record.h"
 #include "directory/directory.pb.h"
+#include "directory/name_scan.h"
 #include "directory/voter_answers.h"
 #include "membership/membership.h"
+#include "membership/server_record.h"
 #include "rpc/gathered_call.h"
 #include "rpc/retry_policy.h"
+#include "runtime/parallel.h"
 #include "runtime/timeout.h"
 
 namespace fedpool::directory {
@@ -219,6 +222,22 @@ class DirectoryClient::Implementation {
     co_return absl::OkStatus();
   }
 
+  // Adds an entry with only a name for each further pool of which a live server holds a grant.
+  Task<std::vector<proto::PoolRef>> add_unlisted_pools(std::vector<proto::PoolRef> pools) {
+    constexpr size_t kWindowSize = 64;
+    auto servers = (co_await make_fleet_client().list_servers()).value_or(std::vector<proto::ServerRecord>());
+    std::erase_if(servers, std::not_fn(membership::is_alive));
+    std::set<std::string> names;
+    co_await run_in_parallel(runtime_, servers.size(), kWindowSize, [&](size_t index) -> Task<> {
+      auto held_names = co_await fetch_pool_names(endpoint_, servers[index].server().address());
+      if (held_names.ok()) names.merge(*held_names);
+    });
+    for (const proto::PoolRef& pool : pools) names.erase(pool.name());
+    for (const std::string& name : names) pools.emplace_back().set_name(name);
+    std::ranges::sort(pools, {}, &proto::PoolRef::name);
+    co_return pools;
+  }
+
  private:
   [[nodiscard]] Duration get_search_delay(uint64_t server_count) const {
     const Duration delay = membership::FleetSize(server_count).get_shared_interval(kSearchedServersPerSecond);
@@ -328,14 +347,19 @@ Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accep
   const auto is_usable = [&](const auto& page) { return accepts_partial_list || !page.is_catching_up(); };
   std::vector<proto::PoolRef> pools;
   proto::ListDirectoryRequest request;
+  bool is_complete = true;
   while (true) {
     auto result = co_await implementation_->run_query(request, kLeaderTimeout, is_usable, accepts_partial_list);
     auto& page = result.response;
+    is_complete &= result.is_current;
+    if (!page.ok() && accepts_partial_list) break;
     FEDPOOL_CO_RETURN_IF_ERROR(page.status());
     for (proto::PoolRef& pool : *page->mutable_pools()) pools.push_back(std::move(pool));
-    if (!page->has_more() || page->pools().empty()) co_return pools;
+    if (!page->has_more() || page->pools().empty()) break;
     request.set_after_name(pools.back().name());
   }
+  if (is_complete || !accepts_partial_list) co_return pools;
+  co_return co_await implementation_->add_unlisted_pools(std::move(pools));
 }
 
 Task<Result<std::vector<std::string>>> DirectoryClient::list_pool_names() {
@@ -364,6 +388,7 @@ Task<Result<proto::PoolRef>> DirectoryClient::find_pool_by_id(PoolId pool_id, bo
 Task<Status> DirectoryClient::register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered) {
   proto::RegisterPoolRequest request;
   request.set_was_registered(was_registered);
+  request.set_is_new(!was_registered);
   *request.mutable_pool() = std::move(pool);
   request.set_revision(revision);
   // The news of an initialization may not have reached this server yet.

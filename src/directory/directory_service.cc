@@ -4,9 +4,11 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "base/name_list.h"
 #include "base/task_scope.h"
 #include "directory/cluster_record.h"
 #include "directory/directory_state.h"
+#include "directory/name_scan.h"
 #include "runtime/condition.h"
 
 namespace fedpool::directory {
@@ -19,17 +21,21 @@ constexpr Duration kOrphanCheckInterval = 20s;
 constexpr size_t kReservedPeerCount = 8;
 // Leaves room for deletions and for the voters' other metadata.
 constexpr uint64_t kReservedMetadataBytes = 64 * kKiB;
+constexpr size_t kMaxListedNameCount = 8;
 
 class DirectoryReplica final : public consensus::StateMachine {
  public:
-  DirectoryReplica(Runtime& runtime, consensus::Group& group, membership::Membership& membership)
-      : group_(group), membership_(membership) {
+  DirectoryReplica(Runtime& runtime, rpc::Endpoint& endpoint, consensus::Group& group,
+                   membership::Membership& membership)
+      : runtime_(runtime), endpoint_(endpoint), group_(group), membership_(membership) {
     publish_voters();
     tasks_.spawn(discard_if_orphaned(runtime));
   }
 
   Result<std::string> apply_command(std::string_view bytes) override {
-    FEDPOOL_RETURN_IF_ERROR(state_.apply_command(parse_stored_message<proto::DirectoryCommand>(bytes)));
+    const auto command = parse_stored_message<proto::DirectoryCommand>(bytes);
+    FEDPOOL_RETURN_IF_ERROR(state_.apply_command(command));
+    if (name_scan_) name_scan_->erase_name(command.register_pool().pool().name());
     return std::string();
   }
   [[nodiscard]] std::string save_snapshot() const override { return state_.make_snapshot().SerializeAsString(); }
@@ -39,8 +45,9 @@ class DirectoryReplica final : public consensus::StateMachine {
   void start_leading(uint64_t /*term*/) override {
     change_count_ = 0;
     publish_voters();
+    if (may_lack_pools()) start_name_scan();
   }
-  void stop_leading() override {}
+  void stop_leading() override { name_scan_.reset(); }
   Task<std::vector<proto::ServerRef>> find_published_voters() override {
     const auto& voters = membership_.get_cluster_record().directory_voters();
     co_return std::vector(voters.begin(), voters.end());
@@ -52,7 +59,43 @@ class DirectoryReplica final : public consensus::StateMachine {
 
   [[nodiscard]] const DirectoryState& get_state() const { return state_; }
 
+  // Fails if a pool with this name is known to exist, and has not registered again.
+  [[nodiscard]] Status check_absence(const std::string& pool_name) const {
+    if (!name_scan_ || !name_scan_->has_name(pool_name)) return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format(
+        "servers hold pool '{}', but its manager has not registered it since the directory was rebuilt", pool_name));
+  }
+
+  // Fails if a pool with this name may exist without an entry.
+  [[nodiscard]] Status check_new_name(const std::string& pool_name) const {
+    if (!may_lack_pools() || state_.has_name(pool_name)) return absl::OkStatus();
+    if (!name_scan_ || !name_scan_->get_silent_names()) {
+      return absl::UnavailableError("the rebuilt directory is asking every server for its pools");
+    }
+    if (name_scan_->has_all_answers()) return check_absence(pool_name);
+    return absl::FailedPreconditionError(
+        fmt::format("the directory was rebuilt, and a silent server may hold a pool '{}'; restart or remove {}",
+                    pool_name, format_name_list(*name_scan_->get_silent_names(), kMaxListedNameCount)));
+  }
+
  private:
+  [[nodiscard]] uint64_t get_loss_count() const {
+    return (to_number(group_.get_id()) & kGenerationMask) + group_.get_rebuild_count();
+  }
+  [[nodiscard]] bool may_lack_pools() const { return state_.get_scanned_loss_count() != get_loss_count(); }
+
+  void start_name_scan() {
+    NameScan::Callbacks callbacks{.is_registered = [this](const std::string& name) { return state_.has_name(name); },
+                                  .commit_completion = std::bind_front(&DirectoryReplica::commit_name_scan, this)};
+    name_scan_.emplace(runtime_, endpoint_, membership_, group_.get_local_server().address(), std::move(callbacks));
+  }
+
+  Task<Status> commit_name_scan() {
+    proto::DirectoryCommand command;
+    command.set_scanned_loss_count(get_loss_count());
+    co_return (co_await group_.propose_command(command.SerializeAsString())).status();
+  }
+
   template <typename Message>
   static Message parse_stored_message(std::string_view bytes) {
     Message message;
@@ -83,10 +126,13 @@ class DirectoryReplica final : public consensus::StateMachine {
     }
   }
 
+  Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
   consensus::Group& group_;
   membership::Membership& membership_;
   DirectoryState state_;
   uint16_t change_count_ = 0;
+  std::optional<NameScan> name_scan_;  // Only on the leader.
   TaskScope tasks_;
 };
 
@@ -95,9 +141,10 @@ class Service final : public DirectoryService {
   Service(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership, consensus::GroupHost& host,
           std::vector<Address> join_addresses)
       : runtime_(runtime), membership_(membership), host_(host), join_addresses_(std::move(join_addresses)) {
-    registrations_.push_back(host.register_kind(consensus::GroupKind::kDirectory, [this](consensus::Group& group) {
-      return std::make_unique<DirectoryReplica>(runtime_, group, membership_);
-    }));
+    registrations_.push_back(
+        host.register_kind(consensus::GroupKind::kDirectory, [this, &endpoint](consensus::Group& group) {
+          return std::make_unique<DirectoryReplica>(runtime_, endpoint, group, membership_);
+        }));
     serve_method(endpoint, &Service::register_pool);
     serve_method(endpoint, &Service::unregister_pool);
     serve_method(endpoint, &Service::run_query<proto::FindPoolRequest>);
@@ -122,7 +169,11 @@ class Service final : public DirectoryService {
       FEDPOOL_CO_RETURN_IF_ERROR((co_await read_state(false)).status());
       if (is_proven_deleted(pool_id)) co_return absl::NotFoundError("pool '" + request.pool().name() + "' was deleted");
     }
+    if (const Result<consensus::Group*> group = find_group(); group.ok() && request.is_new()) {
+      FEDPOOL_CO_RETURN_IF_ERROR(get_replica(**group).check_new_name(request.pool().name()));
+    }
     request.clear_was_registered();
+    request.clear_is_new();
     proto::DirectoryCommand command;
     *command.mutable_register_pool() = std::move(request);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await run_command(std::move(command)));
@@ -160,6 +211,7 @@ class Service final : public DirectoryService {
     FEDPOOL_CO_RETURN_IF_ERROR(state.status());
     typename Request::Response response = (*state)->answer_query(request);
     if constexpr (requires { request.was_registered(); }) {
+      FEDPOOL_CO_RETURN_IF_ERROR(get_replica(**find_group()).check_absence(request.name()));
       if (request.was_registered() && !request.is_stale_allowed() && is_proven_deleted(PoolId{request.pool_id()})) {
         response.set_is_deleted(true);
       }
@@ -201,9 +253,10 @@ class Service final : public DirectoryService {
     return group;
   }
 
-  static const DirectoryState& get_state(consensus::Group& group) {
-    return static_cast<DirectoryReplica&>(group.get_state_machine()).get_state();
+  static const DirectoryReplica& get_replica(consensus::Group& group) {
+    return static_cast<DirectoryReplica&>(group.get_state_machine());
   }
+  static const DirectoryState& get_state(consensus::Group& group) { return get_replica(group).get_state(); }
 
   // True before the initialization too.
   [[nodiscard]] bool needs_directory() const {
@@ -223,7 +276,8 @@ class Service final : public DirectoryService {
     *response.mutable_cluster() = membership_.get_cluster_record();
     response.set_is_directory_lost(needs_directory());
     response.set_reserved_attempt_id(reserved_attempt_id_);
-    response.mutable_peer_addresses()->Assign(join_addresses_.begin(), join_addresses_.end());
+    response.mutable_join_addresses()->Assign(join_addresses_.begin(), join_addresses_.end());
+    *response.mutable_peer_addresses() = response.join_addresses();
     for (const proto::ServerRecord& record : membership_.sample_candidates({.count = kReservedPeerCount})) {
       response.add_peer_addresses(record.server().address());
     }

@@ -12,7 +12,8 @@ constexpr int kPagePoolCount = 4096;
 
 }  // namespace
 
-DirectoryState::DirectoryState(const proto::DirectorySnapshot& snapshot) {
+DirectoryState::DirectoryState(const proto::DirectorySnapshot& snapshot)
+    : scanned_loss_count_(snapshot.scanned_loss_count()) {
   for (const proto::RegisterPoolRequest& registration : snapshot.registrations()) {
     register_pool(registration).IgnoreError();
   }
@@ -20,6 +21,10 @@ DirectoryState::DirectoryState(const proto::DirectorySnapshot& snapshot) {
 }
 
 Status DirectoryState::apply_command(const proto::DirectoryCommand& command) {
+  if (command.has_scanned_loss_count()) {
+    scanned_loss_count_ = command.scanned_loss_count();
+    return absl::OkStatus();
+  }
   if (!command.has_unregister_pool()) return register_pool(command.register_pool());
   unregister_pool(PoolId{command.unregister_pool().pool_id()});
   return absl::OkStatus();
@@ -58,6 +63,7 @@ proto::DirectorySnapshot DirectoryState::make_snapshot() const {
   proto::DirectorySnapshot snapshot;
   for (const auto& [name, registration] : registrations_by_name_) *snapshot.add_registrations() = registration;
   for (const PoolId pool_id : deleted_pool_ids_) snapshot.add_deleted_pool_ids(to_number(pool_id));
+  snapshot.set_scanned_loss_count(scanned_loss_count_);
   return snapshot;
 }
 

@@ -22,6 +22,7 @@ class DirectoryState {
   [[nodiscard]] bool is_redundant(const proto::DirectoryCommand& command) const;
 
   [[nodiscard]] bool has_name(const std::string& name) const { return registrations_by_name_.contains(name); }
+  [[nodiscard]] uint64_t get_scanned_loss_count() const { return scanned_loss_count_; }
   // Whether the pool has no entry, and may have had a tombstone that later ones have displaced.
   [[nodiscard]] bool may_have_forgotten(PoolId pool_id) const;
   [[nodiscard]] proto::FindPoolRequest::Response answer_query(const proto::FindPoolRequest& request) const;
@@ -36,6 +37,7 @@ class DirectoryState {
   std::map<std::string, proto::RegisterPoolRequest> registrations_by_name_;
   std::map<PoolId, std::string> names_by_id_;
   std::deque<PoolId> deleted_pool_ids_;
+  uint64_t scanned_loss_count_ = 0;
 };
 
 }  // namespace fedpool::directory

@@ -80,7 +80,12 @@ class Member {
     return needs_recovery_ && is_active() && !context_.fences->has_writes_of(*quorum_->get_members()[*index_]);
   }
   [[nodiscard]] uint64_t get_resumption_token() const;
-  void renew_resumption_token() { ++token_renewal_count_; }
+  void renew_resumption_token() {
+    ++token_renewal_count_;
+    token_config_number_ = config_number_;
+  }
+  // Whether a rebooted peer may have resumed under the present config.
+  [[nodiscard]] bool has_resumed_peer() const { return token_renewal_count_ > 0 && has_config(token_config_number_); }
   ResumptionTokens& get_peer_tokens() { return peer_tokens_; }
   // Refuses all further requests.
   void deactivate();
@@ -203,6 +208,7 @@ class Member {
   Condition changed_;
   Condition released_;
   uint64_t token_renewal_count_ = 0;
+  uint64_t token_config_number_ = 0;
   ResumptionTokens peer_tokens_;
   EpochRecord epoch_record_;
   TaskScope detached_writes_;

@@ -12,6 +12,7 @@
 #include "base/task.h"
 #include "base/units.h"
 #include "rpc/attached_data.h"
+#include "rpc/cluster_secret.h"
 #include "rpc/connection_budget.h"
 #include "rpc/known_servers.h"
 #include "runtime/condition.h"
@@ -103,6 +104,8 @@ class Endpoint {
 
   // Returns EndpointOptions::known_servers.
   [[nodiscard]] virtual KnownServers* get_known_servers() const { return nullptr; }
+  // Returns the keys of EndpointOptions::secret.
+  [[nodiscard]] virtual std::span<const SecretKey> get_keys() const { return {}; }
 
   RoundTripEstimator& get_round_trip() { return round_trip_; }
 

@@ -45,6 +45,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   void set_frame_handler(FrameHandler* handler) override { frame_handler_ = handler; }
 
   KnownServers* get_known_servers() const override { return options_.known_servers; }
+  std::span<const SecretKey> get_keys() const override { return options_.secret.get_keys(); }
 
   LinkReview review_links() override {
     LinkReview review;

@@ -43,11 +43,21 @@ Status ServerAccessPolicy::admit_request(const rpc::Link& link, uint32_t method_
   if (peer.is_gateway && !is_gateway_method(method_id)) {
     return absl::PermissionDeniedError("a gateway may not make this request, which needs the cluster secret");
   }
+  if (is_one_of<proto::FenceRequest, proto::ReportTrafficRequest>(method_id)) record_gateway_host(link);
   if (const std::optional<std::string> change = describe_change(method_id, body, get_pool_name_)) {
     log_info("audit: caller={} address={} requests: {}", peer.name.empty() ? "unnamed" : peer.name,
              link.get_peer_address(), *change);
   }
   return absl::OkStatus();
+}
+
+void ServerAccessPolicy::record_gateway_host(const rpc::Link& link) const {
+  const std::string host = link.get_peer_address().substr(0, link.get_peer_address().rfind(':'));
+  if (link.get_peer_identity().name.empty()) {
+    unnamed_gateway_hosts_.insert(host);
+  } else {
+    unnamed_gateway_hosts_.erase(host);
+  }
 }
 
 }  // namespace fedpool::server

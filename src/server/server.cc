@@ -209,6 +209,7 @@ class StorageServer final : public Server {
     proto::SetGatewayGenerationRequest::Response response;
     response.set_generation(membership_->get_gateway_generation(request.name()));
     response.set_closed_link_count(endpoint_->review_links().closed_count);
+    for (const std::string& host : access_policy_.get_unnamed_gateway_hosts()) response.add_unnamed_gateway_hosts(host);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_->wait_for_cluster_save());
     co_return response;
   }

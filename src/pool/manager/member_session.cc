@@ -231,6 +231,8 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   // A server without grants stores nothing of the pool.
   if (!view_.has_report || view_.grants.empty()) return request;
   if (delivery.reported_catalog_revision == 0) delivery.config_revision = delivery.roster_version = 0;
+  const auto is_held = [&](GrantId grant_id) { return view_.grants.contains(grant_id); };
+  if (std::erase_if(delivery.missing_grant_ids, is_held) > 0) delivery.config_revision = 0;
 
   if (delivery.reported_catalog_revision < state.get_snapshot().catalog_revision()) {
     add_catalog(request, delivery.reported_catalog_revision);
@@ -317,6 +319,12 @@ Task<bool> MemberSession::run_ledger_steps(LedgerSteps steps) {
 
 // Returns whether every outcome is known.
 Task<bool> MemberSession::award_grants(market::Purpose purpose, const std::vector<proto::Grant>& grants) {
+  for (const proto::Grant& grant : grants) {
+    if (!view_.grants.contains(GrantId{grant.grant_id()}) &&
+        has_active_grant(context_.state.get_shards()[grant.shard_index()], view_.peer.server)) {
+      delivery_.missing_grant_ids.insert(GrantId{grant.grant_id()});
+    }
+  }
   const auto results = co_await context_.server.auction.award_grants(ledger_stamp_, purpose, make_assignments(grants));
   bool is_successful = true;
   for (size_t index = 0; index < grants.size(); ++index) {

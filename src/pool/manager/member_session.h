@@ -40,6 +40,8 @@ class MemberSession {
     uint64_t report_sequence = 0;
     uint64_t reported_catalog_revision = 0;
     uint64_t config_revision = 0;
+    // Active grants that are awarded again. The member ignores their configs until it holds them.
+    std::set<GrantId> missing_grant_ids;
     uint64_t roster_version = 0;
     TimePoint roster_time;
   };

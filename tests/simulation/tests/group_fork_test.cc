@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "replication/quorum.h"
+#include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -108,6 +109,21 @@ TEST(Founder, OfAClusterWithOneServerLeadsAfterARestart) {
   EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
 }
 
+TEST(Founder, OfAClusterThatHasGrownDoesNotLeadWithADiskThatIsKnownToBeOld) {
+  LoadedCluster cluster({.rack_count = 1, .servers_per_rack = 1});
+  SimulatedServer& founder = cluster.get_servers().front();
+  const DiskImage image = founder.get_device().get_image();
+  add_servers(cluster, 5);
+  cluster.get_network().isolate({&founder.get_process()});
+  founder.crash();
+  founder.get_device().restore_image(image);
+  founder.start();
+  cluster.advance_time(1min);
+  EXPECT_FALSE(founder.find_group(cluster.get_directory_group_id())->is_leader());
+  cluster.get_network().heal_all();
+  expect_one_group(cluster, cluster.get_directory_group_id());
+}
+
 TEST(FormerVoter, DoesNotRebuildAGroupWhosePresentVotersAreUnreachable) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const std::array group_ids{cluster.get_directory_group_id(), get_group_id(cluster.create_pool())};
@@ -210,7 +226,11 @@ class RecreatedGroup : public testing::Test {
   std::set<std::string> lost_names;
 };
 
-TEST_F(RecreatedGroup, FindsAReplicaThatNoRosterNames) {
+// The parameter says whether the planted bug is enabled.
+class RecreatedGroupSearch : public RecreatedGroup, public testing::WithParamInterface<bool> {};
+
+TEST_P(RecreatedGroupSearch, FindsAReplicaThatNoRosterNames) {
+  const auto bug = GetParam() ? std::optional(enable_planted_bug("pool.collect_only_from_roster")) : std::nullopt;
   ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
   std::set<const SimulatedServer*> known_servers;
   for (const SimulatedServer& server : cluster.get_servers()) {
@@ -229,11 +249,12 @@ TEST_F(RecreatedGroup, FindsAReplicaThatNoRosterNames) {
   for (const int index : {0, 1}) lost_names.insert(get_replica(index)->get_name());
   destroy_servers();
   // The standby was a voter too, so it and the two replicas may have been the only holders of a write.
-  ASSERT_OK(cluster.run_task(cluster.get_admin().accept_loss("db")));
+  const Status status = cluster.run_task(cluster.get_admin().accept_loss("db"));
   const Result<Block> block = cluster.read_block(pool_id, 0, 1);
-  ASSERT_OK(block);
-  EXPECT_EQ(*block, make_block(7));
+  EXPECT_EQ(status.ok() && block.value_or(Block()) == make_block(7), !GetParam()) << status << block.status();
 }
+
+INSTANTIATE_TEST_SUITE_P(WithOrWithoutBug, RecreatedGroupSearch, testing::Bool());
 
 TEST_F(RecreatedGroup, DoesNotReplaceALostShardWithZeros) {
   destroy_servers();

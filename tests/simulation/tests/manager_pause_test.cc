@@ -1,5 +1,7 @@
 // No election lies on the I/O path.
 
+#include "pool/member.pb.h"
+#include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -29,6 +31,31 @@ TEST_P(ManagerPause, CostsOnlyAHedgeWhileMovesStartAndEnd) {
 
 INSTANTIATE_TEST_SUITE_P(All, ManagerPause,
                          testing::Combine(testing::Values<size_t>(3, 4, 6), testing::Range<uint64_t>(1, 13)));
+
+// Returns whether a manager that has missed the election of its successor tells a member to release an unknown grant.
+bool is_grant_disowned_by_deposed_manager() {
+  LoadedCluster cluster;
+  const PoolId pool_id = cluster.create_pool();
+  SimulatedServer& manager = *cluster.find_manager(pool_id);
+  proto::ReportMemberRequest request;
+  request.set_pool_id(to_number(pool_id));
+  request.mutable_report()->add_grants()->mutable_grant()->set_grant_id(1);
+  manager.pause();
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    if (&server != &manager) cluster.get_network().partition({&manager.get_process()}, {&server.get_process()});
+  }
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 10s));
+  manager.resume();
+  const auto response =
+      cluster.run_task(cluster.get_admin_endpoint().call(manager.get_options().listen_address, request));
+  return response.ok() && !response->disowned_grant_ids().empty();
+}
+
+TEST(DeposedManager, DisownsNoGrant) {
+  EXPECT_FALSE(is_grant_disowned_by_deposed_manager());
+  const auto bug = enable_planted_bug("pool.disown_without_confirmation");
+  EXPECT_TRUE(is_grant_disowned_by_deposed_manager());
+}
 
 }  // namespace
 }  // namespace fedpool::simulation

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "replication/config_relay.h"
 #include "replication/quorum.h"
 #include "simulation/tests/pool_test_support.h"
 #include "store/format/geometry.h"
@@ -176,7 +177,9 @@ TEST_F(LostQuorum, NewGatewayReadsWithoutManagerPoolQuorumOrDirectory) {
 }
 
 TEST_F(LostQuorum, EveryMemberServesTheWholeLayoutAfterARestartWithoutVoters) {
-  const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);
+  proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);
+  for (proto::ShardConfig& config : *layout.mutable_shards())
+    replication::sign_config(cluster_.get_admin_endpoint(), config);
   const proto::PoolStatus status = cluster_.get_pool_status(pool_id_);
   std::set<std::string> members(status.members().begin(), status.members().end());
   for (const proto::ServerRef& voter : layout.voters()) members.erase(voter.name());

@@ -33,5 +33,22 @@ TEST(ServerRestart, NewManagerKeepsTheGracePeriodOfACleanStop) {
   EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0);
 }
 
+// The state after a destination has returned with an old disk, and a change of its move has named its new incarnation.
+TEST(ServerRestart, GrantThatIsAwardedAgainGetsItsConfig) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool();
+  cluster.advance_time(5s);
+  server::Server& server = *cluster.get_plain_member(pool_id).get_instance();
+  ASSERT_GT(server.get_ledger().get_grants().size(), 1);
+  const GrantId grant_id = server.get_ledger().get_grants().begin()->first;
+  proto::ReleaseRequest request;
+  request.set_server_id(server.get_ref().server_id());
+  request.set_pool_id(to_number(pool_id));
+  request.add_grant_ids(to_number(grant_id));
+  ASSERT_OK(cluster.run_task(cluster.get_admin_endpoint().call(server.get_ref().address(), request)));
+  cluster.advance_time(1min);
+  EXPECT_GT(server.get_replica_host().get_status(grant_id).value().config_number, 0);
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -76,6 +76,19 @@ TEST_F(DirectoryTest, InitSkipsDeadAddressesAndIsIdempotent) {
   EXPECT_THAT(simulation.run_task(start_init({"server-0:1"})), has_error(StatusCode::kUnavailable, "server-0:1"));
 }
 
+TEST_F(DirectoryTest, InitCreatesNoSecondClusterOnAnIsolatedNewServer) {
+  run_init();
+  for (TestServer& server : servers) server.process.pause();
+  add_servers(1, 1);
+  EXPECT_THAT(simulation.run_task(start_init({servers.back().reference.address()})),
+              has_error(StatusCode::kAborted, "initialized separately"));
+}
+
+TEST_F(DirectoryTest, InitNeedsAMajorityOfTheKnownServers) {
+  for (size_t index = 6; index < servers.size(); ++index) servers[index].process.pause();
+  EXPECT_THAT(simulation.run_task(start_init(join_addresses)), has_error(StatusCode::kAborted, "server-6:1"));
+}
+
 TEST_F(DirectoryTest, ConcurrentInitsThroughDifferentServersCreateOneCluster) {
   std::vector<InitResult> results;
   simulation.run_task(run_in_parallel(client_process, servers.size(), servers.size(), [&](size_t index) -> Task<> {

@@ -1,0 +1,22 @@
+# A value that was read disappears after the removal of its holders
+
+- **Found by:** an independent tester, in a recorded history.
+- **How it showed:** A is cut off. An unacknowledged write of `v2` reaches B and C, and a read returns it. B and C are
+  destroyed and removed, and a read returns `v1`.
+- **Cause:** reads need only a majority, and a pool survives the loss of all but one copy.
+- **Outcome:** impossible to fix in general. No acknowledged write is affected.
+
+## Proof
+
+Let the writer's gateway crash, and another one read from B and C.
+
+1. A had stored `v2` before it was cut off, and the write was acknowledged. The read must return `v2`.
+2. A has `v1`. B and C are as in 1, so the read returns `v2`. Then they are destroyed and removed.
+3. There was no such write. B and C are destroyed and removed, and A must return `v1`.
+
+A has the same state in 2 and 3. Only a refusal in 3 would help, and then the loss of two of three racks would always
+need `pool accept-loss`.
+
+The tester's script read through the gateway of the pending write, which knows that 1 is false. It could return `v1` if
+members kept overwritten versions. That removes one path and leaves the one above, so the script is kept as an open bug:
+`tests/reproductions/read_value_disappears_after_removal.py`.

@@ -1,0 +1,22 @@
+# A second `cluster init` creates a second cluster
+
+- **Found by:** the developers, who listed it as a limit.
+- **How it showed:** the command is documented as idempotent, but one that reached only a new server, or one side of a
+  partition, created another cluster. After a loss of the directory it could create that twice.
+- **Cause:** it took silent servers for absent ones.
+- **Fix:** it reserves and notifies a majority of the servers that gossip knows, counting the 128 with the lowest
+  identifiers. For a new cluster, most of the servers' own join addresses must also answer or be known to gossip.
+- **Cost:** the command fails after 15 s while half of the servers are silent, and names them.
+- **Tried and rejected:** a majority of the join addresses alone refuses a fleet that is connected, but has lost two of
+  its three join servers.
+- **Tests:** `DirectoryTest.InitCreatesNoSecondClusterOnAnIsolatedNewServer`, `InitNeedsAMajorityOfTheKnownServers`,
+  `LostDirectory.IsNotCreatedByAMinorityOfTheServers`.
+
+## What no protocol can prevent
+
+Let S be servers that are a majority of all that they have heard of, by gossip or by `--join`.
+
+1. The others have failed, and there are no further ones. The command must create a cluster.
+2. The others are cut off, and form a majority with servers that S has never heard of. They are initialized.
+
+S has the same disks, options and messages in both.

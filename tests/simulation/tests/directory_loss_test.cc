@@ -1,0 +1,114 @@
+// A cluster whose directory has lost every voter.
+
+#include <ranges>
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using absl::StatusCode;
+
+// The pool "db" survives.
+class LostDirectory : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int index = 0; index < 18; ++index) cluster.add_server(fmt::format("rack-{}", index % 6));
+    cluster.refresh_join_addresses();
+    cluster.advance_time(30s);
+    pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 5});
+    ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+    cluster.advance_time(5s);
+    for (SimulatedServer* server : list_voters(cluster, cluster.get_directory_group_id())) {
+      server->crash();
+      lost_names.push_back(server->get_name());
+    }
+    cluster.advance_time(30s);
+  }
+
+  void remove_directory_voters() {
+    ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
+    cluster.advance_time(10s);
+  }
+
+  void pause_pool() {
+    for (SimulatedServer& server : cluster.get_servers()) {
+      if (!server.is_serving()) continue;
+      const bool is_member = !server.get_instance()->get_ledger().get_grants().empty();
+      if (server.find_group(consensus::GroupId{to_number(pool_id)}) != nullptr || is_member) {
+        server.pause();
+        paused_servers.push_back(&server);
+      }
+    }
+  }
+
+  Result<admin::CreateOutcome> create_pool(const std::string& name) {
+    const PoolOptions options{.capacity_bytes = kMiB, .copy_count = 2};
+    return cluster.run_task(cluster.get_admin().create_pool(name, options.to_target()));
+  }
+
+  LoadedCluster cluster{{.rack_count = 6, .servers_per_rack = 1}};
+  PoolId pool_id{};
+  std::vector<std::string> lost_names;
+  std::vector<SimulatedServer*> paused_servers;
+};
+
+TEST_F(LostDirectory, KeepsTheNameOfAPoolWhoseServersAreSilent) {
+  remove_directory_voters();
+  pause_pool();
+  cluster.advance_time(30s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().initialize_cluster()));
+  cluster.advance_time(30s);
+  EXPECT_THAT(create_pool("db"), has_error(StatusCode::kFailedPrecondition, "restart or remove"));
+  for (SimulatedServer* server : paused_servers) server->resume();
+  EXPECT_FALSE(create_pool("db").ok());
+  cluster.advance_time(1min);
+  cluster.add_gateway();
+  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(7));
+
+  // A later leader waits for no server.
+  const consensus::GroupId group_id{to_number(cluster.get_directory_group_id()) + 1};
+  cluster.find_leader(group_id)->crash();
+  cluster.advance_time(30s);
+  EXPECT_OK(create_pool("other"));
+}
+
+TEST_F(LostDirectory, KeepsTheNameOfAPoolThatHasYetToRegister) {
+  remove_directory_voters();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().initialize_cluster()));
+  EXPECT_FALSE(create_pool("db").ok());
+  EXPECT_OK(create_pool("other"));
+}
+
+TEST_F(LostDirectory, IsNotCreatedByAMinorityOfTheServers) {
+  remove_directory_voters();
+  for (SimulatedServer& server : cluster.get_servers() | std::views::drop(10)) {
+    if (server.is_serving()) server.pause();
+  }
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().initialize_cluster()),
+              has_error(StatusCode::kAborted, "initialized separately"));
+}
+
+TEST_F(LostDirectory, DoesNotHideAServerThatOnlyAPoolKnows) {
+  SimulatedServer& member = *std::ranges::find_if(cluster.get_servers(), [](const SimulatedServer& server) {
+    return server.is_serving() && !server.get_instance()->get_ledger().get_grants().empty();
+  });
+  member.crash();
+  cluster.advance_time(500ms);
+  std::vector<SimulatedServer*> survivors;
+  int voter_count = 0;
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (!server.is_serving()) continue;
+    ASSERT_OK(cluster.run_task(server.get_instance()->get_store().commit_metadata({{"membership/racks"}})));
+    // The pool gets no manager, which would replace the member.
+    if (server.find_group(consensus::GroupId{to_number(pool_id)}) == nullptr || ++voter_count <= 2)
+      survivors.push_back(&server);
+    server.crash();
+  }
+  for (SimulatedServer* server : survivors) server->start();
+  cluster.advance_time(2s);
+  EXPECT_OK(cluster.run_task(cluster.get_admin().remove_server(member.get_name())));
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

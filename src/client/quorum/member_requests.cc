@@ -55,6 +55,10 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
     header_.request_id |= kTimedFlag;
   }
   header_.grant_id = ownership_.get_route().get_grant_id(member_index);
+  header_.flags &= ~replication::RequestHeader::kNoCopy;
+  if (ownership_.get_route().get_relocations().in_other_rack[member_index]) {
+    header_.flags |= replication::RequestHeader::kNoCopy;
+  }
   replication::send_request(link, header_, checksums, data);
   pending_.set(member_index);
   ++unrefused_count_;
@@ -75,6 +79,9 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
   finish_request(member_index, status == ReplyStatus::kOk);
   if (reply.header.is_standby_nearly_full != 0) ownership_.get_state().locator.report_silent_members();
   without_space_[member_index] = status == ReplyStatus::kNoSpace;
+  full_members_[member_index] =
+      without_space_[member_index] || (status == ReplyStatus::kOverloaded && reply.header.is_standby_nearly_full != 0);
+  if (full_members_[member_index]) ownership_.record_full_member();
   if (status == ReplyStatus::kVolumeDeleted) ownership_.record_deletion(member_index);
   if (status == ReplyStatus::kSuperseded) ownership_.end_epoch();
 }

@@ -105,8 +105,11 @@ TEST_F(LostDirectory, DoesNotHideAServerThatOnlyAPoolKnows) {
       survivors.push_back(&server);
     server.crash();
   }
-  for (SimulatedServer* server : survivors) server->start();
-  cluster.advance_time(2s);
+  for (SimulatedServer* server : survivors) {
+    server->get_options().join_addresses = {survivors.front()->get_options().listen_address};
+    server->start();
+  }
+  cluster.advance_time(20s);
   EXPECT_OK(cluster.run_task(cluster.get_admin().remove_server(member.get_name())));
 }
 

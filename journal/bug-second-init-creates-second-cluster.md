@@ -4,11 +4,15 @@
 - **How it showed:** the command is documented as idempotent, but one that reached only a new server, or one side of a
   partition, created another cluster. After a loss of the directory it could create that twice.
 - **Cause:** it took silent servers for absent ones.
-- **Fix:** it reserves and notifies a majority of the servers that gossip knows, counting the 128 with the lowest
+- **Fix:** it reserves a majority of the servers that gossip knows, counting the 128 with the lowest
   identifiers. For a new cluster, most of the servers' own join addresses must also answer or be known to gossip.
+  A reservation names the server that will create the directory, and a later command waits for that one, so safety no
+  longer rests on the reservation's 6 s.
+- **What remains:** reservations are in memory. An interrupted command is forgotten if its founder was cut off before it
+  told any server, and all the others then restart.
 - **Cost:** the command fails after 15 s while half of the servers are silent, and names them.
 - **Tried and rejected:** a majority of the join addresses alone refuses a fleet that is connected, but has lost two of
-  its three join servers.
+  its three join servers. A majority for the final announcement changes only the exit code: the directory exists by then.
 - **Tests:** `DirectoryTest.InitCreatesNoSecondClusterOnAnIsolatedNewServer`, `InitNeedsAMajorityOfTheKnownServers`,
   `LostDirectory.IsNotCreatedByAMinorityOfTheServers`.
 

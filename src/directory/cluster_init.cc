@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
 #include <set>
 
 #include "base/name_list.h"
@@ -45,7 +44,7 @@ class InitAttempt {
   // Fails with kAborted if another initialization is, or may be, in progress.
   Task<Result<InitResult>> run_attempt(const std::vector<Address>& join_addresses) {
     Status status = co_await reserve_servers(join_addresses);
-    if (status.ok() && !existing_cluster_) status = co_await list_fleet();
+    if (status.ok() && !existing_cluster_) status = co_await select_servers();
     if (status.ok() && !existing_cluster_)
       status = co_await reserve_servers({known_addresses_.begin(), known_addresses_.end()});
     if (status.ok()) status = check_quorum(reserved_addresses_);
@@ -60,8 +59,11 @@ class InitAttempt {
   }
 
  private:
-  // Selects the same servers on both sides of a partition.
-  Task<Status> list_fleet() {
+  // Selects the founder, and a quorum that is the same on both sides of a partition.
+  Task<Status> select_servers() {
+    const auto founder = co_await endpoint_.call(reserved_addresses_.front(), proto::GetClusterRecordRequest());
+    FEDPOOL_CO_RETURN_IF_ERROR(founder.status());
+    known_addresses_.insert(founder_address_ = founder->server().address());
     auto records = co_await membership::FleetClient(runtime_, endpoint_, reserved_addresses_).list_servers();
     FEDPOOL_CO_RETURN_IF_ERROR(records.status());
     std::ranges::sort(*records, {}, [](const proto::ServerRecord& record) { return record.server().server_id(); });
@@ -77,6 +79,10 @@ class InitAttempt {
   // cluster that has lost its directory may be retired.
   [[nodiscard]] Status check_quorum(std::vector<Address> answered_addresses) const {
     FEDPOOL_RETURN_IF_ERROR(check_majority(quorum_addresses_, answered_addresses, "start or remove them"));
+    for (const Address& address : listed_addresses_) {
+      if (!earlier_founders_.contains(address)) continue;
+      FEDPOOL_RETURN_IF_ERROR(check_majority({address}, answered_addresses, "start or remove them"));
+    }
     if (has_cluster_id_) return absl::OkStatus();
     answered_addresses.insert(answered_addresses.end(), listed_addresses_.begin(), listed_addresses_.end());
     return check_majority(server_join_addresses_, answered_addresses, "start them, or omit them from each --join");
@@ -85,6 +91,7 @@ class InitAttempt {
   Task<Status> reserve_servers(std::vector<Address> addresses) {
     proto::ReserveInitRequest request;
     request.set_attempt_id(attempt_id_);
+    request.set_founder_address(founder_address_);
     const auto result =
         co_await rpc::gather_responses(runtime_, endpoint_, addresses, request, kCallOptions, has_cluster);
     if (result.responses.empty()) co_return rpc::make_no_answer_error(addresses, result.last_error);
@@ -97,40 +104,39 @@ class InitAttempt {
       }
       has_cluster_id_ |= response.cluster().cluster_id() != 0;
       server_join_addresses_.insert(response.join_addresses().begin(), response.join_addresses().end());
+      earlier_founders_.insert(response.founder_addresses().begin(), response.founder_addresses().end());
       reserved_addresses_.push_back(address);
       known_addresses_.insert(address);
       for (const Address& peer_address : response.peer_addresses()) {
         if (known_addresses_.size() < kMaxReservedServerCount) known_addresses_.insert(peer_address);
       }
     }
+    known_addresses_.insert(earlier_founders_.begin(), earlier_founders_.end());
     co_return status;
   }
 
   Task<Result<InitResult>> create_directory() {
     proto::CreateDirectoryRequest request;
     request.set_attempt_id(attempt_id_);
-    const auto response = co_await endpoint_.call(reserved_addresses_.front(), request, kCreationTimeout);
+    const auto response = co_await endpoint_.call(founder_address_, request, kCreationTimeout);
     FEDPOOL_CO_RETURN_IF_ERROR(response.status());
     proto::AnnounceClusterRequest announcement;
     *announcement.mutable_cluster() = response->cluster();
-    const std::vector<Address> notified_addresses = co_await notify_reserved_servers(announcement);
-    FEDPOOL_CO_RETURN_IF_ERROR(check_quorum(notified_addresses));
+    co_await notify_reserved_servers(announcement);
     co_return InitResult{.cluster = response->cluster(), .is_new = response->is_new()};
   }
 
-  // Returns the addresses that have answered.
   template <typename Request>
-  Task<std::vector<Address>> notify_reserved_servers(const Request& request) {
-    constexpr rpc::GatherOptions kOptions = {.grace_period = kCallOptions.timeout, .timeout = kCallOptions.timeout};
-    const auto result = co_await rpc::gather_responses(runtime_, endpoint_, reserved_addresses_, request, kOptions,
-                                                       [](const auto& /*response*/) { return false; });
-    const auto addresses = std::views::keys(result.responses);
-    co_return std::vector<Address>(addresses.begin(), addresses.end());
+  Task<> notify_reserved_servers(const Request& request) {
+    co_await rpc::gather_responses(runtime_, endpoint_, {known_addresses_.begin(), known_addresses_.end()}, request,
+                                   kCallOptions, [](const auto& /*response*/) { return false; });
   }
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
   uint64_t attempt_id_;
+  Address founder_address_;
+  std::set<Address> earlier_founders_;
   bool has_cluster_id_ = false;
   std::set<Address> server_join_addresses_;
   std::vector<Address> listed_addresses_;

@@ -97,7 +97,8 @@ class DirectoryClient::Implementation {
     for (const Duration timeout : {Duration(0), kLeaderTimeout}) {
       const Result<proto::PoolRef> pool = co_await query_listed_voters(pool_name, timeout, query, answer);
       error = pool.status();
-      if (!error.ok() && !absl::IsUnavailable(error)) co_return error;
+      const bool is_unregistered = absl::IsFailedPrecondition(error) && leader_client_;
+      if (!error.ok() && !absl::IsUnavailable(error) && !is_unregistered) co_return error;
       if (!answer) {
         const Result<uint64_t> server_count = co_await make_fleet_client().estimate_server_count();
         if (runtime_.get_time() < start_time + get_search_delay(server_count.value_or(0))) co_return std::nullopt;
@@ -360,7 +361,7 @@ Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accep
   while (true) {
     auto result = co_await implementation_->run_query(request, kLeaderTimeout, is_usable, accepts_partial_list);
     auto& page = result.response;
-    is_complete &= result.is_current;
+    is_complete &= result.is_current && !page->may_lack_pools();
     if (!page.ok() && accepts_partial_list) break;
     FEDPOOL_CO_RETURN_IF_ERROR(page.status());
     for (proto::PoolRef& pool : *page->mutable_pools()) pools.push_back(std::move(pool));

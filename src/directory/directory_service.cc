@@ -58,6 +58,7 @@ class DirectoryReplica final : public consensus::StateMachine {
   }
 
   [[nodiscard]] const DirectoryState& get_state() const { return state_; }
+  [[nodiscard]] bool may_lack_pools() const { return state_.get_scanned_loss_count() != get_loss_count(); }
 
   // Fails if a pool with this name is known to exist, and has not registered again.
   [[nodiscard]] Status check_absence(const std::string& pool_name) const {
@@ -82,7 +83,6 @@ class DirectoryReplica final : public consensus::StateMachine {
   [[nodiscard]] uint64_t get_loss_count() const {
     return (to_number(group_.get_id()) & kGenerationMask) + group_.get_rebuild_count();
   }
-  [[nodiscard]] bool may_lack_pools() const { return state_.get_scanned_loss_count() != get_loss_count(); }
 
   void start_name_scan() {
     NameScan::Callbacks callbacks{.is_registered = [this](const std::string& name) { return state_.has_name(name); },
@@ -215,6 +215,8 @@ class Service final : public DirectoryService {
       if (request.was_registered() && !request.is_stale_allowed() && is_proven_deleted(PoolId{request.pool_id()})) {
         response.set_is_deleted(true);
       }
+    } else {
+      response.set_may_lack_pools(get_replica(**find_group()).may_lack_pools());
     }
     const consensus::Group& group = **find_group();
     response.set_is_catching_up(!group.has_caught_up());
@@ -274,6 +276,10 @@ class Service final : public DirectoryService {
     }
     proto::ReserveInitRequest::Response response;
     *response.mutable_cluster() = membership_.get_cluster_record();
+    std::map<uint64_t, Address>& founders = founders_[get_directory_group_id(response.cluster())];
+    if (!request.founder_address().empty()) founders[request.attempt_id()] = request.founder_address();
+    if (request.is_release()) founders.erase(request.attempt_id());
+    for (const auto& [attempt_id, address] : founders) response.add_founder_addresses(address);
     response.set_is_directory_lost(needs_directory());
     response.set_reserved_attempt_id(reserved_attempt_id_);
     response.mutable_join_addresses()->Assign(join_addresses_.begin(), join_addresses_.end());
@@ -317,6 +323,8 @@ class Service final : public DirectoryService {
   std::vector<Address> join_addresses_;
   uint64_t reserved_attempt_id_ = 0;
   TimePoint reservation_time_;
+  // By the directory that is to be replaced, and by attempt_id.
+  std::map<consensus::GroupId, std::map<uint64_t, Address>> founders_;
   bool is_creating_ = false;
   std::vector<rpc::Registration> registrations_;
 };

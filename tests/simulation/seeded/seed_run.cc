@@ -157,11 +157,8 @@ class SeedRun {
     }
   }
 
-  // The first removal of a destroyed server misses it if only a pool knows it and the directory has no leader.
   void remove_lost_disks() {
-    std::set<std::string> names = context_.erased_server_names;
-    names.insert(context_.removed_server_names.begin(), context_.removed_server_names.end());
-    for (const std::string& name : names) {
+    for (const std::string& name : context_.erased_server_names) {
       // The command would also remove the present identity of a drained server.
       const SimulatedServer& server = cluster_.get_server(name);
       if (server.is_serving() ? server.get_instance()->get_ledger().is_draining()

@@ -89,7 +89,11 @@ TEST_F(LostDirectory, IsNotCreatedByAMinorityOfTheServers) {
               has_error(StatusCode::kAborted, "initialized separately"));
 }
 
-TEST_F(LostDirectory, DoesNotHideAServerThatOnlyAPoolKnows) {
+// The parameter says whether the directory is created anew first.
+class RemovalAfterLostDirectory : public LostDirectory, public testing::WithParamInterface<bool> {};
+
+TEST_P(RemovalAfterLostDirectory, FindsAServerThatOnlyAPoolKnows) {
+  if (GetParam()) remove_directory_voters();
   SimulatedServer& member = *std::ranges::find_if(cluster.get_servers(), [](const SimulatedServer& server) {
     return server.is_serving() && !server.get_instance()->get_ledger().get_grants().empty();
   });
@@ -110,8 +114,11 @@ TEST_F(LostDirectory, DoesNotHideAServerThatOnlyAPoolKnows) {
     server->start();
   }
   cluster.advance_time(20s);
+  if (GetParam()) ASSERT_OK(cluster.run_task(cluster.get_admin().initialize_cluster()));
   EXPECT_OK(cluster.run_task(cluster.get_admin().remove_server(member.get_name())));
 }
+
+INSTANTIATE_TEST_SUITE_P(WithOrWithoutInit, RemovalAfterLostDirectory, testing::Bool());
 
 }  // namespace
 }  // namespace fedpool::simulation

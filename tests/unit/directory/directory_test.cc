@@ -1,4 +1,5 @@
 #include "directory/cluster_init.h"
+#include "directory/directory.pb.h"
 #include "directory/directory_client.h"
 #include "directory/directory_service.h"
 #include "runtime/parallel.h"
@@ -87,6 +88,19 @@ TEST_F(DirectoryTest, InitCreatesNoSecondClusterOnAnIsolatedNewServer) {
 TEST_F(DirectoryTest, InitNeedsAMajorityOfTheKnownServers) {
   for (size_t index = 6; index < servers.size(); ++index) servers[index].process.pause();
   EXPECT_THAT(simulation.run_task(start_init(join_addresses)), has_error(StatusCode::kAborted, "server-6:1"));
+}
+
+TEST_F(DirectoryTest, InitWaitsForTheFounderOfAnInterruptedOne) {
+  proto::ReserveInitRequest request;
+  request.set_attempt_id(1);
+  request.set_founder_address(servers[5].reference.address());
+  for (const TestServer& server : servers) {
+    ASSERT_OK(simulation.run_task(client_endpoint->call(server.reference.address(), request)));
+  }
+  servers[5].process.pause();
+  EXPECT_THAT(simulation.run_task(start_init(join_addresses)), has_error(StatusCode::kAborted, "server-5:1"));
+  servers[5].process.resume();
+  EXPECT_OK(simulation.run_task(start_init(join_addresses)));
 }
 
 TEST_F(DirectoryTest, ConcurrentInitsThroughDifferentServersCreateOneCluster) {

@@ -1,4 +1,5 @@
 #include "directory/cluster_init.h"
+#include "directory/directory.pb.h"
 #include "directory/directory_client.h"
 #include "directory/directory_service.h"
 #include "runtime/parallel.h"
@@ -74,6 +75,32 @@ TEST_F(DirectoryTest, InitSkipsDeadAddressesAndIsIdempotent) {
   EXPECT_EQ(first.cluster.cluster_id(), second.cluster.cluster_id());
   EXPECT_EQ(first.cluster.directory_voters_size(), 6);
   EXPECT_THAT(simulation.run_task(start_init({"server-0:1"})), has_error(StatusCode::kUnavailable, "server-0:1"));
+}
+
+TEST_F(DirectoryTest, InitCreatesNoSecondClusterOnAnIsolatedNewServer) {
+  run_init();
+  for (TestServer& server : servers) server.process.pause();
+  add_servers(1, 1);
+  EXPECT_THAT(simulation.run_task(start_init({servers.back().reference.address()})),
+              has_error(StatusCode::kAborted, "initialized separately"));
+}
+
+TEST_F(DirectoryTest, InitNeedsAMajorityOfTheKnownServers) {
+  for (size_t index = 6; index < servers.size(); ++index) servers[index].process.pause();
+  EXPECT_THAT(simulation.run_task(start_init(join_addresses)), has_error(StatusCode::kAborted, "server-6:1"));
+}
+
+TEST_F(DirectoryTest, InitWaitsForTheFounderOfAnInterruptedOne) {
+  proto::ReserveInitRequest request;
+  request.set_attempt_id(1);
+  request.set_founder_address(servers[5].reference.address());
+  for (const TestServer& server : servers) {
+    ASSERT_OK(simulation.run_task(client_endpoint->call(server.reference.address(), request)));
+  }
+  servers[5].process.pause();
+  EXPECT_THAT(simulation.run_task(start_init(join_addresses)), has_error(StatusCode::kAborted, "server-5:1"));
+  servers[5].process.resume();
+  EXPECT_OK(simulation.run_task(start_init(join_addresses)));
 }
 
 TEST_F(DirectoryTest, ConcurrentInitsThroughDifferentServersCreateOneCluster) {

@@ -190,15 +190,19 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
 Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  co_return (co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool})).front();
+  std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool});
+  co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, statuses);
+  co_return std::move(statuses.front());
 }
 
 Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail detail, Page* page) {
   Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
   if (!pools.ok()) co_return pools.status();
   if (page != nullptr) page->select_elements(*pools, &proto::PoolRef::name);
-  co_return co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools,
-                                               {.omits_lists = detail == PoolDetail::kSummary});
+  std::vector<proto::PoolStatus> statuses =
+      co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.omits_lists = detail == PoolDetail::kSummary});
+  co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, statuses);
+  co_return statuses;
 }
 
 template <typename Request>

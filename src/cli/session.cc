@@ -27,6 +27,7 @@ Status run_session(const Arguments& arguments, const std::function<Task<Status>(
   Result<rpc::EndpointOptions> options = load_endpoint_options(arguments);
   if (!options.ok()) return options.status();
   options->identity = identity.value_or(rpc::PeerIdentity{.name = get_caller_name()});
+  options->uses_small_segments = !options->identity.is_gateway;
   options->known_servers = known_servers;
   const Result<std::unique_ptr<LinuxRuntime>> runtime =
       LinuxRuntime::create(arguments.get_duration("--busy-poll"), arguments.get_number("--io-threads"));

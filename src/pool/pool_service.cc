@@ -100,8 +100,15 @@ ResponseTask<proto::GetPoolStatusRequest> PoolService::handle_request(proto::Get
     co_await sleep_for(server_.runtime, kScanStepDelay);
   }
   const PoolVoter* voter = find_voter(pool_id);
-  if (voter == nullptr) co_return make_no_voter_error();
   proto::GetPoolStatusRequest::Response response;
+  if (voter == nullptr) {
+    proto::LayoutPart part = request.accepts_member() ? agent_.load_part(pool_id, 0) : proto::LayoutPart();
+    if (!part.has_catalog()) co_return make_no_voter_error();
+    Result<proto::PoolStatus> status = co_await inspect_shards_as_member(server_, std::move(part));
+    FEDPOOL_CO_RETURN_IF_ERROR(status.status());
+    *response.mutable_status() = *std::move(status);
+    co_return response;
+  }
   *response.mutable_status() = voter->make_status(std::move(scan));
   response.mutable_status()->set_is_confirmed(is_confirmed);
   response.set_is_from_manager(voter->get_manager() != nullptr);

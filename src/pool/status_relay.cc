@@ -6,6 +6,7 @@
 #include "rpc/hedged_call.h"
 #include "rpc/method_set.h"
 #include "runtime/paced_queries.h"
+#include "runtime/timeout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -19,12 +20,17 @@ constexpr size_t kRelayWindowSize = 8;
 constexpr size_t kClientWindowSize = 64;
 constexpr size_t kBatchWindowSize = 128;
 constexpr rpc::HedgeOptions kRelayOptions = {.delay = 300ms, .timeout = 3s};
+constexpr std::string_view kSilentVotersReason =
+    "no voter of the pool answers: restart them, or run 'fedpool server remove' if they are gone";
+// Each pool may need a search of the fleet.
+constexpr size_t kMemberWindowSize = 8;
+constexpr Duration kMemberQueryTimeout = 6s;
 
 proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
   proto::PoolStatus status;
   status.set_pool_id(pool.pool_id());
   status.set_name(pool.name());
-  status.add_reasons("no voter of the pool answers: restart them, or run 'fedpool server remove' if they are gone");
+  status.add_reasons(std::string(kSilentVotersReason));
   *status.mutable_voters() = pool.voters();
   *status.mutable_target() = pool.target();
   *status.mutable_members() = pool.members();
@@ -76,7 +82,50 @@ Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, st
   co_return co_await fetch_from_voters(runtime, endpoint, {pools.begin(), pools.end()}, options, kRelayWindowSize);
 }
 
+bool may_serve_without_voters(const proto::PoolStatus& status) {
+  if (status.reasons().empty() || status.reasons(0) != kSilentVotersReason) return false;
+  return status.members().empty() || std::ranges::any_of(status.members(), [&](const std::string& name) {
+           return std::ranges::count(status.voters(), name, &proto::ServerRef::name) == 0;
+         });
+}
+
+Task<> fetch_from_members(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
+                          proto::PoolStatus& status) {
+  const Result<proto::PoolLayout> layout = co_await directory.fetch_layout(status.name());
+  if (!layout.ok() || layout->pool_id() != status.pool_id()) co_return;
+  std::set<Address> addresses;
+  for (const proto::ShardConfig& config : layout->shards()) {
+    for (const proto::ShardMember& replica : config.replicas()) addresses.insert(replica.server().address());
+  }
+  for (const proto::ServerRef& voter : status.voters()) addresses.erase(voter.address());
+  proto::GetPoolStatusRequest request;
+  request.set_pool_id(status.pool_id());
+  request.set_requests_inspection(true);
+  request.set_accepts_member(true);
+  const auto response = co_await rpc::call_any(runtime, endpoint, std::vector(addresses.begin(), addresses.end()),
+                                               request, kRelayOptions);
+  if (!response.ok()) co_return;
+  // The member may be a voter that the directory does not list.
+  if (!response->status().voters().empty()) status.Clear();
+  status.MergeFrom(response->status());
+}
+
 }  // namespace
+
+Task<> inspect_pools_without_voters(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
+                                    std::span<proto::PoolStatus> statuses) {
+  std::vector<proto::PoolStatus*> selected;
+  for (proto::PoolStatus& status : statuses) {
+    if (may_serve_without_voters(status)) selected.push_back(&status);
+  }
+  const auto inspect_pools = [&]() -> Task<bool> {
+    co_await run_paced_queries(runtime, selected.size(), kMemberWindowSize, [&](size_t index) {
+      return fetch_from_members(runtime, endpoint, directory, *selected[index]);
+    });
+    co_return true;
+  };
+  if (!selected.empty()) co_await run_with_timeout(runtime, kMemberQueryTimeout, inspect_pools());
+}
 
 Task<Statuses> fetch_pool_statuses(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools,
                                    StatusOptions options) {

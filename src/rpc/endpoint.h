@@ -123,6 +123,15 @@ class Endpoint {
     return call(address, request, round_trip_.extend_delay(kCallTimeout, 2 * kTimeoutRoundTripCount), priority);
   }
 
+  // Repeats an idempotent call that is late on an established link, on a link of its own with small segments. For a
+  // caller that cannot wait for the BlackHoleDetector. Fails at once without such a link, and in an overload.
+  template <typename Request>
+  Task<Result<typename Request::Response>> repeat_call(const Address& address, const Request& request,
+                                                       Duration timeout) {
+    return parse_response<typename Request::Response>(
+        repeat_method_call(address, get_method_id<Request>(), request.SerializeAsString(), timeout));
+  }
+
   // As call(), but does not copy the response's field `data`.
   template <typename Request, typename Response = Request::Response>
   Task<Result<WithAttachedData<Response>>> call_for_data(Address address, Request request, Duration timeout) {
@@ -148,6 +157,10 @@ class Endpoint {
   using MethodHandler = std::function<Task<Result<SerializedMessage>>(Buffer body, LinkPtr link)>;
 
   virtual Task<Result<Buffer>> call_method(Address address, uint32_t method_id, std::string body, Duration timeout) = 0;
+  virtual Task<Result<Buffer>> repeat_method_call(Address address, uint32_t /*method_id*/, std::string /*body*/,
+                                                  Duration /*timeout*/) {
+    co_return absl::UnavailableError(address + ": there is no second link");
+  }
   virtual Registration register_method(uint32_t method_id, MethodHandler handler) = 0;
   [[nodiscard]] virtual bool has_link(const Address& address) const = 0;
   virtual Scheduler& get_scheduler() = 0;

@@ -1,5 +1,6 @@
 #include "rpc/endpoint_factory.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/node_hash_map.h>
 
 #include "base/log.h"
@@ -85,6 +86,16 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     co_return co_await link->call(method_id, std::move(body), timeout);
   }
 
+  Task<Result<Buffer>> repeat_method_call(Address address, uint32_t method_id, std::string body,
+                                          Duration timeout) override {
+    if (!has_link(address) || !destinations_.at(address).link->is_established() || get_round_trip().is_overloaded()) {
+      co_return absl::UnavailableError(address + ": a second link would be late too");
+    }
+    const PeerLinkPtr link = start_outgoing_link(address, 0s, SegmentSize::kSmall).shared_from_this();
+    const absl::Cleanup close_link = [&] { link->close(absl::StatusCode::kUnavailable, "its only call has ended"); };
+    co_return co_await link->call(method_id, std::move(body), timeout);
+  }
+
   [[nodiscard]] bool has_link(const Address& address) const override {
     const auto destination = destinations_.find(address);
     return destination != destinations_.end() && destination->second.link != nullptr;
@@ -113,10 +124,12 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
                  std::make_shared<PeerLink>(runtime_, owner, get_round_trip(), role, peer_address, link_id));
   }
 
-  PeerLink& start_outgoing_link(const Address& address, Duration delay) {
+  PeerLink& start_outgoing_link(const Address& address, Duration delay,
+                                SegmentSize segment_size = SegmentSize::kPathMtu) {
+    if (options_.uses_small_segments) segment_size = SegmentSize::kSmall;
     PeerLink& link = add_link(HandshakeRole::kClient, address);
     const bool is_own_address = address == options_.listen_address || address == options_.advertised_address;
-    link.start(delay, is_own_address ? connect_to_self() : connect_to_peer(address));
+    link.start(delay, is_own_address ? connect_to_self() : connect_to_peer(address, segment_size));
     declare_identity(link);
     return link;
   }
@@ -157,17 +170,19 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     return options_.access_policy != nullptr ? options_.access_policy->admit_peer(link.get_peer_identity()) : Status();
   }
 
-  Task<Result<AuthenticatedStream>> connect_to_peer(Address address) {
+  Task<Result<AuthenticatedStream>> connect_to_peer(Address address, SegmentSize segment_size) {
     if (options_.uses_unix_links) {
       // Any local process can take the name of a remote server, so a failed handshake leads to TCP too.
       if (auto stream = co_await connect_and_authenticate(get_unix_address(address)); stream.ok()) co_return stream;
     }
-    co_return co_await connect_and_authenticate(std::move(address));
+    co_return co_await connect_and_authenticate(std::move(address), segment_size);
   }
 
-  Task<Result<AuthenticatedStream>> connect_and_authenticate(Address address) {
+  Task<Result<AuthenticatedStream>> connect_and_authenticate(Address address,
+                                                             SegmentSize segment_size = SegmentSize::kPathMtu) {
     const Duration timeout = get_round_trip().extend_delay(kConnectTimeout, kConnectRoundTripCount);
-    const SegmentSize segment_size = black_holes_.get_segment_size(address, runtime_.get_time());
+    if (segment_size == SegmentSize::kPathMtu)
+      segment_size = black_holes_.get_segment_size(address, runtime_.get_time());
     auto stream = co_await runtime_.get_network().connect(std::move(address), timeout, segment_size);
     if (!stream.ok()) co_return absl::UnavailableError(stream.status().message());
     co_return co_await authenticate_stream(runtime_, options_, HandshakeRole::kClient, *std::move(stream));

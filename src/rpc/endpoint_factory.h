@@ -35,6 +35,8 @@ struct EndpointOptions {
   // saves about a tenth of the CPU time. Off because firewall rules and traffic shaping on the loopback device then no
   // longer apply. Turn it on for a fleet on one host that has neither. See "Third round" in journal/data-path-speed.md.
   bool uses_unix_links = false;
+  // For a process without block I/O, whose requests end before it could find a path that drops large packets.
+  bool uses_small_segments = false;
   // Declared on each outgoing link, unless the name is empty.
   PeerIdentity identity;
   // nullptr admits everything. Must outlive the endpoint.

@@ -67,6 +67,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   [[nodiscard]] uint32_t get_key_fingerprint() const { return key_fingerprint_; }
   [[nodiscard]] bool is_outgoing() const { return role_ == HandshakeRole::kClient; }
   [[nodiscard]] const Status& get_close_error() const { return close_error_; }
+  [[nodiscard]] bool is_established() const { return stream_ != nullptr; }
   [[nodiscard]] bool has_received_input() const { return last_input_time_ != TimePoint::min(); }
   // Whether the link was established, and then closed after kSilenceTimeout.
   [[nodiscard]] bool has_timed_out() const { return silent_check_count_ >= kSilenceTimeout / kPingInterval; }

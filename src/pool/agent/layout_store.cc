@@ -88,8 +88,11 @@ void LayoutStore::save_roster(PoolId pool_id, const proto::PoolRoster& roster) {
 
 void LayoutStore::save_config(const proto::ShardConfig& config) {
   std::string key = make_config_key(PoolId{config.pool_id()}, config.shard_index());
-  if (config.number() > load_message<proto::ShardConfig>(key).number())
-    set_value(std::move(key), config.SerializeAsString());
+  const auto stored = load_message<proto::ShardConfig>(key);
+  if (config.number() <= stored.number()) return;
+  set_value(std::move(key), config.SerializeAsString());
+  // An earlier config would wait for members that the convergence has released.
+  if (stored.number() > 0 && config.converged_number() > stored.converged_number()) request_flush();
 }
 
 void LayoutStore::erase_config(PoolId pool_id, uint32_t shard_index) {

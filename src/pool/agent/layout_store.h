@@ -14,7 +14,8 @@
 namespace fedpool::pool {
 
 // The layout parts of one member. Reads see a change at once; a roster or config becomes durable within about a second,
-// so that a burst of changes costs one device write. A crash leaves an older but consistent part.
+// so that a burst of changes costs one device write. A convergence is not delayed. A crash leaves an older but
+// consistent part.
 class LayoutStore {
  public:
   LayoutStore(Scheduler& scheduler, store::MetadataStore& metadata) : scheduler_(scheduler), metadata_(metadata) {}

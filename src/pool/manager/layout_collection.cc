@@ -37,8 +37,9 @@ class LayoutCollector {
     while (true) {
       std::set<std::string> silent_names = co_await poll.ask_fleet();
       silent_names.merge(co_await poll.ask_servers(list_silent_members()));
+      for (const proto::ServerRef& member : list_silent_members()) silent_names.insert(member.name());
       handle_silence(silent_names);
-      if (silent_names.empty() && list_silent_members().empty()) co_return;
+      if (silent_names.empty()) co_return;
     }
   }
 
@@ -61,7 +62,7 @@ class LayoutCollector {
   [[nodiscard]] std::vector<proto::ServerRef> list_silent_members() const {
     std::vector<proto::ServerRef> members;
     for (const auto& [server_id, member] : named_servers_) {
-      if (!answered_ids_.contains(server_id) && !server_.membership.is_removed(server_id)) members.push_back(member);
+      if (!has_answered(member) && !server_.membership.is_removed(server_id)) members.push_back(member);
     }
     return members;
   }
@@ -109,6 +110,16 @@ class LayoutCollector {
 
   Task<> ask_member(proto::ServerRef member) {
     const auto get_remaining_time = [&] { return deadline_ - server_.runtime.get_time(); };
+    TaskScope hedge;
+    // An inspection is not retried, and reports a late member as unreachable.
+    if (requests_reports_) {
+      hedge.spawn([&]() -> Task<> {
+        co_await sleep_for(server_.runtime, get_remaining_time() / 4);
+        const auto response =
+            co_await server_.endpoint.repeat_call(member.address(), make_request(member), get_remaining_time());
+        if (response.ok()) merge_response(member, *response);
+      });
+    }
     if (!co_await fetch_part(member, get_remaining_time() * 3 / 4)) {
       const auto record = co_await server_.membership.locate_server(member);
       if (record.ok() && record->server().address() != member.address()) {
@@ -118,25 +129,52 @@ class LayoutCollector {
     call_finished_.notify_all();
   }
 
+  [[nodiscard]] bool is_shard_member(const proto::ServerRef& server) const {
+    return std::ranges::any_of(configs_, [&](const auto& entry) {
+      return replication::ShardQuorum(entry.second)
+          .select_members(
+              [&](const proto::ShardMember& member) { return member.server().server_id() == server.server_id(); })
+          .any();
+    });
+  }
+
+  // As in the search for a group, a new disk answers for the former identities of its server, which an outdated roster
+  // may name. It does not for a member of a shard, whose disk may only be unmounted.
+  [[nodiscard]] bool has_answered(const proto::ServerRef& server) const {
+    return answered_ids_.contains(get_server_id(server)) ||
+           (replaced_ids_.contains(get_server_id(server)) && !is_shard_member(server));
+  }
+
   // Returns whether `member` has answered.
   Task<bool> fetch_part(proto::ServerRef member, Duration timeout) {
+    const auto response =
+        co_await server_.endpoint.call(member.address(), make_request(member), timeout, rpc::Priority::kBackground);
+    if (response.ok()) merge_response(member, *response);
+    if (absl::IsNotFound(response.status())) {
+      const auto callee = co_await server_.endpoint.call(member.address(), proto::GetClusterRecordRequest());
+      if (callee.ok() && callee->server().name() == member.name()) replaced_ids_.insert(get_server_id(member));
+    }
+    co_return has_answered(member);
+  }
+
+  [[nodiscard]] proto::GetLayoutPartRequest make_request(const proto::ServerRef& member) const {
     proto::GetLayoutPartRequest request;
     request.set_pool_id(result_.layout.pool_id());
     request.set_server_id(member.server_id());
     request.set_requests_report(requests_reports_);
     request.set_accepts_shard_bitmaps(true);
     request.set_known_revision(result_.layout.revision());
-    const auto response =
-        co_await server_.endpoint.call(member.address(), request, timeout, rpc::Priority::kBackground);
-    if (!response.ok()) co_return false;
+    return request;
+  }
+
+  void merge_response(const proto::ServerRef& member, const proto::GetLayoutPartRequest::Response& response) {
     answered_ids_.insert(get_server_id(member));
-    result_.has_voter |= response->is_voter();
-    result_.is_pool_deleted |= response->is_pool_deleted();
-    if (response->has_report()) result_.reports[get_server_id(member)] = response->report();
-    if (response->has_part()) result_.members.insert(get_server_id(member));
-    for (const proto::ShardConfig& config : response->part().configs()) located_shards_.insert(config.shard_index());
-    merge_part(response->part());
-    co_return true;
+    result_.has_voter |= response.is_voter();
+    result_.is_pool_deleted |= response.is_pool_deleted();
+    if (response.has_report()) result_.reports[get_server_id(member)] = response.report();
+    if (response.has_part()) result_.members.insert(get_server_id(member));
+    for (const proto::ShardConfig& config : response.part().configs()) located_shards_.insert(config.shard_index());
+    merge_part(response.part());
   }
 
   const ServerContext& server_;
@@ -149,6 +187,7 @@ class LayoutCollector {
   std::set<uint32_t> located_shards_;
   std::map<ServerId, proto::ServerRef> named_servers_;  // In a roster or a config.
   std::set<ServerId> answered_ids_;
+  std::set<ServerId> replaced_ids_;
   Condition call_finished_;
   TaskScope calls_;
 };
@@ -171,9 +210,10 @@ Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLay
 }
 
 Task<CollectedLayout> collect_layout_and_reports(const ServerContext& server, proto::PoolLayout layout,
-                                                 Duration timeout) {
+                                                 proto::PoolRoster roster, Duration timeout) {
   LayoutCollector collector(server, timeout, /*requests_reports=*/true);
-  co_await collector.collect_parts(std::move(layout), {});
+  co_await collector.collect_parts(std::move(layout), std::move(roster));
+  collector.find_unlocated_shards();
   co_return collector.take_result();
 }
 

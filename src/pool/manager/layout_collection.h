@@ -19,7 +19,7 @@ struct CollectedLayout {
   bool has_voter = false;                           // A server that answered has a replica of the pool's group.
   bool is_pool_deleted = false;                     // A server that answered has a tombstone of the pool.
   std::map<ServerId, proto::MemberReport> reports;  // Only from collect_layout_and_reports().
-  // Indices that a volume uses, and for which no part has a config. Only from collect_complete_layout().
+  // Indices that a volume uses, and for which no part has a config. Not from collect_layout().
   std::set<uint32_t> unlocated_shards;
 
   // Whether `members` has a majority of any shard. Its roster then names the present members of all.
@@ -32,7 +32,7 @@ Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLay
                                      Duration timeout);
 
 Task<CollectedLayout> collect_layout_and_reports(const ServerContext& server, proto::PoolLayout layout,
-                                                 Duration timeout);
+                                                 proto::PoolRoster roster, Duration timeout);
 
 // As collect_layout(), but asks every server of the fleet, because the rosters and configs may predate a move. Runs
 // until all have answered or are removed.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pool/member.pb.h"
 #include "pool/server_context.h"
 
 namespace fedpool::pool {
@@ -7,5 +8,9 @@ namespace fedpool::pool {
 // Asks the members which shards can serve reads and writes, and adds that to `status`. For a pool whose manager is
 // absent or cannot act. `layout` may be outdated. Returns within half a second.
 Task<> inspect_shards(const ServerContext& server, proto::PoolLayout layout, proto::PoolStatus& status);
+
+// The same for a pool without a reachable voter, from the `part` that this member stores. The result has only the
+// state, the reasons and the shard counts.
+Task<Result<proto::PoolStatus>> inspect_shards_as_member(const ServerContext& server, proto::LayoutPart part);
 
 }  // namespace fedpool::pool

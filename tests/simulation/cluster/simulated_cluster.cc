@@ -35,7 +35,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
       simulation_(options_.seed),
       secret_("secret of a simulated cluster"),
       admin_process_(simulation_.add_process("admin")),
-      admin_endpoint_(rpc::create_endpoint(admin_process_, {.secret = secret_}).value()) {
+      admin_endpoint_(rpc::create_endpoint(admin_process_, {.secret = secret_, .uses_small_segments = true}).value()) {
   const size_t server_count = options_.rack_count * options_.servers_per_rack;
   while (join_addresses_.size() < std::min(server_count, kMaxJoinAddresses)) {
     join_addresses_.push_back(make_server_address(join_addresses_.size()));

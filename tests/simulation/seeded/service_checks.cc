@@ -23,7 +23,7 @@ void check_required_read(RunContext& context, SimulatedGateway& gateway, Checked
       volume.run_request(gateway, TenantRequest::cover_blocks(Type::kRead, {block, block + 1})));
   // A config that was already proposed may have changed the members.
   if (status.ok() ||
-      !must_serve_reads(context, gateway, pool_id, shard_index, volume.list_holders_of_void_writes(block)))
+      !must_serve_reads(context, gateway, pool_id, shard_index, volume.list_servers_without_copy(gateway, block)))
     return;
   log_cluster_state(context);
   FEDPOOL_CHECK(status.ok(), "liveness: unreadable with a majority: {}: {} on {}: {}",
@@ -46,7 +46,19 @@ Status probe_shards(RunContext& context, SimulatedGateway& gateway, CheckedVolum
   return status;
 }
 
-Status compare_state(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume) {
+// Reads every block that a tenant has in the pool, and returns the first error.
+Status scan_pool(RunContext& context, SimulatedGateway& gateway, PoolId pool_id, std::list<Workload>& workloads) {
+  for (Workload& workload : workloads) {
+    CheckedVolume& volume = workload.get_volume();
+    if (volume.get_pool_id() != pool_id) continue;
+    const TenantRequest scan = TenantRequest::cover_blocks(Type::kRead, {0, volume.get_block_count()});
+    FEDPOOL_RETURN_IF_ERROR(context.cluster.run_task(volume.run_request(gateway, scan)));
+  }
+  return absl::OkStatus();
+}
+
+Status compare_state(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume,
+                     std::list<Workload>& workloads) {
   const Result<proto::PoolStatus> report =
       context.cluster.run_task(context.cluster.get_admin().get_pool(context.pools.at(volume.get_pool_id()).name));
   if (absl::IsNotFound(report.status())) return report.status();
@@ -58,12 +70,9 @@ Status compare_state(RunContext& context, SimulatedGateway& gateway, CheckedVolu
   };
   const Status read_status = probe_shards(context, gateway, volume, Type::kRead);
   if (report->state() == proto::POOL_STATE_UNAVAILABLE) {
-    // Without an answer from any voter, the report describes no shard.
-    if (report->shard_count() == 0) return absl::OkStatus();
     if (!read_status.ok() || volume.list_first_blocks_of_shards().size() < report->shard_count())
       return absl::OkStatus();
-    const TenantRequest scan = TenantRequest::cover_blocks(Type::kRead, {0, volume.get_block_count()});
-    const Status scan_status = context.cluster.run_task(volume.run_request(gateway, scan));
+    const Status scan_status = scan_pool(context, gateway, volume.get_pool_id(), workloads);
     return scan_status.ok() ? make_error("but readable", scan_status) : absl::OkStatus();
   }
   if (!read_status.ok()) return make_error("but unreadable", read_status);
@@ -125,7 +134,7 @@ void check_required_reads(RunContext& context, SimulatedGateway& gateway, std::l
 void check_reported_state(RunContext& context, SimulatedGateway& gateway, std::list<Workload>& workloads) {
   for (Workload& workload : workloads) {
     if (workload.get_volume().get_name() != kDefaultVolumeName) continue;
-    check_agreement(context, [&] { return compare_state(context, gateway, workload.get_volume()); });
+    check_agreement(context, [&] { return compare_state(context, gateway, workload.get_volume(), workloads); });
   }
   check_agreement(context, [&] { return compare_server_list(context); });
 }

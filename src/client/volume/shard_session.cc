@@ -14,7 +14,7 @@ constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 50ms;
 // A write whose client's host is silent for this long stops delaying the next epoch and the other writes of its blocks.
 constexpr Duration kConfirmationTimeout = 1s;
-// A write that cannot release its blocks then closes its connection, well before the writes behind it time out.
+// A write that cannot release its blocks then closes its connection, if another connection waits for them.
 constexpr Duration kMaxLockedSilence = 10s;
 
 // A new admission lets the epoch be handed over in between.
@@ -44,10 +44,11 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
   Result<BlockContents> contents = co_await QuorumRead(ownership, blocks, mode, options).read_contents();
   if (!contents.ok()) co_return contents;
   for (const Extent& extent : contents->extents) {
-    if (ownership.get_state().commit_state.is_void(extent.version)) {
+    if (ownership.needs_rewrite(extent.version)) {
       FEDPOOL_COVER("client.void_version_required");
-      epochs_.get_settlement().add_void_range(extent.blocks);
-      ownership.end_epoch();
+      FEDPOOL_CO_RETURN_IF_ERROR(
+          co_await epochs_.get_settlement().request_settlement(ownership, extent.blocks, options.deadline));
+      if (!ownership.has_ended()) co_return absl::UnavailableError("a block is not settled");
     }
     while (!ownership.has_ended() && !ownership.is_readable(extent.version)) {
       FEDPOOL_COVER("client.read_waits_for_write");
@@ -77,17 +78,21 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
     if (!admission.ok()) co_return admission.status();
     may_be_stored |= attempt && attempt->may_be_stored();
-    if (const uint64_t fence_number = get_fence_number(*admission->ownership); !origin.is_confirmed(fence_number)) {
+    record_writer(origin, write.blocks);
+    const uint64_t conflict_number = conflict_number_;
+    const uint64_t fence_number = std::max(conflict_number, get_fence_number(*admission->ownership));
+    if (!origin.is_confirmed(fence_number)) {
       Status status = co_await origin.wait_for_confirmation(fence_number, gateway.fence_count, kConfirmationTimeout);
       if (absl::IsDeadlineExceeded(status)) {
         admission = status;
         // A later write must not pass one that may be stored, which would then take effect twice.
         if (!may_be_stored) lock.reset();
-        status = co_await wait_for_silent_origin(origin, fence_number, lock.has_value(), options);
+        status = co_await wait_for_silent_origin(origin, fence_number, lock, options);
       }
       FEDPOOL_CO_RETURN_IF_ERROR(status);
       if (!admission.ok() || admission->ownership->has_ended()) continue;
     }
+    if (origin.is_superseded(conflict_number)) co_return absl::AbortedError("the client has connected again");
     if (origin.is_disconnected_after_fence(gateway.fence_count)) {
       co_await origin.wait_for_final_input();
       if (origin.is_disconnected()) co_return absl::AbortedError("the client disconnected");
@@ -96,6 +101,12 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (may_be_stored && !can_send_again(sent, *admission->ownership)) {
       FEDPOOL_COVER("client.write_conflict");
       co_return absl::AbortedError("another gateway wrote the same block; the outcome of the write is unknown");
+    }
+    // The watermark stands still without a seal, so each later settlement would have to store the write again.
+    if (!admission->ownership->is_settled()) {
+      FEDPOOL_CO_RETURN_IF_ERROR(
+          co_await epochs_.get_settlement().request_settlement(*admission->ownership, {}, options.deadline));
+      continue;
     }
     if (may_be_stored) FEDPOOL_COVER("client.write_sent_again");
     // The settlement of a new epoch can change the rest of a block, so each attempt reads it again.
@@ -128,7 +139,8 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
   absl::InlinedVector<BlockRange, 2> edges;
   if (write.first_byte != 0) edges.push_back({blocks.begin, blocks.begin + 1});
   if ((write.first_byte + write.data.size()) % kBlockBytes != 0) edges.push_back({blocks.end - 1, blocks.end});
-  if (edges.size() == 2 && blocks.size() * kBlockBytes <= 2 * kIoUnitBytes) edges = {blocks};
+  // A block between the edges may be unreadable.
+  if (edges.size() == 2 && blocks.size() <= 2) edges = {blocks};
   Buffer data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
   for (const BlockRange edge : edges) {
     const Result<BlockContents> contents = co_await read_in_epoch(ownership, edge, QuorumRead::Mode::kData, options);
@@ -139,14 +151,24 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
   co_return data;
 }
 
-Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number, bool holds_lock,
-                                                  RequestOptions& options) {
+Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number,
+                                                  const std::optional<RangeLock>& lock, RequestOptions& options) {
   const GatewayContext& gateway = locator_.get_pool().gateway;
   const TimePoint start_time = gateway.runtime.get_time();
-  const Status status = co_await origin.wait_for_confirmation(
-      fence_number, gateway.fence_count, holds_lock ? std::optional(kMaxLockedSilence) : std::nullopt);
+  std::optional<Duration> timeout = lock ? std::optional(kMaxLockedSilence) : std::nullopt;
+  Status status;
+  while (true) {
+    status = co_await origin.wait_for_confirmation(fence_number, gateway.fence_count, timeout);
+    if (!absl::IsDeadlineExceeded(status) || !lock || lock->blocks_other_origin()) break;
+    *timeout += kConfirmationTimeout;
+  }
   options.deadline += gateway.runtime.get_time() - start_time + kConfirmationTimeout;
   co_return absl::IsDeadlineExceeded(status) ? absl::AbortedError(status.message()) : status;
+}
+
+// A client may close one connection and resend its writes on another, so a conflict counts as a fence.
+void ShardSession::record_writer(const RequestOrigin& origin, BlockRange blocks) {
+  if (recent_writers_.record_write(origin, blocks)) conflict_number_ = ++locator_.get_pool().gateway.fence_count;
 }
 
 uint64_t ShardSession::get_fence_number(const Ownership& ownership) {
@@ -154,6 +176,18 @@ uint64_t ShardSession::get_fence_number(const Ownership& ownership) {
     fence_number_ = locator_.get_pool().gateway.fence_count;
   }
   return fence_number_;
+}
+
+bool ShardSession::is_read_quorum_reachable() const {
+  const ShardRoute& route = *locator_.get_route();
+  return route.is_read_quorum(route.get_all() & ~route.find_unresponsive(kUnreachableSilence), route.get_all());
+}
+
+Task<Status> ShardSession::queue_for_write_quorum(TimePoint deadline) {
+  const ScopedIncrement queued(queued_write_count_);
+  const Mutex::Guard lock = co_await write_quorum_queue_.lock();
+  if (is_write_quorum_reachable()) co_return absl::OkStatus();
+  co_return co_await wait_for_write_quorum(deadline);
 }
 
 bool ShardSession::is_write_quorum_reachable() const {

@@ -3,8 +3,8 @@
 **Found by** the simulator (KA7): seeds 220006035, and 210000527 and 210000601 of `late_volumes`, at 7da1307. After
 `server remove` of the voters' majority, the pool never recovered, and asked to "restart or remove" a running server.
 
-**Cause.** The rebuild asks every server that a stored roster names. A roster may be a minute old, and name the former
-identity of a server whose disk was replaced. The new disk refused the question, which counted as silence.
+**Cause.** The rebuild asks every server that a roster names. That includes the former identity of a server with a new disk,
+until the manager has dropped its released grants. The new disk refused the question, which counted as silence.
 The search for a group already accepted its answer.
 
 **Wrong guesses.** A path that drops large packets, and then an exhausted connection budget. One logged error ended both.

@@ -98,6 +98,7 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_r
   status_.needs_sync = config.converged_number() < required_converged_number_;
   if (is_active() && !is_standby() && !is_sync_pending(config)) status_.synced_number = config.number();
   status_.hidden_range.reset();
+  if (!is_active()) unreadable_range_.reset();
   status_.block_digest = status_.seal_digest = 0;
   if (is_active() && is_comparing(config) && running_writes_.empty()) compute_digests(*this, status_);
   released_.notify_all();
@@ -150,6 +151,20 @@ void Member::report_hidden_blocks(VolumeId volume_id, BlockRange blocks) {
   if (status_.hidden_range) return;
   status_.hidden_range = {volume_id, blocks};
   notify_change();
+}
+
+void Member::set_unreadable_range(std::optional<CorruptRange> range) {
+  if (std::exchange(unreadable_range_, range) != range) notify_change();
+}
+
+std::vector<VolumeId> Member::list_volumes_with_void_versions() const {
+  std::vector<VolumeId> volume_ids;
+  for (const auto& [volume_id, state] : volumes_) {
+    if (!std::ranges::includes(state.empty_seals, state.commit_state.get_seals()) && !is_deleted(volume_id)) {
+      volume_ids.push_back(volume_id);
+    }
+  }
+  return volume_ids;
 }
 
 void Member::mark_synced() {
@@ -225,6 +240,7 @@ Task<Status> Member::write_blocks(store::BlockWrite write) {
   if (state.commit_state.is_void(version)) {
     state.empty_seals.clear();
     ++state.void_write_count;
+    void_versions_added_.notify_all();
   }
   if (is_deleted(volume_id)) wake_waiters();  // The blocks must be reclaimed.
   write_completed_.notify_all();
@@ -257,6 +273,7 @@ Task<> Member::wait_for_writes() {
 }
 
 Task<Status> Member::persist_seals(VolumeId volume_id) {
+  void_versions_added_.notify_all();
   const CommitState& commit_state = get_volume_state(volume_id).commit_state;
   proto::CommitState message = commit_state.to_message();
   message.clear_watermark();
@@ -296,6 +313,7 @@ ReplicaStatus Member::get_status() const {
   status.is_current = is_current();
   status.used_bytes = context_.store.get_used_bytes(grant_id_);
   suspect_blocks_.fill_status(status);
+  if (unreadable_range_) status.hidden_range = unreadable_range_;
   return status;
 }
 

@@ -114,11 +114,17 @@ class Member {
   void mark_synced();
   // Keeps the first range until the next config or mark_synced().
   void report_hidden_blocks(VolumeId volume_id, BlockRange blocks);
+  // Takes precedence over that range, until the next call.
+  void set_unreadable_range(std::optional<CorruptRange> range);
 
   // The reference stays valid as long as the member.
   VolumeState& get_volume_state(VolumeId volume_id);
   // Returns the volumes with stored blocks or seals, deleted ones included.
   [[nodiscard]] std::set<VolumeId> list_stored_volumes() const;
+  // Of the volumes that were used since the start, those with a seal that read_tail() has not found empty.
+  [[nodiscard]] std::vector<VolumeId> list_volumes_with_void_versions() const;
+  // Notified when that list may have grown.
+  Condition& get_void_condition() { return void_versions_added_; }
   void set_volumes(std::shared_ptr<const VolumeSet> volumes);
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const;
 
@@ -194,6 +200,7 @@ class Member {
   uint64_t skipped_number_ = 0;
   uint64_t required_converged_number_ = 0;
   ReplicaStatus status_;
+  std::optional<CorruptRange> unreadable_range_;
   std::map<VolumeId, VolumeState> volumes_;
   std::shared_ptr<const VolumeSet> volume_set_ = std::make_shared<VolumeSet>();
   SuspectBlocks suspect_blocks_{context_.metadata, grant_id_};
@@ -203,6 +210,7 @@ class Member {
   uint64_t change_count_ = 0;
   Condition changed_;
   Condition released_;
+  Condition void_versions_added_{context_.runtime};
   uint64_t token_renewal_count_ = 0;
   ResumptionTokens peer_tokens_;
   EpochRecord epoch_record_;

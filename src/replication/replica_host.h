@@ -35,8 +35,9 @@ struct ReplicaStatus {
   uint64_t copied_bytes = 0;                 // Fetched from peers since the process started.
   uint64_t corrupt_block_count = 0;          // Detected and not yet repaired.
   std::vector<CorruptRange> corrupt_ranges;  // The first of those.
-  std::optional<CorruptRange> hidden_range;  // A failed write hides these blocks, so the synchronization waits.
-  std::vector<GrantId> searched_grant_ids;   // Members and salvage sources that can repair none of those.
+  // A failed write hides these blocks, so the synchronization waits. With `is_lost`, reads wait too.
+  std::optional<CorruptRange> hidden_range;
+  std::vector<GrantId> searched_grant_ids;  // Members and salvage sources that can repair none of those.
   // Both are 0 unless is_comparing() holds for the config, and describe the member when it received that config.
   uint64_t block_digest = 0;  // Of the versions in all volumes; 0 if there are none.
   uint64_t seal_digest = 0;   // Of their commit states without the watermarks; 0 if the member cannot be compared.

@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "replication/config_transitions.h"
 #include "replication/epoch.h"
+#include "replication/hidden_block_check.h"
 #include "replication/member_calls.h"
 #include "replication/volume_sync.h"
 
@@ -128,6 +129,7 @@ Task<> run_replica_sync(Member& member) {
   while (true) {
     const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
     TaskScope sync;
+    if (member.is_active()) sync.spawn(run_hidden_block_check(member));
     if (member.is_active() && !member.is_standby() &&
         (is_sync_pending(quorum->get_config()) || member.is_unverified())) {
       sync.spawn(sync_under_config(member, quorum->get_config().number()));

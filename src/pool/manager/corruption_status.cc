@@ -19,8 +19,7 @@ constexpr size_t kMaxListedBlocks = 4096;
 // Blocks by volume name and by index within the volume.
 class VolumeBlocks {
  public:
-  void add_range(const ReplicatedState& state, uint32_t shard_index, const proto::CorruptRange& range) {
-    const auto& volumes = state.get_snapshot().volumes();
+  void add_range(const VolumeField& volumes, uint32_t shard_index, const proto::CorruptRange& range) {
     const auto volume = std::find_if(volumes.begin(), volumes.end(),
                                      [&](const auto& candidate) { return candidate.volume_id() == range.volume_id(); });
     if (volume == volumes.end()) return;
@@ -82,7 +81,23 @@ std::set<std::string> list_unsearched_servers(const ReplicatedState& state, cons
 
 }  // namespace
 
+std::string describe_hidden_blocks(const VolumeField& volumes, const Observations& observations) {
+  VolumeBlocks blocks;
+  for (const auto& [server_id, member] : observations.members) {
+    for (const auto& [grant_id, report] : member.grants) {
+      if (report.hidden_range().is_lost() && member.is_reachable())
+        blocks.add_range(volumes, report.grant().shard_index(), report.hidden_range());
+    }
+  }
+  if (blocks.is_empty()) return "";
+  return fmt::format(
+      "reads fail where a failed write hides blocks, such as {}; restart or `fedpool server remove` the absent "
+      "servers, or overwrite those blocks",
+      blocks.format_ranges());
+}
+
 std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& state, const Observations& observations) {
+  const VolumeField& volumes = state.get_snapshot().volumes();
   std::vector<CorruptionReason> reasons;
   VolumeBlocks lost_blocks;
   VolumeBlocks salvageable_blocks;
@@ -93,8 +108,8 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
     uint64_t corrupt_count = 0;
     VolumeBlocks repairable_blocks;
     for (const auto& [grant_id, report] : member.grants) {
-      if (report.has_hidden_range())
-        hidden_blocks.add_range(state, report.grant().shard_index(), report.hidden_range());
+      if (report.has_hidden_range() && !report.hidden_range().is_lost())
+        hidden_blocks.add_range(volumes, report.grant().shard_index(), report.hidden_range());
       corrupt_count += report.corrupt_block_count();
       for (const proto::CorruptRange& range : report.corrupt_ranges()) {
         VolumeBlocks* blocks = &repairable_blocks;
@@ -103,7 +118,7 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
           blocks = names.empty() ? &lost_blocks : &salvageable_blocks;
           unsearched_servers.merge(names);
         }
-        blocks->add_range(state, report.grant().shard_index(), range);
+        blocks->add_range(volumes, report.grant().shard_index(), range);
       }
     }
     if (corrupt_count == 0) continue;
@@ -122,6 +137,9 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
         {proto::POOL_STATE_UNAVAILABLE,
          fmt::format("corrupt blocks fail reads, but absent servers may have intact copies; restart {}: {}",
                      format_name_list(unsearched_servers, kMaxListedRanges), salvageable_blocks.format_ranges())});
+  }
+  if (std::string text = describe_hidden_blocks(volumes, observations); !text.empty()) {
+    reasons.push_back({proto::POOL_STATE_UNAVAILABLE, std::move(text)});
   }
   if (!hidden_blocks.is_empty()) {
     reasons.push_back({proto::POOL_STATE_DEGRADED,

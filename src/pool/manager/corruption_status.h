@@ -15,6 +15,11 @@ struct CorruptionReason {
 // Describes the corrupt blocks that the reachable members report, by volume name and byte offset.
 std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& state, const Observations& observations);
 
+using VolumeField = google::protobuf::RepeatedPtrField<proto::VolumeLayout>;
+
+// Describes the blocks whose reads fail because a failed write hides them. Returns an empty string if there are none.
+std::string describe_hidden_blocks(const VolumeField& volumes, const Observations& observations);
+
 // Returns the index within the volume of the block that the shard stores at `shard_block`.
 std::optional<uint64_t> find_volume_block(const proto::VolumeLayout& volume, uint32_t shard_index,
                                           uint64_t shard_block);

@@ -5,6 +5,7 @@
 #include "base/name_list.h"
 #include "base/server_ref.h"
 #include "base/test_hooks.h"
+#include "pool/manager/corruption_status.h"
 #include "pool/manager/layout_collection.h"
 #include "pool/manager/pool_status.h"
 #include "pool/reconciler/shard_availability.h"
@@ -93,6 +94,9 @@ void add_outages(proto::PoolStatus& status, const CollectedLayout& collected, si
   }
   add_outage(status, proto::POOL_STATE_UNAVAILABLE, unreadable, "have no read quorum");
   add_outage(status, proto::POOL_STATE_DEGRADED, unwritable, "serve reads but no writes");
+  if (std::string text = describe_hidden_blocks(collected.layout.volumes(), observations); !text.empty()) {
+    add_reason(status, proto::POOL_STATE_UNAVAILABLE, std::move(text));
+  }
   status.set_unwritable_shard_count(unreadable.shard_count + unwritable.shard_count);
 }
 

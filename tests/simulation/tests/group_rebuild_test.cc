@@ -37,19 +37,25 @@ class GroupRebuild : public testing::Test {
     EXPECT_EQ(cluster_.read_block(pool_id_, 0).value(), make_block(1));
   }
 
-  LoadedCluster cluster_{{.rack_count = 3}};
+  LoadedCluster cluster_{{.rack_count = 3, .servers_per_rack = 3}};
   PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 1s});
   SimulatedServer& survivor_ = cluster_.get_plain_member(pool_id_);
 };
 
 TEST_F(GroupRebuild, DoesNotWaitForADiskThatWasReplacedEarlier) {
-  const std::vector<SimulatedServer*> servers = cluster_.list_rack_servers(survivor_.get_rack());
-  SimulatedServer& server = *servers[servers[0] == &survivor_ ? 1 : 0];
+  const auto find_standby_name = [&] {
+    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+    for (const proto::ShardMember& standby : config.standbys()) {
+      if (standby.server().rack() == survivor_.get_rack()) return standby.server().name();
+    }
+    return std::string();
+  };
+  SimulatedServer& server = cluster_.get_server(find_standby_name());
   server.crash();
   server.get_device().restore_image({});
-  server.start();
-  cluster_.advance_time(3s);
+  ASSERT_TRUE(cluster_.wait_until([&] { return find_standby_name() != server.get_name(); }, 5min));
   ASSERT_TRUE(wait_for_convergence());
+  server.start();
   expect_recovery(destroy_other_racks(survivor_));
 }
 

@@ -101,5 +101,57 @@ TEST_F(StateWithoutVoters, UnreadablePoolIsUnavailable) {
   expect_state(proto::POOL_STATE_UNAVAILABLE);
 }
 
+// Two copies. A failed write has overwritten block 0 on one replica and is void, and the other replica is down.
+class StateWithHiddenBlock : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(1)));
+    // Settles the first write, which the next owner would otherwise store on the standby.
+    ASSERT_OK(cluster_.write_block(pool_id_, 1, make_block(1)));
+    SimulatedNetwork& network = cluster_.get_network();
+    ProcessList others{&absent_.get_process(), &standby_.get_process()};
+    SimulatedGateway& writer = cluster_.get_gateways()[0];
+    client::Volume* volume = cluster_.run_task(writer.open_volume("db", "disk")).value();
+    network.partition({&writer.get_process()}, others);
+    TenantConnection connection;
+    writer.get_tasks().spawn(
+        [&]() -> Task<> { (co_await volume->write(0, Buffer::copy_from(make_block(2)), connection)).IgnoreError(); });
+    cluster_.advance_time(20ms);
+    writer.crash();
+    network.partition({&cluster_.get_gateways()[1].get_process()}, {&holder_.get_process()});
+    ASSERT_OK(cluster_.read_block(pool_id_, 1, 1));
+    cluster_.get_gateways()[1].crash();
+    absent_.crash();
+  }
+
+  void expect_unavailable_until_return() {
+    ASSERT_FALSE(cluster_.read_block(pool_id_, 0, 2).ok());
+    cluster_.advance_time(5s);
+    const proto::PoolStatus status = cluster_.run_task(cluster_.get_admin().get_pool("db")).value();
+    EXPECT_EQ(status.state(), proto::POOL_STATE_UNAVAILABLE);
+    EXPECT_THAT(status.reasons(), testing::Contains(testing::HasSubstr("such as volume disk offset 0 length 4096")));
+    absent_.start();
+    EXPECT_EQ(cluster_.read_block(pool_id_, 0, 2).value_or(Block()), make_block(1));
+    cluster_.advance_time(5s);
+    EXPECT_NE(cluster_.run_task(cluster_.get_admin().get_pool("db")).value().state(), proto::POOL_STATE_UNAVAILABLE);
+  }
+
+  LoadedCluster cluster_{{.rack_count = 5, .servers_per_rack = 1, .gateway_count = 3}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 60s, .copy_count = 2});
+  proto::ShardConfig config_ = cluster_.get_pool_layout(pool_id_).shards(0);
+  SimulatedServer& holder_ = cluster_.get_server(config_.replicas(0).server().name());
+  SimulatedServer& absent_ = cluster_.get_server(config_.replicas(1).server().name());
+  SimulatedServer& standby_ = cluster_.get_server(config_.standbys(0).server().name());
+};
+
+TEST_F(StateWithHiddenBlock, IsUnavailable) { expect_unavailable_until_return(); }
+
+TEST_F(StateWithHiddenBlock, IsUnavailableWithoutAManager) {
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (&server != &holder_ && &server != &standby_) server.crash();
+  }
+  expect_unavailable_until_return();
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

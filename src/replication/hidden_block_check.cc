@@ -62,7 +62,7 @@ class HiddenBlockCheck {
   Task<> contact_peers() {
     Runtime& runtime = member_.get_context().runtime;
     MemberCalls calls(runtime, quorum_->get_all().reset(own_index_), [&](size_t index) -> Task<> {
-      const auto response = co_await peers_.start_sync(index);
+      const auto response = co_await peers_.start_sync(index, /*min_epoch=*/0);
       if (!response.ok() || response->has_newer_config() || response->is_unverified()) co_return;
       serving_peers_.set(index);
       current_[index] = response->is_current();

@@ -53,7 +53,12 @@ TEST_F(GroupRebuild, DoesNotWaitForADiskThatWasReplacedEarlier) {
   SimulatedServer& server = cluster_.get_server(find_standby_name());
   server.crash();
   server.get_device().restore_image({});
-  ASSERT_TRUE(cluster_.wait_until([&] { return find_standby_name() != server.get_name(); }, 5min));
+  const auto is_replaced = [&] {
+    return find_standby_name() != server.get_name() &&
+           std::ranges::count(list_voters(cluster_, pool_id_), &server) == 0 &&
+           std::ranges::count(list_voters(cluster_, cluster_.get_directory_group_id()), &server) == 0;
+  };
+  ASSERT_TRUE(cluster_.wait_until(is_replaced, 5min));
   ASSERT_TRUE(wait_for_convergence());
   server.start();
   expect_recovery(destroy_other_racks(survivor_));

@@ -69,9 +69,7 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
 // Replaces the advice to restart or remove the silent voters of a pool if all of them are removed already.
 Task<std::vector<proto::PoolStatus>> report_removed_voters(rpc::Endpoint& endpoint, membership::FleetClient& fleet,
                                                            std::vector<proto::PoolStatus> pools) {
-  auto silent_pools = pools | std::views::filter([](const proto::PoolStatus& pool) {
-                        return pool.manager().empty() && pool.shard_count() == 0 && !pool.voters().empty();
-                      });
+  auto silent_pools = pools | std::views::filter(pool::has_only_silent_voters);
   if (silent_pools.empty()) co_return pools;
   proto::FindRemovedServersRequest request;
   for (const proto::PoolStatus& pool : silent_pools) {

@@ -83,7 +83,7 @@ Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, st
 }
 
 bool may_serve_without_voters(const proto::PoolStatus& status) {
-  if (status.reasons().empty() || status.reasons(0) != kSilentVotersReason) return false;
+  if (!has_only_silent_voters(status)) return false;
   return status.members().empty() || std::ranges::any_of(status.members(), [&](const std::string& name) {
            return std::ranges::count(status.voters(), name, &proto::ServerRef::name) == 0;
          });
@@ -111,6 +111,10 @@ Task<> fetch_from_members(Runtime& runtime, rpc::Endpoint& endpoint, directory::
 }
 
 }  // namespace
+
+bool has_only_silent_voters(const proto::PoolStatus& status) {
+  return !status.reasons().empty() && status.reasons(0) == kSilentVotersReason;
+}
 
 Task<> inspect_pools_without_voters(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
                                     std::span<proto::PoolStatus> statuses) {

@@ -16,6 +16,8 @@ namespace fedpool::pool {
 Task<std::vector<proto::PoolStatus>> fetch_pool_statuses(Runtime& runtime, rpc::Endpoint& endpoint,
                                                          std::vector<proto::PoolRef> pools, StatusOptions options = {});
 
+[[nodiscard]] bool has_only_silent_voters(const proto::PoolStatus& status);
+
 // Asks the members of those pools whose voters are all silent what they can serve, and corrects their statuses. Returns
 // within 6 s.
 Task<> inspect_pools_without_voters(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,

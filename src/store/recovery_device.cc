@@ -13,8 +13,8 @@ constexpr uint8_t kFillByte = 0xA5;
 // On a device that fails intermittently, a few failures may well alternate with successful reads of other blocks.
 constexpr int kReadRetryCount = 6;
 
-Task<bool> is_either_readable(Device& device, uint64_t first_address, uint64_t second_address) {
-  for (const uint64_t address : {first_address, second_address}) {
+Task<bool> is_any_readable(Device& device, std::vector<uint64_t> addresses) {
+  for (const uint64_t address : addresses) {
     if ((co_await device.read(to_byte_count(address), kBlockBytes)).ok()) co_return true;
   }
   co_return false;
@@ -23,8 +23,9 @@ Task<bool> is_either_readable(Device& device, uint64_t first_address, uint64_t s
 // The superblocks alone do not tell, because a cache in front of the failed medium is likely to hold them.
 Task<bool> is_device_readable(Device& device) {
   const uint64_t block_count = device.get_size_bytes() / kBlockBytes;
-  if (!co_await is_either_readable(device, 0, 1)) co_return false;
-  co_return co_await is_either_readable(device, block_count - 1, block_count / 4 * 3);
+  // The superblocks are adjacent, so one defect can cover both.
+  if (!co_await is_any_readable(device, {0, 1, block_count / 4})) co_return false;
+  co_return co_await is_any_readable(device, {block_count - 1, block_count / 4 * 3});
 }
 
 }  // namespace

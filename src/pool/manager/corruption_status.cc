@@ -49,16 +49,25 @@ class VolumeBlocks {
   std::set<std::pair<std::string_view, uint64_t>> blocks_;
 };
 
-// Otherwise the member lacks the answer of a replica that may serve the blocks.
+bool has_lost_range(const proto::GrantReport& report, const proto::CorruptRange& range) {
+  return std::ranges::any_of(report.corrupt_ranges(), [&](const proto::CorruptRange& other) {
+    return other.is_lost() && other.volume_id() == range.volume_id() && other.begin_block() <= range.begin_block() &&
+           range.end_block() <= other.end_block();
+  });
+}
+
+// Otherwise the member lacks the answer of a replica that may serve the blocks. Each new suspect block empties the
+// member's list of answers, so the replicas' own reports count too.
 bool has_searched_usable_replicas(const ReplicatedState& state, const Observations& observations,
-                                  const proto::GrantReport& report) {
+                                  const proto::GrantReport& report, const proto::CorruptRange& range) {
   const uint32_t shard_index = report.grant().shard_index();
   if (std::cmp_greater_equal(shard_index, state.get_shards().size())) return false;
   return std::ranges::all_of(list_replicas(state.get_shards()[static_cast<int>(shard_index)]),
                              [&](const auto* replica) {
                                const uint64_t grant_id = replica->grant().grant_id();
                                return grant_id == report.grant().grant_id() || !observations.is_usable(*replica) ||
-                                      std::ranges::count(report.searched_grant_ids(), grant_id) > 0;
+                                      std::ranges::count(report.searched_grant_ids(), grant_id) > 0 ||
+                                      has_lost_range(*observations.find_report(*replica), range);
                              });
 }
 
@@ -113,7 +122,7 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
       corrupt_count += report.corrupt_block_count();
       for (const proto::CorruptRange& range : report.corrupt_ranges()) {
         VolumeBlocks* blocks = &repairable_blocks;
-        if (range.is_lost() && has_searched_usable_replicas(state, observations, report)) {
+        if (range.is_lost() && has_searched_usable_replicas(state, observations, report, range)) {
           std::set<std::string> names = list_unsearched_servers(state, observations, report);
           blocks = names.empty() ? &lost_blocks : &salvageable_blocks;
           unsearched_servers.merge(names);

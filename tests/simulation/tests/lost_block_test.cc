@@ -80,6 +80,22 @@ TEST_F(LostBlock, RepairEndsWithoutASilentReplicaAndTakesItsCopyWhenItReturns) {
       cluster.wait_until([&] { return silent_server.get_instance()->get_store().get_used_bytes() == 0; }, 1min));
 }
 
+TEST_F(LostBlock, StateStaysUnavailableWhileLargeReadsFail) {
+  create_pool(2);
+  const auto copies = find_copies();
+  copies.at(0).first->get_device().corrupt_bytes(copies[0].second, 1);
+  copies.at(1).first->pause();
+  cluster.advance_time(20min);
+  expect_lost_block();
+  cluster.advance_time(20s);
+  SimulatedGateway& gateway = cluster.get_gateways().front();
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_FALSE(cluster.run_task(gateway.read("db", "disk", (kBlockIndex - 1) * kBlockBytes, 3 * kBlockBytes)).ok());
+    const auto is_available = [&] { return cluster.get_pool_status(pool_id).state() != proto::POOL_STATE_UNAVAILABLE; };
+    ASSERT_FALSE(cluster.wait_until(is_available, 1s, 100ms));
+  }
+}
+
 TEST_F(LostBlock, StatusNamesASilentReplicaWhoseNameAnotherServerHas) {
   create_pool(2);
   const auto copies = find_copies();

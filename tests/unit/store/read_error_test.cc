@@ -184,6 +184,14 @@ TEST_F(StoreReadErrorTest, OutageBehindACacheOfTheSuperblocksIsNoDataLoss) {
   EXPECT_THAT(read({0, 1}), has_error(StatusCode::kInternal));
 }
 
+TEST_F(StoreReadErrorTest, UnreadableSuperblocksAreNoOutage) {
+  for (const uint64_t address : confirmed_image.list_nonzero_blocks()) {
+    if (address < kSuperblockCount || address >= geometry.data.address)
+      device.make_block_unreadable(to_byte_count(address));
+  }
+  EXPECT_THAT(read({0, 1}), has_error(StatusCode::kDataLoss));
+}
+
 TEST_F(StoreReadErrorTest, OutageDuringRecoveryLosesNoAcknowledgedWrite) {
   ASSERT_OK(restart_from(unconfirmed_image, {}));
   const uint64_t read_count = faults.read_count;

@@ -218,7 +218,7 @@ Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
   std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool});
-  co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, statuses);
+  co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
   co_return (co_await report_removed_voters(endpoint_, fleet_, std::move(statuses))).front();
 }
 
@@ -228,7 +228,7 @@ Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail 
   if (page != nullptr) page->select_elements(*pools, &proto::PoolRef::name);
   std::vector<proto::PoolStatus> statuses =
       co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.omits_lists = detail == PoolDetail::kSummary});
-  co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, statuses);
+  co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
   co_return co_await report_removed_voters(endpoint_, fleet_, std::move(statuses));
 }
 

@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include "membership/server_record.h"
 #include "pool/pool_client.h"
 #include "rpc/hedged_call.h"
 #include "rpc/method_set.h"
 #include "runtime/paced_queries.h"
+#include "runtime/parallel.h"
 #include "runtime/timeout.h"
 
 namespace fedpool::pool {
@@ -24,6 +26,7 @@ constexpr std::string_view kSilentVotersReason =
     "no voter of the pool answers: restart them, or run 'fedpool server remove' if they are gone";
 // Each pool may need a search of the fleet.
 constexpr size_t kMemberWindowSize = 8;
+constexpr size_t kQueriedMemberCount = 4;
 constexpr Duration kMemberQueryTimeout = 6s;
 
 proto::PoolStatus make_silent_pool_status(const proto::PoolRef& pool) {
@@ -82,22 +85,47 @@ Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, st
   co_return co_await fetch_from_voters(runtime, endpoint, {pools.begin(), pools.end()}, options, kRelayWindowSize);
 }
 
-bool may_serve_without_voters(const proto::PoolStatus& status) {
-  if (!has_only_silent_voters(status)) return false;
-  return status.members().empty() || std::ranges::any_of(status.members(), [&](const std::string& name) {
-           return std::ranges::count(status.voters(), name, &proto::ServerRef::name) == 0;
-         });
+std::vector<std::string> list_other_members(const proto::PoolStatus& status) {
+  std::vector<std::string> names;
+  std::ranges::copy_if(status.members(), std::back_inserter(names), [&](const std::string& name) {
+    return std::ranges::count(status.voters(), name, &proto::ServerRef::name) == 0;
+  });
+  return names;
 }
 
-Task<> fetch_from_members(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
-                          proto::PoolStatus& status) {
-  const Result<proto::PoolLayout> layout = co_await directory.fetch_layout(status.name());
-  if (!layout.ok() || layout->pool_id() != status.pool_id()) co_return;
+// Returns the addresses of some members that are no voters.
+Task<std::set<Address>> locate_members(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
+                                       membership::FleetClient& fleet, const proto::PoolStatus& status) {
   std::set<Address> addresses;
+  std::vector<std::string> names = list_other_members(status);
+  std::ranges::shuffle(names, runtime.get_random());
+  const auto contact = co_await fleet.get_cluster_record();
+  if (!contact.ok()) co_return addresses;
+  size_t known_count = 0;
+  co_await run_in_parallel(runtime, names.size(), kQueriedMemberCount, [&](size_t index) -> Task<> {
+    if (addresses.size() >= kQueriedMemberCount) co_return;
+    proto::GetRacksRequest request;
+    request.set_server_name(names[index]);
+    const auto view = co_await endpoint.call(contact->server().address(), request);
+    if (!view.ok() || view->records().empty()) co_return;
+    ++known_count;
+    for (const proto::ServerRecord& record : view->records()) {
+      if (!membership::is_down(record)) addresses.insert(record.server().address());
+    }
+  });
+  if (!addresses.empty() || (known_count > 0 && known_count == names.size())) co_return addresses;
+  // The directory lists no members of a wide pool, and the gossip of a large fleet has only a sample of the servers.
+  const Result<proto::PoolLayout> layout = co_await directory.fetch_layout(status.name());
+  if (!layout.ok()) co_return addresses;
   for (const proto::ShardConfig& config : layout->shards()) {
     for (const proto::ShardMember& replica : config.replicas()) addresses.insert(replica.server().address());
   }
   for (const proto::ServerRef& voter : status.voters()) addresses.erase(voter.address());
+  co_return addresses;
+}
+
+Task<> fetch_from_members(Runtime& runtime, rpc::Endpoint& endpoint, std::set<Address> addresses,
+                          proto::PoolStatus& status) {
   proto::GetPoolStatusRequest request;
   request.set_pool_id(status.pool_id());
   request.set_requests_inspection(true);
@@ -117,14 +145,16 @@ bool has_only_silent_voters(const proto::PoolStatus& status) {
 }
 
 Task<> inspect_pools_without_voters(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
-                                    std::span<proto::PoolStatus> statuses) {
+                                    membership::FleetClient& fleet, std::span<proto::PoolStatus> statuses) {
   std::vector<proto::PoolStatus*> selected;
   for (proto::PoolStatus& status : statuses) {
-    if (may_serve_without_voters(status)) selected.push_back(&status);
+    if (has_only_silent_voters(status) && (status.members().empty() || !list_other_members(status).empty()))
+      selected.push_back(&status);
   }
   const auto inspect_pools = [&]() -> Task<bool> {
-    co_await run_paced_queries(runtime, selected.size(), kMemberWindowSize, [&](size_t index) {
-      return fetch_from_members(runtime, endpoint, directory, *selected[index]);
+    co_await run_paced_queries(runtime, selected.size(), kMemberWindowSize, [&](size_t index) -> Task<> {
+      std::set<Address> addresses = co_await locate_members(runtime, endpoint, directory, fleet, *selected[index]);
+      co_await fetch_from_members(runtime, endpoint, std::move(addresses), *selected[index]);
     });
     co_return true;
   };

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "directory/directory_client.h"
+#include "membership/fleet_client.h"
 #include "pool/pool.pb.h"
 #include "pool/pool_client.h"
 #include "rpc/endpoint.h"
@@ -21,7 +22,7 @@ Task<std::vector<proto::PoolStatus>> fetch_pool_statuses(Runtime& runtime, rpc::
 // Asks the members of those pools whose voters are all silent what they can serve, and corrects their statuses. Returns
 // within 6 s.
 Task<> inspect_pools_without_voters(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
-                                    std::span<proto::PoolStatus> statuses);
+                                    membership::FleetClient& fleet, std::span<proto::PoolStatus> statuses);
 
 [[nodiscard]] rpc::Registration serve_status_relay(Runtime& runtime, rpc::Endpoint& endpoint);
 

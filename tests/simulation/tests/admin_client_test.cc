@@ -90,7 +90,14 @@ TEST_P(SilentVoters, PoolIsListedWithItsTargetAndMembersWithinTwoSimulatedSecond
   ASSERT_OK(pools.status());
   EXPECT_LE(cluster.get_admin_process().get_time() - start_time, 2s);
   ASSERT_EQ(pools->size(), 1);
-  EXPECT_EQ(pools->front().state(), proto::POOL_STATE_UNAVAILABLE);
+  const auto has_majority = [&](const proto::ShardConfig& config) {
+    return std::ranges::count_if(config.replicas(), [&](const proto::ShardMember& replica) {
+             return cluster.get_server(replica.server().name()).is_serving();
+           }) >= 2;
+  };
+  const proto::PoolLayout layout = cluster.get_pool_layout(PoolId{before.pool_id()});
+  EXPECT_EQ(pools->front().state(), std::ranges::all_of(layout.shards(), has_majority) ? proto::POOL_STATE_DEGRADED
+                                                                                       : proto::POOL_STATE_UNAVAILABLE);
   EXPECT_EQ(pools->front().target().iops(), before.target().iops());
   EXPECT_THAT(pools->front().members(), testing::ElementsAreArray(before.members()));
 }

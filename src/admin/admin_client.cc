@@ -69,9 +69,7 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
 // Replaces the advice to restart or remove the silent voters of a pool if all of them are removed already.
 Task<std::vector<proto::PoolStatus>> report_removed_voters(rpc::Endpoint& endpoint, membership::FleetClient& fleet,
                                                            std::vector<proto::PoolStatus> pools) {
-  auto silent_pools = pools | std::views::filter([](const proto::PoolStatus& pool) {
-                        return pool.manager().empty() && pool.shard_count() == 0 && !pool.voters().empty();
-                      });
+  auto silent_pools = pools | std::views::filter(pool::has_only_silent_voters);
   if (silent_pools.empty()) co_return pools;
   proto::FindRemovedServersRequest request;
   for (const proto::PoolStatus& pool : silent_pools) {
@@ -220,6 +218,7 @@ Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
   std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool});
+  co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
   co_return (co_await report_removed_voters(endpoint_, fleet_, std::move(statuses))).front();
 }
 
@@ -229,6 +228,7 @@ Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail 
   if (page != nullptr) page->select_elements(*pools, &proto::PoolRef::name);
   std::vector<proto::PoolStatus> statuses =
       co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.omits_lists = detail == PoolDetail::kSummary});
+  co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
   co_return co_await report_removed_voters(endpoint_, fleet_, std::move(statuses));
 }
 

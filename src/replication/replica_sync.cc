@@ -5,6 +5,7 @@
 #include "replication/config_transitions.h"
 #include "replication/corruption_repair.h"
 #include "replication/epoch.h"
+#include "replication/hidden_block_check.h"
 #include "replication/member_calls.h"
 #include "replication/volume_sync.h"
 
@@ -151,6 +152,7 @@ Task<> run_replica_sync(Member& member) {
     const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
     if (member.is_active() && quorum->get_config().next_replicas().empty()) progress = {};
     TaskScope sync;
+    if (member.is_active()) sync.spawn(run_hidden_block_check(member));
     if (member.is_active() && !member.is_standby() &&
         (is_sync_pending(quorum->get_config()) || member.is_unverified())) {
       sync.spawn(sync_under_config(member, quorum->get_config().number(), progress));

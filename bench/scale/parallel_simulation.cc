@@ -88,7 +88,7 @@ void Node::send_message(size_t recipient_index, MessageKind kind, size_t byte_co
 TimePoint Node::get_time() const { return simulation_.get_partition(index_).now; }
 
 Result<std::unique_ptr<Listener>> Node::listen(const Address& /*address*/, AcceptHandler /*handler*/) {
-  return absl::UnimplementedError("the scale simulation has no streams");
+  return std::unique_ptr<Listener>();  // No stream ever connects.
 }
 
 Task<Result<std::unique_ptr<Stream>>> Node::open_connection(Address address, Duration /*timeout*/,

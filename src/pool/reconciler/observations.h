@@ -40,7 +40,7 @@ struct MemberView {
   // Awards or releases are in progress, so `grants` may not show their effect yet.
   bool is_busy = false;
   bool is_in_maintenance = false;
-  uint64_t free_metadata_bytes = UINT64_MAX;  // See MemberReport.
+  uint64_t free_metadata_bytes = UINT64_MAX;       // See MemberReport.
   TimePoint gossip_alive_time = TimePoint::min();  // When gossip last called the server alive although it was silent.
   std::map<GrantId, Backoff> rejections;
   TimePoint reclaim_end_time = TimePoint::min();  // Until then, a repair needs the provisional amounts.

@@ -30,7 +30,7 @@ test: build-releases
 	$(PYTHON) -m pytest --quiet --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadgroup
 
 test-reproductions: MARKER = reproduction
-test-known-issues: MARKER = open_bug
+test-known-issues: MARKER = 'open_bug or ci_script'
 test-reproductions test-known-issues: build-releases
 	$(PYTHON) -m pytest --quiet -m $(MARKER) --numprocesses=$(REPRODUCTION_WORKER_COUNT) --dist=loadgroup tests/reproductions
 

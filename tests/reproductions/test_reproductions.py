@@ -2,6 +2,7 @@
 
 A script shows one bug on real processes. It exits with 1 while the bug exists, 0 if the promise holds, and 2 after a
 set-up error. With CONTROL=1 it leaves the trigger out. The scripts that open_bugs.txt names are expected to fail.
+CI runs those, and the ones in ci_scripts.txt, whose fixes have no faster test.
 """
 
 import contextlib
@@ -16,21 +17,26 @@ import pytest
 
 DIRECTORY = Path(__file__).parent
 OPEN_BUGS = (DIRECTORY / "open_bugs.txt").read_text().split()
+CI_SCRIPTS = (DIRECTORY / "ci_scripts.txt").read_text().split()
 SCRIPT_NAMES = sorted({path.stem for path in DIRECTORY.glob("*.py")} - {"check_history", Path(__file__).stem})
 TIMEOUT_S = 600
 # Not strict, because a script that shows a race can pass.
 OPEN_BUG_MARKS = [pytest.mark.open_bug, pytest.mark.xfail(reason="a known issue in README.md", strict=False)]
 
 
-def test_each_open_bug_has_a_script() -> None:
-    assert set(OPEN_BUGS) <= set(SCRIPT_NAMES)
+def get_marks(name: str) -> list[pytest.MarkDecorator]:
+    if name in OPEN_BUGS:
+        return OPEN_BUG_MARKS
+    return [pytest.mark.ci_script] if name in CI_SCRIPTS else []
+
+
+def test_each_listed_script_exists() -> None:
+    assert set(OPEN_BUGS + CI_SCRIPTS) <= set(SCRIPT_NAMES)
 
 
 @pytest.mark.reproduction
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
-@pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=OPEN_BUG_MARKS if name in OPEN_BUGS else []) for name in SCRIPT_NAMES]
-)
+@pytest.mark.parametrize("name", [pytest.param(name, marks=get_marks(name)) for name in SCRIPT_NAMES])
 def test_promise_holds(name: str, binary: Path, get_release_binary: Callable[[str], Path]) -> None:
     script = DIRECTORY / f"{name}.py"
     binaries = [binary, get_release_binary("0.3.0")] if "OLD_BINARY" in script.read_text() else [binary]
@@ -40,7 +46,10 @@ def test_promise_holds(name: str, binary: Path, get_release_binary: Callable[[st
     # In the caller's session, a paused server would die of SIGHUP.
     with subprocess.Popen(command, env=environment, start_new_session=True) as process:
         try:
-            assert process.wait() == 0
+            exit_code = process.wait()
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
+    if name in OPEN_BUGS and exit_code not in (0, 1):
+        pytest.skip(f"the script has shown nothing: exit_code={exit_code}")
+    assert exit_code == 0

@@ -73,6 +73,8 @@ class Volume {
   // Brackets the time in which a client can send requests. The volume is then attached, which prevents its deletion.
   virtual void add_connection() {}
   virtual void remove_connection() {}
+  // Returns once the manager knows of the added connections, or an attempt to tell it has failed.
+  virtual Task<> wait_for_attachment_report() { co_return; }
 
   // May grow when the volume is opened again.
   [[nodiscard]] virtual uint64_t get_size_bytes() const = 0;

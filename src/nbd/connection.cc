@@ -87,6 +87,7 @@ Task<> Connection::run_transmission(Attachment attachment) {
   channel_.get_stream().disable_send_timeout();
   channel_.allow_offload(context_.runtime);
   transmission_.emplace(context_.runtime, channel_, attachment, context_.options, pool_->get_usage());
+  co_await attachment.volume->wait_for_attachment_report();
   co_await wait_for_earlier_connections(export_name);
   is_serving_ = true;
   co_await transmission_->serve_requests();

@@ -35,6 +35,7 @@ class StripedVolume final : public Volume, public MapHolder {
   [[nodiscard]] std::string get_unique_id() const override {
     return make_unique_volume_id(PoolId{pool_->get_layout().pool_id()}, volume_id_);
   }
+  Task<> wait_for_attachment_report() override { return pool_->get_reporter().wait_for_attachment_report(); }
   void add_connection() override { pool_->get_reporter().add_connection(volume_id_); }
   void remove_connection() override { pool_->get_reporter().remove_connection(volume_id_); }
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }

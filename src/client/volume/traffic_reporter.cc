@@ -38,7 +38,14 @@ void TrafficReporter::record_blocking_member(GrantId grant_id) {
 }
 
 void TrafficReporter::add_connection(VolumeId volume_id) {
-  if (++connection_counts_[volume_id] == 1) request_prompt_report();
+  if (++connection_counts_[volume_id] > 1) return;
+  attachment_sequence_ = sequence_ + 1;
+  request_prompt_report();
+}
+
+Task<> TrafficReporter::wait_for_attachment_report() {
+  const uint64_t sequence = attachment_sequence_;
+  while (finished_sequence_ < sequence) co_await report_finished_.wait();
 }
 
 void TrafficReporter::remove_connection(VolumeId volume_id) {
@@ -114,6 +121,8 @@ Task<> TrafficReporter::deliver_report(proto::ReportTrafficRequest report) {
   for (const UndeliveredReport& earlier : included)
     (*request.add_undelivered_reports() = earlier.report).set_age_us((now - earlier.end_time) / 1us);
   was_delivered_ = co_await send_report_(std::move(request));
+  finished_sequence_ = std::max(finished_sequence_, report.sequence());
+  report_finished_.notify_all();
   if (was_delivered_) {
     delivered_sequence_ = std::max(delivered_sequence_, report.sequence());
     if (!undelivered_.empty()) request_prompt_report();

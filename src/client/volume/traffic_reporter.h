@@ -29,6 +29,8 @@ class TrafficReporter {
   void record_blocking_member(GrantId grant_id);
   void add_connection(VolumeId volume_id);
   void remove_connection(VolumeId volume_id);
+  // See Volume.
+  Task<> wait_for_attachment_report();
 
  private:
   struct UndeliveredReport {
@@ -50,6 +52,8 @@ class TrafficReporter {
   uint64_t sequence_ = 0;
   uint64_t delivered_sequence_ = 0;
   uint64_t detachment_sequence_ = 0;  // Of the first report after the latest detachment.
+  uint64_t attachment_sequence_ = 0;  // Of the first report after the latest attachment.
+  uint64_t finished_sequence_ = 0;    // Of the latest report that has an outcome.
   Duration target_p99_{};
   TrafficMeter meter_;
   double request_rate_ = 0;  // Within the budget, per second, in the previous report.
@@ -59,6 +63,7 @@ class TrafficReporter {
   bool was_delivered_ = true;  // The latest report that has an outcome.
   std::deque<UndeliveredReport> undelivered_;
   Condition changed_;
+  Condition report_finished_{runtime_};
   TaskScope tasks_;
 };
 

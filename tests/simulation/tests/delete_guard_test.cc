@@ -56,6 +56,18 @@ TEST_F(DeleteGuard, EndsWithADetachmentDuringAnElection) {
   EXPECT_OK(delete_volume());
 }
 
+TEST_F(DeleteGuard, CoversANewAttachmentWhoseGatewayKnowsOnlyASilentManager) {
+  attach_volume();
+  volume_->remove_connection();
+  cluster_.advance_time(5s);
+  cluster_.find_manager(pool_id_)->pause();
+  cluster_.advance_time(30s);
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().get_pool("db")));
+  volume_->add_connection();
+  cluster_.run_task(volume_->wait_for_attachment_report());
+  expect_refusal();
+}
+
 TEST_F(DeleteGuard, CoversAGatewayThatCannotReachTheManager) {
   cut_off_gateway({cluster_.find_manager(pool_id_)});
   attach_volume();

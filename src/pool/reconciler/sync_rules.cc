@@ -180,9 +180,22 @@ bool has_leaving_replica_caught_up(const ShardEditor& editor) {
          std::ranges::all_of(list_replicas(editor.get_shard()), is_synced);
 }
 
+// After the promotion, reads also need a majority of the next replicas.
+bool does_move_block_reads(const ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const auto is_silent = [&](const proto::GrantRecord* replica) {
+    return observations.get_member(*replica).is_silent();
+  };
+  if (std::ranges::none_of(list_new_replicas(editor.get_shard()), is_silent)) return false;
+  const replication::ShardQuorum quorum(editor.get_config());
+  const replication::MemberSet current = observations.select_current(quorum);
+  return quorum.is_sync_quorum(current) && !quorum.is_read_quorum(observations.select_usable(quorum), current);
+}
+
 // Returns an empty string if the move should go on.
 std::string_view find_cancel_reason(const ShardEditor& editor) {
   if (has_leaving_replica_caught_up(editor)) return "the previous replica has returned and caught up";
+  if (does_move_block_reads(editor)) return "reads would wait for the unreachable destination";
   const Observations& observations = editor.get_observations();
   const proto::ShardRecord& shard = editor.get_shard();
   const auto has_failed = [&](const proto::GrantRecord* replica) { return editor.has_failed(*replica); };

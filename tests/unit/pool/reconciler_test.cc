@@ -226,6 +226,22 @@ TEST_F(Reconciler, MoveIsRedirectedIfItsDestinationStartsToDrain) {
   EXPECT_EQ(state_.get_snapshot().counters().completed_move_count(), 1);
 }
 
+TEST_F(Reconciler, MoveIsCancelledAtOnceIfItsSilentDestinationBlocksReads) {
+  get_member(1).is_draining = true;
+  commit_intents(run_pass().demands, {5});
+  run_until_stable();
+  report_sync({2, 3, 5});
+  run_until_stable();
+  ASSERT_FALSE(replication::has_learners(get_config()));
+  for (const uint64_t number : {5, 2}) {
+    ASSERT_THAT(get_config().next_replicas(), SizeIs(3));
+    set_silent(number, 2s);
+    get_member(number).peer.unobserved_time = 1900ms;
+    run_until_stable();
+  }
+  EXPECT_THAT(get_config().next_replicas(), IsEmpty());
+}
+
 TEST_F(Reconciler, RepairContinuesIfItsDestinationStartsToDrain) {
   set_silent(1, 1min);
   commit_intents(run_pass().demands, {5});

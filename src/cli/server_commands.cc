@@ -133,8 +133,8 @@ CommandGroup make_server_commands() {
        {.name = "confirm",
         .summary = "Assert that a server's disk was not restored from a copy",
         .details = "After a reboot, a server cannot tell whether its disk is old, and its pools may wait for absent "
-                   "servers to prove it. This ends the wait and destroys nothing. It holds until the next reboot. "
-                   "Confirming a restored disk can roll back acknowledged writes.",
+                   "servers to prove it. This ends the wait and destroys nothing. It holds only for the running "
+                   "process. Confirming a restored disk can roll back acknowledged writes.",
         .example = "--all",
         .parameters = {{.name = "NAME", .type = ValueType::kNameList, .help = "Names or IDs of running servers"},
                        {.name = "--all", .help = "Confirm every running server"}},

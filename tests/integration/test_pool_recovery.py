@@ -62,14 +62,16 @@ def test_server_remove_recovers_shards_and_groups_without_a_majority(
     start_cluster: Callable[..., LocalCluster], is_standby_lost: bool
 ) -> None:
     cluster = start_cluster(8, 8)
-    # The lost servers can include all five default join addresses, and a command needs one that answers.
-    cluster.cli.environment["FEDPOOL_JOIN"] = ",".join(f"127.0.0.1:{cluster.base_port + index}" for index in range(8))
     uri, data = cluster.create_volume("db", "1MiB"), os.urandom(MIB)
     connect_volume(uri).pwrite(data, 0)
     pool = cluster.wait_for_healthy_pool("db")
     lost_servers = [*pool["members"][:2], *set(pool["voters"]) - {*pool["members"], *pool["standbys"]}]
     lost_servers += pool["standbys"] if is_standby_lost else []
     assert 2 * len(set(lost_servers) & set(pool["voters"])) >= len(pool["voters"])
+    if set(lost_servers) >= {f"server-{index}" for index in range(5)}:
+        # All five default join addresses are lost, and a command needs one that answers.
+        addresses = [f"127.0.0.1:{cluster.base_port + index}" for index in range(6)]
+        cluster.cli.environment["FEDPOOL_JOIN"] = ",".join(addresses)
     cluster.kill_processes(*lost_servers)
     cluster.cli.run("server", "remove", *lost_servers)
     if is_standby_lost:

@@ -188,6 +188,7 @@ TEST_F(Resumption, ReplicaServesAtANewAddress) {
   restart_at_new_address(*replicas_[1]);
   EXPECT_EQ(read_value(), 1);
   ASSERT_OK(write_value(2));
+  EXPECT_EQ(read_value(1), 2);
   cluster_.refresh_join_addresses();
   cluster_.add_gateway();
   EXPECT_EQ(read_value(2), 2);

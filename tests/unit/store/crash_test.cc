@@ -430,14 +430,17 @@ TEST(StoreCrashTest, MatchesModelWithAFullIndex) {
 
 TEST(StoreCrashTest, DetectsPlantedBugs) {
   for (auto& [name, is_enabled] : test_hooks::get_planted_bugs()) {
-    // One seed in hundreds detects the bug of the packed blocks, so PackedStoreTest has a workload for it.
-    if (!name.starts_with("store.") || name == "store.packed_block_confirms") continue;
+    if (!name.starts_with("store.")) continue;
     testing::TestPartResultArray failures;
     is_enabled = true;
     for (uint64_t seed = 1; seed <= 500 && failures.size() == 0; ++seed) {
       const testing::ScopedFakeTestPartResultReporter reporter(&failures);
       CrashTester tester(seed);
-      name.starts_with("store.paged") ? tester.run_paged() : tester.run();
+      if (name.starts_with("store.paged")) {
+        tester.run_paged();
+      } else {
+        name.starts_with("store.packed") ? tester.run_fragmented() : tester.run();
+      }
     }
     is_enabled = false;
     EXPECT_GT(failures.size(), 0) << name;

@@ -123,15 +123,19 @@ TEST(StoreTest, FullIndexAndFullMetadataFitInACheckpoint) {
   const ExtentList extents = harness.list_extents();
 
   const size_t value_bytes = harness.store->get_metadata_capacity_bytes() - 20;
+  ASSERT_OK(harness.commit({{"key", std::string(value_bytes, 'x')}}));
+  // Grows "other" to the largest size that the map accepts.
+  size_t other_bytes = 0;
+  for (size_t step_bytes = size_t{1} << 16; step_bytes > 0; step_bytes /= 2) {
+    while (harness.commit({{"other", std::string(other_bytes + step_bytes, 'x')}}).ok()) other_bytes += step_bytes;
+  }
   for (const char letter : {'a', 'b', 'c'}) ASSERT_OK(harness.commit({{"key", std::string(value_bytes, letter)}}));
-  const uint64_t lendable_bytes = harness.store->get_metadata_free_bytes(MetadataUse::kEssential);
-  EXPECT_THAT(harness.commit({{"other", std::string(lendable_bytes / 2, 'x')}}),
-              has_error(StatusCode::kResourceExhausted, "metadata map is full"));
+  EXPECT_THAT(harness.commit({{"empty", ""}}), has_error(StatusCode::kResourceExhausted, "metadata map is full"));
   ASSERT_OK(harness.restart());
   EXPECT_EQ(harness.list_extents(), extents);
   EXPECT_TRUE(harness.store->get_metadata("key") == std::string(value_bytes, 'c'));
   EXPECT_OK(harness.write(make_zero_write(kAllBlocks, {UINT64_MAX, 1})));
-  EXPECT_OK(harness.commit({{"key", std::nullopt}}));
+  EXPECT_OK(harness.commit({{"key", std::nullopt}, {"other", std::nullopt}}));
   EXPECT_EQ(harness.store->get_metadata_used_bytes(), 0);
 }
 

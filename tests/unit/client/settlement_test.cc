@@ -274,12 +274,12 @@ TEST_F(SettlementTest, WaitsForAStalledDiskOnlyOnce) {
 TEST_F(SettlementTest, GatewaysDoNotDeposeEachOtherThroughoutALongSettlement) {
   Gateway& crashed = fill_shard(3, 0);
   cut_links(crashed, {2});
-  start_writes(crashed, 512);
+  start_writes(crashed, 1000);
   simulation.advance_time(400ms);
   crashed.process.pause();
   servers[2].process.pause();
   for (Server& server : servers)
-    server.device.get_options().min_latency = server.device.get_options().max_latency = 100ms;
+    server.device.get_options().min_latency = server.device.get_options().max_latency = 120ms;
   std::vector<Status> results;
   for (Gateway* reader : {&add_gateway(), &add_gateway()}) {
     reader->tasks.spawn([&results, reader]() -> Task<> {
@@ -287,7 +287,7 @@ TEST_F(SettlementTest, GatewaysDoNotDeposeEachOtherThroughoutALongSettlement) {
       results.push_back(data.status());
     });
   }
-  ASSERT_TRUE(simulation.wait_until([&] { return results.size() == 2; }, 30s));
+  ASSERT_TRUE(simulation.wait_until([&] { return results.size() == 2; }, 18s));
   EXPECT_THAT(results, testing::Each(absl::OkStatus()));
 }
 

@@ -18,6 +18,7 @@ class CommandExecutor {
   CommandExecutor(Scheduler& scheduler, Channel& channel, Attachment attachment, const client::RequestOrigin& origin)
       : scheduler_(scheduler), channel_(channel), attachment_(std::move(attachment)), origin_(origin) {}
 
+  client::Volume& get_volume() { return *attachment_.volume; }
   [[nodiscard]] ErrorCode validate_request(const Request& request) const;
   // `request` must be valid. Returns false, without a reply, if its outcome is unknown and the connection must close.
   Task<bool> execute_request(const Request& request, Buffer payload);

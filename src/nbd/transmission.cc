@@ -273,6 +273,11 @@ Task<bool> Transmission::split_request(Request request) {
   const uint64_t part_bytes = std::max(kBlockBytes, memory_.get_guaranteed_bytes() / 4);
   const bool has_payload = request.command == kCommandWrite;
   const uint64_t end = request.offset + request.length;
+  if (has_payload && channel_.get_stream().get_delivery_progress()) {
+    // One proof then covers all parts. The number of probes between two replies is limited.
+    const TimePoint start_time = request_count_ == 0 ? scheduler_.get_time() : progress_time_;
+    co_await executor_.get_volume().acquire_range(request.offset, request.length, start_time + kBacklogTimeout);
+  }
   for (uint64_t offset = request.offset; offset < end;) {
     const uint64_t length = get_part_length(request, offset, part_bytes);
     co_await wait_for_admission(request, length, has_payload ? end - offset : 0);

@@ -159,6 +159,13 @@ Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, u
   co_return absl::IsDeadlineExceeded(status) ? absl::AbortedError(status.message()) : status;
 }
 
+Task<Status> ShardSession::open_epoch(TimePoint deadline) {
+  const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline);
+  // A number that is assigned later would include the fences of other shards since.
+  if (admission.ok()) get_fence_number(*admission->ownership);
+  co_return admission.status();
+}
+
 // A client may close one connection and resend its writes on another, so a conflict counts as a fence.
 void ShardSession::record_writer(const RequestOrigin& origin, BlockRange blocks) {
   if (recent_writers_.record_write(origin, blocks)) conflict_number_ = ++locator_.get_pool().gateway.fence_count;

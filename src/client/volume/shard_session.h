@@ -27,6 +27,8 @@ class ShardSession {
   Task<Status> write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
   // If true, `blocks` had never been written at an instant during the call. False may also mean that this is unknown.
   Task<Result<bool>> is_unwritten(BlockRange blocks, RequestOptions options);
+  // Fences the shard unless an epoch is open.
+  Task<Status> open_epoch(TimePoint deadline);
   // Requires that other origins are confirmed anew before they write `blocks`. write_blocks() calls it.
   void record_writer(const RequestOrigin& origin, BlockRange blocks);
 

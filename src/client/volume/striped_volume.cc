@@ -175,6 +175,16 @@ Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t l
   co_return buffers;
 }
 
+Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint deadline) {
+  if (!check_range(offset, length).ok()) co_return;
+  const ScopedIncrement request(request_count_);
+  const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
+  const auto open_epoch = [deadline](ShardSession& session) { return session.open_epoch(deadline); };
+  co_await run_in_parallel(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, [&](size_t index) -> Task<> {
+    (co_await call_session(ranges[index].shard_index, deadline, open_epoch)).IgnoreError();
+  });
+}
+
 Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOrigin& origin) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, data.size()));
   const ScopedIncrement request(request_count_);

@@ -40,6 +40,7 @@ class StripedVolume final : public Volume, public MapHolder {
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
   Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;
+  Task<> acquire_range(uint64_t offset, uint64_t length, TimePoint deadline) override;
   Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) override;
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) override;
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override;

@@ -285,6 +285,18 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
   FEDPOOL_CO_RETURN_IF_ERROR(check_server_id(request.server_id()));
   const PoolId pool_id{request.pool_id()};
   proto::GetLayoutPartRequest::Response response;
+  if (request.awaited_revision() != 0) {
+    const TimePoint deadline = context_.server.runtime.get_time() + rpc::kCallTimeout;
+    while (pools_.contains(pool_id) &&
+           context_.layout_store.load_catalog_index(pool_id).revision() < request.awaited_revision()) {
+      if (!co_await context_.catalog_changed.wait_until(deadline)) {
+        co_return absl::UnavailableError(
+            fmt::format("awaited_revision={} has not arrived", request.awaited_revision()));
+      }
+    }
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.layout_store.flush());
+    co_return response;
+  }
   response.set_is_voter(context_.server.group_host.find_group(get_group_id(pool_id)) != nullptr);
   response.set_is_pool_deleted(context_.server.group_host.is_destroyed(get_group_id(pool_id)));
   if (request.requests_report()) {

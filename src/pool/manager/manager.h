@@ -58,6 +58,7 @@ class Manager {
   ResponseTask<Request> handle_request(Request request) {
     if constexpr (requires { request.size_bytes(); }) co_await wait_for_capacity();
     FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&] { return make_command(context_.state, request); }));
+    co_await wait_for_member_catalogs();
     co_return typename Request::Response();
   }
 
@@ -88,6 +89,7 @@ class Manager {
   Task<> shift_grants();
   Task<> record_attachments();
   Task<> wait_for_capacity();
+  Task<> wait_for_member_catalogs();
   // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached.
   Task<Status> wait_until_detached(std::optional<std::string> volume_name);
   proto::PoolCommand make_slo_command();

@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "pool/manager/manager.h"
 #include "pool/reconciler/shard_availability.h"
+#include "runtime/parallel.h"
 
 namespace fedpool::pool {
 namespace {
@@ -42,6 +43,22 @@ Task<> Manager::wait_for_capacity() {
   while (std::ranges::any_of(context_.state.get_shards(), lacks_capacity) && context_.get_time() < deadline) {
     co_await context_.changed.wait_until(deadline);
   }
+}
+
+// Without a manager, gateways attach with the members' catalogs. Only a member that fails may lack a confirmed change.
+Task<> Manager::wait_for_member_catalogs() {
+  std::vector<proto::ServerRef> members;
+  for (const auto& [server_id, member] : context_.observations.members) {
+    if (!member.is_silent()) members.push_back(member.peer.server);
+  }
+  co_await run_in_parallel(context_.server.runtime, members.size(), members.size(), [&](size_t index) -> Task<> {
+    proto::GetLayoutPartRequest request;
+    request.set_pool_id(context_.state.get_header().pool_id());
+    request.set_server_id(members[index].server_id());
+    request.set_known_revision(UINT64_MAX);
+    request.set_awaited_revision(context_.state.get_snapshot().catalog_revision());
+    (co_await context_.server.endpoint.call(members[index].address(), request)).IgnoreError();
+  });
 }
 
 Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {

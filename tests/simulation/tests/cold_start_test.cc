@@ -78,6 +78,18 @@ TEST_P(ColdStart, GatewayAcceptsNewCredentialAndRefusesRevokedCredential) {
               has_error(StatusCode::kNotFound));
 }
 
+TEST_P(ColdStart, MinorityOfVotersRefusesCredentialThatWasRevokedJustBefore) {
+  ASSERT_OK(cluster.run_task(admin.issue_credential("db", "host")));
+  const PoolId pool_id = cluster.run_task(gateway.get_catalog().get_credential_key("db", "db+host"))->pool_id;
+  cluster.advance_time(5s);
+  const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+  ASSERT_OK(cluster.run_task(admin.revoke_credential("db", "host")));
+  for (SimulatedServer& server : cluster.get_servers()) server.crash(CrashKind::kPowerLoss);
+  for (const int index : {0, 1}) cluster.get_server(layout.shards(0).replicas(index).server().name()).start();
+  cluster.advance_time(20s);
+  EXPECT_FALSE(cluster.run_task(gateway.get_catalog().get_credential_key("db", "db+host")).ok());
+}
+
 TEST_P(ColdStart, ListingHasNewPoolAndVolume) {
   ASSERT_OK(cluster.run_task(admin.create_pool("logs", PoolOptions().to_target())));
   ASSERT_OK(cluster.run_task(admin.create_volume("logs", "new", kMiB)));

@@ -198,5 +198,12 @@ TEST_F(ClosedConnectionTest, ProgressOfAnEarlierConnectionExtendsTheGracePeriod)
   EXPECT_EQ(volume.content.substr(0, 2), "xx");
 }
 
+TEST_F(ClosedConnectionTest, LargeWriteNeedsOneProofForAllOfItsShards) {
+  options.memory_limit_bytes = kMiB;  // The parts start one after another.
+  volume.shard_bytes = 256 * kKiB;
+  EXPECT_EQ(attach_tls_client().run_request(kCommandWrite, 0, 8 * kMiB), kSuccess);
+  EXPECT_EQ(volume.confirmed_fence_counts.size(), 1);
+}
+
 }  // namespace
 }  // namespace fedpool::nbd

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/check.h"
 #include "client/volume.h"
@@ -23,15 +24,24 @@ struct MemoryVolume final : client::Volume {
     co_return Buffer::copy_from(to_bytes(content).subspan(offset, length));
   }
 
+  Task<> acquire_range(uint64_t offset, uint64_t length, TimePoint /*deadline*/) override {
+    for (uint64_t index = offset / shard_bytes; index <= (offset + length - 1) / shard_bytes; ++index) {
+      fence_count += acquired_shards.insert(index).second;
+    }
+    co_return;
+  }
+
   Task<Status> write(uint64_t offset, Buffer data, const client::RequestOrigin& origin) override {
     start_request(offset, data.size());
     if (request_count % writes_per_fence == 0) ++fence_count;
+    co_await acquire_range(offset, data.size(), TimePoint::max());
     co_await sleep_for(scheduler, write_latency);
     FEDPOOL_CO_RETURN_IF_ERROR(error);
     if (writers.record_write(origin, {offset / kBlockBytes, divide_rounding_up(offset + data.size(), kBlockBytes)})) {
       conflict_number = ++fence_count;
     }
     while (checks_origin && !origin.is_confirmed(fence_count)) {
+      confirmed_fence_counts.insert(fence_count);
       Status status = co_await origin.wait_for_confirmation(fence_count, fence_count, takeover_delay);
       if (absl::IsDeadlineExceeded(status)) {
         status = co_await origin.wait_for_confirmation(fence_count, fence_count, std::nullopt);
@@ -77,6 +87,9 @@ struct MemoryVolume final : client::Volume {
   bool checks_origin = false;
   uint64_t fence_count = 1;
   uint64_t conflict_number = 0;
+  uint64_t shard_bytes = UINT64_MAX;
+  std::set<uint64_t> acquired_shards{0};
+  std::set<uint64_t> confirmed_fence_counts;
   client::RecentWriters writers;
   std::optional<Duration> takeover_delay;  // A confirmation that takes longer is followed by another fence.
   uint64_t writes_per_fence = UINT64_MAX;

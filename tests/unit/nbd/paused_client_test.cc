@@ -15,12 +15,16 @@ TEST_F(PausedClientTest, ZeroWindowOutlastsTheSendTimeout) {
   constexpr uint32_t kReadBytes = 32 * kMiB;
   ASSERT_OK(start_listening("127.0.0.1:0"));
   ASSERT_OK(connect_client(get_listen_address()));
-  const int timeout_ms = 100;  // Instead of one minute.
-  ASSERT_EQ(setsockopt(server.stream->get_descriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(int)), 0);
+  const auto attach_stream = [detached = server.stream->detach_connection()](Runtime& target) {
+    std::unique_ptr<Stream> stream = detached(target);
+    const int timeout_ms = 100;  // Instead of one minute.
+    EXPECT_EQ(setsockopt(stream->get_descriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(int)), 0);
+    return stream;
+  };
   MemoryCatalog catalog(*runtime, kReadBytes);
   const std::unique_ptr<Server> nbd_server = create_server(*runtime, catalog);
-  nbd_server->adopt_connection({.stream = server.stream->detach_connection(),
-                                .attachment = {.name = *ExportName::parse("a/disk"), .size_bytes = kReadBytes}});
+  nbd_server->adopt_connection(
+      {.stream = attach_stream, .attachment = {.name = *ExportName::parse("a/disk"), .size_bytes = kReadBytes}});
 
   client.stream->set_reading(false);
   client.stream->write_copy(to_bytes(encode_value(Request{.command = kCommandRead, .length = kReadBytes})));

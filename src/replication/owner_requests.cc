@@ -34,7 +34,7 @@ void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_
     member.remember_epoch(epoch);
   }
   state.epoch = epoch;
-  state.owner_id = owner_id;
+  if (std::exchange(state.owner_id, owner_id) != owner_id) state.owner_gateway_id = 0;
   if (state.owner_link != link) state.owner_link = link;
 }
 
@@ -71,6 +71,10 @@ bool is_standby_nearly_full(const Member& member, const RequestHeader& header) {
 Task<ReplyStatus> serve_write(Member& member, Request& request) {
   const RequestHeader& header = request.header;
   if (compute_block_checksums(request.data) != request.checksums) co_return ReplyStatus::kCorrupt;
+  if (member.is_in_other_rack() && (header.flags & RequestHeader::kNoCopy) == 0 &&
+      !FEDPOOL_PLANTED_BUG("count_copy_in_former_rack")) {
+    co_return ReplyStatus::kUnavailable;
+  }
   if (member.is_standby()) {
     if (member.is_former_member()) co_return ReplyStatus::kOverloaded;
     const bool is_failover = (header.flags & RequestHeader::kFailover) != 0;
@@ -206,6 +210,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   bool is_granted = co_await wait_for_handover(member, state, request);
   if (is_granted) {
     set_owner(member, state, request.epoch(), request.owner_id(), link);
+    state.owner_gateway_id = request.gateway_id();
     if (!FEDPOOL_PLANTED_BUG("fence_ignores_running_writes")) co_await member.wait_for_writes();
     co_await member.get_epoch_record().cover_epoch(request.epoch());
     is_granted = can_grant_epoch(member, request);
@@ -215,6 +220,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (!member.is_active() || member.is_unverified()) co_return make_inactive_error(member.get_grant_id());
   response.set_epoch(state.epoch);
   response.set_is_granted(is_granted);
+  if (has_other_owner(state, request.owner_id())) response.set_owner_gateway_id(state.owner_gateway_id);
   if (!is_granted) co_return response;
   state.commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
@@ -269,7 +275,8 @@ Task<Result<proto::ExchangeConfigRequest::Response>> serve_exchange_config(Membe
   const TimePoint deadline = get_wait_deadline(member, request.wait_ms());
   proto::ExchangeConfigRequest::Response response;
   while (!attach_newer_config(member, request.config(), response)) {
-    if (!co_await member.get_change_condition().wait_until(deadline)) break;
+    response.set_is_in_other_rack(member.is_in_other_rack() && member.has_config(request.config().number()));
+    if (response.is_in_other_rack() || !co_await member.get_change_condition().wait_until(deadline)) break;
   }
   co_return response;
 }

@@ -14,6 +14,7 @@ before its probe, because it may send no write. This also covers TCP, where the 
 a round trip for most writes of a client with several connections.
 
 **Cost.** One `poll` call per conflict, or a round trip over TCP. Merged ranges cause false conflicts between
-connections that write at random. One connection has none.
+connections that write at random. One connection has none. Four TLS connections reached 15,200 random writes a second,
+against 19,200 with 0.4.0 (real processes, one run each, on an overloaded host).
 
 **Test.** `SecondConnection.*`, `RecentWriters.MissesNoConflict`.

@@ -8,5 +8,7 @@ write.
 **Fix.** The heuristic is deleted.
 
 **Cost.** A small trim of written data takes one more round trip, and the probes of one volume run one after another.
+Random 4 KiB trims of written data fell from 24,900 to 6,500 a second at a queue depth of 32 (real processes, one run
+each, on an overloaded host).
 
 **Test.** `DataPath.SmallZeroingOfUnwrittenBlocksStoresNothingAfterOneOfWrittenBlocks`.

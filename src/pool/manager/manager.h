@@ -58,7 +58,8 @@ class Manager {
   ResponseTask<Request> handle_request(Request request) {
     if constexpr (requires { request.size_bytes(); }) co_await wait_for_capacity();
     FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&] { return make_command(context_.state, request); }));
-    co_await wait_for_member_catalogs();
+    // A catalog without a new volume gives no wrong answer, and a member stores the volume before its first write.
+    if constexpr (!std::is_same_v<Request, proto::CreateVolumeRequest>) co_await wait_for_member_catalogs();
     co_return typename Request::Response();
   }
 

@@ -25,11 +25,12 @@ void PoolBudget::set_target(const proto::PoolTarget& target) {
 
 Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write) {
   const double cost = is_write ? io_units * copies_ : io_units;
-  if (waiting_requests_.empty()) {
+  IntrusiveList<WaitingRequest>& queue = is_write ? waiting_writes_ : waiting_reads_;
+  if (queue.empty()) {
     if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
   }
-  WaitingRequest request(*this);
-  while (&waiting_requests_.front() != &request) co_await request.became_first.wait();
+  WaitingRequest request(scheduler_, queue);
+  while (&queue.front() != &request) co_await request.became_first.wait();
   while (true) {
     if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
     co_await above_budget_finished_.wait_until(balance_->refill_time.load() - kBurstTime + 1us);
@@ -79,8 +80,8 @@ std::optional<PoolBudget::Ticket> PoolBudget::try_admit(double cost) {
                 std::move(request)};
 }
 
-PoolBudget::WaitingRequest::WaitingRequest(PoolBudget& budget)
-    : queue(budget.waiting_requests_), became_first(budget.scheduler_) {
+PoolBudget::WaitingRequest::WaitingRequest(Scheduler& scheduler, IntrusiveList<WaitingRequest>& queue)
+    : queue(queue), became_first(scheduler) {
   queue.push_back(*this);
 }
 

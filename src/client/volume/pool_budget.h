@@ -38,7 +38,7 @@ class PoolBudget {
       : scheduler_(scheduler), balance_(std::move(balance)), above_budget_finished_(scheduler) {}
 
   void set_target(const proto::PoolTarget& target);
-  // Admits requests in FIFO order. A write costs `io_units` for each copy.
+  // Admits reads in FIFO order, and writes too. A write costs `io_units` for each copy.
   Task<Ticket> admit_request(double io_units, bool is_write);
   // Returns the tokens of a request that was not sent.
   void refund_ticket(Ticket ticket);
@@ -50,7 +50,7 @@ class PoolBudget {
 
  private:
   struct WaitingRequest : ListHook {
-    explicit WaitingRequest(PoolBudget& budget);
+    WaitingRequest(Scheduler& scheduler, IntrusiveList<WaitingRequest>& queue);
     ~WaitingRequest();
 
     IntrusiveList<WaitingRequest>& queue;
@@ -70,7 +70,9 @@ class PoolBudget {
   double window_units_ = 64;  // Limits above_budget_units_.
   TimePoint next_reduction_time_ = TimePoint::min();
   IntrusiveList<AboveBudgetRequest> above_budget_requests_;  // Oldest first.
-  IntrusiveList<WaitingRequest> waiting_requests_;
+  // Separate, because writes that cannot complete must not delay reads.
+  IntrusiveList<WaitingRequest> waiting_reads_;
+  IntrusiveList<WaitingRequest> waiting_writes_;
   Condition above_budget_finished_;
 };
 

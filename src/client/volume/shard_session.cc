@@ -120,7 +120,11 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
-    if (status.ok()) lock->mark_durable();
+    if (status.ok()) {
+      lock->mark_durable();
+      write_success_time_ = gateway.runtime.get_time();
+    }
+    if (absl::IsDeadlineExceeded(status)) write_timeout_time_ = gateway.runtime.get_time();
     if (!absl::IsCancelled(status)) co_return status;
   }
 }
@@ -183,6 +187,11 @@ uint64_t ShardSession::get_fence_number(const Ownership& ownership) {
     fence_number_ = locator_.get_pool().gateway.fence_count;
   }
   return fence_number_;
+}
+
+std::optional<TimePoint> ShardSession::find_write_outage(TimePoint time) const {
+  const TimePoint start_time = std::max(time, write_success_time_);
+  return write_timeout_time_ > start_time ? std::optional(start_time) : std::nullopt;
 }
 
 bool ShardSession::is_read_quorum_reachable() const {

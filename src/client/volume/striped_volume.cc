@@ -117,6 +117,15 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
         const double copy_count = pool_->get_layout().target().copies();
         permit = co_await pool_->get_bulk_window(true).acquire_permit(cost.io_units * copy_count * kIoUnitBytes);
       }
+      // Members may answer and store nothing. The time in the queues then counts toward the timeout.
+      if (const auto outage_time =
+              is_write ? find_session(cost.shard_index)->find_write_outage(request.start_time) : std::nullopt) {
+        timeout = std::min(timeout, *outage_time + request_timeout_ - runtime.get_time());
+        if (timeout <= 0s) {
+          budget.refund_ticket(std::move(ticket));
+          co_return absl::DeadlineExceededError(fmt::format("shard {} completes no write", cost.shard_index));
+        }
+      }
       if (!is_blocked()) {
         co_return co_await operation(index,
                                      RequestOptions{runtime.get_time() + timeout, ticket.is_above_budget,

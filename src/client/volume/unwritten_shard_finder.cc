@@ -1,6 +1,7 @@
 #include "client/volume/unwritten_shard_finder.h"
 
 #include "base/test_hooks.h"
+#include "client/scoped_increment.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::client {
@@ -16,7 +17,20 @@ bool UnwrittenShardFinder::overlaps_pending_request(BlockRange blocks) const {
 
 Task<> UnwrittenShardFinder::wait_for_pending_requests(BlockRange blocks) {
   PendingRequest request(pending_requests_, blocks);
-  const Mutex::Guard lock = co_await mutex_.lock();
+  co_await wait_for_earlier_requests(request);
+}
+
+Task<> UnwrittenShardFinder::wait_for_earlier_requests(PendingRequest& request) {
+  while (true) {
+    const auto earlier =
+        std::find_if(std::make_reverse_iterator(pending_requests_.iterator_to(request)),
+                     std::make_reverse_iterator(pending_requests_.begin()),
+                     [&](const PendingRequest& other) { return other.blocks.overlaps(request.blocks); });
+    if (earlier.base() == pending_requests_.begin()) co_return;
+    if (!earlier->finished) earlier->finished = std::make_shared<Condition>(scheduler_);
+    const std::shared_ptr<Condition> finished = earlier->finished;
+    co_await finished->wait();
+  }
 }
 
 Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::find_shards(BlockRange blocks) {
@@ -26,14 +40,18 @@ Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::find_shards(Block
   waiting_blocks_ = {std::min(waiting_blocks_.begin, blocks.begin), std::max(waiting_blocks_.end, blocks.end)};
 
   PendingRequest request(pending_requests_, blocks);
-  const Mutex::Guard lock = co_await mutex_.lock();
+  Mutex::Guard lock = co_await mutex_.lock();
   // A probe that started before this request may have missed an acknowledged write.
   if (shared_probe_.request_count < request_number) {
     shared_probe_ = {request_count_, std::exchange(waiting_blocks_, {})};
     shared_probe_.indices = co_await probe_shards(shared_probe_.blocks, {}, deadline);
   }
   ShardIndices indices = shared_probe_.indices;
-  if (shared_probe_.blocks != blocks) indices = co_await probe_shards(blocks, std::move(indices), deadline);
+  const bool needs_own_probe = shared_probe_.blocks != blocks;
+  while (needs_own_probe && probe_count_ >= kMaxConcurrentProbes) co_await probes_finished_.wait();
+  lock.reset();
+  if (needs_own_probe) indices = co_await probe_shards(blocks, std::move(indices), deadline);
+  co_await wait_for_earlier_requests(request);
   co_return indices;
 }
 
@@ -44,6 +62,7 @@ Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::probe_shards(Bloc
   std::vector<ShardRange> ranges = map_.map_range(blocks);
   std::erase_if(ranges,
                 [&](const ShardRange& range) { return std::ranges::binary_search(known_indices, range.shard_index); });
+  const ScopedIncrement probes(probe_count_, &probes_finished_, ranges.size());
   co_await run_in_parallel(scheduler_, ranges.size(), kMaxConcurrentProbes, [&](size_t index) -> Task<> {
     if (!(co_await probe_shard_(ranges[index], deadline)).value_or(false)) co_return;
     FEDPOOL_COVER("client.unwritten_range_found");

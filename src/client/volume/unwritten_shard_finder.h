@@ -34,10 +34,15 @@ class UnwrittenShardFinder {
  private:
   struct PendingRequest : ListHook {
     PendingRequest(IntrusiveList<PendingRequest>& list, BlockRange blocks) : blocks(blocks) { list.push_back(*this); }
+    ~PendingRequest() {
+      if (finished) finished->notify_all();
+    }
 
     BlockRange blocks;
+    std::shared_ptr<Condition> finished;  // Null until another request waits for this one.
   };
 
+  Task<> wait_for_earlier_requests(PendingRequest& request);
   // Returns `known_indices` and the other unwritten shards of `blocks`.
   Task<ShardIndices> probe_shards(BlockRange blocks, ShardIndices known_indices, TimePoint deadline);
 
@@ -45,7 +50,9 @@ class UnwrittenShardFinder {
   const VolumeMap& map_;
   ProbeFunction probe_shard_;
   Mutex mutex_{scheduler_};
-  IntrusiveList<PendingRequest> pending_requests_;  // They hold mutex_ or wait for it.
+  IntrusiveList<PendingRequest> pending_requests_;  // Oldest first.
+  size_t probe_count_ = 0;                          // In progress.
+  Condition probes_finished_{scheduler_};
   uint64_t request_count_ = 0;
   // Spans the requests that have arrived since the last shared probe started.
   BlockRange waiting_blocks_;

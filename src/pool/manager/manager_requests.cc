@@ -51,6 +51,7 @@ Task<> Manager::wait_for_capacity() {
 
 // Without a manager, gateways attach with the members' catalogs. Only a member that fails may lack a confirmed change.
 Task<> Manager::wait_for_member_catalogs() {
+  if (FEDPOOL_PLANTED_BUG("pool.write_before_layout")) co_return;
   std::vector<proto::ServerRef> members;
   for (const auto& [server_id, member] : context_.observations.members) {
     if (!member.is_silent()) members.push_back(member.peer.server);

@@ -95,5 +95,40 @@ TEST_F(RequestQueue, BlockStatusRequestsArePaced) {
   EXPECT_LT(initial_bytes, traffic.byte_count / 20);
 }
 
+TEST_F(RequestQueue, SmallZeroingsProbeConcurrently) {
+  constexpr size_t kRequestCount = 200;
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1, kRequestCount));
+  simulation.get_network().get_conditions().min_latency = simulation.get_network().get_conditions().max_latency = 1ms;
+  const TimePoint start_time = simulation.get_time();
+  simulation.run_task(run_in_parallel(gateway.process, kRequestCount, kRequestCount, [&](size_t index) -> Task<> {
+    const Status status = co_await gateway.volume.write_zeroes(index * kBlockBytes, kBlockBytes, gateway);
+    EXPECT_OK(status);
+  }));
+  EXPECT_LT((simulation.get_time() - start_time) / 1ms, 50);
+}
+
+TEST_F(RequestQueue, WritesToAStalledDiskDelayNoReadAndFailTogether) {
+  constexpr size_t kWriteCount = 1024;
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  servers[2].device.set_stalled(true);
+  const Buffer data = Buffer::allocate_zeroed(2 * kMiB);
+  size_t failure_count = 0;
+  TaskScope tasks;
+  tasks.spawn(run_in_parallel(gateway.process, kWriteCount, kWriteCount, [&](size_t) -> Task<> {
+    const Status status = co_await gateway.volume.write(0, data, gateway);
+    failure_count += !status.ok();
+  }));
+  simulation.advance_time(2s);
+  const TimePoint start_time = simulation.get_time();
+  ASSERT_OK(simulation.run_task(gateway.volume.read(4 * kMiB, kBlockBytes)));
+  EXPECT_LT((simulation.get_time() - start_time) / 1ms, 100);
+  simulation.advance_time(25s);
+  EXPECT_EQ(failure_count, kWriteCount);
+}
+
 }  // namespace
 }  // namespace fedpool::client

@@ -297,7 +297,7 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
             fmt::format("awaited_revision={} has not arrived", request.awaited_revision()));
       }
     }
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.layout_store.flush());
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.layout_store.flush(pool_id));
     co_return response;
   }
   response.set_is_voter(context_.server.group_host.find_group(get_group_id(pool_id)) != nullptr);

@@ -7,8 +7,8 @@ write.
 
 **Fix.** The heuristic is deleted.
 
-**Cost.** A small trim of written data takes one more round trip, and the probes of one volume run one after another.
-Random 4 KiB trims of written data fell from 24,900 to 6,500 a second at a queue depth of 32 (real processes, one run
-each, on an overloaded host).
+**Cost.** A small trim of written data takes up to three more round trips. At first the probes ran one after another,
+and random 4 KiB trims fell from 24,900 to 6,500 a second (real processes, one run each, on an overloaded host); see
+[bug-trims-run-serially.md](bug-trims-run-serially.md).
 
 **Test.** `DataPath.SmallZeroingOfUnwrittenBlocksStoresNothingAfterOneOfWrittenBlocks`.

@@ -26,13 +26,20 @@ void PoolBudget::set_target(const proto::PoolTarget& target) {
 Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write) {
   const double cost = is_write ? io_units * copies_ : io_units;
   IntrusiveList<WaitingRequest>& queue = is_write ? waiting_writes_ : waiting_reads_;
-  if (queue.empty()) {
+  const IntrusiveList<WaitingRequest>& other_queue = is_write ? waiting_reads_ : waiting_writes_;
+  if (queue.empty() && other_queue.empty()) {
     if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
   }
-  WaitingRequest request(scheduler_, queue);
+  WaitingRequest request(*this, queue);
   while (&queue.front() != &request) co_await request.became_first.wait();
   while (true) {
-    if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
+    while (!other_queue.empty() && (is_write ? write_lead_units_ > 0 : write_lead_units_ < 0)) {
+      co_await queue_advanced_.wait();
+    }
+    if (std::optional<Ticket> ticket = try_admit(cost)) {
+      write_lead_units_ = other_queue.empty() ? 0 : write_lead_units_ + (is_write ? cost : -cost);
+      co_return *std::move(ticket);
+    }
     co_await above_budget_finished_.wait_until(balance_->refill_time.load() - kBurstTime + 1us);
   }
 }
@@ -80,13 +87,14 @@ std::optional<PoolBudget::Ticket> PoolBudget::try_admit(double cost) {
                 std::move(request)};
 }
 
-PoolBudget::WaitingRequest::WaitingRequest(Scheduler& scheduler, IntrusiveList<WaitingRequest>& queue)
-    : queue(queue), became_first(scheduler) {
+PoolBudget::WaitingRequest::WaitingRequest(PoolBudget& budget, IntrusiveList<WaitingRequest>& queue)
+    : budget(budget), queue(queue), became_first(budget.scheduler_) {
   queue.push_back(*this);
 }
 
 PoolBudget::WaitingRequest::~WaitingRequest() {
   unlink();
+  budget.queue_advanced_.notify_all();
   if (!queue.empty()) queue.front().became_first.notify_all();
 }
 

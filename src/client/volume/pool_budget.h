@@ -38,7 +38,8 @@ class PoolBudget {
       : scheduler_(scheduler), balance_(std::move(balance)), above_budget_finished_(scheduler) {}
 
   void set_target(const proto::PoolTarget& target);
-  // Admits reads in FIFO order, and writes too. A write costs `io_units` for each copy.
+  // Admits reads in FIFO order, and writes too. While both wait, they get equal units. A write costs `io_units` for
+  // each copy.
   Task<Ticket> admit_request(double io_units, bool is_write);
   // Returns the tokens of a request that was not sent.
   void refund_ticket(Ticket ticket);
@@ -50,9 +51,10 @@ class PoolBudget {
 
  private:
   struct WaitingRequest : ListHook {
-    WaitingRequest(Scheduler& scheduler, IntrusiveList<WaitingRequest>& queue);
+    WaitingRequest(PoolBudget& budget, IntrusiveList<WaitingRequest>& queue);
     ~WaitingRequest();
 
+    PoolBudget& budget;
     IntrusiveList<WaitingRequest>& queue;
     Condition became_first;
   };
@@ -73,6 +75,8 @@ class PoolBudget {
   // Separate, because writes that cannot complete must not delay reads.
   IntrusiveList<WaitingRequest> waiting_reads_;
   IntrusiveList<WaitingRequest> waiting_writes_;
+  double write_lead_units_ = 0;  // Admitted to writes beyond reads, while both wait.
+  Condition queue_advanced_{scheduler_};
   Condition above_budget_finished_;
 };
 

@@ -7,10 +7,12 @@ write failed after 48 s.
 [bug-reads-wait-behind-blocked-writes.md](bug-reads-wait-behind-blocked-writes.md), and drained through the budget's one
 queue at the token rate.
 
-**Fix.** Reads and writes have separate queues, which get equal units while both wait. Once a write to a shard has timed
-out, the time for which another has been queued without any success in that shard counts toward its timeout.
+**Fix.** Reads and writes have separate queues, which get equal units while both wait. Once a write to a shard is
+stalled or has timed out, the time for which another has been queued without any success in that shard counts toward its
+timeout.
 
-**What failed.** With two queues that merely competed for the tokens, the read in that test still took 23 s.
+**What failed.** With two queues that merely competed for the tokens, the read in that test still took 23 s. Counting
+the queue only after a timeout left the writes sent before it their full 25 s.
 
 **Cost.** Above the budget, a read may overtake an earlier write that is not acknowledged.
 

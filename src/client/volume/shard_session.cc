@@ -119,6 +119,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     sent.version = attempt.emplace(admission->ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
+    if (sent_write_count_ == 0) busy_time_ = gateway.runtime.get_time();
+    const ScopedIncrement sent_write(sent_write_count_);
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
     if (status.ok()) {
       lock->mark_durable();
@@ -191,7 +193,11 @@ uint64_t ShardSession::get_fence_number(const Ownership& ownership) {
 
 std::optional<TimePoint> ShardSession::find_write_outage(TimePoint time) const {
   const TimePoint start_time = std::max(time, write_success_time_);
-  return write_timeout_time_ > start_time ? std::optional(start_time) : std::nullopt;
+  if (write_timeout_time_ > start_time) return start_time;
+  const TimePoint stall_time = std::max(busy_time_, write_success_time_);
+  const TimePoint now = locator_.get_pool().gateway.runtime.get_time();
+  if (sent_write_count_ == 0 || now < stall_time + kUnreachableSilence) return std::nullopt;
+  return std::max(time, stall_time);
 }
 
 bool ShardSession::is_read_quorum_reachable() const {

@@ -37,7 +37,7 @@ class ShardSession {
   // Returns once a write quorum is reachable and all earlier calls have returned.
   Task<Status> queue_for_write_quorum(TimePoint deadline);
   [[nodiscard]] bool has_queued_writes() const { return queued_write_count_ > 0; }
-  // Returns from when, at the earliest `time`, no write has succeeded, provided that one has timed out since then.
+  // Returns from when, at the earliest `time`, no write has succeeded, provided that one is stalled or has timed out.
   [[nodiscard]] std::optional<TimePoint> find_write_outage(TimePoint time) const;
 
  private:
@@ -60,6 +60,8 @@ class ShardSession {
   uint64_t fence_number_ = 0;     // Of numbered_epoch_.
   uint64_t conflict_number_ = 0;  // The gateway's fence_count after the last conflict in recent_writers_.
   RecentWriters recent_writers_;
+  size_t sent_write_count_ = 0;
+  TimePoint busy_time_;  // When sent_write_count_ last became 1.
   TimePoint write_success_time_ = TimePoint::min();
   TimePoint write_timeout_time_ = TimePoint::min();
   Mutex write_quorum_queue_{locator_.get_pool().gateway.runtime};

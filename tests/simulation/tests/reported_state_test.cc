@@ -1,5 +1,6 @@
 // The state of a pool without a manager agrees with what its reads and writes get.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/tests/pool_test_support.h"
@@ -58,6 +59,98 @@ TEST_F(StateWithoutManager, UnreadablePoolIsUnavailable) {
   get_server(config_.replicas(0)).crash();
   get_server(config_.replicas(1)).pause();
   expect_report(proto::POOL_STATE_UNAVAILABLE, false);
+}
+
+TEST_F(StateWithoutManager, PathsThatDropLargePacketsDoNotHideMembers) {
+  get_server(config_.standbys(0)).crash();
+  cluster_.advance_time(20s);
+  // Handshakes and heartbeats pass, and layouts and statuses do not.
+  for (SimulatedServer& server : cluster_.get_servers()) cluster_.get_network().set_mtu(server.get_process(), 400);
+  const proto::PoolStatus status = cluster_.run_task(cluster_.get_admin().get_pool("db")).value();
+  EXPECT_EQ(status.state(), proto::POOL_STATE_DEGRADED);
+  EXPECT_EQ(status.unwritable_shard_count(), 0);
+}
+
+// A pool with far more members than voters, none of which answers the client.
+class StateWithoutVoters : public testing::Test {
+ protected:
+  StateWithoutVoters() {
+    cluster_.advance_time(1min);
+    ProcessList processes;
+    for (const SimulatedServer* voter : list_voters(cluster_, pool_id_)) processes.push_back(&voter->get_process());
+    cluster_.get_network().partition({&cluster_.get_admin_process()}, processes);
+  }
+
+  void expect_state(proto::PoolState expected_state) {
+    const proto::PoolStatus status = cluster_.run_task(cluster_.get_admin().get_pool("db")).value();
+    EXPECT_EQ(status.state(), expected_state);
+    EXPECT_EQ(status.shard_count(), cluster_.get_pool_layout(pool_id_).shards_size());
+    EXPECT_THAT(status.reasons(0), testing::HasSubstr("no voter of the pool answers"));
+    EXPECT_EQ(cluster_.run_task(cluster_.get_admin().list_pools()).value().front().state(), expected_state);
+  }
+
+  LoadedCluster cluster_{{.rack_count = 8, .servers_per_rack = 3}};
+  PoolId pool_id_ = cluster_.create_pool({.iops = 30'000});
+};
+
+TEST_F(StateWithoutVoters, ReadablePoolIsDegraded) { expect_state(proto::POOL_STATE_DEGRADED); }
+
+TEST_F(StateWithoutVoters, UnreadablePoolIsUnavailable) {
+  const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+  for (const proto::ShardMember& replica : config.replicas()) cluster_.get_server(replica.server().name()).crash();
+  expect_state(proto::POOL_STATE_UNAVAILABLE);
+}
+
+// Two copies. A failed write has overwritten block 0 on one replica and is void, and the other replica is down.
+class StateWithHiddenBlock : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(1)));
+    // Settles the first write, which the next owner would otherwise store on the standby.
+    ASSERT_OK(cluster_.write_block(pool_id_, 1, make_block(1)));
+    SimulatedNetwork& network = cluster_.get_network();
+    ProcessList others{&absent_.get_process(), &standby_.get_process()};
+    SimulatedGateway& writer = cluster_.get_gateways()[0];
+    client::Volume* volume = cluster_.run_task(writer.open_volume("db", "disk")).value();
+    network.partition({&writer.get_process()}, others);
+    TenantConnection connection;
+    writer.get_tasks().spawn(
+        [&]() -> Task<> { (co_await volume->write(0, Buffer::copy_from(make_block(2)), connection)).IgnoreError(); });
+    cluster_.advance_time(20ms);
+    writer.crash();
+    network.partition({&cluster_.get_gateways()[1].get_process()}, {&holder_.get_process()});
+    ASSERT_OK(cluster_.read_block(pool_id_, 1, 1));
+    cluster_.get_gateways()[1].crash();
+    absent_.crash();
+  }
+
+  void expect_unavailable_until_return() {
+    ASSERT_FALSE(cluster_.read_block(pool_id_, 0, 2).ok());
+    cluster_.advance_time(5s);
+    const proto::PoolStatus status = cluster_.run_task(cluster_.get_admin().get_pool("db")).value();
+    EXPECT_EQ(status.state(), proto::POOL_STATE_UNAVAILABLE);
+    EXPECT_THAT(status.reasons(), testing::Contains(testing::HasSubstr("such as volume disk offset 0 length 4096")));
+    absent_.start();
+    EXPECT_EQ(cluster_.read_block(pool_id_, 0, 2).value_or(Block()), make_block(1));
+    cluster_.advance_time(5s);
+    EXPECT_NE(cluster_.run_task(cluster_.get_admin().get_pool("db")).value().state(), proto::POOL_STATE_UNAVAILABLE);
+  }
+
+  LoadedCluster cluster_{{.rack_count = 5, .servers_per_rack = 1, .gateway_count = 3}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 60s, .copy_count = 2});
+  proto::ShardConfig config_ = cluster_.get_pool_layout(pool_id_).shards(0);
+  SimulatedServer& holder_ = cluster_.get_server(config_.replicas(0).server().name());
+  SimulatedServer& absent_ = cluster_.get_server(config_.replicas(1).server().name());
+  SimulatedServer& standby_ = cluster_.get_server(config_.standbys(0).server().name());
+};
+
+TEST_F(StateWithHiddenBlock, IsUnavailable) { expect_unavailable_until_return(); }
+
+TEST_F(StateWithHiddenBlock, IsUnavailableWithoutAManager) {
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (&server != &holder_ && &server != &standby_) server.crash();
+  }
+  expect_unavailable_until_return();
 }
 
 }  // namespace

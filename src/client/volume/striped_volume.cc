@@ -16,6 +16,7 @@ constexpr size_t kMaxConcurrentPieces = 64;
 // Larger requests pass the BulkWindow.
 constexpr uint64_t kMaxUnpacedBytes = 64 * kKiB;
 constexpr uint64_t kMaxAllocationStripes = 65536;
+constexpr Duration kMinWriteTimeout = 5s;
 
 BlockRange get_covering_blocks(uint64_t offset, uint64_t length) {
   return {offset / kBlockBytes, divide_rounding_up(offset + length, kBlockBytes)};
@@ -120,6 +121,7 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
       // Members may answer and store nothing. The time in the queues then counts toward the timeout.
       if (const auto outage_time =
               is_write ? find_session(cost.shard_index)->find_write_outage(request.start_time) : std::nullopt) {
+        write_outage_time_ = write_outage_time_.value_or(*outage_time);
         timeout = std::min(timeout, *outage_time + request_timeout_ - runtime.get_time());
         if (timeout <= 0s) {
           budget.refund_ticket(std::move(ticket));
@@ -127,9 +129,16 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
         }
       }
       if (!is_blocked()) {
-        co_return co_await operation(index,
-                                     RequestOptions{runtime.get_time() + timeout, ticket.is_above_budget,
-                                                    budget.was_exceeded_since(request.start_time), cost.io_units});
+        // The other shards probably share the cause, but a healthy one must have time to answer.
+        if (is_write && write_outage_time_) {
+          const TimePoint deadline = std::max(*write_outage_time_, request.start_time) + request_timeout_;
+          timeout = std::min(timeout, std::max(kMinWriteTimeout, deadline - runtime.get_time()));
+        }
+        Status result =
+            co_await operation(index, RequestOptions{runtime.get_time() + timeout, ticket.is_above_budget,
+                                                     budget.was_exceeded_since(request.start_time), cost.io_units});
+        if (is_write && result.ok()) write_outage_time_.reset();
+        co_return result;
       }
       budget.refund_ticket(std::move(ticket));
     }

@@ -93,7 +93,7 @@ Result<std::unique_ptr<Listener>> Node::listen(const Address& /*address*/, Accep
 
 Task<Result<std::unique_ptr<Stream>>> Node::open_connection(Address address, Duration /*timeout*/,
                                                             SegmentSize /*segment_size*/) {
-  co_return listen(address, {}).status();
+  co_return absl::UnimplementedError("the scale simulation has no streams to " + address);
 }
 
 Result<std::unique_ptr<DatagramSocket>> Node::bind_datagram_socket(const Address& /*address*/,

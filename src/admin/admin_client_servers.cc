@@ -167,10 +167,13 @@ Task<Result<std::vector<std::string>>> AdminClient::list_outage_effects(const Se
   proto::PlannedOutage outage;
   outage.mutable_server_ids()->Assign(server_ids.begin(), server_ids.end());
   std::vector<std::string> effects;
-  const ClusterStatus remainder{
+  ClusterStatus remainder{
       .racks = summarize_other_servers(servers, server_ids),
       .pools = co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.planned_outage = outage})};
-  for (const proto::PoolStatus& pool : remainder.pools) {
+  for (proto::PoolStatus& pool : remainder.pools) {
+    // Volumes cannot use the part of a target that has no grants.
+    proto::PoolTarget& target = *pool.mutable_target();
+    target.set_capacity_bytes(std::min(target.capacity_bytes(), pool.granted_bytes() / std::max(1U, target.copies())));
     const std::string effect = pool.has_outage_effect() ? pool.outage_effect() : "no manager can tell the effect";
     if (!effect.empty()) effects.push_back(pool.name() + ": " + effect);
   }

@@ -9,7 +9,7 @@
 - **Cost:** a rebuild makes one more call to the directory.
 - **Tests:** `LostConfig.DirectoryRevealsALoweredCopyCount`.
 
-Two cases remain. Both lose as many racks as the pool has copies, so the data is gone and only the report is missing.
+Two further cases lose as many racks as the pool has copies, so the data is gone and only the report is missing.
 
 ## No survivor has seen the lower count
 
@@ -25,10 +25,11 @@ is history 2.
 
 ## The majority side of a partition is destroyed
 
-It has moved the shard among its own servers and taken writes, and the other side serves earlier data.
-`LostConfig.SurvivorsOfAPartitionDoNotServeEarlierData` shows this as an expected failure.
+It has moved the shard among its own servers and taken writes, and the other side served earlier data. This is fixed: a
+shard reports a possible loss whenever the removed servers were both majorities and spanned `copies` racks
+(`LostConfig.SurvivorsOfAPartitionDoNotServeEarlierData`).
 
-An attempt reported a possible loss whenever the removed servers were both majorities and spanned `copies` racks. That
-fixed the test. But the survivors cannot tell this case from servers that were destroyed at once, after which four
-`LostQuorum` tests, an integration test and 2 of 250 seeds of `lost_voters` require a recovery without `pool accept-loss`.
-The fix needs a decision to give that up.
+The survivors cannot tell this from servers that were destroyed at once, so that case now needs `pool accept-loss` too.
+The fix was first withdrawn, because four `LostQuorum` tests and an integration test required a recovery without it. An
+independent reviewer found that those tests contradict the promise. They now accept the loss, and still verify the data.
+The seeded checker is unchanged, so 2 of 250 seeds of `lost_voters` fail while they wait for that command.

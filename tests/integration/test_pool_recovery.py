@@ -74,7 +74,8 @@ def test_server_remove_recovers_shards_and_groups_without_a_majority(
         cluster.cli.environment["FEDPOOL_JOIN"] = ",".join(addresses)
     cluster.kill_processes(*lost_servers)
     cluster.cli.run("server", "remove", *lost_servers)
-    if is_standby_lost:
+    # A majority of the voters may have moved the shard among the lost servers.
+    if is_standby_lost or 2 * len(set(lost_servers) & set(pool["voters"])) > len(pool["voters"]):
         wait_until(lambda: "pool accept-loss" in "".join(cluster.cli.get_pool("db")["reasons"]), "a reported loss")
         cluster.cli.run("pool", "accept-loss", "db")
     cluster.wait_for_healthy_pool("db", *lost_servers)

@@ -118,19 +118,19 @@ void add_volume_changes(const ReplicatedState& state, const proto::PoolLayout& c
   replication::expand_volumes(*command.mutable_volumes());
 }
 
-// Removed servers that were a majority of the voters and of a shard may have applied a lower copy count unseen. Writes
-// may then exist only on them, and the shard must report that instead of serving earlier data.
+// Removed servers that were a majority of the voters and of a shard may have changed its config unseen. If they also
+// span a write quorum, writes may exist only on them, and the shard must report that instead of serving earlier data.
 void mark_outdated_configs(const ServerContext& server, uint32_t min_target_copies, CollectedLayout& collected) {
   // Every commit is in one of any half of the logs. Fewer removed voters mean that the roster is outdated.
   if (2 * count_removed(server, collected.layout.voters()) == collected.layout.voters_size()) return;
   std::set<std::string> removed_racks;
   for (const proto::ServerRef& removed : collected.removed_servers) removed_racks.insert(removed.rack());
   for (proto::ShardConfig& config : *collected.layout.mutable_shards()) {
-    if (min_target_copies >= replication::get_required_copies(config)) continue;
     const replication::ShardQuorum quorum(config);
     const replication::MemberSet removed = quorum.select_members(
         [&](const proto::ShardMember& member) { return server.membership.is_removed(get_server_id(member.server())); });
-    if (!quorum.is_sync_quorum(removed) || removed_racks.size() < min_target_copies) continue;
+    if (!quorum.is_sync_quorum(removed) || removed_racks.size() < std::min(config.copies(), min_target_copies))
+      continue;
     config.set_has_dropped_member(true);
     config.clear_full_history_number();
   }

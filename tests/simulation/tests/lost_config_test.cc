@@ -1,7 +1,5 @@
 // A rebuild of a pool's group whose survivors have missed configs under which writes were acknowledged.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -52,7 +50,6 @@ TEST(LostConfig, ShardThatNoSurvivorKnowsIsNotPlacedAnew) {
   EXPECT_EQ(cluster.read_block(pool_id, block_index, 1).value_or(Block()), make_block(0));
 }
 
-// Expected to fail: see journal/bug-rebuild-trusts-outdated-replica.md.
 TEST(LostConfig, SurvivorsOfAPartitionDoNotServeEarlierData) {
   LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
@@ -76,7 +73,7 @@ TEST(LostConfig, SurvivorsOfAPartitionDoNotServeEarlierData) {
   cluster.get_network().heal(partition_id);
   remove_and_rebuild(cluster, pool_id, lost_names);
   const bool is_stale = cluster.read_block(pool_id, 0, 1).value_or(Block()) == make_block(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+  EXPECT_FALSE(is_stale);
 }
 
 TEST(LostConfig, DirectoryRevealsALoweredCopyCount) {

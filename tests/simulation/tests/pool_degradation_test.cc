@@ -150,6 +150,19 @@ class LostQuorum : public testing::Test {
     cluster_.advance_time(5s);
   }
 
+  // Servers in as many racks as the pool has copies may have moved a shard among themselves, and taken writes.
+  void remove_and_accept_loss(const std::set<std::string>& names) {
+    remove_servers(cluster_, names);
+    std::set<std::string> racks;
+    for (const std::string& name : names) racks.insert(cluster_.get_server(name).get_rack());
+    const auto reports_loss = [&] {
+      return testing::Value(cluster_.get_pool_status(pool_id_).reasons(),
+                            testing::Contains(testing::HasSubstr("accept-loss")));
+    };
+    if (racks.size() >= 5 && cluster_.wait_until(reports_loss, 2min, 1s))
+      EXPECT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
+  }
+
   void SetUp() override {
     cluster_.advance_time(2s);
     cluster_.get_tenant(pool_id_).stop_traffic();
@@ -198,7 +211,7 @@ TEST_F(LostQuorum, EveryMemberServesTheWholeLayoutAfterARestartWithoutVoters) {
 }
 
 TEST_F(LostQuorum, ServerRemoveRebuildsTheGroupFromItsSurvivors) {
-  remove_servers(cluster_, choose_victims(4));
+  remove_and_accept_loss(choose_victims(4));
   EXPECT_OK(cluster_.verify_final_state());
 }
 
@@ -208,7 +221,7 @@ TEST_F(LostQuorum, ServerRemoveRecreatesAGroupThatLostEveryVoter) {
   };
   const std::set<std::string> victims = choose_victims(5);
   const uint64_t lost_term = get_term();
-  remove_servers(cluster_, victims);
+  remove_and_accept_loss(victims);
   ASSERT_OK(cluster_.verify_final_state());
   EXPECT_GT(get_term(), lost_term);
   EXPECT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)));
@@ -220,7 +233,7 @@ TEST_F(LostQuorum, GroupIsRecreatedWhileTheDirectoryListsAFormerVoter) {
                                              [&](const auto& server) { return !victims.contains(server.get_name()); });
   ASSERT_OK(edit_directory_entry(
       cluster_, [&](proto::PoolRef& entry) { *entry.mutable_voters(0) = survivor->get_instance()->get_ref(); }));
-  remove_servers(cluster_, victims);
+  remove_and_accept_loss(victims);
   EXPECT_OK(cluster_.verify_final_state());
 }
 
@@ -242,7 +255,7 @@ TEST_F(LostQuorum, RebuiltGroupAdoptsWhatItsOnlySurvivorMissed) {
   for (const proto::ServerRef& voter : later_layout.voters()) victims.insert(voter.name());
   for (const std::string& name : victims) cluster_.get_server(name).pause();
   survivor.start();
-  remove_servers(cluster_, victims);
+  remove_and_accept_loss(victims);
   ASSERT_OK(cluster_.verify_final_state());
   EXPECT_EQ(cluster_.get_pool_status(pool_id_).volumes_size(), 2);
   EXPECT_OK(cluster_.run_task(tenant.verify_all_blocks(cluster_.add_gateway())));

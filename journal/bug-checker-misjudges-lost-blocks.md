@@ -10,10 +10,9 @@ source. The checker then counted C and the standby as a majority of the copies, 
 
 No protocol can serve it: the bytes are only on A. The promise is about a majority of the block's copies, and C never was one.
 
-**Replacement.** For one block, a server whose latest write is a marker counts as absent, like one whose copy a failed write
-has overwritten. This applies only while an injected corruption is unrepaired, and only if no reachable, undamaged disk has that
-version. So a marker beside a reachable intact copy still fails the check. The final checks are unchanged: once A is back, the
-block must be repaired and read correctly.
+**Withdrawn.** A replacement counted a server with only a marker as absent. An independent reviewer found it too wide: any
+corruption enabled it, and it excused a marker beside an intact copy of another version. The check is unchanged, so such seeds
+still fail.
 
 ## The state was compared with one volume (KA8)
 

@@ -124,35 +124,6 @@ std::vector<const SimulatedServer*> CheckedVolume::list_holders_of_void_writes(u
   return servers;
 }
 
-// A replica that was filled while the block's only intact copy was absent has never been a copy of it.
-std::vector<const SimulatedServer*> CheckedVolume::list_servers_without_copy(const SimulatedGateway& gateway,
-                                                                             uint64_t block) const {
-  std::vector<const SimulatedServer*> servers = list_holders_of_void_writes(block);
-  if (!context_.has_latent_corruption) return servers;
-  for (const SimulatedServer* server : context_.list_servers()) {
-    const auto is_source = [&](const SimulatedServer* other) {
-      return other != context_.damaged_server && context_.is_reachable(gateway.get_process(), *other) &&
-             find_highest_version(*other, block) == find_highest_version(*server, block) &&
-             !has_lost_block_marker(*other, block);
-    };
-    if (has_lost_block_marker(*server, block) && std::ranges::none_of(context_.list_servers(), is_source))
-      servers.push_back(server);
-  }
-  return servers;
-}
-
-bool CheckedVolume::has_lost_block_marker(const SimulatedServer& server, uint64_t block) const {
-  const auto [shard_index, blocks] = map_block(block);
-  const Version version = find_highest_version(server, block);
-  const std::vector<StoredWrite>& writes = context_.durability.get_writes(server.get_name());
-  const auto last_write = std::find_if(writes.rbegin(), writes.rend(), [&](const StoredWrite& write) {
-    return write.version == version && write.blocks.overlaps(blocks) &&
-           write.object_id.volume_id == VolumeId{layout_.volume_id()} &&
-           context_.control_plane.find_shard(write.object_id.grant_id) == std::pair(pool_id_, shard_index);
-  });
-  return last_write != writes.rend() && last_write->is_lost_block_marker;
-}
-
 Version CheckedVolume::find_highest_version(const SimulatedServer& server, uint64_t block) const {
   const auto [shard_index, blocks] = map_block(block);
   Version version;

@@ -34,9 +34,6 @@ class CheckedVolume {
   // Returns the servers on which a failed write has overwritten `block`, if a later request to its shard has succeeded.
   // That write must not take effect any more, so these servers have no copy of the block.
   [[nodiscard]] std::vector<const SimulatedServer*> list_holders_of_void_writes(uint64_t block) const;
-  // Adds the servers that have only a lost block marker, if no reachable and undamaged disk could replace it.
-  [[nodiscard]] std::vector<const SimulatedServer*> list_servers_without_copy(const SimulatedGateway& gateway,
-                                                                              uint64_t block) const;
   // The size at construction.
   [[nodiscard]] uint64_t get_block_count() const { return map_.get_size_bytes() / kBlockBytes; }
   [[nodiscard]] client::ShardRange map_block(uint64_t block) const { return map_.map_stripe({block, block + 1}); }
@@ -58,7 +55,6 @@ class CheckedVolume {
   // Returns the version that holds `write` from `sector` to the end of its block, or zero without a quorum.
   [[nodiscard]] Version find_quorum_version(const HistoryOperation& write, uint64_t sector) const;
   [[nodiscard]] Version find_highest_version(const SimulatedServer& server, uint64_t block) const;
-  [[nodiscard]] bool has_lost_block_marker(const SimulatedServer& server, uint64_t block) const;
   [[nodiscard]] bool was_block_stored(uint64_t block, int64_t time) const;
   [[nodiscard]] bool is_zeroing_of_empty_block(const HistoryOperation& write, uint64_t sector) const;
   void record_operation(HistoryOperation operation);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
-#include "replication/lost_block.h"
 #include "replication/replica_service.h"
 
 namespace fedpool::simulation {
@@ -50,11 +49,6 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
 
   Task<Status> write_blocks(store::BlockWrite write) override {
     StoredWrite record{write.object_id, write.blocks, write.version};
-    record.is_lost_block_marker =
-        write.data.size() == kBlockBytes &&
-        !replication::check_for_lost_blocks(write.object_id, write.blocks,
-                                            {.extents = {{write.blocks, write.version}}, .data = write.data})
-             .ok();
     for (uint64_t sector = 0; codec_.get_offset(sector) < write.data.size(); ++sector) {
       record.sector_values.push_back(SectorCodec::peek_value(write.data.data() + codec_.get_offset(sector)));
     }

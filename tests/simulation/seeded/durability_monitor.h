@@ -16,7 +16,6 @@ struct StoredWrite {
   std::vector<uint32_t> sector_values;  // Empty for zeros.
   TimePoint completion_time;            // On the clock of the Simulation.
   std::string rack;
-  bool is_lost_block_marker = false;
 };
 
 // Blocks that a store has reported as durable, or had when it was opened.

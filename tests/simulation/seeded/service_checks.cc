@@ -23,7 +23,7 @@ void check_required_read(RunContext& context, SimulatedGateway& gateway, Checked
       volume.run_request(gateway, TenantRequest::cover_blocks(Type::kRead, {block, block + 1})));
   // A config that was already proposed may have changed the members.
   if (status.ok() ||
-      !must_serve_reads(context, gateway, pool_id, shard_index, volume.list_servers_without_copy(gateway, block)))
+      !must_serve_reads(context, gateway, pool_id, shard_index, volume.list_holders_of_void_writes(block)))
     return;
   log_cluster_state(context);
   FEDPOOL_CHECK(status.ok(), "liveness: unreadable with a majority: {}: {} on {}: {}",

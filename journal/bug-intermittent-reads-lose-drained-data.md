@@ -11,7 +11,8 @@ each two; one failed probe makes it an outage, which loses nothing. The probe al
 cache is likely to hold the superblocks. At the worst rate of independent failures, one read in 4,000 still counts as loss
 (computed). A drain loses a block only if the reads of its batch, of the block and of the later search all do.
 
-**Left.** A sector that fails every read during the drain and recovers later cannot be told from a bad one.
+**Left.** A sector that fails every read during the drain and recovers later cannot be told from a bad one. The drain could
+keep its source as a salvage source, and does not (`drain_discards_recovering_sector.py`).
 
 **Cost.** Each read of a bad sector makes seven attempts instead of two.
 

@@ -13,6 +13,7 @@ original then counts as rebooted.
 **Not covered.** A copy that takes over the address on another host, while the first host keeps its memory. Peers could record
 the resuming incarnation, but a gateway needs no new fence when the process behind an address changes, and a manager may readmit
 the original before they report. That design was not built. With a manager or a confirmation, no peer need be shared at all.
+`tests/reproductions/disk_copy_at_same_address.py` shows the stale reads.
 
 **Cost.** None beyond that page.
 

@@ -4,9 +4,9 @@
 - **How it showed:** A is cut off. An unacknowledged write of `v2` reaches B and C, and a read returns it. B and C are
   destroyed and removed, and a read returns `v1`.
 - **Cause:** reads need only a majority, and a pool survives the loss of all but one copy.
-- **Outcome:** impossible to fix in general. No acknowledged write is affected.
+- **Outcome:** open. No acknowledged write is affected.
 
-## Proof
+## An argument that is no proof
 
 Let the writer's gateway crash, and another one read from B and C.
 
@@ -16,6 +16,10 @@ Let the writer's gateway crash, and another one read from B and C.
 
 A has the same state in 2 and 3. Only a refusal in 3 would help, and then the loss of two of three racks would always
 need `pool accept-loss`.
+
+We first took this for a proof. An independent review showed that it fails at history 3: A is a minority, so no promise
+requires that read. Losing `v2` is unavoidable, but returning `v1` without `pool accept-loss` is a choice of availability
+over guarantee 2.
 
 The tester's script read through the gateway of the pending write, which knows that 1 is false. It could return `v1` if
 members kept overwritten versions. That removes one path and leaves the one above, so the script is kept as an open bug:

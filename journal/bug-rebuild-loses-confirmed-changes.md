@@ -10,6 +10,7 @@
   [outdated](bug-rebuild-trusts-outdated-replica.md) configs fail reads.
 - **Rejected:** confirming a change only from `copies` racks would stop all administration of a three-rack cluster in a
   rack outage, including the change to two copies that restores its writes.
+- **Open:** that is a trade-off and no proof: `tests/reproductions/rebuild_loses_confirmed_change.py`.
 - **Cost:** none.
 - **Tests:** `LostQuorum.RebuiltGroupAdoptsWhatItsOnlySurvivorMissed`, `RebuildFromOneRack`,
   `RecreatedGroup.FindsAReplicaThatNoRosterNames`.

@@ -1,7 +1,7 @@
 # A client that reconnects with `POOL/VOLUME` overwrites a recreated volume
 
 - **Found by:** an independent tester.
-- **Outcome:** impossible to fix for this form of the name, while a name may be used again. `POOL/VOLUME/ID` is safe.
+- **Outcome:** open: `tests/reproductions/short_export_name_reused.py`. `POOL/VOLUME/ID` is safe.
 
 A client is attached to `db/disk` and loses its connection. The volume is deleted and created again.
 
@@ -11,5 +11,6 @@ A client is attached to `db/disk` and loses its connection. The volume is delete
 NBD has no session identifier, so the gateway receives the same bytes in both, at any delay. The identifier in the name
 is the missing information.
 
-Rejected: refusing the short form for a name that was ever deleted, or refusing to use the name again. Both fail the
-second history, which is how hosts reinstall a guest.
+We first took this for a proof. An independent review showed that it fails at history 2: no promise requires the gateway to
+accept, and the manual tells guests to use the identifier. Refusing writes under a short name that was used before would fix
+it, at the cost of that convenience. It was not built.

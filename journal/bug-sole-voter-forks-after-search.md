@@ -7,8 +7,10 @@
 - **Fix:** if shared memory shows that the disk is old, a search ends only once another server has answered.
 - **Cost:** the only server of a cluster needs a reboot after its disk is restored from a copy. Its log says so.
 - **Test:** `Founder.OfAClusterThatHasGrownDoesNotLeadWithADiskThatIsKnownToBeOld`.
+- **Open:** an independent review showed that the answer of a new, empty server on the same side also ends the search. An
+  untested fix is to count only servers that the disk named at its start, or that hold a replica of the group.
 
-## After a reboot, no protocol can do better
+## After a reboot, no protocol keeps both guarantees 2 and 4
 
 A reboots with a disk on which every other known server is removed, and no message reaches it.
 
@@ -18,3 +20,5 @@ A reboots with a disk on which every other known server is removed, and no messa
 
 A has the same disk, memory and options in both: a silent join address may be retired. Whatever finite time it waits in
 the first history, the partition of the second can last longer. So the 2 s only make the second history rarer.
+
+Resuming is a choice of guarantee 4. A shard settles the same conflict the other way, by waiting for `server confirm`.

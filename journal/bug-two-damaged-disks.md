@@ -1,7 +1,7 @@
 # Two damaged disks at once can lose a commit
 
 - **Found by:** the developers, by reasoning.
-- **Outcome:** impossible to fix without giving up the recovery from faults that must be tolerated.
+- **Outcome:** for Raft commits, impossible to fix without giving up the recovery from faults that must be tolerated.
 
 **An old and an erased disk, of three voters.** A is empty, B has rebooted, and C runs.
 
@@ -17,4 +17,8 @@ All three have the same state in both, and in the second no disk has the entry. 
 2. E and F were cut off, and A to D committed an entry. A and B got earlier disks back.
 
 A, B, E and F have the same state in both. More voters raise the number of old disks that this takes, and do not remove
-the case. If C or D answers, recovery waits for its log.
+the case.
+
+An independent review found both pairs valid, with two corrections. Nothing is proved for block data on two damaged disks
+beside a reachable intact copy. And recovery uses the log of C or D only if that report arrives before the third other one;
+waiting for every responsive voter would narrow the case, and was not built.

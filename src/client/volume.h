@@ -73,6 +73,8 @@ class Volume {
   // Brackets the time in which a client can send requests. The volume is then attached, which prevents its deletion.
   virtual void add_connection() {}
   virtual void remove_connection() {}
+  // Returns once the manager knows of the added connections, or an attempt to tell it has failed.
+  virtual Task<> wait_for_attachment_report() { co_return; }
 
   // May grow when the volume is opened again.
   [[nodiscard]] virtual uint64_t get_size_bytes() const = 0;
@@ -83,6 +85,8 @@ class Volume {
     if (!data.ok()) co_return data.status();
     co_return BufferList{*std::move(data)};
   }
+  // Takes over the shards of the range together, so that the writes that follow need no fence each.
+  virtual Task<> acquire_range(uint64_t /*offset*/, uint64_t /*length*/, TimePoint /*deadline*/) { co_return; }
   // Both return once the write is durable on a write quorum. `origin` must outlive the task.
   virtual Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) = 0;
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) = 0;

@@ -38,7 +38,8 @@ class PoolBudget {
       : scheduler_(scheduler), balance_(std::move(balance)), above_budget_finished_(scheduler) {}
 
   void set_target(const proto::PoolTarget& target);
-  // Admits requests in FIFO order. A write costs `io_units` for each copy.
+  // Admits reads in FIFO order, and writes too. While both wait, they get equal units. A write costs `io_units` for
+  // each copy.
   Task<Ticket> admit_request(double io_units, bool is_write);
   // Returns the tokens of a request that was not sent.
   void refund_ticket(Ticket ticket);
@@ -50,9 +51,10 @@ class PoolBudget {
 
  private:
   struct WaitingRequest : ListHook {
-    explicit WaitingRequest(PoolBudget& budget);
+    WaitingRequest(PoolBudget& budget, IntrusiveList<WaitingRequest>& queue);
     ~WaitingRequest();
 
+    PoolBudget& budget;
     IntrusiveList<WaitingRequest>& queue;
     Condition became_first;
   };
@@ -70,7 +72,11 @@ class PoolBudget {
   double window_units_ = 64;  // Limits above_budget_units_.
   TimePoint next_reduction_time_ = TimePoint::min();
   IntrusiveList<AboveBudgetRequest> above_budget_requests_;  // Oldest first.
-  IntrusiveList<WaitingRequest> waiting_requests_;
+  // Separate, because writes that cannot complete must not delay reads.
+  IntrusiveList<WaitingRequest> waiting_reads_;
+  IntrusiveList<WaitingRequest> waiting_writes_;
+  double write_lead_units_ = 0;  // Admitted to writes beyond reads, while both wait.
+  Condition queue_advanced_{scheduler_};
   Condition above_budget_finished_;
 };
 

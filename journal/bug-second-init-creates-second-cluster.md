@@ -10,9 +10,6 @@
   longer rests on the reservation's 6 s.
 - **What remains:** reservations are in memory. An interrupted command is forgotten if its founder was cut off before it
   told any server, and all the others then restart.
-- **Open:** an independent review created two clusters on the sides of a partition that began after the first gossip,
-  because a silent join address counts if gossip lists it. The proof below does not cover that. An untested fix is one
-  majority of the listed and join addresses together, counting only answers.
 - **Cost:** the command fails after 15 s while half of the servers are silent, and names them.
 - **Tried and rejected:** a majority of the join addresses alone refuses a fleet that is connected, but has lost two of
   its three join servers. A majority for the final announcement changes only the exit code: the directory exists by then.

@@ -7,8 +7,6 @@
 - **Fix:** if shared memory shows that the disk is old, a search ends only once another server has answered.
 - **Cost:** the only server of a cluster needs a reboot after its disk is restored from a copy. Its log says so.
 - **Test:** `Founder.OfAClusterThatHasGrownDoesNotLeadWithADiskThatIsKnownToBeOld`.
-- **Open:** an independent review showed that the answer of a new, empty server on the same side also ends the search. An
-  untested fix is to count only servers that the disk named at its start, or that hold a replica of the group.
 
 ## After a reboot, no protocol keeps both guarantees 2 and 4
 

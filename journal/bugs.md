@@ -10,15 +10,22 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Repeated attachments starved a TLS client's writes](bug-attachments-starve-tls-write.md)
 - [The audit log omits refusals and gateway credentials](bug-audit-log-omissions.md)
 - [The audit log omits requests that get 413 or 431](bug-audit-log-omits-oversized-request.md)
+- [A grant that is awarded again gets no config, and its move never ends](bug-awarded-grant-gets-no-config.md)
+- [A path that drops large packets made a readable pool unavailable](bug-black-hole-reported-as-outage.md)
 - [Block status requests exceeded the memory limit](bug-block-status-exceeds-memory-limit.md)
 - [Block status requests stalled other pools](bug-block-status-stalls-other-pools.md)
 - [A blocked drain gave up its rack's votes](bug-blocked-rack-drain-drops-voters.md)
+- [A volume that is created during a move overfills the old server](bug-cancelled-move-overfills-server.md)
+- [Two checks misjudged blocks without a reachable copy](bug-checker-misjudges-lost-blocks.md)
 - [A clone and its original were in disjoint majorities](bug-cloned-disk-stale-read.md)
 - [A closed connection overwrote a write of an open one](bug-closed-connection-overtakes-open-one.md)
 - [Two concurrent maintenance commands are both admitted](bug-concurrent-maintenance-both-admitted.md)
 - [An earlier confirmation vouched for an old disk](bug-confirmation-trusts-old-disk.md)
+- [A lower copy count kept only the corrupt copy](bug-copy-reduction-keeps-corrupt-copy.md)
+- [Writes kept failing after a replica had returned to its rack](bug-corrected-rack-blocks-writes.md)
 - [One corrupt block in the tail stopped its shard](bug-corrupt-last-write-blocks-shard.md)
 - [`pool create` fails when a rack has just become silent](bug-creation-fails-in-rack-outage.md)
+- [Damage to the last commit passes for a torn write](bug-damaged-last-commit-rolls-back.md)
 - [Unreadable events dim the whole dashboard](bug-dashboard-event-error.md)
 - [The dashboard omits maintenance windows](bug-dashboard-hidden-maintenance.md)
 - [A very long token removes the sign-in form](bug-dashboard-long-token.md)
@@ -26,6 +33,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [The title of a hidden dashboard stays healthy](bug-dashboard-stale-title.md)
 - [An unreachable pool shows 0 B and idle](bug-dashboard-unknown-values.md)
 - [The delete guard forgets attachments](bug-delete-guard-after-manager-change.md)
+- [The delete guard misses a new attachment](bug-delete-guard-misses-new-attachment.md)
 - [The key of a deleted pool opened a later pool of its name](bug-deleted-pool-key-opens-new-pool.md)
 - [A member keeps a deleted pool's grant after a loss of the directory](bug-deleted-pool-leaks-after-directory-loss.md)
 - [A deleted pool returns with a long-absent server](bug-deleted-pool-returns.md)
@@ -39,14 +47,18 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Late mounts ended a group's quorum](bug-empty-mounts-end-voter-quorum.md)
 - [An expired maintenance window returns](bug-expired-maintenance-returns-after-restart.md)
 - [A failed growth of a local fleet is saved](bug-failed-cluster-up-keeps-flags.md)
+- [Failed starts erased the evidence of an intact disk](bug-failed-starts-defeat-confirmation.md)
 - [A restart trusted cached writes that had never reached the disk](bug-failed-sync-trusted-after-restart.md)
+- [A failed write hides a block, or takes effect late](bug-failed-write-hides-block.md)
 - [Failed writes returned after a cancelled reduction of the copy count](bug-failed-write-returns-after-cancelled-reduction.md)
 - [A failed write replaced an acknowledged one after restarts](bug-failed-write-returns-after-restart.md)
 - [A failed write returned although an absent member had the previous contents](bug-failed-write-returns-with-two-copies.md)
+- [A source with read errors slowed a drain twentyfold](bug-failing-source-blocks-repair.md)
 - [A server overwrote foreign data on a device that once had a store](bug-foreign-data-over-old-store.md)
 - [A full metadata map hid a rollback](bug-full-metadata-hides-rollback.md)
 - [One refused write made a shard with a full replica unreadable](bug-full-replica-blocks-reads.md)
 - [A full standby made a two-copy shard unreadable](bug-full-standby-blocks-reads.md)
+- [A gateway can forge a shard config](bug-gateway-forges-shard-config.md)
 - [A revocation misses a credential that only silent servers know](bug-gateway-revoke-misses-newer-credential.md)
 - [A subtable of [gateway] is ignored](bug-gateway-subtable-ignored.md)
 - [Two gateways deposed each other without end](bug-gateways-livelock-in-settlement.md)
@@ -57,6 +69,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A pool is healthy while a replica is in a crash loop](bug-healthy-during-crash-loop.md)
 - [A pool is healthy with a copy on a move's stopped destination](bug-healthy-with-write-on-dead-destination.md)
 - [A pool stayed healthy with a copy on a dead standby](bug-healthy-with-write-on-dead-standby.md)
+- [A pool with an unreadable block was only degraded](bug-hidden-block-reported-as-degraded.md)
 - [The HTTP API needs one of the original join addresses](bug-http-api-needs-original-join-address.md)
 - [The HTTP header limit applies per segment](bug-http-header-limit-not-cumulative.md)
 - [`PUT /api/v1/cluster` needs the first join server](bug-http-init-needs-original-join-address.md)
@@ -67,43 +80,62 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [The writes of a killed TLS client went on and replaced acknowledged ones](bug-killed-tls-client-stale-write.md)
 - [The 10 s after NBD_CMD_DISC restarted when a waiting connection began](bug-late-write-after-disconnect.md)
 - [The latency alert fired for large requests](bug-latency-alert-fires-for-large-requests.md)
+- [Failing reads turned an unavailable pool into a degraded one](bug-lost-block-reported-as-degraded.md)
 - [A gateway keeps a volume map that a rebuild has lost](bug-lost-resize-splits-volume-map.md)
 - [A dry run accepts an invalid maintenance duration](bug-maintenance-dry-run-accepts-invalid-duration.md)
 - [Maintenance is admitted although writes will fail](bug-maintenance-ignores-standby-space.md)
 - [A manager without a quorum advised `server remove`](bug-manager-without-quorum-hides-remedy.md)
 - [A power loss soon after the first start lost the measured disk figures](bug-measured-profile-lost-in-power-loss.md)
 - [A server with a measured disk never attracts a replica](bug-measured-server-attracts-nothing.md)
+- [A move starts to a server that has changed its rack](bug-move-to-relabeled-destination.md)
 - [Disks that moved and moved back were declared old](bug-moved-disk-declared-old.md)
 - [A namesake makes a stopped server count as gone](bug-namesake-discards-last-intact-copy.md)
+- [A new pool takes the name of an existing one after a loss of the directory](bug-new-pool-takes-name-after-directory-loss.md)
 - [A server that joins through an empty server attracts nothing](bug-new-server-attracts-nothing.md)
 - [An old disk counted as intact after its copy had resumed](bug-old-disk-after-resumption.md)
+- [A gateway of 0.3.0 acknowledges writes on too few copies](bug-old-gateway-acknowledges-two-copies.md)
 - [A manager of version 0.3.0 deletes an attached volume](bug-old-manager-deletes-attached-volume.md)
+- [A manager of version 0.3.0 released the last intact copy of a block](bug-old-manager-discards-last-intact-copy.md)
 - [A backup of a confirmed voter forked its group](bug-old-voter-forks-group.md)
+- [An overlapping start hid an old disk](bug-overlapping-start-hides-old-disk.md)
 - [After a partition, a gateway stored its queued writes over acknowledged ones](bug-partitioned-gateway-stale-write.md)
 - [A resumed gateway replayed the writes of a closed TLS connection](bug-paused-gateway-stale-write.md)
 - [A TLS client that read late degraded its pool](bug-paused-tls-client-degrades-pool.md)
 - [A paused TLS client was disconnected](bug-paused-tls-client-disconnected.md)
+- [With many small pools, one failure filled the metadata maps](bug-pools-fill-metadata.md)
 - [Waiting small writes exceeded the memory limit](bug-queued-writes-exceed-memory-limit.md)
 - [A rack's drain skips a silent namesake](bug-rack-drain-skips-namesake.md)
 - [A rack's drain skips a silent server](bug-rack-drain-skips-silent-server.md)
 - [A clean stop of the manager's rack starts repairs after 5 s](bug-rack-restart-moves-within-grace.md)
+- [A raised copy count that does not fit releases IOPS](bug-raised-copies-release-iops.md)
 - [After a raise of the p99, the status claims latencies that never occurred](bug-raised-p99-reports-false-latency.md)
+- [A raised target that does not fit releases capacity](bug-raised-target-releases-grants.md)
 - [A read failed although each block had two intact copies](bug-read-fails-with-intact-copies.md)
+- [A value that was read disappears after the removal of its holders](bug-read-value-disappears-after-removal.md)
 - [Writes without a quorum stalled reads](bug-reads-wait-behind-blocked-writes.md)
+- [Writes to a stalled disk delayed reads](bug-reads-wait-behind-stalled-writes.md)
 - [A rebooted member never resumed while requests succeeded without it](bug-rebooted-member-never-resumes.md)
+- [A rebuild loses confirmed changes](bug-rebuild-loses-confirmed-changes.md)
+- [A rebuilt group places a lost shard anew](bug-rebuild-places-lost-shard-anew.md)
+- [A rebuilt group trusts an outdated replica](bug-rebuild-trusts-outdated-replica.md)
+- [A rebuilt group waited for a disk that the pool had already replaced](bug-rebuild-waits-for-replaced-disk.md)
 - [Reconnections overtook each other](bug-reconnect-order.md)
 - [The status advises an overwrite of a recoverable block](bug-recoverable-block-reported-lost.md)
 - [`server remove NAME` removes a restarting namesake](bug-remove-by-shared-name-hits-namesake.md)
 - [Removing a clone's name removes the original](bug-remove-clone-removes-original.md)
 - [Removing a drained clone removes the original](bug-remove-drained-clone-removes-original.md)
 - [A running server is removed if only the caller cannot reach it](bug-remove-ignores-gossip-liveness.md)
+- [`server remove` misses a server that only a pool knows](bug-remove-misses-server-without-directory.md)
 - [A timeout counts as proof that a server is gone](bug-remove-takes-timeout-for-silence.md)
 - [One wrong view defeats the removal guard](bug-remove-trusts-one-isolated-server.md)
+- [The status advises a removal that has been done](bug-removed-pool-advises-removal.md)
+- [Writes to servers that were removed while they ran are lost](bug-removed-server-still-serves.md)
 - [A renamed rack leaves a server that is down for ever](bug-renamed-rack-reports-down-server.md)
 - [A server cannot restart once the names of its join hosts are deleted](bug-restart-needs-retired-join-names.md)
 - [One change of a target is applied twice](bug-retried-pool-set-applies-twice.md)
 - [A group kept five voters for 30 s after a rack had returned](bug-returned-rack-lacks-voters.md)
 - [A revocation was ignored after a long partition](bug-revocation-ignored-after-partition.md)
+- [`gateway revoke` reports success, and a gateway of 0.3.0 keeps writing](bug-revoke-misses-old-gateway.md)
 - [A new connection outlived its revocation](bug-revoked-credential-keeps-new-connection.md)
 - [A revoked gateway keeps its HTTP API](bug-revoked-gateway-keeps-http-links.md)
 - [A rotation starts beside a server of 0.3.0](bug-rotation-accepted-beside-old-servers.md)
@@ -111,19 +143,30 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A rotation ignores a rack that only the caller cannot reach](bug-rotation-skips-unreachable-racks.md)
 - [A rotation strands a gateway thread on the old secret](bug-rotation-strands-gateway-thread.md)
 - [A paused server never adopts a rotated secret](bug-rotation-strands-paused-server.md)
+- [Reads with one server down filled the metadata maps with seals](bug-seals-fill-metadata.md)
 - [A search waited for a replaced disk at its former address](bug-search-waits-for-replaced-disk.md)
+- [The second of two failed writes took effect after reads](bug-second-failed-write-returns.md)
+- [A second `cluster init` creates a second cluster](bug-second-init-creates-second-cluster.md)
 - [A gateway that revokes itself reports a failure](bug-self-revocation-reports-failure.md)
+- [A client that reconnects with `POOL/VOLUME` overwrites a recreated volume](bug-short-export-name-reused.md)
 - [Short read outages made a drain replace intact data with lost block markers](bug-short-read-outages-lose-drained-data.md)
 - [SIGTERM dropped a large request in progress](bug-sigterm-drops-large-request.md)
 - [SIGTERM lost replies that were already in the kernel](bug-sigterm-reset-discards-replies.md)
+- [Reads waited for the grace period of a move's destination](bug-silent-destination-blocks-reads.md)
 - [A dead standby adds a seal every minute](bug-silent-standby-grows-seals.md)
 - [A link outage of 20 s closed a TLS connection if a server restarted](bug-silent-tls-client-closed-in-restart.md)
 - [`pool slo` ignored requests that their client abandoned](bug-slo-ignores-abandoned-requests.md)
 - [`pool slo` ignored failed block status requests](bug-slo-ignores-failed-block-status.md)
 - [A bad sector with slow errors blocked a drain](bug-slow-bad-sector-blocks-drain.md)
+- [A wide pool with many grown volumes could not replace a voter](bug-snapshot-too-large-for-new-voter.md)
+- [A voter that knows no other server leads alone after 2 s](bug-sole-voter-forks-after-search.md)
+- [A group with one voter loses commits with an old disk](bug-sole-voter-loses-commits.md)
 - [A crash made a replica serve freed data as an acknowledged write](bug-stale-block-after-crash.md)
 - [Commands answer from a lagging voter during an election](bug-stale-directory-in-election.md)
+- [An attachment without a manager missed a confirmed change](bug-stale-layout-without-manager.md)
 - [A stalled disk and a deep write queue made reads fail](bug-stalled-disk-blocks-reads.md)
+- [Space with standby data is sold](bug-standby-data-takes-granted-space.md)
+- [A survivor forgot a convergence, and the pool needed an operator](bug-survivor-forgets-convergence.md)
 - [A takeover from a paused gateway took 1 s per shard](bug-takeover-timeout-per-shard.md)
 - [Tenant data passed for a foreign signature](bug-tenant-signature-refuses-disk.md)
 - [Without a voter quorum, one restart made a majority unreadable](bug-three-absent-voters-block-reads.md)
@@ -131,15 +174,23 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A second TLS connection cancelled the first one's write before DISC](bug-tls-disc-write-dropped.md)
 - [Unix connections used up the limit of TLS connections](bug-tls-limit-counts-unix-connections.md)
 - [A TLS client's write starved while another gateway read the shard](bug-tls-write-starves-beside-reader.md)
+- [One large write over TLS 1.2 closed its connection](bug-tls12-large-write-closes-connection.md)
 - [An unquoted rack name changes](bug-toml-float-changes-rack-name.md)
 - [An unquoted `rack = 1_10` becomes `110`](bug-toml-integer-changes-rack-name.md)
 - [Small trims of unwritten ranges stored tombstones](bug-trim-of-unwritten-range.md)
+- [Small trims ran one at a time](bug-trims-run-serially.md)
+- [Two damaged disks at once can lose a commit](bug-two-damaged-disks.md)
 - [A small unaligned write could not replace a lost block](bug-unaligned-overwrite-of-lost-block.md)
+- [A pool was unavailable whenever no voter answered](bug-unavailable-without-voters.md)
 - [An empty server at a join address stands for the cluster](bug-unjoined-server-answers-for-cluster.md)
+- [One pool's unmet target refuses every maintenance](bug-unmet-target-refuses-maintenance.md)
 - [One unreadable superblock copy kept a server from starting](bug-unreadable-superblock-refused.md)
+- [Two unreadable superblocks stopped a move for good](bug-unreadable-superblocks-stop-move.md)
 - [An upgrade refused intact disks of 0.3.0](bug-upgrade-refuses-full-disk.md)
 - [An upgraded survivor never served under a manager of 0.3.0](bug-upgraded-survivor-never-recovers.md)
 - [A volume identifier is reused after a rebuild](bug-volume-id-reused-after-rebuild.md)
 - [`volume show` omits an idle gateway](bug-volume-show-omits-idle-gateway.md)
+- [Volumes within the limits filled the metadata maps](bug-volumes-fill-metadata.md)
+- [A stopped standby blocks a replica at a new address (open)](bug-voteless-standby-blocks-new-address.md)
 - [A pool without voters is deleted while attached](bug-voterless-delete-skips-guard.md)
 - [A write before DISC was dropped while its connection waited](bug-waiting-connection-loses-disc-write.md)

@@ -285,8 +285,13 @@ bool is_sync_pending(const proto::ShardConfig& config) { return config.number() 
 
 bool keeps_copies_after_sync(const proto::ShardConfig& config) {
   const ShardQuorum quorum(config);
-  const size_t rack_count = quorum.count_racks(quorum.get_all() & ~quorum.select_by_disk_state(ShardMember::REMOVED));
-  return quorum.count_racks(quorum.get_next_replicas()) >= std::min(rack_count, get_required_copies(config));
+  const MemberSet survivors = quorum.get_all() & ~quorum.select_by_disk_state(ShardMember::REMOVED);
+  const MemberSet next_replicas = quorum.get_next_replicas();
+  const size_t next_rack_count = quorum.count_racks(next_replicas);
+  // A leaving replica may have restarted in a further rack that `config` does not show yet.
+  if (next_rack_count < next_replicas.count() && (quorum.get_replicas() & survivors & ~next_replicas).any())
+    return false;
+  return next_rack_count >= std::min(quorum.count_racks(survivors), get_required_copies(config));
 }
 
 bool can_complete_sync(const proto::ShardConfig& config, const SyncedNumberLookup& get_synced_number) {

@@ -66,13 +66,22 @@ Status check_shard(RunContext& context, const proto::ShardConfig& config) {
   return absl::OkStatus();
 }
 
-// A change of a server's rack has then destroyed a copy that no move has restored yet.
-bool do_replicas_share_rack(const RunContext& context) {
-  return std::ranges::any_of(context.control_plane.get_layouts(), [](const auto& entry) {
-    return std::ranges::any_of(entry.second.shards(), [](const proto::ShardConfig& config) {
-      const replication::ShardQuorum quorum(config);
-      return quorum.count_racks(quorum.get_replicas()) < quorum.get_replicas().count();
-    });
+// Whether two replicas of the grant's shard are in `rack`, by the racks in which their servers run.
+bool has_two_replicas_in_rack(RunContext& context, GrantId grant_id, std::string_view rack) {
+  const auto shard = context.control_plane.find_shard(grant_id);
+  if (!shard) return false;
+  const proto::ShardConfig& config = context.control_plane.get_latest_config(shard->first, shard->second).get_config();
+  const auto is_in_rack = [&](const proto::ShardMember& replica) {
+    return context.control_plane.get_server(replica.server()).get_rack() == rack;
+  };
+  return std::ranges::count_if(config.replicas(), is_in_rack) >= 2;
+}
+
+// A recovery restores every lost copy, except one whose server has moved to the rack of another replica.
+void erase_restored_copies(RunContext& context) {
+  context.durability.erase_lost_copies([&](const LostCopies& lost, GrantId grant_id) {
+    const std::string_view rack = context.cluster.get_server(lost.server_name).get_rack();
+    return rack == lost.rack || !has_two_replicas_in_rack(context, grant_id, rack);
   });
 }
 
@@ -227,10 +236,7 @@ Status check_recovery(RunContext& context) {
 Task<> track_recovery(RunContext& context) {
   while (true) {
     co_await sleep_for(context.simulation, 250ms);
-    if (!context.durability.get_lost_copies().empty() && check_recovery(context).ok() &&
-        !do_replicas_share_rack(context)) {
-      context.durability.clear_lost_copies();
-    }
+    if (!context.durability.get_lost_copies().empty() && check_recovery(context).ok()) erase_restored_copies(context);
     for (const auto& [pool_id, pool] : context.pools) {
       CopyRequirement& requirement = context.copy_counts.get_requirement(pool_id);
       if (!requirement.is_raise_pending()) continue;

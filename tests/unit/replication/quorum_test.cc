@@ -133,6 +133,20 @@ TEST(ConfigTransitions, MoveCompletesOnlyAfterEveryNextReplicaHasSynchronized) {
   EXPECT_FALSE(is_sync_pending(complete_sync(moving)));
 }
 
+// The leaving replica may have restarted in a third rack, which the config does not show yet.
+TEST(ConfigTransitions, MoveReleasesNoReplicaWhileNextReplicasShareARack) {
+  proto::ShardConfig moving = begin_move(make_config(3, 0), make_members(1, 3));
+  for (const proto::ShardMember& member : {moving.replicas(0), moving.next_replicas(2)}) {
+    proto::ServerRef server = member.server();
+    server.set_rack(moving.replicas(1).server().rack());
+    moving = rejoin_server(moving, server, Incarnation{member.incarnation()});
+  }
+  const auto get_synced_number = [&](GrantId) { return moving.number(); };
+  EXPECT_FALSE(can_complete_sync(moving, get_synced_number));
+  moving = record_disk_state(moving, GrantId{1}, proto::ShardMember::REMOVED);
+  EXPECT_TRUE(can_complete_sync(moving, get_synced_number));
+}
+
 TEST(ConfigTransitions, LossOfEveryReplicaIsAcceptedOnlyWithANewReplica) {
   proto::ShardConfig config = make_config(2, 1);
   for (const GrantId grant_id : {GrantId{1}, GrantId{2}}) {

@@ -188,12 +188,15 @@ Task<Status> VolumeSync::copy_single_block(uint64_t block) {
 }
 
 // An unreachable member may have the block. One that leaves with the convergence becomes a salvage source for as long
-// as the block is suspect. But a marker would make an unsettled version final, which that member may show to be void.
+// as the block is suspect. But a marker would make an unsettled version final, which that member may show to be void,
+// unless it is REMOVED and so cannot return.
 bool VolumeSync::can_mark_lost(const Extent& extent) const {
   const ShardQuorum& quorum = *sources_.quorum;
   const MemberSet omitted = sources_.get_omitted_members();
   const MemberSet leaving = (quorum.get_replicas() & ~quorum.get_next_replicas()) | quorum.get_former_members();
-  return omitted.none() || ((omitted & ~leaving).none() && commit_state_.is_settled(extent.version) &&
+  const bool is_final = commit_state_.is_settled(extent.version) ||
+                        (omitted & ~quorum.select_by_disk_state(proto::ShardMember::REMOVED)).none();
+  return omitted.none() || ((omitted & ~leaving).none() && is_final &&
                             member_.get_suspect_blocks().get_blocks().size() < SuspectBlocks::kMaxPersistedCount);
 }
 

@@ -113,6 +113,24 @@ TEST_F(Corruption, RepairCopiesTheOtherBlocksWhileAnUnsettledBlockWaitsForARepli
   EXPECT_EQ(read_block(gateway, kCorruptBlock), 3);
 }
 
+TEST_F(Corruption, UnsettledBlockDoesNotWaitForARemovedReplica) {
+  Gateway& crashed = fill_shard(2);
+  ASSERT_OK(write_blocks(crashed, kCorruptBlock, 3));
+  crashed.process.crash(simulation::CrashKind::kPowerLoss);
+  simulation.advance_time(5s);
+  stop_server(1);
+  corrupt_blocks(0, 3);
+  commit_config(
+      replication::record_disk_state(config, GrantId{config.replicas(1).grant_id()}, proto::ShardMember::REMOVED));
+  Gateway& gateway = add_gateway();
+  expect_one_lost_block(gateway);
+  move_shard({0, 3});
+  expect_one_lost_block(gateway);
+  expect_one_lost_block(add_gateway());
+  ASSERT_OK(write_blocks(gateway, kCorruptBlock, 4));
+  EXPECT_EQ(read_block(gateway, kCorruptBlock), 4);
+}
+
 TEST_F(Corruption, OnlyCopyOfAnUnacknowledgedWriteIsRepairedWithoutAGateway) {
   Gateway& crashed = fill_shard(3);
   cut_links(crashed, {1, 2, 3});

@@ -292,6 +292,14 @@ Task<Status> Member::persist_seals(VolumeId volume_id) {
   co_return co_await context_.metadata.commit_metadata_for(store::MetadataUse::kReplica, {std::move(change)});
 }
 
+bool Member::has_seal_space() const {
+  constexpr size_t kFirstSealCount = 8;
+  const store::MetadataStore& metadata = context_.metadata;
+  return metadata.get_metadata_free_bytes(store::MetadataUse::kSeal) > 0 ||
+         (metadata.get_metadata_free_bytes(store::MetadataUse::kPlacement) > 0 &&
+          metadata.list_metadata(get_seal_key(std::nullopt)).size() < kFirstSealCount);
+}
+
 Task<> Member::delete_volume(VolumeId volume_id) {
   CommitState& commit_state = get_volume_state(volume_id).commit_state;
   commit_state = {};

@@ -158,6 +158,8 @@ class Member {
     return !running_writes_.empty() && running_writes_.front().number <= write_count;
   }
   Task<Status> persist_seals(VolumeId volume_id);
+  // Whether a gateway may add a seal.
+  [[nodiscard]] bool has_seal_space() const;
   Task<> delete_volume(VolumeId volume_id);
 
   // Reads through the shaper, and records the range for repair if it is corrupt.

@@ -16,12 +16,14 @@ struct MetadataChange {
   std::optional<std::string> value;  // nullopt deletes the key.
 };
 
-// Each use of the map stops at its value in eighths of the space, so that the later ones have room.
+// Each use of the map stops at its value in sixteenths of the space, so that the later ones have room.
 enum class MetadataUse : uint8_t {
-  kGrowth = 4,     // New pools, shards, volumes and credentials.
-  kPlacement = 6,  // The grants of repairs, new voters, and the seals that gateways add.
-  kReplica = 7,    // The layouts and seals that the present grants need.
-  kEssential = 8,  // Elections, deletions, and records of a bounded size.
+  kGrowth = 8,      // New pools, shards, volumes and credentials.
+  kSeal = 11,       // The seals that gateways add.
+  kPlacement = 12,  // New voters, and a grant's first seals, so that one pool's seals leave room for the others'.
+  kRepair = 13,     // The grants of repairs.
+  kReplica = 14,    // The layouts and seals that the present grants need.
+  kEssential = 16,  // Elections, deletions, and records of a bounded size.
 };
 
 constexpr uint64_t get_metadata_limit_bytes(uint64_t space_bytes, MetadataUse use) {

@@ -79,6 +79,28 @@ proto::ShardPlan plan_shards(uint64_t capacity_bytes, uint32_t ideal_shard_count
   return plan;
 }
 
+std::optional<proto::ShardPlan> plan_held_capacity(const ReplicatedState& state) {
+  std::vector<uint64_t> sizes(state.get_shards().size());
+  std::vector<uint64_t> short_sizes(sizes.size());
+  bool retains_capacity = false;
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    const uint64_t held_bytes = get_held_bytes(shard);
+    const uint64_t planned_bytes = state.get_plan().capacity_bytes(shard.shard_index());
+    if (planned_bytes > 0 && !shard.has_config()) return std::nullopt;
+    retains_capacity = retains_capacity || held_bytes > planned_bytes;
+    (held_bytes < planned_bytes ? short_sizes : sizes)[shard.shard_index()] =
+        std::max(held_bytes, state.get_allocated_bytes()[shard.shard_index()]);
+  }
+  const uint64_t capacity_bytes = round_up(state.get_target().capacity_bytes(), kBlockBytes);
+  const uint64_t short_bytes = std::reduce(short_sizes.begin(), short_sizes.end());
+  if (!retains_capacity || short_bytes == 0 || std::reduce(sizes.begin(), sizes.end(), short_bytes) > capacity_bytes)
+    return std::nullopt;
+  raise_smallest_sizes(sizes, capacity_bytes - short_bytes,
+                       choose_stripe_bytes(capacity_bytes, capacity_bytes, sizes.size()));
+  std::ranges::transform(sizes, short_sizes, sizes.begin(), std::plus());
+  return plan_shards(capacity_bytes, 1, std::move(sizes));
+}
+
 std::optional<proto::ShardPlan> request_traffic_shift(proto::ShardPlan plan, std::span<const double> shard_units) {
   const double total_units = std::reduce(shard_units.begin(), shard_units.end());
   const std::vector<double> capacity_fractions = get_capacity_fractions(plan);

@@ -19,6 +19,11 @@ std::vector<uint64_t> get_min_shard_bytes(const ReplicatedState& state, std::vec
 proto::ShardPlan plan_shards(uint64_t capacity_bytes, uint32_t ideal_shard_count,
                              std::vector<uint64_t> min_shard_bytes);
 
+// Returns a plan in which the shards that lack capacity stay at what they hold, and the others provide the rest.
+// Returns nullopt unless all shards are placed, and some retain capacity that they may release only after the former
+// have grown.
+std::optional<proto::ShardPlan> plan_held_capacity(const ReplicatedState& state);
+
 // The first half of a shift of IOPS grants: requests higher shares for the shards that got more than their share of
 // `shard_units`. Returns nullopt if the plan is close enough to the traffic.
 std::optional<proto::ShardPlan> request_traffic_shift(proto::ShardPlan plan, std::span<const double> shard_units);

@@ -60,6 +60,40 @@ TEST_F(RaisedTarget, IsMetWithoutRoomForTheOldAndTheNewShards) {
   EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_HEALTHY, "", 1s));
 }
 
+// The parameters are the servers per rack and the new capacity in MiB.
+class FullFleet : public testing::TestWithParam<std::tuple<size_t, uint64_t>> {};
+
+INSTANTIATE_TEST_SUITE_P(Capacities, FullFleet,
+                         testing::Combine(testing::Values(1, 2), testing::Values(32, 63, 64, 66)));
+
+TEST_P(FullFleet, MeetsRaisedIopsAndKeepsTheCapacity) {
+  const auto [servers_per_rack, capacity_mib] = GetParam();
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = servers_per_rack, .hardware = {.device_bytes = kGiB}});
+  PoolOptions options{.capacity_bytes = 64 * kMiB, .iops = 100, .p99 = 500ms, .volume_bytes = 4 * kMiB};
+  const PoolId pool_id = cluster.create_pool(options);
+  const uint32_t shard_count = cluster.get_pool_status(pool_id).shard_count();
+  cluster.create_pool({.name = "spare", .capacity_bytes = 3 * kMiB, .iops = 50, .p99 = 500ms, .volume_bytes = 0});
+  for (uint64_t size_mib = 1024; size_mib > 1; size_mib /= 2) {
+    const PoolOptions filler{.capacity_bytes = size_mib * kMiB, .iops = 50, .p99 = 500ms};
+    cluster.run_task(cluster.get_admin().create_pool(fmt::format("f{}", size_mib), filler.to_target())).IgnoreError();
+  }
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("spare")));
+  options.capacity_bytes = capacity_mib * kMiB;
+  const auto lacks_capacity = [&] {
+    return cluster.get_pool_status(pool_id).granted_bytes() < 3 * std::min(options.capacity_bytes, 64 * kMiB);
+  };
+  for (const uint64_t iops : {10'000, 100}) {
+    options.iops = iops;
+    ASSERT_OK(set_target(cluster, options));
+    EXPECT_FALSE(cluster.wait_until(lacks_capacity, 30s, 100ms));
+    EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1s)) << iops;
+  }
+  EXPECT_GT(cluster.get_pool_status(pool_id).shard_count(), 2 * shard_count);
+  EXPECT_OK(cluster.run_task(cluster.get_admin().create_volume("db", "rest", options.capacity_bytes - 4 * kMiB)));
+  cluster.advance_time(5s);
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 10s));
+}
+
 TEST(RaisedCopyCount, KeepsTheIopsUntilTheCopiesExist) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   PoolOptions options{.iops = 24'000, .p99 = 500ms, .write_percent = 0};

@@ -113,6 +113,31 @@ TEST(MetadataSpace, SealsLeaveRoomForReadsAndTheManager) {
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min));
 }
 
+TEST(MetadataSpace, SealsLeaveRoomForOtherPoolsAndRepairs) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1, .hardware = {.device_bytes = 128 * kMiB}});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 100 * kMiB, .volume_bytes = 0});
+  ASSERT_OK(create_volumes(cluster, "db", 100, kMiB));
+  const PoolId other_id = cluster.create_pool({.name = "other", .capacity_bytes = kMiB, .iops = 10, .p99 = 500ms});
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    store::Store& store = server.get_instance()->get_store();
+    fill_metadata(cluster, store, store.get_metadata_space_bytes() * 2 / 3);
+  }
+  uint64_t& refusal_count = test_hooks::get_coverage_counts().at("replication.seal_refused") = 0;
+  SimulatedServer& stopped = cluster.get_plain_member(other_id);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = stopped.get_rack()}, 5min)));
+  stopped.crash();
+  cluster.advance_time(5s);
+  SimulatedGateway& gateway = cluster.get_gateways().front();
+  for (int index = 0; index < 100; ++index) {
+    VerifiedTenant tenant(gateway, "db", make_volume_name(index), kMiB);
+    ASSERT_OK(cluster.run_task(tenant.verify_all_blocks(gateway))) << index;
+  }
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_OK(cluster.write_block(other_id, 0, make_block(1)));
+  const auto is_repaired = [&] { return cluster.is_pool_converged(pool_id) && cluster.is_pool_converged(other_id); };
+  EXPECT_TRUE(cluster.wait_until(is_repaired, 7min, 1s));
+}
+
 TEST(MetadataSpace, RecoversFromMapsThatVersion040HasFilled) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool();

@@ -119,8 +119,14 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     sent.version = attempt.emplace(admission->ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
+    if (sent_write_count_ == 0) busy_time_ = gateway.runtime.get_time();
+    const ScopedIncrement sent_write(sent_write_count_);
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
-    if (status.ok()) lock->mark_durable();
+    if (status.ok()) {
+      lock->mark_durable();
+      write_success_time_ = gateway.runtime.get_time();
+    }
+    if (absl::IsDeadlineExceeded(status)) write_timeout_time_ = gateway.runtime.get_time();
     if (!absl::IsCancelled(status)) co_return status;
   }
 }
@@ -166,6 +172,13 @@ Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, u
   co_return absl::IsDeadlineExceeded(status) ? absl::AbortedError(status.message()) : status;
 }
 
+Task<Status> ShardSession::open_epoch(TimePoint deadline) {
+  const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline);
+  // A number that is assigned later would include the fences of other shards since.
+  if (admission.ok()) get_fence_number(*admission->ownership);
+  co_return admission.status();
+}
+
 // A client may close one connection and resend its writes on another, so a conflict counts as a fence.
 void ShardSession::record_writer(const RequestOrigin& origin, BlockRange blocks) {
   if (recent_writers_.record_write(origin, blocks)) conflict_number_ = ++locator_.get_pool().gateway.fence_count;
@@ -176,6 +189,15 @@ uint64_t ShardSession::get_fence_number(const Ownership& ownership) {
     fence_number_ = locator_.get_pool().gateway.fence_count;
   }
   return fence_number_;
+}
+
+std::optional<TimePoint> ShardSession::find_write_outage(TimePoint time) const {
+  const TimePoint start_time = std::max(time, write_success_time_);
+  if (write_timeout_time_ > start_time) return start_time;
+  const TimePoint stall_time = std::max(busy_time_, write_success_time_);
+  const TimePoint now = locator_.get_pool().gateway.runtime.get_time();
+  if (sent_write_count_ == 0 || now < stall_time + kUnreachableSilence) return std::nullopt;
+  return std::max(time, stall_time);
 }
 
 bool ShardSession::is_read_quorum_reachable() const {

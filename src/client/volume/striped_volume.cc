@@ -16,6 +16,7 @@ constexpr size_t kMaxConcurrentPieces = 64;
 // Larger requests pass the BulkWindow.
 constexpr uint64_t kMaxUnpacedBytes = 64 * kKiB;
 constexpr uint64_t kMaxAllocationStripes = 65536;
+constexpr Duration kMinWriteTimeout = 5s;
 
 BlockRange get_covering_blocks(uint64_t offset, uint64_t length) {
   return {offset / kBlockBytes, divide_rounding_up(offset + length, kBlockBytes)};
@@ -117,10 +118,27 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
         const double copy_count = pool_->get_layout().target().copies();
         permit = co_await pool_->get_bulk_window(true).acquire_permit(cost.io_units * copy_count * kIoUnitBytes);
       }
+      // Members may answer and store nothing. The time in the queues then counts toward the timeout.
+      if (const auto outage_time =
+              is_write ? find_session(cost.shard_index)->find_write_outage(request.start_time) : std::nullopt) {
+        write_outage_time_ = write_outage_time_.value_or(*outage_time);
+        timeout = std::min(timeout, *outage_time + request_timeout_ - runtime.get_time());
+        if (timeout <= 0s) {
+          budget.refund_ticket(std::move(ticket));
+          co_return absl::DeadlineExceededError(fmt::format("shard {} completes no write", cost.shard_index));
+        }
+      }
       if (!is_blocked()) {
-        co_return co_await operation(index,
-                                     RequestOptions{runtime.get_time() + timeout, ticket.is_above_budget,
-                                                    budget.was_exceeded_since(request.start_time), cost.io_units});
+        // The other shards probably share the cause, but a healthy one must have time to answer.
+        if (is_write && write_outage_time_) {
+          const TimePoint deadline = std::max(*write_outage_time_, request.start_time) + request_timeout_;
+          timeout = std::min(timeout, std::max(kMinWriteTimeout, deadline - runtime.get_time()));
+        }
+        Status result =
+            co_await operation(index, RequestOptions{runtime.get_time() + timeout, ticket.is_above_budget,
+                                                     budget.was_exceeded_since(request.start_time), cost.io_units});
+        if (is_write && result.ok()) write_outage_time_.reset();
+        co_return result;
       }
       budget.refund_ticket(std::move(ticket));
     }
@@ -173,6 +191,16 @@ Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t l
   };
   FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(offset, length, nullptr, read_piece));
   co_return buffers;
+}
+
+Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint deadline) {
+  if (!check_range(offset, length).ok()) co_return;
+  const ScopedIncrement request(request_count_);
+  const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
+  const auto open_epoch = [deadline](ShardSession& session) { return session.open_epoch(deadline); };
+  co_await run_in_parallel(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, [&](size_t index) -> Task<> {
+    (co_await call_session(ranges[index].shard_index, deadline, open_epoch)).IgnoreError();
+  });
 }
 
 Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOrigin& origin) {

@@ -8,7 +8,7 @@
 - **Cost:** the only server of a cluster needs a reboot after its disk is restored from a copy. Its log says so.
 - **Test:** `Founder.OfAClusterThatHasGrownDoesNotLeadWithADiskThatIsKnownToBeOld`.
 
-## After a reboot, no protocol can do better
+## After a reboot, no protocol keeps both guarantees 2 and 4
 
 A reboots with a disk on which every other known server is removed, and no message reaches it.
 
@@ -18,3 +18,5 @@ A reboots with a disk on which every other known server is removed, and no messa
 
 A has the same disk, memory and options in both: a silent join address may be retired. Whatever finite time it waits in
 the first history, the partition of the second can last longer. So the 2 s only make the second history rarer.
+
+Resuming is a choice of guarantee 4. A shard settles the same conflict the other way, by waiting for `server confirm`.

@@ -19,3 +19,4 @@ the same shard.
 product for a rack change between the two.
 
 **Test.** `ConfigTransitions.MoveReleasesNoReplicaWhileNextReplicasShareARack`.
+Other changes have altered the schedule of seed 190, which now passes without this fix too. The cause is inferred from its log.

@@ -173,7 +173,10 @@ Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, u
 }
 
 Task<Status> ShardSession::open_epoch(TimePoint deadline) {
+  // The caller reads no request meanwhile, so an outage may delay it only once.
+  if (open_failure_time_ > write_success_time_) co_return absl::UnavailableError("the shard has opened no epoch");
   const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline);
+  if (!admission.ok()) open_failure_time_ = locator_.get_pool().gateway.runtime.get_time();
   // A number that is assigned later would include the fences of other shards since.
   if (admission.ok()) get_fence_number(*admission->ownership);
   co_return admission.status();

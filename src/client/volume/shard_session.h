@@ -62,6 +62,7 @@ class ShardSession {
   RecentWriters recent_writers_;
   size_t sent_write_count_ = 0;
   TimePoint busy_time_;  // When sent_write_count_ last became 1.
+  TimePoint open_failure_time_ = TimePoint::min();
   TimePoint write_success_time_ = TimePoint::min();
   TimePoint write_timeout_time_ = TimePoint::min();
   Mutex write_quorum_queue_{locator_.get_pool().gateway.runtime};

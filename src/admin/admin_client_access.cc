@@ -36,6 +36,8 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
   request.set_name(gateway_name);
   request.set_generation(generation);
   GatewayRevocation result;
+  // The servers that know the name know its host, so their answers take precedence.
+  std::optional<std::set<std::string>> exact_hosts;
   Status status;
   co_await run_in_parallel(runtime_, servers->size(), kBroadcastWindowSize, [&](size_t index) -> Task<> {
     const proto::ServerRef& server = (*servers)[index].server();
@@ -43,8 +45,9 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
     if (response.ok()) {
       generation = std::max(generation, response->generation());
       result.closed_link_count += response->closed_link_count();
-      result.unnamed_gateway_hosts.insert(response->unnamed_gateway_hosts().begin(),
-                                          response->unnamed_gateway_hosts().end());
+      if (response->is_name_known() && !exact_hosts) exact_hosts.emplace();
+      std::set<std::string>& hosts = response->is_name_known() ? *exact_hosts : result.unnamed_gateway_hosts;
+      hosts.insert(response->unnamed_gateway_hosts().begin(), response->unnamed_gateway_hosts().end());
     } else if (absl::IsUnimplemented(response.status())) {
       status = absl::FailedPreconditionError(fmt::format("server '{}' must be upgraded first", server.name()));
     } else {
@@ -54,6 +57,8 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
   FEDPOOL_CO_RETURN_IF_ERROR(status);
   if (result.silent_servers.size() == servers->size())
     co_return absl::UnavailableError("no server confirmed the change");
+  if (exact_hosts || result.closed_link_count > 0)
+    result.unnamed_gateway_hosts = exact_hosts.value_or(std::set<std::string>());
   std::ranges::sort(result.silent_servers);
   co_return result;
 }
@@ -72,6 +77,7 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
   Result<uint32_t> generation = co_await get_gateway_generation(gateway_name, /*is_for_credential=*/false);
   if (!generation.ok()) co_return generation.status();
   uint64_t closed_link_count = 0;
+  bool is_effective = false;
   // Repeats if the first server had missed a later credential, or if a silent server may know one.
   for (bool covers_silent_servers = false;;) {
     if (!membership::is_revoked_generation(*generation)) ++*generation;
@@ -84,10 +90,11 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
     }
     closed_link_count += result->closed_link_count;
     result->closed_link_count = closed_link_count;
+    is_effective = result->unnamed_gateway_hosts.empty() || (is_effective && closed_link_count > 0);
     if (!result->silent_servers.empty() && !std::exchange(covers_silent_servers, true)) {
       *generation = membership::get_revocation_generation(*generation, runtime_.get_wall_time());
     } else if (membership::is_revoked_generation(*generation)) {
-      if (closed_link_count > 0 || result->unnamed_gateway_hosts.empty()) co_return result;
+      if (is_effective) co_return result;
       co_return absl::FailedPreconditionError(
           fmt::format("the name '{}' is revoked, but that does not cut off the gateways of version 0.3.0 at {}; stop "
                       "or upgrade them",

@@ -39,13 +39,16 @@ class SearchPass {
     if (callee->server().server_id() != server.server_id() && callee->server().name() != server.name()) co_return false;
     // A server of another cluster has no replica.
     if (!membership_.publish_cluster_record(callee->cluster()).ok()) co_return true;
-    has_remote_answer_ |= server.address() != query_.local_address;
+    const bool is_remote = server.address() != query_.local_address;
+    const bool is_published = std::ranges::count(query_.published_voters, server.name(), &proto::ServerRef::name) > 0;
+    has_remote_answer_ |= is_remote && (!query_.is_directory || is_published);
     proto::FindLeaderRequest request;
     request.set_group_id(to_number(query_.group_id));
     request.set_accepts_former_replica(true);
     const auto replica = co_await endpoint_.call(server.address(), request);
     if (!replica.ok()) co_return absl::IsNotFound(replica.status());
     const LogPosition position = to_position(replica->position());
+    has_remote_answer_ |= is_remote && position > LogPosition();
     highest_position_ = std::max(highest_position_, position);
     const bool is_harmless =
         query_.position && replica->has_position() && (position <= *query_.position || replica->is_learner());

@@ -18,6 +18,8 @@ struct ReplicaQuery {
   membership::FleetPoll::SilenceListener handle_silence;
   // The caller's disk is known to be old, so it may date from before the arrival of every other server.
   bool is_disk_old = false;
+  // Such a disk also supplies the directory's `published_voters`, so an answer of a new server proves nothing.
+  bool is_directory = false;
 };
 
 // Returns some voters whose log is newer than the caller's. An empty result proves that, at one time during the call,

@@ -45,8 +45,13 @@ class InitAttempt {
   Task<Result<InitResult>> run_attempt(const std::vector<Address>& join_addresses) {
     Status status = co_await reserve_servers(join_addresses);
     if (status.ok() && !existing_cluster_) status = co_await select_servers();
-    if (status.ok() && !existing_cluster_)
+    // An answer can name further join addresses, which must be called before they count as silent.
+    for (std::optional<size_t> join_count;
+         status.ok() && !existing_cluster_ && join_count != server_join_addresses_.size();) {
+      join_count = server_join_addresses_.size();
+      known_addresses_.insert(server_join_addresses_.begin(), server_join_addresses_.end());
       status = co_await reserve_servers({known_addresses_.begin(), known_addresses_.end()});
+    }
     if (status.ok()) status = check_quorum(reserved_addresses_);
     if (status.ok() && !existing_cluster_) co_return co_await create_directory();
 
@@ -75,8 +80,8 @@ class InitAttempt {
     co_return absl::OkStatus();
   }
 
-  // The second condition covers a partition that is older than the gossip between its sides. The join addresses of a
-  // cluster that has lost its directory may be retired.
+  // The conditions on join addresses cover a partition that is older than the gossip between its sides. The join
+  // addresses of a cluster that has lost its directory may be retired.
   [[nodiscard]] Status check_quorum(std::vector<Address> answered_addresses) const {
     FEDPOOL_RETURN_IF_ERROR(check_majority(quorum_addresses_, answered_addresses, "start or remove them"));
     for (const Address& address : listed_addresses_) {
@@ -84,8 +89,14 @@ class InitAttempt {
       FEDPOOL_RETURN_IF_ERROR(check_majority({address}, answered_addresses, "start or remove them"));
     }
     if (has_cluster_id_) return absl::OkStatus();
+    constexpr std::string_view kJoinRemedy = "start them, or omit them from each --join";
+    // A join address that has answered is left out, since it may be another spelling of a listed one.
+    std::set<Address> all_addresses = server_join_addresses_;
+    for (const Address& address : answered_addresses) all_addresses.erase(address);
+    all_addresses.insert(quorum_addresses_.begin(), quorum_addresses_.end());
+    FEDPOOL_RETURN_IF_ERROR(check_majority(all_addresses, answered_addresses, kJoinRemedy));
     answered_addresses.insert(answered_addresses.end(), listed_addresses_.begin(), listed_addresses_.end());
-    return check_majority(server_join_addresses_, answered_addresses, "start them, or omit them from each --join");
+    return check_majority(server_join_addresses_, answered_addresses, kJoinRemedy);
   }
 
   Task<Status> reserve_servers(std::vector<Address> addresses) {

@@ -212,7 +212,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     const CallHeader header = frame.get_call_header();
     if (header.method_id == get_method_id<proto::IdentifyRequest>()) return accept_identity(*link, frame);
     if (options_.access_policy != nullptr) {
-      const Status status = options_.access_policy->admit_request(*link, header.method_id, frame.payload);
+      const Status status = options_.access_policy->admit_request(link, header.method_id, frame.payload);
       if (!status.ok()) return link->send_response(header.call_id, status);
     }
     methods_.dispatch_request(std::move(link), std::move(frame));

@@ -17,7 +17,7 @@ class AccessPolicy {
   // The first data frame of a refused peer closes its link.
   virtual Status admit_peer(const PeerIdentity& peer) const = 0;
   // Called before each handler. Must also refuse the peers that admit_peer() refuses.
-  virtual Status admit_request(const Link& link, uint32_t method_id, ByteSpan body) const = 0;
+  virtual Status admit_request(const LinkPtr& link, uint32_t method_id, ByteSpan body) const = 0;
 };
 
 struct EndpointOptions {

@@ -27,6 +27,8 @@ bool is_gateway_method(uint32_t method_id) {
   return is_data_path || is_lookup || is_monitoring;
 }
 
+bool is_link_open(const rpc::LinkPtr& link) { return link && !link->is_closed(); }
+
 }  // namespace
 
 Status ServerAccessPolicy::admit_peer(const rpc::PeerIdentity& peer) const {
@@ -37,8 +39,8 @@ Status ServerAccessPolicy::admit_peer(const rpc::PeerIdentity& peer) const {
   return is_revoked ? absl::PermissionDeniedError(membership::describe_revocation(peer.name)) : Status();
 }
 
-Status ServerAccessPolicy::admit_request(const rpc::Link& link, uint32_t method_id, ByteSpan body) const {
-  const rpc::PeerIdentity& peer = link.get_peer_identity();
+Status ServerAccessPolicy::admit_request(const rpc::LinkPtr& link, uint32_t method_id, ByteSpan body) const {
+  const rpc::PeerIdentity& peer = link->get_peer_identity();
   FEDPOOL_RETURN_IF_ERROR(admit_peer(peer));
   if (peer.is_gateway && !is_gateway_method(method_id)) {
     return absl::PermissionDeniedError("a gateway may not make this request, which needs the cluster secret");
@@ -46,18 +48,30 @@ Status ServerAccessPolicy::admit_request(const rpc::Link& link, uint32_t method_
   if (is_one_of<proto::FenceRequest, proto::ReportTrafficRequest>(method_id)) record_gateway_host(link);
   if (const std::optional<std::string> change = describe_change(method_id, body, get_pool_name_)) {
     log_info("audit: caller={} address={} requests: {}", peer.name.empty() ? "unnamed" : peer.name,
-             link.get_peer_address(), *change);
+             link->get_peer_address(), *change);
   }
   return absl::OkStatus();
 }
 
-void ServerAccessPolicy::record_gateway_host(const rpc::Link& link) const {
-  const std::string host = link.get_peer_address().substr(0, link.get_peer_address().rfind(':'));
-  if (link.get_peer_identity().name.empty()) {
-    unnamed_gateway_hosts_.insert(host);
-  } else {
-    unnamed_gateway_hosts_.erase(host);
+void ServerAccessPolicy::record_gateway_host(const rpc::LinkPtr& link) const {
+  const std::string host = link->get_peer_address().substr(0, link->get_peer_address().rfind(':'));
+  const std::string& name = link->get_peer_identity().name;
+  if (name.empty()) {
+    unnamed_links_by_host_[host] = link;
+    return;
   }
+  hosts_by_name_[name] = host;
+  const auto entry = unnamed_links_by_host_.find(host);
+  if (entry != unnamed_links_by_host_.end() && !is_link_open(entry->second.lock())) unnamed_links_by_host_.erase(entry);
+}
+
+std::vector<std::string> ServerAccessPolicy::get_unnamed_gateway_hosts(const std::string& name) const {
+  const auto known = hosts_by_name_.find(name);
+  std::vector<std::string> hosts;
+  for (const auto& [host, link] : unnamed_links_by_host_) {
+    if (known == hosts_by_name_.end() || (known->second == host && is_link_open(link.lock()))) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 }  // namespace fedpool::server

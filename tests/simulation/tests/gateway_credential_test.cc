@@ -164,5 +164,18 @@ TEST_F(UnnamedGateway, MakesItsRevocationFail) {
               has_error(absl::StatusCode::kFailedPrecondition, "0.3.0 at host"));
 }
 
+TEST_F(UnnamedGateway, FailsTheRevocationOfANamedOneOnItsHostUntilItStops) {
+  ASSERT_OK(send_fence(latest));
+  auto unnamed_endpoint = std::exchange(
+      endpoint,
+      rpc::create_endpoint(process, {.secret = secret, .identity = {.name = "named", .is_gateway = true}}).value());
+  ASSERT_OK(send_fence(latest));
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().revoke_gateway("named")),
+              has_error(absl::StatusCode::kFailedPrecondition, "0.3.0 at host"));
+  unnamed_endpoint.reset();
+  cluster.advance_time(1s);
+  EXPECT_OK(cluster.run_task(cluster.get_admin().revoke_gateway("named")));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -124,6 +124,24 @@ TEST(Founder, OfAClusterThatHasGrownDoesNotLeadWithADiskThatIsKnownToBeOld) {
   expect_one_group(cluster, cluster.get_directory_group_id());
 }
 
+TEST(Founder, WithAKnownOldDiskDoesNotLeadBesideAnEmptyServer) {
+  LoadedCluster cluster({.rack_count = 1, .servers_per_rack = 1});
+  SimulatedServer& founder = cluster.get_servers().front();
+  const DiskImage image = founder.get_device().get_image();
+  add_servers(cluster, 5);
+  const GroupId group_id = cluster.get_directory_group_id();
+  founder.crash();
+  SimulatedServer& empty_server = cluster.add_server("rack-9");
+  empty_server.crash();
+  cluster.get_network().isolate({&founder.get_process(), &empty_server.get_process()});
+  empty_server.get_options().join_addresses = {founder.get_options().listen_address};
+  founder.get_device().restore_image(image);
+  founder.start();
+  empty_server.start();
+  cluster.advance_time(1min);
+  EXPECT_FALSE(founder.find_group(group_id)->is_leader());
+}
+
 TEST(FormerVoter, DoesNotRebuildAGroupWhosePresentVotersAreUnreachable) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const std::array group_ids{cluster.get_directory_group_id(), get_group_id(cluster.create_pool())};

@@ -90,6 +90,28 @@ TEST_F(DirectoryTest, InitNeedsAMajorityOfTheKnownServers) {
   EXPECT_THAT(simulation.run_task(start_init(join_addresses)), has_error(StatusCode::kAborted, "server-6:1"));
 }
 
+class PartitionedInit : public DirectoryTest {
+  void SetUp() override {}
+};
+
+// Every server joins through servers 0, 1 and 2. Servers 0 and 1 gossip before the partition; 2 and 3 start after it.
+TEST_F(PartitionedInit, CreatesAtMostOneCluster) {
+  add_servers(2, 4);
+  for (const size_t index : {2, 3})
+    servers.emplace_back(simulation.add_process(fmt::format("server-{}", index)), index);
+  auto& network = simulation.get_network();
+  network.partition({&servers[0].process, &servers[3].process}, {&servers[1].process, &servers[2].process});
+  for (const size_t index : {2, 3}) start_server(servers[index]);
+  simulation.advance_time(10s);
+  const auto partition_id = network.partition({&client_process}, {&servers[1].process, &servers[2].process});
+  const Result<InitResult> first = simulation.run_task(start_init(join_addresses));
+  network.heal(partition_id);
+  network.partition({&client_process}, {&servers[0].process, &servers[3].process});
+  simulation.advance_time(10s);
+  const Result<InitResult> second = simulation.run_task(start_init(join_addresses));
+  if (first.ok() && second.ok()) EXPECT_EQ(first->cluster.cluster_id(), second->cluster.cluster_id());
+}
+
 TEST_F(DirectoryTest, InitWaitsForTheFounderOfAnInterruptedOne) {
   proto::ReserveInitRequest request;
   request.set_attempt_id(1);

@@ -76,6 +76,8 @@ Task<Result<GatewayCredential>> AdminClient::issue_gateway_credential(std::strin
 Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_name) {
   Result<uint32_t> generation = co_await get_gateway_generation(gateway_name, /*is_for_credential=*/false);
   if (!generation.ok()) co_return generation.status();
+  // A second revocation suggests a credential that only a server outside the listing knows.
+  const bool is_repeated = membership::is_revoked_generation(*generation);
   uint64_t closed_link_count = 0;
   bool is_effective = false;
   // Repeats if the first server had missed a later credential, or if a silent server may know one.
@@ -91,7 +93,7 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
     closed_link_count += result->closed_link_count;
     result->closed_link_count = closed_link_count;
     is_effective = result->unnamed_gateway_hosts.empty() || (is_effective && closed_link_count > 0);
-    if (!result->silent_servers.empty() && !std::exchange(covers_silent_servers, true)) {
+    if ((is_repeated || !result->silent_servers.empty()) && !std::exchange(covers_silent_servers, true)) {
       *generation = membership::get_revocation_generation(*generation, runtime_.get_wall_time());
     } else if (membership::is_revoked_generation(*generation)) {
       if (is_effective) co_return result;

@@ -161,11 +161,15 @@ def test_rotation_is_refused_beside_version_0_3_0(binary: Path, get_release_bina
             cli.run("secret", "rotate")
 
 
+@pytest.mark.parametrize("is_listed", [True, False])
 def test_revocation_covers_a_credential_that_only_silent_servers_know(
-    start_cluster: Callable[..., LocalCluster], tmp_path: Path
+    start_cluster: Callable[..., LocalCluster], tmp_path: Path, is_listed: bool
 ) -> None:
     cluster = start_cluster(3, 3)
-    cluster.kill_processes("server-2")
+    if is_listed:
+        cluster.kill_processes("server-2")
+    else:
+        cluster.cli.run("gateway", "revoke", "host-6")
     # A server of another cluster with the same secret issues the credential that server-2 could have issued.
     with reserve_ports(1) as port:
         other_cli = Cli(cluster.cli.binary, f"127.0.0.1:{port}", cluster.directory / "secret")

@@ -58,6 +58,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A full metadata map hid a rollback](bug-full-metadata-hides-rollback.md)
 - [One refused write made a shard with a full replica unreadable](bug-full-replica-blocks-reads.md)
 - [A full standby made a two-copy shard unreadable](bug-full-standby-blocks-reads.md)
+- [A full standby makes a volume's last acknowledged write unreadable (open)](bug-full-standby-hides-last-write.md)
 - [A gateway can forge a shard config](bug-gateway-forges-shard-config.md)
 - [A revocation misses a credential that only silent servers know](bug-gateway-revoke-misses-newer-credential.md)
 - [A subtable of [gateway] is ignored](bug-gateway-subtable-ignored.md)
@@ -76,29 +77,34 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [One HTTP request aborts the gateway](bug-http-trailer-aborts-gateway.md)
 - [An unused gateway thread knows only the join addresses](bug-idle-thread-join-address.md)
 - [The block index filled at half of the sold capacity](bug-index-full-with-few-volumes.md)
+- [`cluster init` refuses a healthy fleet whose join lists use host names and differ by rack](bug-init-refuses-per-rack-join-names.md)
 - [Intermittent read errors made a drain replace intact blocks with lost block markers](bug-intermittent-reads-lose-drained-data.md)
 - [The writes of a killed TLS client went on and replaced acknowledged ones](bug-killed-tls-client-stale-write.md)
 - [The 10 s after NBD_CMD_DISC restarted when a waiting connection began](bug-late-write-after-disconnect.md)
 - [The latency alert fired for large requests](bug-latency-alert-fires-for-large-requests.md)
 - [Failing reads turned an unavailable pool into a degraded one](bug-lost-block-reported-as-degraded.md)
+- [A repair waited indefinitely for a removed server](bug-lost-last-write-blocks-repair.md)
 - [A gateway keeps a volume map that a rebuild has lost](bug-lost-resize-splits-volume-map.md)
 - [A dry run accepts an invalid maintenance duration](bug-maintenance-dry-run-accepts-invalid-duration.md)
 - [Maintenance is admitted although writes will fail](bug-maintenance-ignores-standby-space.md)
 - [A manager without a quorum advised `server remove`](bug-manager-without-quorum-hides-remedy.md)
 - [A power loss soon after the first start lost the measured disk figures](bug-measured-profile-lost-in-power-loss.md)
 - [A server with a measured disk never attracts a replica](bug-measured-server-attracts-nothing.md)
+- [A move ended on two racks and released the copy in a third](bug-move-ends-on-shared-rack.md)
 - [A move starts to a server that has changed its rack](bug-move-to-relabeled-destination.md)
 - [Disks that moved and moved back were declared old](bug-moved-disk-declared-old.md)
 - [A namesake makes a stopped server count as gone](bug-namesake-discards-last-intact-copy.md)
 - [A new pool takes the name of an existing one after a loss of the directory](bug-new-pool-takes-name-after-directory-loss.md)
 - [A server that joins through an empty server attracts nothing](bug-new-server-attracts-nothing.md)
 - [An old disk counted as intact after its copy had resumed](bug-old-disk-after-resumption.md)
+- [A founder whose disk is known to be old leads beside an empty server](bug-old-founder-leads-beside-empty-server.md)
 - [A gateway of 0.3.0 acknowledges writes on too few copies](bug-old-gateway-acknowledges-two-copies.md)
 - [A manager of version 0.3.0 deletes an attached volume](bug-old-manager-deletes-attached-volume.md)
 - [A manager of version 0.3.0 released the last intact copy of a block](bug-old-manager-discards-last-intact-copy.md)
 - [A backup of a confirmed voter forked its group](bug-old-voter-forks-group.md)
 - [An overlapping start hid an old disk](bug-overlapping-start-hides-old-disk.md)
 - [After a partition, a gateway stored its queued writes over acknowledged ones](bug-partitioned-gateway-stale-write.md)
+- [Two `cluster init` commands create two clusters after a partition during the start](bug-partitioned-inits-create-two-clusters.md)
 - [A resumed gateway replayed the writes of a closed TLS connection](bug-paused-gateway-stale-write.md)
 - [A TLS client that read late degraded its pool](bug-paused-tls-client-degrades-pool.md)
 - [A paused TLS client was disconnected](bug-paused-tls-client-disconnected.md)
@@ -108,12 +114,15 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A rack's drain skips a silent server](bug-rack-drain-skips-silent-server.md)
 - [A clean stop of the manager's rack starts repairs after 5 s](bug-rack-restart-moves-within-grace.md)
 - [A raised copy count that does not fit releases IOPS](bug-raised-copies-release-iops.md)
+- [Raising only the IOPS in a full cluster degraded the pool for good](bug-raised-iops-deadlocks-grants.md)
 - [After a raise of the p99, the status claims latencies that never occurred](bug-raised-p99-reports-false-latency.md)
 - [A raised target that does not fit releases capacity](bug-raised-target-releases-grants.md)
 - [A read failed although each block had two intact copies](bug-read-fails-with-intact-copies.md)
 - [A value that was read disappears after the removal of its holders](bug-read-value-disappears-after-removal.md)
 - [Writes without a quorum stalled reads](bug-reads-wait-behind-blocked-writes.md)
+- [Reads wait 2 s for each large write that has no quorum](bug-reads-wait-behind-split-writes.md)
 - [Writes to a stalled disk delayed reads](bug-reads-wait-behind-stalled-writes.md)
+- [A reboot without a manager ends the reads of a gateway of 0.3.0 (open)](bug-reboot-blocks-old-gateway-reads.md)
 - [A rebooted member never resumed while requests succeeded without it](bug-rebooted-member-never-resumes.md)
 - [A rebuild loses confirmed changes](bug-rebuild-loses-confirmed-changes.md)
 - [A rebuilt group places a lost shard anew](bug-rebuild-places-lost-shard-anew.md)
@@ -135,6 +144,8 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [One change of a target is applied twice](bug-retried-pool-set-applies-twice.md)
 - [A group kept five voters for 30 s after a rack had returned](bug-returned-rack-lacks-voters.md)
 - [A revocation was ignored after a long partition](bug-revocation-ignored-after-partition.md)
+- [`gateway revoke` keeps failing after the last gateway of 0.3.0 has stopped](bug-revoke-fails-after-old-gateway-stops.md)
+- [`gateway revoke` misses an idle gateway of 0.3.0 (open)](bug-revoke-misses-idle-old-gateway.md)
 - [`gateway revoke` reports success, and a gateway of 0.3.0 keeps writing](bug-revoke-misses-old-gateway.md)
 - [A new connection outlived its revocation](bug-revoked-credential-keeps-new-connection.md)
 - [A revoked gateway keeps its HTTP API](bug-revoked-gateway-keeps-http-links.md)
@@ -143,6 +154,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A rotation ignores a rack that only the caller cannot reach](bug-rotation-skips-unreachable-racks.md)
 - [A rotation strands a gateway thread on the old secret](bug-rotation-strands-gateway-thread.md)
 - [A paused server never adopts a rotated secret](bug-rotation-strands-paused-server.md)
+- [Seals took the metadata space of repairs and of other pools](bug-seals-block-repair.md)
 - [Reads with one server down filled the metadata maps with seals](bug-seals-fill-metadata.md)
 - [A search waited for a replaced disk at its former address](bug-search-waits-for-replaced-disk.md)
 - [The second of two failed writes took effect after reads](bug-second-failed-write-returns.md)
@@ -158,6 +170,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [`pool slo` ignored requests that their client abandoned](bug-slo-ignores-abandoned-requests.md)
 - [`pool slo` ignored failed block status requests](bug-slo-ignores-failed-block-status.md)
 - [A bad sector with slow errors blocked a drain](bug-slow-bad-sector-blocks-drain.md)
+- [A small server that joins stops volume creation in unrelated pools (open)](bug-small-server-blocks-volumes.md)
 - [A wide pool with many grown volumes could not replace a voter](bug-snapshot-too-large-for-new-voter.md)
 - [A voter that knows no other server leads alone after 2 s](bug-sole-voter-forks-after-search.md)
 - [A group with one voter loses commits with an old disk](bug-sole-voter-loses-commits.md)
@@ -165,6 +178,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Commands answer from a lagging voter during an election](bug-stale-directory-in-election.md)
 - [An attachment without a manager missed a confirmed change](bug-stale-layout-without-manager.md)
 - [A stalled disk and a deep write queue made reads fail](bug-stalled-disk-blocks-reads.md)
+- [With a stalled disk, writes to several volumes fail late](bug-stalled-writes-time-out-per-volume.md)
 - [Space with standby data is sold](bug-standby-data-takes-granted-space.md)
 - [A survivor forgot a convergence, and the pool needed an operator](bug-survivor-forgets-convergence.md)
 - [A takeover from a paused gateway took 1 s per shard](bug-takeover-timeout-per-shard.md)
@@ -173,6 +187,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A TLS client gave up early in a cold start](bug-tls-cold-start.md)
 - [A second TLS connection cancelled the first one's write before DISC](bug-tls-disc-write-dropped.md)
 - [Unix connections used up the limit of TLS connections](bug-tls-limit-counts-unix-connections.md)
+- [Over TLS, each large write to an unavailable shard delays reads by 2 s](bug-tls-reads-wait-behind-takeovers.md)
 - [A TLS client's write starved while another gateway read the shard](bug-tls-write-starves-beside-reader.md)
 - [One large write over TLS 1.2 closed its connection](bug-tls12-large-write-closes-connection.md)
 - [An unquoted rack name changes](bug-toml-float-changes-rack-name.md)

@@ -1,0 +1,21 @@
+# What the fixes of 0.4.1 cost in speed
+
+The [throughput jobs](../docs/figures.md) ran on real processes on an idle 32-core host, alternately at 7da1307 (0.4.0) and
+b216a91, five times each. Cells are the median (range).
+
+| Job | 0.4.0 | With the fixes | Change |
+|---|---|---|---|
+| Random 4 KiB writes, kIOPS | 172 (153-194) | 157 (153-163) | -8% |
+| Random 4 KiB reads, kIOPS | 294 (260-308) | 283 (259-290) | -4% |
+| 4 KiB writes at depth 1, mean µs | 123 (117-124) | 122 (121-128) | None |
+| Sequential writes, MiB/s | 2,319 (1,956-2,447) | 1,770 (1,393-2,077) | -24% |
+| Sequential reads, MiB/s | 4,622 (4,201-4,891) | 3,990 (3,606-4,499) | -14% |
+
+An earlier comparison at 627a085, with three runs of 3 s, gave -7% for random and -12% for sequential writes, and faster reads.
+So the cost to writes repeats, and that to reads does not.
+
+The fixes were not timed separately. Those on the I/O path are the [keyed checksums](bug-stale-block-after-crash.md), the
+[check that a connection is open](bug-closed-connection-overtakes-open-one.md), and the
+[copy of small payloads](bug-queued-writes-exceed-memory-limit.md). Single runs on an overloaded host suggest larger costs in two
+cases that these jobs lack: 20% to 35% for writes on four connections to one volume, and a quarter of the former rate for
+[small trims of written data](bug-trim-of-unwritten-range.md).

@@ -1,6 +1,6 @@
 # A path that drops large packets made a readable pool unavailable
 
-**Found by** the simulator (KA8): seeds 95034113 and 220002636 at 7da1307, and 1388 at b97ca99. A pool without a manager served
+**Found by** the simulator: seeds 95034113 and 220002636 at 7da1307, and 1388 at b97ca99. A pool without a manager served
 every read, and its status said that no shard had a read quorum and named running servers as unreachable.
 
 **Cause.** The voter that inspects the shards gives each member 0.4 s. Heartbeats passed the faulty port, and the layout in the

@@ -2,7 +2,7 @@
 
 **Found by** the simulator at 7da1307. In both cases the product was right.
 
-## A marker counted as a copy (KA5)
+## A marker counted as a copy
 
 Seeds 95007939, 95085018, and 210000992 of `lost_blocks`. A pool has two copies on A and B. B's disk is corrupted, and A falls
 silent. The repair moves the shard from A to C, stores a marker for each block that B cannot read, and keeps A as a salvage
@@ -14,7 +14,7 @@ No protocol can serve it: the bytes are only on A. The promise is about a majori
 corruption enabled it, and it excused a marker beside an intact copy of another version. The check is unchanged, so such seeds
 still fail.
 
-## The state was compared with one volume (KA8)
+## The state was compared with one volume
 
 Seed 95052629. The pool was unavailable because a block of its second volume had no reachable copy. The checker read only the
 first volume, and called the report wrong.

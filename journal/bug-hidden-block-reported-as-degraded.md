@@ -1,6 +1,6 @@
 # A pool with an unreadable block was only degraded
 
-**Found by** the simulator (KD3): 1 of 400 `absent_racks` seeds, and seed 614 at 20eccf0. Reads of a
+**Found by** the simulator: 1 of 400 `absent_racks` seeds, and seed 614 at 20eccf0. Reads of a
 [hidden block](../docs/internals/failed-writes.md#a-hidden-block) failed, and the state was degraded.
 
 **Cause.** Only a synchronizing replica reported such a block, and as a delay of its repair. Without a repair, or without a

@@ -1,6 +1,6 @@
 # A rebuilt group waited for a disk that the pool had already replaced
 
-**Found by** the simulator (KA7): seeds 220006035, and 210000527 and 210000601 of `late_volumes`, at 7da1307. After
+**Found by** the simulator: seeds 220006035, and 210000527 and 210000601 of `late_volumes`, at 7da1307. After
 `server remove` of the voters' majority, the pool never recovered, and asked to "restart or remove" a running server.
 
 **Cause.** The rebuild asks every server that a roster names. That includes the former identity of a server with a new disk,

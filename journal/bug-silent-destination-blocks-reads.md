@@ -1,6 +1,6 @@
 # Reads waited for the grace period of a move's destination
 
-**Found by** the simulator (KA5): seed 210000763 of `removals` at 7da1307. Three of four replicas and a manager ran, and a read
+**Found by** the simulator: seed 210000763 of `removals` at 7da1307. Three of four replicas and a manager ran, and a read
 failed after 25 s.
 
 **Cause.** The destination and another replica fell silent just after the promotion, so the next replicas had no majority. The

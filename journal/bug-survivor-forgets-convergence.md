@@ -1,6 +1,6 @@
 # A survivor forgot a convergence, and the pool needed an operator
 
-**Found by** the simulator (KA7): seeds 95074970, and 210000028 and 210000267 of `late_volumes`, at 7da1307. After
+**Found by** the simulator: seeds 95074970, and 210000028 and 210000267 of `late_volumes`, at 7da1307. After
 `server remove`, the shard never converged. The status asked for `server confirm` without a recent reboot, or for
 `pool accept-loss` although a complete replica ran.
 

@@ -1,6 +1,6 @@
 # A pool was unavailable whenever no voter answered
 
-**Found by** the review of the simulator's exemptions (KD2). A pool with more members than voters can serve I/O while all its
+**Found by** the review of the simulator's exemptions. A pool with more members than voters can serve I/O while all its
 voters are silent. The status said unavailable without asking anyone, and the checker skipped such reports.
 
 **Fix.** A member runs the inspection that a voter runs without a manager. The client takes the members' names from the

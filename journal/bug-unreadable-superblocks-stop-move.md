@@ -1,6 +1,6 @@
 # Two unreadable superblocks stopped a move for good
 
-**Found by** the simulator (KA7), in 1 of 12,000 seeds. The destination of a drain failed every pass with "unrecovered medium
+**Found by** the simulator, in 1 of 12,000 seeds. The destination of a drain failed every pass with "unrecovered medium
 error".
 
 **Cause.** A store treats a failed read as an outage of the whole device unless a superblock is readable. With both superblocks

@@ -39,6 +39,8 @@ def test_each_listed_script_exists() -> None:
 @pytest.mark.parametrize("name", [pytest.param(name, marks=get_marks(name)) for name in SCRIPT_NAMES])
 def test_promise_holds(name: str, binary: Path, get_release_binary: Callable[[str], Path]) -> None:
     script = DIRECTORY / f"{name}.py"
+    if "/dev/fuse" in script.read_text() and not Path("/dev/fuse").exists():
+        pytest.skip("the script needs /dev/fuse")
     binaries = [binary, get_release_binary("0.3.0")] if "OLD_BINARY" in script.read_text() else [binary]
     command = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
     command += ["timeout", "--foreground", "--kill-after=20", str(TIMEOUT_S), sys.executable, script, *binaries]

@@ -232,6 +232,7 @@ Task<Status> Member::write_blocks(store::BlockWrite write) {
   const VolumeId volume_id = write.object_id.volume_id;
   VolumeState& state = get_volume_state(volume_id);
   write.watermark = state.commit_state.get_watermark();
+  write.is_only_copy = quorum_ && (quorum_->get_replicas().count() == 1 || quorum_->get_next_replicas().count() == 1);
   if (write.blocks.end > state.recorded_block_count && context_.record_layout) {
     const Result<uint64_t> block_count = co_await context_.record_layout(get_config(), volume_id, write.blocks.end);
     if (!block_count.ok()) write_completed_.notify_all();

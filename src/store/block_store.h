@@ -37,6 +37,8 @@ struct BlockWrite {
   BlockChecksums checksums;  // Of `data`; the caller has verified them.
   Version watermark;         // See BlockStore::get_watermark.
   bool is_repair = false;    // Also replace blocks of an equal version.
+  // Also wait until damage to the device can no longer pass for a torn write. This costs a second device write.
+  bool is_only_copy = false;
 };
 
 struct BlockData {

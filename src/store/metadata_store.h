@@ -43,6 +43,9 @@ class MetadataStore {
   Task<Status> commit_metadata(std::vector<MetadataChange> changes) {
     return commit_metadata_for(MetadataUse::kEssential, std::move(changes));
   }
+  // Returns once damage to the earlier commits and block writes can no longer pass for a torn write, which a restart
+  // would silently drop. Call it before acknowledging what no other server stores.
+  virtual Task<Status> confirm_commits() { co_return absl::OkStatus(); }
 
   [[nodiscard]] virtual std::optional<std::string> get_metadata(std::string_view key) const = 0;
   // Returns the (key, value) pairs whose key starts with `prefix`, sorted by key.

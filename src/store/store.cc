@@ -55,7 +55,7 @@ class DeviceStore final : public Store {
       const ByteSpan block = ByteSpan(write.data).subspan(to_byte_count(index), kBlockBytes);
       record.checksums.push_back(keyed_checksum_.compute_checksum(block, write.checksums[index]));
     }
-    return pipeline_.submit_change(std::move(record), std::move(write.data));
+    return pipeline_.submit_change(std::move(record), std::move(write.data), write.is_only_copy);
   }
 
   Task<Status> discard_blocks(ObjectId object_id, Version through) override {
@@ -115,6 +115,10 @@ class DeviceStore final : public Store {
 
   Task<Status> commit_metadata_for(MetadataUse use, std::vector<MetadataChange> changes) override {
     return pipeline_.submit_change(MetadataRecord{std::move(changes), use});
+  }
+
+  Task<Status> confirm_commits() override {
+    return pipeline_.submit_change(MetadataRecord{}, {}, /*needs_confirmation=*/true);
   }
 
   [[nodiscard]] std::optional<std::string> get_metadata(std::string_view key) const override {

@@ -13,6 +13,7 @@ struct Change {
   struct Completion {
     Condition finished;
     Status status;
+    bool needs_confirmation = false;  // See BlockWrite::is_only_copy.
   };
 
   JournalRecord record;

@@ -13,6 +13,8 @@ struct CommitLayout {
   std::optional<uint64_t> confirmed_number;
   BlockAddress inline_tail = kNoAddress;
   bool needs_confirmation = false;  // Wrote something besides the two copies in a tail slot.
+
+  [[nodiscard]] bool uses_tail_slot() const { return confirmed_number && inline_tail == kNoAddress; }
 };
 
 // Turns the changes of a commit into as few device writes as possible. Performs no I/O.

@@ -67,8 +67,8 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
   if (!state.index.get_garbage().empty()) commit_timer_.post();
 }
 
-Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
-  const auto completion = std::make_shared<Change::Completion>(Condition(scheduler_));
+Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data, bool needs_confirmation) {
+  const auto completion = std::make_shared<Change::Completion>(Condition(scheduler_), Status(), needs_confirmation);
   const bool is_maintenance = std::holds_alternative<FlushRecord>(record) ||
                               std::holds_alternative<ReclaimRecord>(record) ||
                               std::holds_alternative<PageMoveRecord>(record);
@@ -84,8 +84,11 @@ void CommitPipeline::advance_commits() {
   for (; failure_.ok() && !commits_.empty() && commits_.front().pending_write_count == 0; commits_.pop_front()) {
     complete_commit(commits_.front());
   }
+  finish_confirmed_changes();
   if (!failure_.ok()) return fail_changes();
   reclaimer_.free_reusable_blocks();
+  // A commit has then just completed, so this stays within kMaxCommitsInFlight.
+  if (awaited_number_ > slot_confirming_number_) write_commit(commits_.emplace_back());
   while (can_start_commit()) {
     Commit& commit = commits_.emplace_back();
     commit.changes.reserve(std::min(waiting_changes_.size(), kMaxCommitBlocks));
@@ -277,6 +280,7 @@ void CommitPipeline::write_commit(Commit& commit) {
                                        .may_pack = scheduler_.get_time() < confirmation_deadline_};
   add_relocations(commit);
   commit.layout = encoder_.encode_commit(commit.changes, options, writes_);
+  if (commit.layout.uses_tail_slot()) slot_confirming_number_ = *commit.layout.confirmed_number;
   resolver_.attach_changes(commit.changes);
   commit.layout.needs_confirmation |= !commit.page_writes.empty();
   std::ranges::move(commit.page_writes, std::back_inserter(writes_));
@@ -309,10 +313,17 @@ void CommitPipeline::complete_commit(Commit& commit) {
   if (position_mirror_ != nullptr) *position_mirror_ = layout.mark.end_position;
   reclaimer_.complete_commit(number,
                              FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : layout.confirmed_number);
-  if (layout.needs_confirmation) reclaimer_.request_confirmation();
+  if (layout.needs_confirmation) {
+    reclaimer_.request_confirmation();
+    last_tearable_number_ = number;
+  }
+  if (layout.uses_tail_slot()) slot_confirmed_number_ = *layout.confirmed_number;
   for (Change& change : commit.changes) {
     if (failure_.ok()) apply_change(change, number);
-    change.finish(failure_);
+    if (!change.completion) continue;
+    applied_changes_.push_back(
+        {change.completion->needs_confirmation ? last_tearable_number_ : 0, std::move(change.completion)});
+    awaited_number_ = std::max(awaited_number_, applied_changes_.back().commit_number);
   }
   resolver_.remove_pending(commit.changes.size());
   if (defragmenter_ && commit.growth.data_blocks > commit.relocated_block_count) {
@@ -323,6 +334,15 @@ void CommitPipeline::complete_commit(Commit& commit) {
   if (durable_inline_tail_ != kNoAddress) allocator_.free_tail(durable_inline_tail_);
   durable_inline_tail_ = layout.inline_tail;
   confirmation_deadline_ = scheduler_.get_time() + kConfirmationDelay;
+}
+
+void CommitPipeline::finish_confirmed_changes() {
+  for (; !applied_changes_.empty(); applied_changes_.pop_front()) {
+    const auto& [commit_number, completion] = applied_changes_.front();
+    if (failure_.ok() && commit_number > slot_confirmed_number_) return;
+    completion->status = failure_;
+    completion->finished.notify_all();
+  }
 }
 
 void CommitPipeline::apply_change(Change& change, uint64_t commit_number) {

@@ -25,7 +25,8 @@ class CommitPipeline {
                  StoreState& state, StoreOptions options);
 
   // `data` belongs to a WriteRecord, whose runs are still empty. Cancellation does not withdraw the change.
-  Task<Status> submit_change(JournalRecord record, Buffer data = {});
+  // With `needs_confirmation`, returns only once no damage to one block can make a recovery drop the change as torn.
+  Task<Status> submit_change(JournalRecord record, Buffer data = {}, bool needs_confirmation = false);
   [[nodiscard]] uint64_t get_max_record_bytes() const { return journal_.get_capacity_bytes(); }
   void mirror_position(uint64_t* mirror) { position_mirror_ = mirror; }
 
@@ -41,6 +42,10 @@ class CommitPipeline {
     std::vector<DeviceWrite> page_writes;
     CommitLayout layout;
     size_t pending_write_count = 0;
+  };
+  struct AppliedChange {
+    uint64_t commit_number;  // A tail slot must confirm this commit.
+    std::shared_ptr<Change::Completion> completion;
   };
 
   const WriteBackCache& get_cache() { return write_back_.get_cache(); }
@@ -69,6 +74,7 @@ class CommitPipeline {
   void maybe_write_confirmation();
   Task<> run_write(Commit& commit, DeviceWrite write);
   void complete_commit(Commit& commit);
+  void finish_confirmed_changes();
   void apply_change(Change& change, uint64_t commit_number);
   void handle_background_result(const Status& status);
   void fail_permanently(const Status& cause);
@@ -91,6 +97,12 @@ class CommitPipeline {
   std::deque<Change> maintenance_changes_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;
+  std::deque<AppliedChange> applied_changes_;  // They finish in order.
+  uint64_t awaited_number_ = 0;                // Their highest commit_number.
+  uint64_t last_tearable_number_ = 0;          // The latest completed commit with CommitLayout::needs_confirmation.
+  // The latest commits that a started and a completed write of a tail slot confirm. An inline tail has only one copy.
+  uint64_t slot_confirming_number_ = 0;
+  uint64_t slot_confirmed_number_ = 0;
   BlockAddress durable_inline_tail_ = kNoAddress;
   Status failure_;
   uint64_t* position_mirror_ = nullptr;

@@ -129,6 +129,38 @@ TEST_F(StoreCorruptionTest, DamageToAnyBlockIsHarmlessOrReported) {
   EXPECT_EQ(corrupt_read_count, 2 * kBlockCount);
 }
 
+TEST_F(StoreCorruptionTest, DamageRightAfterAnAcknowledgmentRollsBackNoOnlyCopyAndNoMetadata) {
+  ASSERT_OK(open());
+  for (uint64_t round = 1; round <= 6; ++round) {
+    const bool ends_with_metadata = round % 2 == 0;
+    BlockWrite block_write = make_write({0, 2}, {1, round});
+    block_write.is_only_copy = !ends_with_metadata;
+    if (ends_with_metadata) {
+      tasks.spawn([&]() -> Task<> { (co_await store->write_blocks(block_write)).IgnoreError(); });
+      ASSERT_OK(commit({{"key", std::to_string(round)}}));
+      ASSERT_OK(simulation.run_task(store->confirm_commits()));
+    } else {
+      ASSERT_OK(write(block_write));
+    }
+    const auto metadata = store->list_metadata("");
+    crash();
+    const simulation::DiskImage image = device.get_image();
+    for (const uint64_t address : image.list_nonzero_blocks()) {
+      SCOPED_TRACE(testing::Message() << "round=" << round << " address=" << address);
+      device.corrupt_bytes(to_byte_count(address), kBlockBytes);
+      if (const Status status = open(); status.ok()) {
+        EXPECT_TRUE(store->list_metadata("") == metadata);
+        EXPECT_EQ(list_extents(), (ExtentList{{{0, 2}, {1, round}}}));
+      } else {
+        EXPECT_THAT(status, has_error(StatusCode::kDataLoss, "corrupt"));
+      }
+      crash();
+      device.restore_image(image);
+    }
+    ASSERT_OK(open());
+  }
+}
+
 TEST_F(StoreCorruptionTest, RepairsAnyOneJournalOrCheckpointBlock) {
   device.get_options().size_bytes = kMirroredDeviceBytes;
   ASSERT_OK(open());

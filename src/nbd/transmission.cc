@@ -9,7 +9,7 @@ constexpr uint64_t kRequestStateBytes = 4 * kKiB;
 constexpr uint64_t kMaxReadAheadBytes = 32 * kMiB;
 // Further parts would only wait in memory, and receiving them in a burst would delay the other connections.
 constexpr uint64_t kMaxPoolBacklogBytes = 16 * kMiB;
-// Without progress for this long, the parts wait for a quorum, and must not hide the requests behind them.
+// A request that stays the oldest for this long waits for a quorum, and must not hide the requests behind it.
 constexpr Duration kBacklogTimeout = 2s;
 // A connection that is not reading gets no notification when its peer closes.
 constexpr Duration kAdmissionPollInterval = 20ms;
@@ -173,7 +173,8 @@ void Transmission::add_request_bytes(const Request& request, int64_t byte_count)
 }
 
 bool Transmission::has_part_backlog() const {
-  return memory_.get_pool_bytes() >= kMaxPoolBacklogBytes && scheduler_.get_time() < progress_time_ + kBacklogTimeout;
+  return memory_.get_pool_bytes() >= kMaxPoolBacklogBytes &&
+         scheduler_.get_time() < head_change_time_ + kBacklogTimeout;
 }
 
 bool Transmission::can_admit(const Request& request, uint64_t byte_count) {
@@ -203,7 +204,9 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
   if (serial_detector_.record_request(now, request_count_ > 0)) {
     scheduler_.poll_until(now + options_.serial_poll_duration);
   }
-  if (request_count_++ == 0) progress_time_ = now;
+  if (request_count_++ == 0) progress_time_ = head_change_time_ = now;
+  RunningRequest running;
+  running_requests_.push_back(running);
   write_count_ += is_write(request);
   if (!co_await execute(request)) set_state(State::kAborted);
   write_count_ -= is_write(request);
@@ -211,6 +214,8 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
   --request_count_;
   is_sending_parts_ = false;
   progress_time_ = scheduler_.get_time();
+  if (&running_requests_.front() == &running) head_change_time_ = progress_time_;
+  running.unlink();
   if (is_within_grace_period()) last_completion_time_ = progress_time_;
   add_request_bytes(request, -static_cast<int64_t>(byte_count));
   if (is_waiting_for_completion_) channel_.get_progress_condition().notify_all();
@@ -275,7 +280,7 @@ Task<bool> Transmission::split_request(Request request) {
   const uint64_t end = request.offset + request.length;
   if (has_payload && channel_.get_stream().get_delivery_progress()) {
     // One proof then covers all parts. The number of probes between two replies is limited.
-    const TimePoint start_time = request_count_ == 0 ? scheduler_.get_time() : progress_time_;
+    const TimePoint start_time = request_count_ == 0 ? scheduler_.get_time() : head_change_time_;
     co_await executor_.get_volume().acquire_range(request.offset, request.length, start_time + kBacklogTimeout);
   }
   for (uint64_t offset = request.offset; offset < end;) {

@@ -80,6 +80,9 @@ class Transmission final : private client::RequestOrigin {
   TimePoint last_open_time_;                           // When the peer was last seen not to have closed.
   TimePoint last_completion_time_ = TimePoint::min();  // Of a request after DISC. Extends the grace period.
   TimePoint progress_time_ = TimePoint::min();  // When a request last completed, or started on an idle connection.
+  struct RunningRequest : ListHook {};
+  IntrusiveList<RunningRequest> running_requests_;  // Oldest first.
+  TimePoint head_change_time_ = TimePoint::min();   // When the first of running_requests_ became the first.
   Timer poll_timer_;
 
   SerialClientDetector serial_detector_{options_.serial_poll_duration / 2};

@@ -286,5 +286,18 @@ TEST_F(TransmissionTest, EndOfGracePeriodCancelsOnlyWritesAndDelaysNoLaterConnec
   EXPECT_EQ(server->get_connection_count(), 1);
 }
 
+TEST_F(TransmissionTest, BlockedSplitWritesDelayTheReadsBetweenThemOnlyOnce) {
+  constexpr int kReadCount = 12;
+  volume.write_latency = 25s;
+  TestClient& client = attach_client();
+  const TimePoint start_time = simulation.get_time();
+  for (int index = 0; index < kReadCount; ++index) {
+    client.send_request(kCommandWrite, 0, 4 * kMiB);
+    client.send_request(kCommandRead, 8 * kMiB, kBlockBytes);
+  }
+  client.receive_bytes(kReadCount * (sizeof(SimpleReply) + kBlockBytes));
+  EXPECT_LT((simulation.get_time() - start_time) / 1ms, 3000);
+}
+
 }  // namespace
 }  // namespace fedpool::nbd

@@ -37,6 +37,14 @@ class RouteListener : public ListHook {
   virtual void handle_route_change() = 0;
 };
 
+// Of the writes of all volumes to one shard.
+struct WriteProgress {
+  size_t sent_write_count = 0;
+  TimePoint busy_time;  // When sent_write_count last became 1.
+  TimePoint success_time = TimePoint::min();
+  TimePoint timeout_time = TimePoint::min();
+};
+
 // Tracks the latest known config of one shard.
 class ShardLocator {
  public:
@@ -45,6 +53,7 @@ class ShardLocator {
 
   [[nodiscard]] SessionContext& get_pool() const { return pool_; }
   [[nodiscard]] const RoutePtr& get_route() const { return route_; }
+  WriteProgress& get_write_progress() { return write_progress_; }
   // Ignores a config that is invalid, not newer or not admitted.
   void apply_config(const proto::ShardConfig& config);
   // Ends the epochs of the present route, so that the next requests ask the members again.
@@ -71,6 +80,7 @@ class ShardLocator {
 
   SessionContext& pool_;
   RoutePtr route_;
+  WriteProgress write_progress_;
   IntrusiveList<RouteListener> listeners_;
   uint64_t failed_search_count_ = 0;  // Under the present config.
   TaskScope address_search_;

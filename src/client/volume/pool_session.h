@@ -58,6 +58,8 @@ class PoolSession {
   // A layout from the members lacks the shards of which none was reachable.
   Task<Result<ShardLocator*>> wait_for_locator(uint32_t shard_index, TimePoint deadline);
   PoolBudget& get_budget() { return budget_; }
+  // A shard stalled then, and no write of any volume has succeeded since its detection.
+  std::optional<TimePoint>& get_write_outage_time() { return write_outage_time_; }
   BulkWindow& get_bulk_window(bool is_write) { return is_write ? write_window_ : read_window_; }
   TrafficReporter& get_reporter() { return reporter_; }
 
@@ -86,6 +88,7 @@ class PoolSession {
   std::vector<decltype(locators_)::node_type> discarded_locators_;  // A ShardSession may still refer to one.
   IntrusiveList<MapHolder> map_holders_;
   PoolBudget budget_;
+  std::optional<TimePoint> write_outage_time_;
   // Reads and writes load opposite directions of a link.
   BulkWindow read_window_{get_runtime()};
   BulkWindow write_window_{get_runtime()};

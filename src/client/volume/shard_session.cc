@@ -119,14 +119,14 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     sent.version = attempt.emplace(admission->ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
-    if (sent_write_count_ == 0) busy_time_ = gateway.runtime.get_time();
-    const ScopedIncrement sent_write(sent_write_count_);
+    if (progress_.sent_write_count == 0) progress_.busy_time = gateway.runtime.get_time();
+    const ScopedIncrement sent_write(progress_.sent_write_count);
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
     if (status.ok()) {
       lock->mark_durable();
-      write_success_time_ = gateway.runtime.get_time();
+      progress_.success_time = gateway.runtime.get_time();
     }
-    if (absl::IsDeadlineExceeded(status)) write_timeout_time_ = gateway.runtime.get_time();
+    if (absl::IsDeadlineExceeded(status)) progress_.timeout_time = gateway.runtime.get_time();
     if (!absl::IsCancelled(status)) co_return status;
   }
 }
@@ -174,7 +174,7 @@ Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, u
 
 Task<Status> ShardSession::open_epoch(TimePoint deadline) {
   // The caller reads no request meanwhile, so an outage may delay it only once.
-  if (open_failure_time_ > write_success_time_) co_return absl::UnavailableError("the shard has opened no epoch");
+  if (open_failure_time_ > progress_.success_time) co_return absl::UnavailableError("the shard has opened no epoch");
   const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline);
   if (!admission.ok()) open_failure_time_ = locator_.get_pool().gateway.runtime.get_time();
   // A number that is assigned later would include the fences of other shards since.
@@ -195,11 +195,11 @@ uint64_t ShardSession::get_fence_number(const Ownership& ownership) {
 }
 
 std::optional<TimePoint> ShardSession::find_write_outage(TimePoint time) const {
-  const TimePoint start_time = std::max(time, write_success_time_);
-  if (write_timeout_time_ > start_time) return start_time;
-  const TimePoint stall_time = std::max(busy_time_, write_success_time_);
+  const TimePoint start_time = std::max(time, progress_.success_time);
+  if (progress_.timeout_time > start_time) return start_time;
+  const TimePoint stall_time = std::max(progress_.busy_time, progress_.success_time);
   const TimePoint now = locator_.get_pool().gateway.runtime.get_time();
-  if (sent_write_count_ == 0 || now < stall_time + kUnreachableSilence) return std::nullopt;
+  if (progress_.sent_write_count == 0 || now < stall_time + kUnreachableSilence) return std::nullopt;
   return std::max(time, stall_time);
 }
 

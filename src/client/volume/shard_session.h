@@ -60,11 +60,8 @@ class ShardSession {
   uint64_t fence_number_ = 0;     // Of numbered_epoch_.
   uint64_t conflict_number_ = 0;  // The gateway's fence_count after the last conflict in recent_writers_.
   RecentWriters recent_writers_;
-  size_t sent_write_count_ = 0;
-  TimePoint busy_time_;  // When sent_write_count_ last became 1.
   TimePoint open_failure_time_ = TimePoint::min();
-  TimePoint write_success_time_ = TimePoint::min();
-  TimePoint write_timeout_time_ = TimePoint::min();
+  WriteProgress& progress_ = locator_.get_write_progress();
   Mutex write_quorum_queue_{locator_.get_pool().gateway.runtime};
   size_t queued_write_count_ = 0;
 };

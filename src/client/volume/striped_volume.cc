@@ -93,6 +93,7 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
                                          CostFunction get_cost, Operation operation) {
   Runtime& runtime = pool_->get_runtime();
   PoolBudget& budget = pool_->get_budget();
+  std::optional<TimePoint>& write_outage_time = pool_->get_write_outage_time();
   const bool is_write = writer != nullptr;
   PoolSession::PendingRequest request(*pool_, writer);
   Status status = co_await run_until_failure(runtime, count, kMaxConcurrentPieces, [&](size_t index) -> Task<Status> {
@@ -121,7 +122,7 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
       // Members may answer and store nothing. The time in the queues then counts toward the timeout.
       if (const auto outage_time =
               is_write ? find_session(cost.shard_index)->find_write_outage(request.start_time) : std::nullopt) {
-        write_outage_time_ = write_outage_time_.value_or(*outage_time);
+        write_outage_time = write_outage_time.value_or(*outage_time);
         timeout = std::min(timeout, *outage_time + request_timeout_ - runtime.get_time());
         if (timeout <= 0s) {
           budget.refund_ticket(std::move(ticket));
@@ -130,14 +131,14 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
       }
       if (!is_blocked()) {
         // The other shards probably share the cause, but a healthy one must have time to answer.
-        if (is_write && write_outage_time_) {
-          const TimePoint deadline = std::max(*write_outage_time_, request.start_time) + request_timeout_;
+        if (is_write && write_outage_time) {
+          const TimePoint deadline = std::max(*write_outage_time, request.start_time) + request_timeout_;
           timeout = std::min(timeout, std::max(kMinWriteTimeout, deadline - runtime.get_time()));
         }
         Status result =
             co_await operation(index, RequestOptions{runtime.get_time() + timeout, ticket.is_above_budget,
                                                      budget.was_exceeded_since(request.start_time), cost.io_units});
-        if (is_write && result.ok()) write_outage_time_.reset();
+        if (is_write && result.ok()) write_outage_time.reset();
         co_return result;
       }
       budget.refund_ticket(std::move(ticket));

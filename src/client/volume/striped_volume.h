@@ -95,7 +95,6 @@ class StripedVolume final : public Volume, public MapHolder {
   bool is_map_lost_ = false;
   size_t request_count_ = 0;  // In progress.
   Duration request_timeout_;
-  std::optional<TimePoint> write_outage_time_;  // A shard stalled then, and no write has succeeded since its detection.
   std::vector<std::unique_ptr<ShardSession>> sessions_;  // By shard index; null until its first request.
   UnwrittenShardFinder unwritten_shard_finder_{pool_->get_runtime(), map_,
                                                std::bind_front(&StripedVolume::is_unwritten, this)};

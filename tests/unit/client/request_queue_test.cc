@@ -130,5 +130,25 @@ TEST_F(RequestQueue, WritesToAStalledDiskDelayNoReadAndFailTogether) {
   EXPECT_EQ(failure_count, kWriteCount);
 }
 
+TEST_F(RequestQueue, WritesOfSeveralVolumesToAStalledDiskFailTogether) {
+  constexpr size_t kWriteCount = 1024;
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  StripedVolume second_volume(gateway.pool, VolumeId{to_number(volume_id) + 1}, gateway.volume_map,
+                              /*layout_revision=*/0, 25s);
+  const Buffer data = Buffer::allocate_zeroed(2 * kMiB);
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  servers[2].device.set_stalled(true);
+  size_t failure_count = 0;
+  TaskScope tasks;
+  tasks.spawn(run_in_parallel(gateway.process, kWriteCount, kWriteCount, [&](size_t index) -> Task<> {
+    StripedVolume& volume = index < kWriteCount / 2 ? gateway.volume : second_volume;
+    const Status status = co_await volume.write(0, data, gateway);
+    failure_count += absl::IsDeadlineExceeded(status);
+  }));
+  simulation.advance_time(27s);
+  EXPECT_EQ(failure_count, kWriteCount);
+}
+
 }  // namespace
 }  // namespace fedpool::client

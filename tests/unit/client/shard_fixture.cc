@@ -36,13 +36,13 @@ ShardFixture::Gateway::Gateway(simulation::SimulatedProcess& process, ShardFixtu
     : process(process),
       endpoint(make_endpoint(process)),
       context(process, *endpoint),
-      volume(
-          std::make_shared<PoolSession>(context, fixture.make_layout(),
-                                        [&fixture](const proto::LayoutSelection&) -> Task<Result<proto::PoolLayout>> {
-                                          FEDPOOL_CO_RETURN_IF_ERROR(fixture.layout_status);
-                                          co_return fixture.make_layout();
-                                        }),
-          fixture.volume_id, make_volume_map(kVolumeBytes), /*layout_revision=*/0, kDefaultRequestTimeout) {}
+      pool(std::make_shared<PoolSession>(context, fixture.make_layout(),
+                                         [&fixture](const proto::LayoutSelection&) -> Task<Result<proto::PoolLayout>> {
+                                           FEDPOOL_CO_RETURN_IF_ERROR(fixture.layout_status);
+                                           co_return fixture.make_layout();
+                                         })),
+      volume_map(make_volume_map(kVolumeBytes)),
+      volume(pool, fixture.volume_id, volume_map, /*layout_revision=*/0, kDefaultRequestTimeout) {}
 
 void ShardFixture::create_shard(size_t copies, size_t standby_count) {
   for (size_t index = 0; index < kServerCount; ++index) {

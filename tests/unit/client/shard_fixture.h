@@ -50,6 +50,8 @@ class ShardFixture : public testing::Test {
     bool has_unread_disconnect_request = false;
     std::unique_ptr<rpc::Endpoint> endpoint;
     GatewayContext context;
+    std::shared_ptr<PoolSession> pool;
+    VolumeMap volume_map;
     StripedVolume volume;
     std::optional<Status> started_write_status;
     TaskScope tasks;

@@ -12,12 +12,12 @@ std::string derive_token(const rpc::SecretKey& key, Role role) {
   return absl::BytesToHexString(std::string(to_text(mac)));
 }
 
-std::optional<Role> authenticate_header(const rpc::ClusterSecret& secret, const std::string& authorization) {
+std::optional<Role> authenticate_header(std::span<const rpc::SecretKey> keys, const std::string& authorization) {
   constexpr absl::string_view kScheme = "Bearer ";
   if (!absl::StartsWithIgnoreCase(authorization, kScheme)) return std::nullopt;
   const std::string token(absl::StripAsciiWhitespace(authorization.substr(kScheme.size())));
   for (const Role role : {Role::kReader, Role::kAdministrator}) {
-    for (const rpc::SecretKey& key : secret.get_keys()) {
+    for (const rpc::SecretKey& key : keys) {
       if (rpc::is_same_mac(to_bytes(token), to_bytes(derive_token(key, role)))) return role;
     }
   }

@@ -12,6 +12,6 @@ enum class Role { kReader, kAdministrator };
 std::string derive_token(const rpc::SecretKey& key, Role role);
 
 // Returns the role that the value of an Authorization header proves, if any.
-std::optional<Role> authenticate_header(const rpc::ClusterSecret& secret, const std::string& authorization);
+std::optional<Role> authenticate_header(std::span<const rpc::SecretKey> keys, const std::string& authorization);
 
 }  // namespace fedpool::admin

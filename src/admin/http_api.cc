@@ -136,8 +136,11 @@ Task<Result<HttpResponse>> call_route(const ApiRoute& route, ApiCall call, std::
   co_return co_await route.handle_call(call);
 }
 
-std::optional<HttpResponse> refuse_unauthorized(const rpc::ClusterSecret& secret, const HttpRequest& request) {
-  const std::optional<Role> role = authenticate_header(secret, request.authorization);
+std::optional<HttpResponse> refuse_unauthorized(const rpc::ClusterSecret& secret, const rpc::SecretKey* previous_key,
+                                                const HttpRequest& request) {
+  std::vector<rpc::SecretKey> keys = secret.get_keys();
+  if (previous_key != nullptr) keys.push_back(*previous_key);
+  const std::optional<Role> role = authenticate_header(keys, request.authorization);
   if (role == Role::kAdministrator || (role == Role::kReader && request.method == "GET")) return std::nullopt;
   if (role) return make_error_response(403, absl::PermissionDeniedError("the token is read-only"));
   HttpResponse response = make_error_response(
@@ -148,11 +151,12 @@ std::optional<HttpResponse> refuse_unauthorized(const rpc::ClusterSecret& secret
 
 }  // namespace
 
-Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request) {
+Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request,
+                                       const rpc::SecretKey* previous_key) {
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   const auto& [path, query] = target;
   if (const auto file = find_static_file(path); file && request.method == "GET") co_return *file;
-  if (const auto refusal = refuse_unauthorized(secret, request)) co_return *refusal;
+  if (const auto refusal = refuse_unauthorized(secret, previous_key, request)) co_return *refusal;
 
   const std::vector<std::string> segments = absl::StrSplit(path, '/');
   std::vector<std::string> allowed_methods;

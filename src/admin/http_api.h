@@ -7,7 +7,8 @@
 namespace fedpool::admin {
 
 // Authenticates, validates and dispatches one request. Only the static files of the dashboard and the OpenAPI document,
-// which contain no cluster data, are served without a token.
-Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request);
+// which contain no cluster data, are served without a token. The tokens of `previous_key`, unless null, are valid too.
+Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request,
+                                       const rpc::SecretKey* previous_key = nullptr);
 
 }  // namespace fedpool::admin

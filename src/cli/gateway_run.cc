@@ -3,6 +3,7 @@
 #include <list>
 
 #include "admin/http_api.h"
+#include "admin/previous_credential.h"
 #include "base/log.h"
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
@@ -23,8 +24,11 @@ using Mailbox = ThreadMailbox<nbd::TransferredConnection>;
 constexpr Duration kShutdownTimeout = 5s;
 
 Task<Status> serve_http(Session session) {
+  membership::FleetClient fleet(session.runtime, session.endpoint, session.arguments.get_items("--join"));
+  admin::PreviousCredential previous_credential(session.runtime, fleet, session.secret);
   admin::HttpServer server(session.runtime, [&](admin::HttpRequest request) {
-    return admin::handle_http_request(session.admin, session.secret, std::move(request));
+    return admin::handle_http_request(session.admin, session.secret, std::move(request),
+                                      previous_credential.find_key());
   });
   const Address address = session.arguments.get_text("--http-listen");
   FEDPOOL_CO_RETURN_IF_ERROR(server.listen(address));

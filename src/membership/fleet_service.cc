@@ -33,6 +33,7 @@ auto FleetService::handle_request(GetClusterRecordRequest request) -> rpc::Respo
   GetClusterRecordRequest::Response response;
   *response.mutable_cluster() = view_.get_cluster().get_record();
   *response.mutable_server() = view_.get_own_record().server();
+  *response.mutable_secret_fingerprints() = view_.get_own_record().offer().secret_fingerprints();
   co_return response;
 }
 

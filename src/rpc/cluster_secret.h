@@ -39,6 +39,7 @@ struct CredentialSubject {
 
   // Returns "gateway:NAME:GENERATION".
   [[nodiscard]] std::string to_string() const;
+  bool operator==(const CredentialSubject&) const = default;
 };
 
 // Accepts a credential, or the result of CredentialSubject::to_string().

@@ -3,8 +3,9 @@
 import http.client
 import signal
 import socket
+import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import nbd
@@ -135,6 +136,35 @@ def test_secret_rotation_fails_no_request(start_cluster: Callable[..., LocalClus
             "the old secret to be refused",
         )
     assert cluster.wait_for_healthy_pool("db")["counters"]["started_move_count"] == 0
+
+
+def test_token_of_a_replaced_credential_is_valid_until_the_rotation_ends(
+    start_cluster: Callable[..., LocalCluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(3, 3)
+    cli = issue_credential(cluster, "host-1", tmp_path / "credential")
+    with reserve_ports(1) as port, run_gateway(cli, tmp_path, f"--http-listen=127.0.0.1:{port}"):
+        wait_for_log_text(tmp_path / "gateway.log", "serving the dashboard")
+
+        def get_status_code(token: str) -> int:
+            with closing(http.client.HTTPConnection("127.0.0.1", port, timeout=60)) as connection:
+                connection.request("GET", "/api/v1/servers", headers={"Authorization": f"Bearer {token}"})
+                return connection.getresponse().status
+
+        def rotate_secret() -> None:
+            wait_until(lambda: cluster.cli.run_unchecked("secret", "rotate").returncode == 0, "the next step")
+
+        previous_token = cli.run("secret", "token").strip()
+        rotate_secret()
+        rotate_secret()
+        issue_credential(cluster, "host-1", tmp_path / "credential")
+        token = cli.run("secret", "token").strip()
+        wait_until(lambda: get_status_code(token) == 200, "the new token to be accepted")
+        time.sleep(3)  # Three polls of the servers' secrets.
+        assert get_status_code(previous_token) == 200
+        rotate_secret()
+        wait_until(lambda: get_status_code(previous_token) == 401, "the previous token to be refused")
+        assert get_status_code(token) == 200
 
 
 def test_paused_processes_load_the_secret_after_missing_every_step(start_cluster: Callable[..., LocalCluster]) -> None:

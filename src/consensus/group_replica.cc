@@ -338,7 +338,8 @@ Task<> GroupReplica::search_moved_group() {
                        .local_address = context_.monitor.get_local_state().server.address(),
                        .position = node_.get_log().get_last_position(),
                        .handle_silence = std::bind_front(&GroupReplica::set_awaited_servers, this),
-                       .is_disk_old = context_.disk_evidence.is_rolled_back(),
+                       // The verdict lasts until a reboot, but a replica that has recovered is not old.
+                       .is_disk_old = context_.disk_evidence.is_rolled_back() && node_.is_recovering(),
                        .is_directory = kind_ == GroupKind::kDirectory};
     const uint64_t search_number = node_.get_search_number();
     if (search_number == completed_number) continue;

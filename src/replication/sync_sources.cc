@@ -10,8 +10,14 @@ namespace fedpool::replication {
 namespace {
 
 bool has_every_majority_write(const SyncSources& sources, MemberSet current) {
-  return sources.quorum->is_sync_quorum(current) ||
-         WriteHistory(*sources.quorum).intersects_every_majority(sources.members | current, current);
+  const ShardQuorum& quorum = *sources.quorum;
+  if (quorum.is_sync_quorum(current)) return true;
+  const WriteHistory history(quorum);
+  const MemberSet merged = sources.members | current;
+  // A restarted standby does not catch up. It votes where a replica in its position would recover.
+  const MemberSet standbys = sources.members & quorum.get_standbys() & ~sources.unverified;
+  return history.intersects_every_majority(merged, current) ||
+         (quorum.is_sync_quorum(current | standbys) && history.is_recovery_quorum(merged, current));
 }
 
 }  // namespace

@@ -13,8 +13,7 @@ bool could_recover(const ShardQuorum& quorum, const Observations& observations, 
   MemberSet current = observations.select_current(quorum);
   trusted = current | (trusted & members & ~quorum.select_by_disk_state(proto::ShardMember::OLD));
   if (!quorum.get_config().has_lost_majority()) current = trusted;
-  if (replication::WriteHistory(quorum).is_recovery_quorum(members, trusted))
-    current |= members & quorum.get_replicas();
+  if (replication::WriteHistory(quorum).is_recovery_quorum(members, trusted)) current |= members;
   return quorum.is_sync_quorum(current);
 }
 

@@ -124,6 +124,22 @@ TEST(Founder, OfAClusterThatHasGrownDoesNotLeadWithADiskThatIsKnownToBeOld) {
   expect_one_group(cluster, cluster.get_directory_group_id());
 }
 
+TEST(Rebuild, SucceedsOnAServerThatHasCaughtUpWithAnOldDisk) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool();
+  SimulatedServer& survivor = cluster.get_servers().front();
+  const DiskImage image = survivor.get_device().get_image();
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  survivor.crash();
+  survivor.get_device().restore_image(image);
+  survivor.start();
+  cluster.advance_time(30s);
+  for (const char* name : {"server-1", "server-2"}) cluster.get_server(name).crash();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({"server-1", "server-2"})));
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 1min));
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
+}
+
 TEST(Founder, WithAKnownOldDiskDoesNotLeadBesideAnEmptyServer) {
   LoadedCluster cluster({.rack_count = 1, .servers_per_rack = 1});
   SimulatedServer& founder = cluster.get_servers().front();

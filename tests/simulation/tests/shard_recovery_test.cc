@@ -212,6 +212,28 @@ TEST_F(ShardRecovery, RebootedReplicasOfTwoOfThreeRacksServeReads) {
   EXPECT_EQ(read_block(), make_block(1));
 }
 
+TEST_F(ShardRecovery, TwoOfFourReplicasAreRepairedWithTheVoteOfARebootedStandby) {
+  create_shard({.rack_count = 7, .servers_per_rack = 1}, {.capacity_bytes = kMiB, .iops = 100, .copy_count = 4});
+  for (const int index : {0, 1}) replicas_[index]->crash();
+  reboot_server(*standby_);
+  cluster_->advance_time(30s);
+  EXPECT_EQ(read_block(), make_block(1));
+  EXPECT_TRUE(cluster_->is_pool_converged(pool_id_));
+}
+
+TEST_F(ShardRecovery, OneOfTwoReplicasIsNotRepairedWithTheVoteOfARebootedStandby) {
+  create_shard({.rack_count = 7, .servers_per_rack = 1}, {.capacity_bytes = kMiB, .iops = 100, .copy_count = 2});
+  const DiskImage image = standby_->get_device().get_image();
+  write_without_last_replica();
+  replicas_[0]->crash();
+  restart_with_disk(*standby_, image, CrashKind::kPowerLoss);
+  replicas_[1]->resume();
+  cluster_->advance_time(30s);
+  EXPECT_EQ(read_block(), Block());
+  replicas_[0]->start();
+  EXPECT_EQ(read_block(), make_block(2));
+}
+
 TEST_F(ShardRecovery, RebootedReplicaWaitsForAbsentHoldersOrAConfirmation) {
   create_shard({.rack_count = 9, .servers_per_rack = 1});
   replicas_[0]->crash();

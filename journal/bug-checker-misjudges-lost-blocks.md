@@ -11,8 +11,10 @@ source. The checker then counted C and the standby as a majority of the copies, 
 No protocol can serve it: the bytes are only on A. The promise is about a majority of the block's copies, and C never was one.
 
 **Withdrawn.** A replacement counted a server with only a marker as absent. An independent reviewer found it too wide: any
-corruption enabled it, and it excused a marker beside an intact copy of another version. The check is unchanged, so such seeds
-still fail.
+corruption enabled it, and it excused a marker beside an intact copy of another version.
+
+**Replacement** (seed 300029079 at 59372c7). After a failed read, the checker reads the block from every reachable store. A marker
+counts as no copy only if its version was on a corrupted disk, and no reachable store has that version or a later one intact.
 
 ## The state was compared with one volume
 

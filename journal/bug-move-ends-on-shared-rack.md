@@ -12,8 +12,8 @@ leaving replica had restarted in such a rack 12 ms earlier.
 **Cost.** Such a drain or repair stays in progress until a further rack has room, or the leaving server is removed.
 
 **Failed attempt.** The checker had credited every lost copy for as long as any shard shared a rack, which the reviewer
-rejected as a global exemption. It now credits only the copy of a server that moved to the rack of another replica of
-the same shard.
+rejected as a global exemption. A narrower credit, for a server that moved to the rack of another replica, was an exemption
+too and is removed: with the fix, 3,000 seeds of `declarations` pass this check without it.
 
 **Left.** The checker counts racks when a copy is deleted, not when its release is committed. It can therefore blame the
 product for a rack change between the two.

@@ -45,9 +45,7 @@ class ReachableFleet {
  public:
   ReachableFleet(RunContext& context, const SimulatedProcess& client,
                  std::vector<const SimulatedServer*> damaged_servers = {})
-      : context_(context), client_(client), damaged_servers_(std::move(damaged_servers)) {
-    if (context.has_latent_corruption) damaged_servers_.push_back(context.damaged_server);
-  }
+      : context_(context), client_(client), damaged_servers_(std::move(damaged_servers)) {}
 
   [[nodiscard]] Presence get_presence(const proto::ShardMember& member) const {
     const SimulatedServer* server = find_running_server(member.server());
@@ -57,7 +55,11 @@ class ReachableFleet {
     const auto status = find_member_status(context_, member);
     const bool has_caught_up = status && status->is_current;
     if (std::ranges::count(damaged_servers_, server) > 0) return Presence::kAbsent;
-    return has_caught_up ? Presence::kPresent : get_presence_before_catch_up(*server);
+    if (has_caught_up) return Presence::kPresent;
+    // The disk is older than its grant, and so has no copy.
+    if (member.disk_state() == proto::ShardMember::OLD && was_rolled_back(*server, TimePoint::min()))
+      return Presence::kAbsent;
+    return get_presence_before_catch_up(*server);
   }
 
   [[nodiscard]] Presence get_presence(const proto::ServerRef& voter, consensus::GroupId group_id) const {
@@ -71,11 +73,17 @@ class ReachableFleet {
     return is_majority(members, [&](const auto& member) { return get_presence(member) != Presence::kAbsent; });
   }
 
-  // A standby is no copy of most blocks, so its vote is required only beside members that need no recovery.
+  // Half of the replicas are no majority. Beyond the promise, they must serve with a standby if none has rebooted.
   [[nodiscard]] bool has_majority_of_copies(const proto::ShardConfig& config) const {
     return has_majority(config.replicas()) || is_majority(list_voters(config), [&](const auto& voter) {
              return get_presence(voter) == Presence::kPresent;
            });
+  }
+
+  [[nodiscard]] bool lacks_member(const replication::ShardQuorum& placement) const {
+    return std::ranges::any_of(placement.get_members(), [&](const proto::ShardMember* member) {
+      return get_presence(*member) == Presence::kAbsent;
+    });
   }
 
   // Whether a write may have been acknowledged by absent members and at most one rebooted server alone.
@@ -149,11 +157,16 @@ class ReachableFleet {
     return context_.is_reachable(client_, server);
   }
 
-  [[nodiscard]] Presence get_presence_before_catch_up(const SimulatedServer& server) const {
-    const bool has_old_disk = std::ranges::any_of(context_.rollbacks, [&](const Rollback& rollback) {
-      return rollback.server == &server && rollback.time >= context_.convergence_time;
+  // Whether `server` has an old disk that was installed after `time`.
+  [[nodiscard]] bool was_rolled_back(const SimulatedServer& server, TimePoint time) const {
+    return &server == context_.damaged_server && std::ranges::any_of(context_.rollbacks, [&](const Rollback& rollback) {
+      return rollback.server == &server && rollback.time >= context_.convergence_time && rollback.time > time;
     });
-    if (has_old_disk && &server == context_.damaged_server) return Presence::kAbsent;
+  }
+
+  [[nodiscard]] Presence get_presence_before_catch_up(const SimulatedServer& server) const {
+    // After a reboot, an old disk looks like any other.
+    if (was_rolled_back(server, server.get_last_power_loss_time())) return Presence::kAbsent;
     return context_.has_rebooted(server) ? Presence::kRebooted : Presence::kPresent;
   }
 
@@ -201,8 +214,8 @@ bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, Pool
   const ReachableFleet fleet(context, gateway.get_process(), std::move(damaged_servers));
   const replication::ShardQuorum& latest = context.control_plane.get_latest_config(pool_id, shard_index);
   if (!fleet.has_majority_of_copies(latest.get_config())) return false;
-  // The survivors of a removed majority are no majority of the copies until the repair ends.
-  if (latest.get_config().has_lost_majority()) return false;
+  // The survivors of a removed majority are no majority of the copies, and any of them may have the only copy.
+  if (latest.get_config().has_lost_majority() && fleet.lacks_member(latest)) return false;
   if (fleet.may_hide_write(latest.get_config())) {
     FEDPOOL_COVER("exception.write_hidden_by_reboot");
     return false;

@@ -1,6 +1,8 @@
 #include "simulation/seeded/block_loss.h"
 
 #include "base/log.h"
+#include "base/test_hooks.h"
+#include "replication/lost_block.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault.h"
 
@@ -22,7 +24,70 @@ void drain_to_new_server(RunContext& context, const SimulatedServer& server) {
                 status.ToString());
 }
 
+struct BlockCopy {
+  enum class State { kIntact, kCorrupt, kMarker };
+
+  const SimulatedServer* server;
+  State state = State::kCorrupt;
+  Version version;
+};
+
+// Reads one block from the store of `server`, under each grant of its shard.
+Task<> read_stored_copies(const RunContext& context, const SimulatedServer& server,
+                          CopyCountMonitor::BlockAddress address, std::vector<BlockCopy>& copies) {
+  using enum BlockCopy::State;
+  store::Store& store = server.get_instance()->get_store();
+  const BlockRange blocks{address.block, address.block + 1};
+  for (const GrantId grant_id : store.list_grants()) {
+    if (context.control_plane.find_shard(grant_id) != std::pair(address.pool_id, address.shard_index)) continue;
+    const store::ObjectId object_id{grant_id, address.volume_id};
+    BlockCopy& copy = copies.emplace_back(&server);
+    const Result<store::BlockData> data = co_await store.read_blocks(object_id, blocks);
+    if (!data.ok()) continue;
+    copy.state = replication::check_for_lost_blocks(object_id, blocks, *data).ok() ? kIntact : kMarker;
+    if (!data->extents.empty()) copy.version = data->extents.front().version;
+  }
+}
+
+bool was_on_corrupted_disk(const RunContext& context, const CopyCountMonitor::BlockAddress& address, Version version) {
+  return std::ranges::any_of(context.corrupted_server_names, [&](const std::string& name) {
+    return std::ranges::any_of(context.durability.get_writes(name), [&](const StoredWrite& write) {
+      return write.version == version && write.object_id.volume_id == address.volume_id &&
+             write.blocks.overlaps({address.block, address.block + 1}) &&
+             context.control_plane.find_shard(write.object_id.grant_id) ==
+                 std::pair(address.pool_id, address.shard_index);
+    });
+  });
+}
+
 }  // namespace
+
+std::vector<const SimulatedServer*> list_servers_with_lost_block(RunContext& context, const SimulatedGateway& gateway,
+                                                                 const CopyCountMonitor::BlockAddress& address) {
+  using enum BlockCopy::State;
+  std::vector<BlockCopy> copies;
+  for (SimulatedServer* server : context.list_servers()) {
+    if (!context.is_reachable(gateway.get_process(), *server)) continue;
+    server->get_tasks().spawn(read_stored_copies(context, *server, address, copies));
+    FEDPOOL_CHECK(context.cluster.wait_until([&] { return server->get_tasks().is_empty(); }, 5min),
+                  "liveness: unfinished read of the store of {}", server->get_name());
+  }
+  std::vector<const SimulatedServer*> servers;
+  for (const BlockCopy& copy : copies) {
+    const auto can_replace = [&](const BlockCopy& other) {
+      return other.state == kIntact && other.version >= copy.version;
+    };
+    if (copy.state == kCorrupt && context.corrupted_server_names.contains(copy.server->get_name())) {
+      FEDPOOL_COVER("exception.corrupt_block");
+      servers.push_back(copy.server);
+    } else if (copy.state == kMarker && std::ranges::none_of(copies, can_replace) &&
+               was_on_corrupted_disk(context, address, copy.version)) {
+      FEDPOOL_COVER("exception.lost_block_marker");
+      servers.push_back(copy.server);
+    }
+  }
+  return servers;
+}
 
 void lose_block(RunContext& context, Workload& workload) {
   using enum TenantRequest::Type;

@@ -8,4 +8,9 @@ namespace fedpool::simulation {
 // A read of the block may fail until it is overwritten, but is recorded as any other. Requires a recovered cluster.
 void lose_block(RunContext& context, Workload& workload);
 
+// Returns the reachable servers that have no copy of a block because of an injected corruption: their stores cannot
+// read it, or hold a marker for a version that no reachable store has intact, nor any later one.
+std::vector<const SimulatedServer*> list_servers_with_lost_block(RunContext& context, const SimulatedGateway& gateway,
+                                                                 const CopyCountMonitor::BlockAddress& address);
+
 }  // namespace fedpool::simulation

@@ -66,25 +66,6 @@ Status check_shard(RunContext& context, const proto::ShardConfig& config) {
   return absl::OkStatus();
 }
 
-// Whether two replicas of the grant's shard are in `rack`, by the racks in which their servers run.
-bool has_two_replicas_in_rack(RunContext& context, GrantId grant_id, std::string_view rack) {
-  const auto shard = context.control_plane.find_shard(grant_id);
-  if (!shard) return false;
-  const proto::ShardConfig& config = context.control_plane.get_latest_config(shard->first, shard->second).get_config();
-  const auto is_in_rack = [&](const proto::ShardMember& replica) {
-    return context.control_plane.get_server(replica.server()).get_rack() == rack;
-  };
-  return std::ranges::count_if(config.replicas(), is_in_rack) >= 2;
-}
-
-// A recovery restores every lost copy, except one whose server has moved to the rack of another replica.
-void erase_restored_copies(RunContext& context) {
-  context.durability.erase_lost_copies([&](const LostCopies& lost, GrantId grant_id) {
-    const std::string_view rack = context.cluster.get_server(lost.server_name).get_rack();
-    return rack == lost.rack || !has_two_replicas_in_rack(context, grant_id, rack);
-  });
-}
-
 Status check_pool_health(RunContext& context, PoolId pool_id, const PoolOptions& pool) {
   const proto::PoolStatus status = context.cluster.get_pool_status(pool_id);
   if (status.target().SerializeAsString() != pool.to_target().SerializeAsString()) {
@@ -236,7 +217,9 @@ Status check_recovery(RunContext& context) {
 Task<> track_recovery(RunContext& context) {
   while (true) {
     co_await sleep_for(context.simulation, 250ms);
-    if (!context.durability.get_lost_copies().empty() && check_recovery(context).ok()) erase_restored_copies(context);
+    if (!context.durability.get_lost_copies().empty() && check_recovery(context).ok()) {
+      context.durability.clear_lost_copies();
+    }
     for (const auto& [pool_id, pool] : context.pools) {
       CopyRequirement& requirement = context.copy_counts.get_requirement(pool_id);
       if (!requirement.is_raise_pending()) continue;

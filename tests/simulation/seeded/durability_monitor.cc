@@ -137,13 +137,6 @@ void DurabilityMonitor::record_rack_change(const std::string& server_name, const
   lost_copies_.push_back({server_name, std::exchange(disk.rack, rack), disk.copies});
 }
 
-void DurabilityMonitor::erase_lost_copies(const std::function<bool(const LostCopies&, GrantId)>& is_restored) {
-  for (LostCopies& lost : lost_copies_) {
-    std::erase_if(lost.copies, [&](const auto& entry) { return is_restored(lost, entry.first.grant_id); });
-  }
-  std::erase_if(lost_copies_, [](const LostCopies& lost) { return lost.copies.empty(); });
-}
-
 Task<Result<std::unique_ptr<store::Store>>> DurabilityMonitor::open_store(Disk& disk, Runtime& runtime, Device& device,
                                                                           store::StoreOptions options) {
   // Half of the servers flush their small indexes to pages, and keep no page in memory.

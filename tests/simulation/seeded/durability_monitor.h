@@ -64,7 +64,7 @@ class DurabilityMonitor {
   }
   [[nodiscard]] const std::vector<LostCopies>& get_lost_copies() const { return lost_copies_; }
   // Call when the cluster has recovered.
-  void erase_lost_copies(const std::function<bool(const LostCopies&, GrantId)>& is_restored);
+  void clear_lost_copies() { lost_copies_.clear(); }
 
  private:
   class RecordingStore;

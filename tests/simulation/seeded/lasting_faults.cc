@@ -42,7 +42,8 @@ std::vector<SimulatedServer*> choose_pool_voters(RunContext& context) {
 size_t get_tolerated_loss_count(const RunContext& context) {
   size_t min_copy_count = replication::kMaxCopies;
   for (const auto& [pool_id, pool] : context.pools) min_copy_count = std::min<size_t>(min_copy_count, pool.copy_count);
-  return context.has_latent_corruption ? 0 : min_copy_count - 1;
+  // A corrupt disk, or one that has just replaced it, may have lost a copy too.
+  return min_copy_count - std::min<size_t>(min_copy_count, context.damaged_server == nullptr ? 1 : 2);
 }
 
 std::optional<PartitionId> silence_server(RunContext& context, SimulatedServer& server) {
@@ -72,7 +73,7 @@ void check_majority_reads(RunContext& context, std::list<Workload>& workloads) {
 
 std::vector<SimulatedServer*> choose_lost_servers(RunContext& context) {
   const size_t max_count = get_tolerated_loss_count(context);
-  if (max_count == 0) return {};
+  if (max_count == 0 || (context.scenario.removes_all_voters && context.damaged_server != nullptr)) return {};
   return context.scenario.removes_all_voters ? choose_pool_voters(context) : draw_servers(context, max_count);
 }
 

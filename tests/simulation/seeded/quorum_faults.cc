@@ -94,7 +94,10 @@ Task<> crash_gateway_while_writing(Fault fault) {
   fault.workload.start_burst(fault.gateway, 6, 1);
   co_await sleep_for(context.simulation, draw_log_uniform(context.random, 1ms, 10ms));
   fault.gateway.crash(CrashKind::kPowerLoss);
-  context.simulation.schedule_callback(30ms, [fault, partition_id] {
+  // A gateway that starts within the partition sees several servers fail at once.
+  const bool restarts_at_once = !context.scenario.is_single_failure() && context.scenario.cluster.seed % 2 == 0;
+  if (restarts_at_once) restart_gateway(fault.gateway);
+  context.simulation.schedule_callback(restarts_at_once ? 250ms : 30ms, [fault, partition_id] {
     fault.context.cluster.get_network().heal(partition_id);
     restart_gateway(fault.gateway);
   });

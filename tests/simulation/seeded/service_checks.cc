@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "runtime/parallel.h"
 #include "simulation/seeded/availability.h"
+#include "simulation/seeded/block_loss.h"
 #include "simulation/seeded/convergence.h"
 
 namespace fedpool::simulation {
@@ -21,10 +22,14 @@ void check_required_read(RunContext& context, SimulatedGateway& gateway, Checked
   if (context.cluster.find_manager(pool_id) == nullptr) FEDPOOL_COVER("lasting.read_without_manager");
   const Status status = context.cluster.run_task(
       volume.run_request(gateway, TenantRequest::cover_blocks(Type::kRead, {block, block + 1})));
+  if (status.ok()) return;
+  const auto& volumes = context.control_plane.get_layouts().at(pool_id).volumes();
+  const VolumeId volume_id{std::ranges::find(volumes, volume.get_name(), &proto::VolumeLayout::name)->volume_id()};
+  std::vector<const SimulatedServer*> damaged_servers = list_servers_with_lost_block(
+      context, gateway, {pool_id, shard_index, volume_id, volume.map_block(block).blocks.begin});
+  std::ranges::copy(volume.list_holders_of_void_writes(block), std::back_inserter(damaged_servers));
   // A config that was already proposed may have changed the members.
-  if (status.ok() ||
-      !must_serve_reads(context, gateway, pool_id, shard_index, volume.list_holders_of_void_writes(block)))
-    return;
+  if (!must_serve_reads(context, gateway, pool_id, shard_index, damaged_servers)) return;
   log_cluster_state(context);
   FEDPOOL_CHECK(status.ok(), "liveness: unreadable with a majority: {}: {} on {}: {}",
                 describe_servers(context, gateway, pool_id, shard_index), status.ToString(),
@@ -32,62 +37,63 @@ void check_required_read(RunContext& context, SimulatedGateway& gateway, Checked
                 describe_config(context.control_plane.get_latest_config(pool_id, shard_index).get_config()));
 }
 
-// Sends one request to each shard of `volume`, and returns the first error.
-Status probe_shards(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume, Type type) {
+// Writes to each shard of `volume`, and returns the first error.
+Status write_shards(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume) {
   const std::vector<uint64_t> blocks = volume.list_first_blocks_of_shards();
   Status status;
-  context.cluster.advance_time(1us);
   context.cluster.run_task(
       run_in_parallel(context.simulation, blocks.size(), blocks.size(), [&](size_t index) -> Task<> {
-        const TenantRequest request = TenantRequest::cover_blocks(type, {blocks[index], blocks[index] + 1});
+        const TenantRequest request = TenantRequest::cover_blocks(Type::kWrite, {blocks[index], blocks[index] + 1});
         const Status result = co_await volume.run_request(gateway, request);
         status.Update(result);
       }));
   return status;
 }
 
-// Reads every block that a tenant has in the pool, and returns the first error.
-Status scan_pool(RunContext& context, SimulatedGateway& gateway, PoolId pool_id, std::list<Workload>& workloads) {
-  for (Workload& workload : workloads) {
-    CheckedVolume& volume = workload.get_volume();
-    if (volume.get_pool_id() != pool_id) continue;
-    const TenantRequest scan = TenantRequest::cover_blocks(Type::kRead, {0, volume.get_block_count()});
-    FEDPOOL_RETURN_IF_ERROR(context.cluster.run_task(volume.run_request(gateway, scan)));
-  }
-  return absl::OkStatus();
+Status scan_volume(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume) {
+  const TenantRequest scan = TenantRequest::cover_blocks(Type::kRead, {0, volume.get_block_count()});
+  return context.cluster.run_task(volume.run_request(gateway, scan));
 }
 
-Status compare_state(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume,
-                     std::list<Workload>& workloads) {
+Status compare_state(RunContext& context, SimulatedGateway& gateway, PoolId pool_id, std::list<Workload>& workloads) {
   const Result<proto::PoolStatus> report =
-      context.cluster.run_task(context.cluster.get_admin().get_pool(context.pools.at(volume.get_pool_id()).name));
-  if (absl::IsNotFound(report.status())) return report.status();
-  if (!report.ok()) return absl::OkStatus();
+      context.cluster.run_task(context.cluster.get_admin().get_pool(context.pools.at(pool_id).name));
+  if (!report.ok()) return absl::InternalError("no status: " + report.status().ToString());
   FEDPOOL_COVER("lasting.state_compared");
   const auto make_error = [&](std::string_view observation, const Status& cause) {
     return absl::InternalError(fmt::format("{} {}: {}: {}", proto::PoolState_Name(report->state()), observation,
                                            cause.ToString(), fmt::join(report->reasons(), "; ")));
   };
-  const Status read_status = probe_shards(context, gateway, volume, Type::kRead);
+  const auto access_volumes = [&](const auto& access_volume) {
+    for (Workload& workload : workloads) {
+      if (workload.get_volume().get_pool_id() != pool_id) continue;
+      context.cluster.advance_time(1us);
+      FEDPOOL_RETURN_IF_ERROR(access_volume(context, gateway, workload.get_volume()));
+    }
+    return absl::OkStatus();
+  };
+  const Status read_status = access_volumes(scan_volume);
   if (report->state() == proto::POOL_STATE_UNAVAILABLE) {
-    if (!read_status.ok() || volume.list_first_blocks_of_shards().size() < report->shard_count())
-      return absl::OkStatus();
-    const Status scan_status = scan_pool(context, gateway, volume.get_pool_id(), workloads);
-    return scan_status.ok() ? make_error("but readable", scan_status) : absl::OkStatus();
+    // A shard without a block of any volume cannot be read.
+    const bool has_unused_shard = std::ranges::none_of(workloads, [&](Workload& workload) {
+      return workload.get_volume().get_pool_id() == pool_id &&
+             workload.get_volume().list_first_blocks_of_shards().size() >= report->shard_count();
+    });
+    return read_status.ok() && !has_unused_shard ? make_error("but readable", read_status) : absl::OkStatus();
   }
-  if (!read_status.ok()) return make_error("but unreadable", read_status);
+  if (!read_status.ok()) return {read_status.code(), make_error("but unreadable", read_status).message()};
   if (report->state() != proto::POOL_STATE_HEALTHY) return absl::OkStatus();
-  const Status write_status = probe_shards(context, gateway, volume, Type::kWrite);
+  const Status write_status = access_volumes(write_shards);
   if (!write_status.ok()) return make_error("but unwritable", write_status);
   const Status copy_status = context.copy_counts.check_stored_copies(
-      volume.get_pool_id(), report->target().copies(),
+      pool_id, report->target().copies(),
       [&](const SimulatedServer& server) { return context.is_reachable(gateway.get_process(), server); });
   return copy_status.ok() ? copy_status : make_error("but short of copies", copy_status);
 }
 
 Status compare_server_list(RunContext& context) {
   const auto records = context.cluster.run_task(context.cluster.get_admin().list_servers());
-  if (!records.ok()) return absl::OkStatus();
+  if (!records.ok()) return absl::InternalError("no server list: " + records.status().ToString());
   for (const SimulatedServer* server : context.list_servers()) {
     if (!context.is_reachable(context.cluster.get_admin_process(), *server) ||
         server->get_instance()->get_ledger().get_grants().empty()) {
@@ -109,14 +115,9 @@ Status compare_server_list(RunContext& context) {
   return absl::OkStatus();
 }
 
-// A repair may end between a report and the requests, so only a difference that lasts is a violation.
-void check_agreement(RunContext& context, absl::FunctionRef<Status()> compare) {
-  constexpr Duration kReportDelay = 5s;
-  if (compare().ok()) return;
-  context.cluster.advance_time(kReportDelay);
-  const Status status = compare();
-  if (!status.ok()) log_cluster_state(context);
-  FEDPOOL_CHECK(status.ok(), "wrong report: {}", get_message(status));
+void check_report(RunContext& context, const Status& difference) {
+  if (!difference.ok()) log_cluster_state(context);
+  FEDPOOL_CHECK(difference.ok(), "wrong report: {}", get_message(difference));
 }
 
 }  // namespace
@@ -132,11 +133,28 @@ void check_required_reads(RunContext& context, SimulatedGateway& gateway, std::l
 }
 
 void check_reported_state(RunContext& context, SimulatedGateway& gateway, std::list<Workload>& workloads) {
-  for (Workload& workload : workloads) {
-    if (workload.get_volume().get_name() != kDefaultVolumeName) continue;
-    check_agreement(context, [&] { return compare_state(context, gateway, workload.get_volume(), workloads); });
+  constexpr Duration kReportDelay = 5s;
+  // An empty disk that has reached no other server equals one of a new cluster.
+  if (std::ranges::none_of(context.list_servers(), [&](const SimulatedServer* server) {
+        return context.is_reachable(context.cluster.get_admin_process(), *server) &&
+               (!context.durability.is_disk_damaged(server->get_name()) ||
+                server->get_instance()->get_membership().get_cluster_record().cluster_id() != 0);
+      })) {
+    return;
   }
-  check_agreement(context, [&] { return compare_server_list(context); });
+  for (const auto& [pool_id, pool] : context.pools) {
+    const proto::PoolLayout& layout = context.control_plane.get_layouts().at(pool_id);
+    const uint64_t revision = layout.revision();
+    Status difference = compare_state(context, gateway, pool_id, workloads);
+    // A report cannot show a later change of the layout, or a corruption that no read has found yet.
+    if (!difference.ok() && (layout.revision() != revision || absl::IsDataLoss(difference))) {
+      FEDPOOL_COVER("exception.report_before_change");
+      context.cluster.advance_time(kReportDelay);
+      difference = compare_state(context, gateway, pool_id, workloads);
+    }
+    check_report(context, difference);
+  }
+  check_report(context, compare_server_list(context));
 }
 
 }  // namespace fedpool::simulation

@@ -7,6 +7,7 @@
 #include "base/name_list.h"
 #include "base/quantity.h"
 #include "base/server_ref.h"
+#include "membership/maintenance_schedule.h"
 #include "membership/server_record.h"
 #include "pool/status_relay.h"
 #include "rpc/hedged_call.h"
@@ -214,19 +215,19 @@ Task<Result<std::set<uint64_t>>> AdminClient::send_maintenance(const ServerRecor
   // Every rack gets the request, because the one that is stopped next may not have gossiped it.
   const std::vector<std::vector<Address>> racks = list_live_addresses_by_rack(servers);
   std::set<uint64_t> server_ids;
-  std::set<std::string> rack_names;
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await run_until_failure(runtime_, racks.size(), racks.size(), [&](size_t index) -> Task<Status> {
         const auto response = co_await rpc::call_any(runtime_, endpoint_, racks[index], request,
                                                      {.delay = kHedgeDelay, .timeout = kServerTimeout});
         FEDPOOL_CO_RETURN_IF_ERROR(response.status());
-        server_ids.insert(response->server_ids().begin(), response->server_ids().end());
-        rack_names.insert(response->racks().begin(), response->racks().end());
+        membership::MaintenanceSchedule schedule;
+        for (const proto::MaintenanceWindow& window : response->windows()) schedule.merge_window(window);
+        for (const proto::ServerRecord& record : servers) {
+          if (schedule.get_remaining_ms(record.server(), response->time()) > 0)
+            server_ids.insert(record.server().server_id());
+        }
         co_return absl::OkStatus();
       }));
-  for (const proto::ServerRecord& record : servers) {
-    if (rack_names.contains(record.server().rack())) server_ids.insert(record.server().server_id());
-  }
   co_return server_ids;
 }
 

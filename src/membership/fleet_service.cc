@@ -117,10 +117,10 @@ auto FleetService::handle_request(SetMaintenanceRequest request) -> rpc::Respons
   if (!request.rack().empty()) view_.merge_maintenance(window);
   FEDPOOL_CO_RETURN_IF_ERROR(co_await storage_.wait_for_cluster_save());
   SetMaintenanceRequest::Response response;
-  for (const proto::MaintenanceWindow& open :
-       view_.get_cluster().get_maintenance().list_open_windows(view_.get_time())) {
-    open.rack().empty() ? response.add_server_ids(open.server_id()) : response.add_racks(open.rack());
-  }
+  proto::GossipState state;
+  view_.get_cluster().get_maintenance().write_windows(state);
+  response.mutable_windows()->Swap(state.mutable_maintenance_windows());
+  response.set_time(view_.get_time());
   co_return response;
 }
 

@@ -22,6 +22,15 @@ TEST(MaintenanceWindow, TwoRacksThatAPoolNeedsAreNotAdmittedTogether) {
   EXPECT_EQ(count_maintained_servers(cluster), 2 * admitted_count);
 }
 
+TEST(MaintenanceWindow, OfAServerEndsWithTheCancellationOfItsRack) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 2});
+  const proto::ShardConfig config = cluster.get_pool_layout(cluster.create_pool(kLaxPool)).shards(0);
+  const proto::ServerRef& server = config.replicas(0).server();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.names = {server.name()}}, 1h)));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = server.rack()}, 0s)));
+  EXPECT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = config.replicas(1).server().rack()}, 1h)));
+}
+
 TEST(MaintenanceWindow, StaysExpiredAfterAllServersRestart) {
   LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 2});
   cluster.advance_time(1min);

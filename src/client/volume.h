@@ -86,7 +86,10 @@ class Volume {
     co_return BufferList{*std::move(data)};
   }
   // Takes over the shards of the range together, so that the writes that follow need no fence each.
-  virtual Task<> acquire_range(uint64_t /*offset*/, uint64_t /*length*/, TimePoint /*deadline*/) { co_return; }
+  virtual Task<> acquire_range(uint64_t /*offset*/, uint64_t /*length*/, TimePoint /*deadline*/,
+                               const RequestOrigin& /*origin*/) {
+    co_return;
+  }
   // Both return once the write is durable on a write quorum. `origin` must outlive the task.
   virtual Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) = 0;
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) = 0;

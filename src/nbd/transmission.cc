@@ -281,7 +281,7 @@ Task<bool> Transmission::split_request(Request request) {
   if (has_payload && channel_.get_stream().get_delivery_progress()) {
     // One proof then covers all parts. The number of probes between two replies is limited.
     const TimePoint start_time = request_count_ == 0 ? scheduler_.get_time() : head_change_time_;
-    co_await executor_.get_volume().acquire_range(request.offset, request.length, start_time + kBacklogTimeout);
+    co_await executor_.get_volume().acquire_range(request.offset, request.length, start_time + kBacklogTimeout, *this);
   }
   for (uint64_t offset = request.offset; offset < end;) {
     const uint64_t length = get_part_length(request, offset, part_bytes);

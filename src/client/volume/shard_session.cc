@@ -17,6 +17,9 @@ constexpr Duration kConfirmationTimeout = 1s;
 // A write that cannot release its blocks then closes its connection, if another connection waits for them.
 constexpr Duration kMaxLockedSilence = 10s;
 
+// The time for the write that follows open_epoch() to pass the budget.
+constexpr Duration kWriteArrivalDelay = 1s;
+
 // A new admission lets the epoch be handed over in between.
 bool should_repeat_read(const Status& status) { return absl::IsCancelled(status) || absl::IsUnavailable(status); }
 
@@ -173,8 +176,11 @@ Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, u
 }
 
 Task<Status> ShardSession::open_epoch(TimePoint deadline) {
-  // The caller reads no request meanwhile, so an outage may delay it only once.
-  if (open_failure_time_ > progress_.success_time) co_return absl::UnavailableError("the shard has opened no epoch");
+  // The caller reads no request meanwhile, so an outage may delay it only once while writes wait for this shard.
+  const bool has_writes = has_queued_writes() || !write_locks_.empty() ||
+                          locator_.get_pool().gateway.runtime.get_time() < open_failure_time_ + kWriteArrivalDelay;
+  if (open_failure_time_ > progress_.success_time && has_writes)
+    co_return absl::UnavailableError("the shard has opened no epoch");
   const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline);
   if (!admission.ok()) open_failure_time_ = locator_.get_pool().gateway.runtime.get_time();
   // A number that is assigned later would include the fences of other shards since.

@@ -31,6 +31,8 @@ class ShardSession {
   Task<Status> open_epoch(TimePoint deadline);
   // Requires that other origins are confirmed anew before they write `blocks`. write_blocks() calls it.
   void record_writer(const RequestOrigin& origin, BlockRange blocks);
+  // Requires that every origin is confirmed anew before it writes.
+  void record_new_connection() { fence_number_ = ++locator_.get_pool().gateway.fence_count; }
 
   [[nodiscard]] bool is_read_quorum_reachable() const;
   [[nodiscard]] bool is_write_quorum_reachable() const;

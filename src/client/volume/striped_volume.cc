@@ -44,6 +44,14 @@ bool StripedVolume::verify_map(const proto::PoolLayout& layout, uint64_t rebuild
   return true;
 }
 
+// Its client may have closed an earlier connection, whose writes must not take effect after the new one's reads.
+void StripedVolume::add_connection() {
+  pool_->get_reporter().add_connection(volume_id_);
+  for (const std::unique_ptr<ShardSession>& session : sessions_) {
+    if (session) session->record_new_connection();
+  }
+}
+
 ShardSession* StripedVolume::find_session(uint32_t shard_index) {
   return shard_index < sessions_.size() ? sessions_[shard_index].get() : nullptr;
 }
@@ -194,13 +202,18 @@ Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t l
   co_return buffers;
 }
 
-Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint deadline) {
+Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint deadline, const RequestOrigin& origin) {
   if (!check_range(offset, length).ok()) co_return;
   const ScopedIncrement request(request_count_);
   const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
-  const auto open_epoch = [deadline](ShardSession& session) { return session.open_epoch(deadline); };
+  const auto open_epoch = [&](ShardSession& session, BlockRange blocks) {
+    session.record_writer(origin, blocks);
+    return session.open_epoch(deadline);
+  };
   co_await run_in_parallel(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, [&](size_t index) -> Task<> {
-    (co_await call_session(ranges[index].shard_index, deadline, open_epoch)).IgnoreError();
+    (co_await call_session(ranges[index].shard_index, deadline, [&](ShardSession& session) {
+      return open_epoch(session, ranges[index].blocks);
+    })).IgnoreError();
   });
 }
 

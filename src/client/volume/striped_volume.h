@@ -36,12 +36,12 @@ class StripedVolume final : public Volume, public MapHolder {
     return make_unique_volume_id(PoolId{pool_->get_layout().pool_id()}, volume_id_);
   }
   Task<> wait_for_attachment_report() override { return pool_->get_reporter().wait_for_attachment_report(); }
-  void add_connection() override { pool_->get_reporter().add_connection(volume_id_); }
+  void add_connection() override;
   void remove_connection() override { pool_->get_reporter().remove_connection(volume_id_); }
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
   Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;
-  Task<> acquire_range(uint64_t offset, uint64_t length, TimePoint deadline) override;
+  Task<> acquire_range(uint64_t offset, uint64_t length, TimePoint deadline, const RequestOrigin& origin) override;
   Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) override;
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) override;
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override;

@@ -43,6 +43,26 @@ TEST_P(SecondConnection, IsNotOverwrittenByAWriteOfAClosedOne) {
   EXPECT_EQ(read_block(gateway, 0), writes_zeroes ? 0 : 2);
 }
 
+TEST_P(SecondConnection, ReadsNoLateWriteOfOneThatClosedBeforeItStarted) {
+  const auto [is_remote, writes_zeroes] = GetParam();
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ClosingOrigin origin;
+  origin.is_remote = is_remote;
+  ASSERT_OK(
+      simulation.run_task(gateway.volume.write(0, Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 1)), origin)));
+
+  origin.is_closed = true;
+  gateway.volume.add_connection();
+  EXPECT_EQ(read_block(gateway, 0), 1);
+  const Buffer data = Buffer::allocate_zeroed(kBlockBytes);
+  EXPECT_FALSE(simulation
+                   .run_task(writes_zeroes ? gateway.volume.write_zeroes(0, kBlockBytes, origin)
+                                           : gateway.volume.write(0, data, origin))
+                   .ok());
+  EXPECT_EQ(read_block(gateway, 0), 1);
+}
+
 TEST(RecentWriters, MissesNoConflict) {
   std::array<ClosingOrigin, 3> origins;
   Random random(1);
@@ -148,6 +168,31 @@ TEST_F(RequestQueue, WritesOfSeveralVolumesToAStalledDiskFailTogether) {
   }));
   simulation.advance_time(27s);
   EXPECT_EQ(failure_count, kWriteCount);
+}
+
+TEST_F(RequestQueue, RangeIsAcquiredAgainAfterAnOutage) {
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  for (const size_t index : {0, 1, 2}) servers[index].device.set_stalled(true);
+  simulation.run_task(gateway.volume.acquire_range(0, kMiB, gateway.process.get_time() + 2s, gateway));
+  for (const size_t index : {0, 1, 2}) servers[index].device.set_stalled(false);
+  simulation.advance_time(10s);
+  ASSERT_OK(write_blocks(add_gateway(), 0, 1));
+  simulation.run_task(gateway.volume.acquire_range(0, kMiB, gateway.process.get_time() + 2s, gateway));
+  const uint64_t fence_count = gateway.context.fence_count;
+  ASSERT_OK(write_blocks(gateway, 0, 2));
+  EXPECT_EQ(gateway.context.fence_count, fence_count);
+}
+
+TEST_F(RequestQueue, AcquiredRangeHasNoConflictWithEarlierWriters) {
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  const ClosingOrigin origin;
+  simulation.run_task(gateway.volume.acquire_range(0, kMiB, TimePoint::max(), origin));
+  const uint64_t fence_count = gateway.context.fence_count;
+  ASSERT_OK(simulation.run_task(gateway.volume.write(0, Buffer::allocate_zeroed(kBlockBytes), origin)));
+  EXPECT_EQ(gateway.context.fence_count, fence_count);
 }
 
 }  // namespace

@@ -24,7 +24,8 @@ struct MemoryVolume final : client::Volume {
     co_return Buffer::copy_from(to_bytes(content).subspan(offset, length));
   }
 
-  Task<> acquire_range(uint64_t offset, uint64_t length, TimePoint /*deadline*/) override {
+  Task<> acquire_range(uint64_t offset, uint64_t length, TimePoint /*deadline*/,
+                       const client::RequestOrigin& /*origin*/) override {
     for (uint64_t index = offset / shard_bytes; index <= (offset + length - 1) / shard_bytes; ++index) {
       fence_count += acquired_shards.insert(index).second;
     }
@@ -34,7 +35,7 @@ struct MemoryVolume final : client::Volume {
   Task<Status> write(uint64_t offset, Buffer data, const client::RequestOrigin& origin) override {
     start_request(offset, data.size());
     if (request_count % writes_per_fence == 0) ++fence_count;
-    co_await acquire_range(offset, data.size(), TimePoint::max());
+    co_await acquire_range(offset, data.size(), TimePoint::max(), origin);
     co_await sleep_for(scheduler, write_latency);
     FEDPOOL_CO_RETURN_IF_ERROR(error);
     if (writers.record_write(origin, {offset / kBlockBytes, divide_rounding_up(offset + data.size(), kBlockBytes)})) {

@@ -7,3 +7,13 @@
 - **Fix:** only for the second case: the entry stays while its link is open. The first needs a durable record.
 - **Test:** `tests/reproductions/revoke_misses_idle_old_gateway.py`, expected to fail. It passes with
   `TRIGGER=second_gateway`.
+
+A durable record does not suffice. In an upgrade, the gateway's last request may have gone to servers of 0.3.0, which record
+nothing. An idle gateway of that version sends nothing and never declares a name. So the servers see the same in these
+histories, each with `gateway revoke host-7`:
+
+1. The idle gateway runs on `host-7`. Its next write must fail, or else the command.
+2. It runs on `host-8`, and `host-7` has a newer gateway that is cut off. The command must succeed, so that the guests can start
+   elsewhere, and the write must succeed, because a rolling upgrade fails no request.
+
+A rotation of the cluster secret cuts off every gateway of 0.3.0.

@@ -36,8 +36,8 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
   request.set_name(gateway_name);
   request.set_generation(generation);
   GatewayRevocation result;
-  // The servers that know the name know its host, so their answers take precedence.
-  std::optional<std::set<std::string>> exact_hosts;
+  std::set<std::string> named_hosts;
+  std::set<std::string> connected_hosts;
   Status status;
   co_await run_in_parallel(runtime_, servers->size(), kBroadcastWindowSize, [&](size_t index) -> Task<> {
     const proto::ServerRef& server = (*servers)[index].server();
@@ -45,9 +45,10 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
     if (response.ok()) {
       generation = std::max(generation, response->generation());
       result.closed_link_count += response->closed_link_count();
-      if (response->is_name_known() && !exact_hosts) exact_hosts.emplace();
-      std::set<std::string>& hosts = response->is_name_known() ? *exact_hosts : result.unnamed_gateway_hosts;
-      hosts.insert(response->unnamed_gateway_hosts().begin(), response->unnamed_gateway_hosts().end());
+      if (!response->gateway_host().empty()) named_hosts.insert(response->gateway_host());
+      connected_hosts.insert(response->connected_unnamed_hosts().begin(), response->connected_unnamed_hosts().end());
+      result.unnamed_gateway_hosts.insert(response->unnamed_gateway_hosts().begin(),
+                                          response->unnamed_gateway_hosts().end());
     } else if (absl::IsUnimplemented(response.status())) {
       status = absl::FailedPreconditionError(fmt::format("server '{}' must be upgraded first", server.name()));
     } else {
@@ -57,8 +58,11 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
   FEDPOOL_CO_RETURN_IF_ERROR(status);
   if (result.silent_servers.size() == servers->size())
     co_return absl::UnavailableError("no server confirmed the change");
-  if (exact_hosts || result.closed_link_count > 0)
-    result.unnamed_gateway_hosts = exact_hosts.value_or(std::set<std::string>());
+  if (!named_hosts.empty() || result.closed_link_count > 0) {
+    std::erase_if(result.unnamed_gateway_hosts, [&](const std::string& host) {
+      return !named_hosts.contains(host) || !connected_hosts.contains(host);
+    });
+  }
   std::ranges::sort(result.silent_servers);
   co_return result;
 }

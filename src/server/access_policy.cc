@@ -45,7 +45,7 @@ Status ServerAccessPolicy::admit_request(const rpc::LinkPtr& link, uint32_t meth
   if (peer.is_gateway && !is_gateway_method(method_id)) {
     return absl::PermissionDeniedError("a gateway may not make this request, which needs the cluster secret");
   }
-  if (is_one_of<proto::FenceRequest, proto::ReportTrafficRequest>(method_id)) record_gateway_host(link);
+  record_gateway_host(link, /*is_io_request=*/is_one_of<proto::FenceRequest, proto::ReportTrafficRequest>(method_id));
   if (const std::optional<std::string> change = describe_change(method_id, body, get_pool_name_)) {
     log_info("audit: caller={} address={} requests: {}", peer.name.empty() ? "unnamed" : peer.name,
              link->get_peer_address(), *change);
@@ -53,7 +53,8 @@ Status ServerAccessPolicy::admit_request(const rpc::LinkPtr& link, uint32_t meth
   return absl::OkStatus();
 }
 
-void ServerAccessPolicy::record_gateway_host(const rpc::LinkPtr& link) const {
+void ServerAccessPolicy::record_gateway_host(const rpc::LinkPtr& link, bool is_io_request) const {
+  if (!is_io_request && !link->get_peer_identity().is_gateway && !link->get_peer_identity().is_gateway_api) return;
   const std::string host = link->get_peer_address().substr(0, link->get_peer_address().rfind(':'));
   const std::string& name = link->get_peer_identity().name;
   if (name.empty()) {
@@ -65,13 +66,14 @@ void ServerAccessPolicy::record_gateway_host(const rpc::LinkPtr& link) const {
   if (entry != unnamed_links_by_host_.end() && !is_link_open(entry->second.lock())) unnamed_links_by_host_.erase(entry);
 }
 
-std::vector<std::string> ServerAccessPolicy::get_unnamed_gateway_hosts(const std::string& name) const {
-  const auto known = hosts_by_name_.find(name);
-  std::vector<std::string> hosts;
+void ServerAccessPolicy::add_gateway_hosts(const std::string& name,
+                                           proto::SetGatewayGenerationRequest::Response& response) const {
+  if (const auto known = hosts_by_name_.find(name); known != hosts_by_name_.end())
+    response.set_gateway_host(known->second);
   for (const auto& [host, link] : unnamed_links_by_host_) {
-    if (known == hosts_by_name_.end() || (known->second == host && is_link_open(link.lock()))) hosts.push_back(host);
+    response.add_unnamed_gateway_hosts(host);
+    if (is_link_open(link.lock())) response.add_connected_unnamed_hosts(host);
   }
-  return hosts;
 }
 
 }  // namespace fedpool::server

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "rpc/endpoint_factory.h"
+#include "server/server.pb.h"
 
 namespace fedpool::server {
 
@@ -20,13 +21,11 @@ class ServerAccessPolicy final : public rpc::AccessPolicy {
   Status admit_peer(const rpc::PeerIdentity& peer) const override;
   Status admit_request(const rpc::LinkPtr& link, uint32_t method_id, ByteSpan body) const override;
 
-  // The hosts where `name` may mean a gateway that declares no name, as one of version 0.3.0 does. No revocation
-  // applies to it. For a known name, that is at most its own host, while such a gateway is connected from there.
-  [[nodiscard]] std::vector<std::string> get_unnamed_gateway_hosts(const std::string& name) const;
-  [[nodiscard]] bool is_gateway_known(const std::string& name) const { return hosts_by_name_.contains(name); }
+  // Adds the hosts of the gateway `name` and of the gateways without a name, to which no revocation applies.
+  void add_gateway_hosts(const std::string& name, proto::SetGatewayGenerationRequest::Response& response) const;
 
  private:
-  void record_gateway_host(const rpc::LinkPtr& link) const;
+  void record_gateway_host(const rpc::LinkPtr& link, bool is_io_request) const;
 
   GenerationLookup get_generation_;
   PoolNameLookup get_pool_name_;

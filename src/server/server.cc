@@ -214,9 +214,7 @@ class StorageServer final : public Server {
     proto::SetGatewayGenerationRequest::Response response;
     response.set_generation(membership_->get_gateway_generation(request.name()));
     response.set_closed_link_count(endpoint_->review_links().closed_count);
-    response.set_is_name_known(access_policy_.is_gateway_known(request.name()));
-    for (const std::string& host : access_policy_.get_unnamed_gateway_hosts(request.name()))
-      response.add_unnamed_gateway_hosts(host);
+    access_policy_.add_gateway_hosts(request.name(), response);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_->wait_for_cluster_save());
     co_return response;
   }

@@ -11,6 +11,7 @@ namespace {
 // Several reports of a gateway under load.
 constexpr Duration kMinStallDuration = 4s;
 constexpr size_t kMaxChangeBytes = 2 * kKiB;
+constexpr uint32_t kAnyVolumeId = 0;
 
 bool has_same_volumes(const proto::GatewaySession& first, const proto::GatewaySession& second) {
   return first.connection_counts().size() == second.connection_counts().size() &&
@@ -27,6 +28,12 @@ proto::GatewaySession make_gateway_session(const proto::ReportTrafficRequest& re
   *session.mutable_connection_counts() = report.connection_counts();
   session.set_gateway_name(link.get_peer_identity().name);
   session.set_address(link.get_peer_address());
+  if (report.sequence() == 0) {
+    // Version 0.3.0 reports only traffic, which may be that of any volume.
+    session.set_session_id(report.gateway_id());
+    session.set_gateway_name("a gateway of 0.3.0 (any volume of the pool)");
+    (*session.mutable_connection_counts())[kAnyVolumeId] = 1;
+  }
   return session;
 }
 
@@ -35,13 +42,13 @@ GatewayTable::GatewayTable(TimePoint now, const SessionList& committed) {
 }
 
 bool GatewayTable::update_attachments(TimePoint now, const proto::GatewaySession& session, const rpc::LinkPtr& link) {
-  if (session.sequence() == 0) return false;
   Session& known = sessions_[session.session_id()];
   // A report may arrive both through a relay and directly.
   if (session.sequence() < known.attachments.sequence()) return false;
   const bool is_changed = !has_same_volumes(session, known.attachments);
   if (link || session.sequence() > known.attachments.sequence()) {
-    known.link = session.connection_counts().empty() ? nullptr : link;
+    // A session without sequence numbers reports no detachment, so it must expire while its link is open.
+    known.link = session.connection_counts().empty() || session.sequence() == 0 ? nullptr : link;
   }
   known.attachments = session;
   known.report_time = now;
@@ -110,7 +117,7 @@ std::vector<proto::Attachment> GatewayTable::list_attachments(TimePoint now, std
   std::map<std::string, proto::Attachment> attachments;
   for (const auto& [session_id, session] : sessions_) {
     for (const auto& [attached_id, count] : session.attachments.connection_counts()) {
-      if (volume_id && VolumeId{attached_id} != *volume_id) continue;
+      if (volume_id && attached_id != kAnyVolumeId && VolumeId{attached_id} != *volume_id) continue;
       proto::Attachment& attachment = attachments[session.attachments.gateway_name()];
       attachment.set_gateway_name(session.attachments.gateway_name());
       attachment.set_address(session.attachments.address());

@@ -133,5 +133,18 @@ TEST(UnguardedManager, GetsOnlyForcedDeletions) {
   EXPECT_EQ(deletion_count, 1);
 }
 
+TEST_F(DeleteGuard, CoversTheTrafficOfAGatewayThatReportsNoAttachments) {
+  proto::ReportTrafficRequest report;
+  report.set_pool_id(to_number(pool_id_));
+  report.set_gateway_id(1);
+  report.set_write_count(1);
+  ASSERT_OK(cluster_.run_task(
+      cluster_.get_admin_endpoint().call(cluster_.find_manager(pool_id_)->get_options().listen_address, report)));
+  EXPECT_THAT(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)),
+              has_error(absl::StatusCode::kFailedPrecondition, "a gateway of 0.3.0"));
+  cluster_.advance_time(35s);
+  EXPECT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -177,5 +177,15 @@ TEST_F(UnnamedGateway, FailsTheRevocationOfANamedOneOnItsHostUntilItStops) {
   EXPECT_OK(cluster.run_task(cluster.get_admin().revoke_gateway("named")));
 }
 
+TEST_F(UnnamedGateway, FailsTheRevocationOfAnIdleNamedOneOnItsHost) {
+  ASSERT_OK(send_fence(latest));
+  const auto named_endpoint =
+      rpc::create_endpoint(process, {.secret = secret, .identity = {.name = "named", .is_gateway = true}}).value();
+  ASSERT_OK(
+      cluster.run_task(named_endpoint->call(latest.replicas(1).server().address(), proto::GetClusterRecordRequest())));
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().revoke_gateway("named")),
+              has_error(absl::StatusCode::kFailedPrecondition, "0.3.0 at host"));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

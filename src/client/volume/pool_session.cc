@@ -97,7 +97,8 @@ void PoolSession::record_request(const PendingRequest& request, const Status& st
   const bool is_write = request.origin != nullptr;
   const TimePoint now = get_runtime().get_time();
   reporter_.record_request({is_write, request.io_units, request.get_latency(),
-                            !budget_.was_exceeded_since(request.start_time), !status.ok()});
+                            !budget_.was_exceeded_since(request.start_time),
+                            !status.ok() && !absl::IsNotFound(status)});
   if (status.ok() || now < next_error_log_time_) return;
   next_error_log_time_ = now + kErrorLogInterval;
   log_warning("a {} in pool {} failed: {}", is_write ? "write" : "read", layout_.name(), get_message(status));

@@ -368,7 +368,11 @@ void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
   status.set_delivered_iops(traffic.iops);
   status.set_delivered_p99_us(traffic.p99_us);
   const std::string window = format_duration(kLatencyWindow);
-  if (traffic.error_count > 0) {
+  if (traffic.has_recurring_errors()) {
+    add_reason(status, proto::POOL_STATE_DEGRADED,
+               fmt::format("requests keep failing: {} in the last {}; the gateways log the causes",
+                           format_count(traffic.error_count), window));
+  } else if (traffic.error_count > 0) {
     status.add_warnings(fmt::format("{} requests failed in the last {}", format_count(traffic.error_count), window));
   }
   if (!traffic.has_missed_p99()) return;

@@ -14,6 +14,9 @@ constexpr Duration kMinRateInterval = 200ms;
 constexpr double kStandardDeviationCount = 4;
 // Late requests are not independent: one short stall delays every request in flight.
 constexpr double kIgnoredLateCount = 20;
+// With few requests, the margin exceeds their number. A gateway reports a waiting request every 5 s.
+constexpr Duration kMinPeriodDistance = 4s;
+constexpr uint32_t kRecurringPeriodCount = 4;
 // The total variation distance up to which two distributions count as similar.
 constexpr double kMaxDistributionDistance = 0.2;
 
@@ -21,9 +24,13 @@ constexpr double kMaxDistributionDistance = 0.2;
 
 bool TrafficSummary::has_missed_p99() const {
   const double permitted_count = kPermittedLateFraction * static_cast<double>(within_budget_count);
-  return static_cast<double>(late_count) >
-         permitted_count + kStandardDeviationCount * std::sqrt(permitted_count) + kIgnoredLateCount;
+  const double margin = late_period_count >= kRecurringPeriodCount
+                            ? 0
+                            : kStandardDeviationCount * std::sqrt(permitted_count) + kIgnoredLateCount;
+  return static_cast<double>(late_count) > permitted_count + margin;
 }
+
+bool TrafficSummary::has_recurring_errors() const { return error_period_count >= kRecurringPeriodCount; }
 
 bool TrafficMonitor::set_target_p99(TimePoint now, uint64_t p99_us) {
   const uint64_t previous_us = std::exchange(target_p99_us_, p99_us);
@@ -58,30 +65,41 @@ void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest
   }
 }
 
+TrafficMonitor::Sample TrafficMonitor::sum_counts(TimePoint start_time,
+                                                  absl::FunctionRef<bool(const TrafficSummary&)> is_complete) const {
+  Sample sum;
+  TimePoint late_time = TimePoint::max();
+  TimePoint error_time = TimePoint::max();
+  const auto count_period = [&](TimePoint& period_time, uint32_t& period_count) {
+    if (sum.time + kMinPeriodDistance > period_time) return;
+    period_time = sum.time;
+    ++period_count;
+  };
+  for (const auto& [time, counts] : std::views::reverse(counts_by_second_)) {
+    if (time < start_time || is_complete(sum.traffic)) break;
+    sum.time = time;
+    sum.traffic.within_budget_count += counts.within_budget_count;
+    sum.traffic.late_count += counts.late_count;
+    sum.traffic.error_count += counts.error_count;
+    if (2 * counts.late_count > counts.within_budget_count) count_period(late_time, sum.traffic.late_period_count);
+    if (counts.error_count > 0) count_period(error_time, sum.traffic.error_period_count);
+  }
+  return sum;
+}
+
 TrafficSummary TrafficMonitor::get_summary(TimePoint now) const {
-  TrafficSummary summary;
+  TrafficSummary summary = sum_counts(now - kLatencyWindow, [](const TrafficSummary&) { return false; }).traffic;
   for (const auto& [gateway_id, sample] : rates_by_gateway_) {
     if (now > sample.time + kRateLifetime) continue;
     summary.iops += sample.traffic.iops;
     summary.p99_us = std::max(summary.p99_us, sample.traffic.p99_us);
   }
-  for (const Sample& sample : counts_by_second_) {
-    if (now > sample.time + kLatencyWindow) continue;
-    summary.within_budget_count += sample.traffic.within_budget_count;
-    summary.late_count += sample.traffic.late_count;
-    summary.error_count += sample.traffic.error_count;
-  }
   return summary;
 }
 
 TimePoint TrafficMonitor::get_miss_end_time() const {
-  TrafficSummary remainder;
-  for (const Sample& sample : std::views::reverse(counts_by_second_)) {
-    remainder.within_budget_count += sample.traffic.within_budget_count;
-    remainder.late_count += sample.traffic.late_count;
-    if (remainder.has_missed_p99()) return sample.time + kLatencyWindow;
-  }
-  return TimePoint::min();
+  const Sample remainder = sum_counts(TimePoint::min(), [](const TrafficSummary& sum) { return sum.has_missed_p99(); });
+  return remainder.traffic.has_missed_p99() ? remainder.time + kLatencyWindow : TimePoint::min();
 }
 
 std::optional<std::vector<double>> TrafficMonitor::take_lasting_distribution(double min_units) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <optional>
@@ -25,9 +27,13 @@ struct TrafficSummary {
   uint64_t within_budget_count = 0;
   uint64_t late_count = 0;
   uint64_t error_count = 0;
+  // Of the seconds in which most requests were late, or one failed, the number that no single stall explains.
+  uint32_t late_period_count = 0;
+  uint32_t error_period_count = 0;
 
-  // Whether more than 1% of the requests were late, by a margin that chance does not explain.
+  // Whether more than 1% of the requests were late, by a margin or for a time that chance does not explain.
   [[nodiscard]] bool has_missed_p99() const;
+  [[nodiscard]] bool has_recurring_errors() const;
 };
 
 // Aggregates the gateways' reports for one pool. Performs no I/O.
@@ -49,6 +55,10 @@ class TrafficMonitor {
     TimePoint time;
     TrafficSummary traffic;
   };
+
+  // Sums the counts since `start_time`, newest first, and ends with the sample after which `is_complete` is true.
+  [[nodiscard]] Sample sum_counts(TimePoint start_time,
+                                  absl::FunctionRef<bool(const TrafficSummary&)> is_complete) const;
 
   uint64_t target_p99_us_ = 0;
   TimePoint raise_time_ = TimePoint::min();

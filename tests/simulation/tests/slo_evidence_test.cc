@@ -133,5 +133,23 @@ TEST_F(GatewayReports, WaitForTheClientsHostMissesNoWindow) {
   EXPECT_EQ(get_report().total.missed_count(), 0);
 }
 
+TEST(FailedRequests, DegradeThePoolIfTheyRecur) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool();
+  proto::ReportTrafficRequest report;
+  report.set_pool_id(to_number(pool_id));
+  report.set_read_count(1);
+  report.set_error_count(1);
+  for (int index = 0; index < 4; ++index) {
+    cluster.advance_time(5s);
+    EXPECT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_HEALTHY);
+    ASSERT_OK(cluster.run_task(
+        cluster.get_admin_endpoint().call(cluster.find_manager(pool_id)->get_options().listen_address, report)));
+  }
+  cluster.advance_time(2s);
+  EXPECT_THAT(cluster.get_pool_status(pool_id).reasons(),
+              testing::ElementsAre(testing::HasSubstr("requests keep failing")));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

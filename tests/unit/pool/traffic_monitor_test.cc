@@ -59,5 +59,15 @@ TEST(TrafficMonitor, RaisedTargetDiscardsTheLateCounts) {
   EXPECT_TRUE(monitor.get_summary(kStart + 5s).has_missed_p99());
 }
 
+TEST(TrafficMonitor, FewRequestsMissTheP99IfTheyStayLate) {
+  TrafficMonitor monitor;
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_FALSE(monitor.get_summary(kStart + index * 5s).has_missed_p99());
+    monitor.add_report(kStart + index * 5s, make_report(1, 1, 1), 1);
+  }
+  EXPECT_TRUE(monitor.get_summary(kStart + 15s).has_missed_p99());
+  EXPECT_EQ(monitor.get_miss_end_time(), kStart + kLatencyWindow);
+}
+
 }  // namespace
 }  // namespace fedpool::pool

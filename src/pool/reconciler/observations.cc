@@ -51,7 +51,10 @@ void Observations::update_used_bytes(const proto::ShardRecord& shard) {
 uint64_t Observations::count_copied_bytes(const proto::ShardRecord& shard) const {
   uint64_t copied_bytes = 0;
   for (const proto::GrantRecord* replica : list_new_replicas(shard)) {
-    if (const auto* report = find_report(*replica)) copied_bytes += report->copied_bytes();
+    // The last report of a silent member counts too.
+    const auto& reports = get_member(*replica).grants;
+    if (const auto entry = reports.find(get_grant_id(*replica)); entry != reports.end())
+      copied_bytes += entry->second.copied_bytes();
   }
   return copied_bytes;
 }

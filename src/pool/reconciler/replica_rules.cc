@@ -191,9 +191,14 @@ void start_move(ShardEditor& editor) {
   record_move_start(editor, plan);
   const proto::MoveCause cause = choose_move_cause(editor, plan);
   if (is_moving(shard)) FEDPOOL_COVER("pool.change_move");
+  const uint64_t copied_bytes = editor.get_observations().count_copied_bytes(shard);
   editor.set_config(replication::begin_move(shard.config(), editor.make_members(plan.replicas), min_copies));
   if (should_start_with_learners(editor)) editor.set_config(replication::make_learners(editor.get_config()));
   editor.set_move_cause(cause);
+  // The end of the move counts only the destinations that remain.
+  const uint64_t remaining_bytes = editor.get_observations().count_copied_bytes(editor.get_shard());
+  if (remaining_bytes < copied_bytes)
+    editor.get_counters().set_moved_bytes(editor.get_counters().moved_bytes() + copied_bytes - remaining_bytes);
 }
 
 proto::MoveCause find_voluntary_cause(const ShardEditor& editor, const proto::GrantRecord& replica) {

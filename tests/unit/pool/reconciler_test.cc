@@ -304,5 +304,21 @@ TEST_F(Reconciler, CommandFromAnEarlierRevisionIsRefused) {
   EXPECT_EQ(state_.get_phase(), proto::PoolHeader::ACTIVE);
 }
 
+TEST_F(Reconciler, MovedBytesIncludeThoseOfAReplacedDestination) {
+  get_member(1).is_draining = true;
+  commit_intents(run_pass().demands, {5});
+  run_until_stable();
+  get_report(5).set_copied_bytes(100);
+  get_member(5).is_draining = true;
+  commit_intents(run_pass().demands, {6});
+  run_until_stable();
+  get_report(6).set_copied_bytes(1000);
+  for (int sync_count = 0; sync_count < 2; ++sync_count) {
+    report_sync({2, 3, 6});
+    run_until_stable();
+  }
+  EXPECT_EQ(state_.get_snapshot().counters().moved_bytes(), 1100);
+}
+
 }  // namespace
 }  // namespace fedpool::pool

@@ -6,7 +6,6 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "pool/manager/manager.h"
-#include "pool/state/shard_plan.h"
 
 namespace fedpool::pool {
 namespace {
@@ -14,16 +13,6 @@ namespace {
 // Between the passes of one round, during each of which the server does no I/O.
 constexpr Duration kPassDelay = 1ms;
 constexpr Duration kCommitRetryDelay = 1s;
-// The first auctions may precede the releases of the other shards.
-constexpr uint32_t kFailedAuctionsUntilReplan = 3;
-
-bool is_growth_blocked(const ReplicatedState& state, const Observations& observations) {
-  return std::ranges::all_of(state.get_shards(), [&](const proto::ShardRecord& shard) {
-    return get_held_bytes(shard) >= state.get_plan().capacity_bytes(shard.shard_index()) ||
-           (!is_moving(shard) && list_replica_intents(shard).empty() &&
-            observations.shards[shard.shard_index()].replica_auctions.failure_count >= kFailedAuctionsUntilReplan);
-  });
-}
 
 }  // namespace
 
@@ -88,9 +77,9 @@ Steps Manager::run_pass() {
   if (state.get_header().has_previous_target() && target_progress_.is_target_met() && !queue.has_due_shards() &&
       steps.command.shards().empty()) {
     (*steps.command.mutable_header() = state.get_header()).clear_previous_target();
-  } else if (state.get_header().has_previous_target() && steps.command.shards().empty() &&
-             is_growth_blocked(state, observations)) {
-    if (auto plan = plan_held_capacity(state)) *steps.command.mutable_plan() = *std::move(plan);
+  } else if (state.get_header().has_previous_target() && steps.command.shards().empty()) {
+    if (auto plan = target_progress_.choose_alternative_plan(state, observations))
+      *steps.command.mutable_plan() = *std::move(plan);
   }
   return steps;
 }

@@ -1,6 +1,53 @@
 #include "pool/manager/target_progress.h"
 
+#include "pool/state/grant_amounts.h"
+#include "pool/state/shard_plan.h"
+#include "pool/state/shard_queries.h"
+
 namespace fedpool::pool {
+namespace {
+
+// The first auctions may precede the releases of the other shards.
+constexpr uint32_t kFailedAuctionsUntilReplan = 3;
+constexpr Duration kMinReplanInterval = 5s;
+constexpr Duration kMaxReplanInterval = 60s;
+
+bool has_failed_auctions(const proto::ShardRecord& shard, const Observations& observations) {
+  return !is_moving(shard) && list_replica_intents(shard).empty() &&
+         observations.shards[shard.shard_index()].replica_auctions.failure_count >= kFailedAuctionsUntilReplan;
+}
+
+bool is_growth_blocked(const ReplicatedState& state, const Observations& observations) {
+  return std::ranges::all_of(state.get_shards(), [&](const proto::ShardRecord& shard) {
+    return get_held_bytes(shard) >= state.get_plan().capacity_bytes(shard.shard_index()) ||
+           has_failed_auctions(shard, observations);
+  });
+}
+
+// Returns the planned shards with even sizes, if that shrinks one which holds its capacity but finds no IOPS.
+std::optional<proto::ShardPlan> plan_even_capacity(const ReplicatedState& state, const Observations& observations) {
+  std::vector<uint64_t> min_bytes = state.get_allocated_bytes();
+  std::vector<uint32_t> blocked_indices;
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    const uint32_t index = shard.shard_index();
+    const uint64_t planned_bytes = state.get_plan().capacity_bytes(index);
+    if (planned_bytes == 0) continue;
+    min_bytes[index] = std::max(min_bytes[index], kBlockBytes);
+    if (get_held_bytes(shard) >= planned_bytes && has_failed_auctions(shard, observations) &&
+        !holds_amounts(shard, get_amounts(state.make_required_grant(index)))) {
+      blocked_indices.push_back(index);
+    }
+  }
+  if (blocked_indices.empty()) return std::nullopt;
+  proto::ShardPlan plan = plan_shards(state.get_target().capacity_bytes(), 1, std::move(min_bytes));
+  const auto is_smaller = [&](uint32_t index) {
+    return plan.capacity_bytes(index) < state.get_plan().capacity_bytes(index);
+  };
+  if (std::ranges::none_of(blocked_indices, is_smaller)) return std::nullopt;
+  return plan;
+}
+
+}  // namespace
 
 void TargetProgress::record_visit(const ShardVisit& visit) {
   short_shards_.erase(visit.shard_index);
@@ -19,6 +66,23 @@ std::map<ServerId, proto::Resources> TargetProgress::sum_provisional_amounts() c
     }
   }
   return sums;
+}
+
+std::optional<proto::ShardPlan> TargetProgress::choose_alternative_plan(const ReplicatedState& state,
+                                                                        const Observations& observations) {
+  const uint64_t change_count = state.get_header().target_change_count();
+  if (std::exchange(target_change_count_, change_count) != change_count) {
+    next_replan_time_ = TimePoint::min();
+    replan_interval_ = {};
+  }
+  if (observations.now < next_replan_time_ || !is_growth_blocked(state, observations)) return std::nullopt;
+  std::optional<proto::ShardPlan> plan = plan_held_capacity(state);
+  if (!plan) plan = plan_even_capacity(state, observations);
+  if (plan) {
+    replan_interval_ = std::clamp(2 * replan_interval_, kMinReplanInterval, kMaxReplanInterval);
+    next_replan_time_ = observations.now + replan_interval_;
+  }
+  return plan;
 }
 
 }  // namespace fedpool::pool

@@ -62,6 +62,14 @@ GrantAmounts reserve_retained_amounts(const ShardEditor& editor) {
   const uint64_t released_bytes = std::min(held_bytes - goal_bytes, context.surplus_bytes);
   context.surplus_bytes -= released_bytes;
   amounts.capacity_bytes = held_bytes - released_bytes;
+  // Volumes may use the retained capacity, so it keeps its share of the IOPS.
+  const double fraction =
+      static_cast<double>(amounts.capacity_bytes) / static_cast<double>(context.get_guaranteed_bytes());
+  if (const double planned_fraction = context.get_carried_fraction(editor.get_index()); planned_fraction > 0) {
+    const double factor = std::max(1.0, std::min(1.0, fraction) / planned_fraction);
+    amounts.iops *= factor;
+    amounts.write_iops *= factor;
+  }
   if (amounts.capacity_bytes > goal_bytes) {
     const Observations& observations = editor.get_observations();
     editor.schedule_check(observations.now + observations.fleet_size.scale_period(kIdlePassInterval));

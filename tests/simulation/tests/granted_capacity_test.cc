@@ -66,6 +66,44 @@ class FullFleet : public testing::TestWithParam<std::tuple<size_t, uint64_t>> {}
 INSTANTIATE_TEST_SUITE_P(Capacities, FullFleet,
                          testing::Combine(testing::Values(1, 2), testing::Values(32, 63, 64, 66)));
 
+void sell_all_capacity(LoadedCluster& cluster) {
+  int pool_count = 0;
+  for (uint64_t size_mib = 16384; size_mib > 0; size_mib /= 2) {
+    const PoolOptions filler{.capacity_bytes = size_mib * kMiB, .iops = 50, .p99 = 500ms};
+    while (cluster.run_task(cluster.get_admin().create_pool(fmt::format("f{}", pool_count), filler.to_target())).ok())
+      ++pool_count;
+  }
+}
+
+TEST(RaisedIops, StayGrantedIfAHigherCapacityDoesNotFit) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1, .hardware = {.device_bytes = kGiB}});
+  PoolOptions options{.capacity_bytes = 64 * kMiB, .iops = 100, .p99 = 500ms, .volume_bytes = 4 * kMiB};
+  const PoolId pool_id = cluster.create_pool(options);
+  sell_all_capacity(cluster);
+  options.iops = 10'000;
+  ASSERT_OK(set_target(cluster, options));
+  cluster.advance_time(30s);
+  ASSERT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_HEALTHY);
+  const uint64_t granted_iops = cluster.get_pool_status(pool_id).granted_iops();
+  options.capacity_bytes = kGiB;
+  ASSERT_OK(set_target(cluster, options));
+  EXPECT_FALSE(cluster.wait_until(
+      [&] { return cluster.get_pool_status(pool_id).granted_iops() < granted_iops * 99 / 100; }, 30s, 100ms));
+}
+
+TEST(RaisedIops, AboveThoseOfOneServerAreMetOnceServersArrive) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 3, .hardware = {.device_bytes = 8 * kGiB}});
+  PoolOptions options{.capacity_bytes = 64 * kMiB, .iops = 100, .p99 = 500ms, .volume_bytes = kMiB};
+  const PoolId pool_id = cluster.create_pool(options);
+  sell_all_capacity(cluster);
+  options.iops = 40'000;
+  ASSERT_OK(set_target(cluster, options));
+  cluster.advance_time(60s);
+  ASSERT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_DEGRADED);
+  for (int index = 0; index < 9; ++index) cluster.add_server(fmt::format("rack-{}", index % 3));
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 120s));
+}
+
 TEST_P(FullFleet, MeetsRaisedIopsAndKeepsTheCapacity) {
   const auto [servers_per_rack, capacity_mib] = GetParam();
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = servers_per_rack, .hardware = {.device_bytes = kGiB}});

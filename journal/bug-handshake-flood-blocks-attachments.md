@@ -11,3 +11,8 @@ others, looks like clients until it fails to authenticate, and still needs a fir
 **Cost.** A pass over 256 entries per connection beyond the limit.
 
 **Test.** `TlsTest.FloodDisplacesNoHandshakeOfAnotherHost`.
+
+**Why the rest has no fix.** Until its key is verified, a client sends only bytes that anyone can send. Let more connections
+from one address wait at that point than the gateway has descriptors for. Any one of them may be the client and all others the
+flood, so whichever the gateway closes or refuses, there is a history in which that was the client. A higher limit only raises
+the rate that a flood needs.

@@ -11,6 +11,7 @@ A client is attached to `db/disk` and loses its connection. The volume is delete
 NBD has no session identifier, so the gateway receives the same bytes in both, at any delay. The identifier in the name
 is the missing information.
 
-We first took this for a proof. An independent review showed that it fails at history 2: no promise requires the gateway to
-accept, and the manual tells guests to use the identifier. Refusing writes under a short name that was used before would fix
-it, at the cost of that convenience. It was not built.
+An independent review objected that no promise requires the gateway to accept in history 2, so it could refuse every short
+name that was used before. Two promises do. The product's fixed interface says that a volume's export name is
+`POOL/VOLUME`, and the manual of 0.4.0 says that this is "the volume that has this name when the client connects". A script
+that recreates a volume and fills it with `nbdcopy` follows both.

@@ -338,7 +338,8 @@ Task<> GroupReplica::search_moved_group() {
                        .local_address = context_.monitor.get_local_state().server.address(),
                        .position = node_.get_log().get_last_position(),
                        .handle_silence = std::bind_front(&GroupReplica::set_awaited_servers, this),
-                       .is_disk_old = context_.disk_evidence.is_rolled_back(),
+                       // The verdict lasts until a reboot, but a replica that has recovered is not old.
+                       .is_disk_old = context_.disk_evidence.is_rolled_back() && node_.is_recovering(),
                        .is_directory = kind_ == GroupKind::kDirectory};
     const uint64_t search_number = node_.get_search_number();
     if (search_number == completed_number) continue;
@@ -366,8 +367,10 @@ store::MetadataUse GroupReplica::get_metadata_use(const RaftOutput& output) cons
 
 Task<> GroupReplica::flush_output(RaftOutput output) {
   if (output.hard_state) {
-    const Status status =
+    const bool is_sole_voter = list_voters(node_.get_log().get_config()).size() == 1;
+    Status status =
         co_await context_.metadata.commit_metadata_for(get_metadata_use(output), storage_.encode_output(output));
+    if (status.ok() && is_sole_voter) status = co_await context_.metadata.confirm_commits();
     iteration_timer_.post();
     if (!status.ok()) {
       log_warning("group {:016x}: cannot store the log: {}", to_number(group_id_), get_message(status));

@@ -33,6 +33,7 @@ auto FleetService::handle_request(GetClusterRecordRequest request) -> rpc::Respo
   GetClusterRecordRequest::Response response;
   *response.mutable_cluster() = view_.get_cluster().get_record();
   *response.mutable_server() = view_.get_own_record().server();
+  *response.mutable_secret_fingerprints() = view_.get_own_record().offer().secret_fingerprints();
   co_return response;
 }
 
@@ -116,10 +117,10 @@ auto FleetService::handle_request(SetMaintenanceRequest request) -> rpc::Respons
   if (!request.rack().empty()) view_.merge_maintenance(window);
   FEDPOOL_CO_RETURN_IF_ERROR(co_await storage_.wait_for_cluster_save());
   SetMaintenanceRequest::Response response;
-  for (const proto::MaintenanceWindow& open :
-       view_.get_cluster().get_maintenance().list_open_windows(view_.get_time())) {
-    open.rack().empty() ? response.add_server_ids(open.server_id()) : response.add_racks(open.rack());
-  }
+  proto::GossipState state;
+  view_.get_cluster().get_maintenance().write_windows(state);
+  response.mutable_windows()->Swap(state.mutable_maintenance_windows());
+  response.set_time(view_.get_time());
   co_return response;
 }
 

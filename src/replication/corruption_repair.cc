@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "replication/config_transitions.h"
 #include "replication/epoch.h"
+#include "replication/lost_block.h"
 #include "replication/sync_requests.h"
 #include "replication/version_merge.h"
 #include "replication/wire.h"
@@ -23,6 +24,7 @@ enum class BlockState {
 struct PeerAnswers {
   std::map<GrantId, size_t> searched_counts;  // How many of the remaining blocks the peer cannot repair.
   std::set<GrantId> unreachable_grant_ids;
+  std::set<GrantId> corrupt_grant_ids;  // Their own copy of a block is corrupt or unreadable.
 };
 
 // One attempt to repair one corrupt block of an active member.
@@ -50,7 +52,10 @@ class BlockRepair {
         continue;
       }
       searched_grant_ids.push_back(grant_id);
-      if (!copy.ok()) continue;
+      if (!copy.ok()) {
+        if (!is_lost_block_error(copy.status())) answers.corrupt_grant_ids.insert(grant_id);
+        continue;
+      }
       copies_[index] = *std::move(copy);
       if (is_replacement(index)) co_return co_await store_copy(index, get_copy_extent(index).version);
       if (is_member(index)) intact_members.set(index);
@@ -173,6 +178,7 @@ Task<SuspectBlocks::RepairResult> repair_suspect_blocks(Member& member) {
   for (const auto& [grant_id, count] : answers.searched_counts) {
     if (count == result.block_count) result.searched_grant_ids.push_back(grant_id);
   }
+  result.retained_grant_ids.assign(answers.corrupt_grant_ids.begin(), answers.corrupt_grant_ids.end());
   co_return result;
 }
 
@@ -207,10 +213,9 @@ std::vector<BlockRange> list_data_ranges(const ExtentList& extents, uint64_t max
   return ranges;
 }
 
-}  // namespace
-
-Task<Status> verify_stored_blocks(Member& member, MemberSet sources, SuspectBlocks::BlockId& cursor) {
-  const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
+// Advances `cursor` until `visitor` fails.
+Task<Status> visit_data_ranges(Member& member, SuspectBlocks::BlockId& cursor,
+                               std::function<Task<Status>(VolumeId, BlockRange)> visitor) {
   for (const VolumeId volume_id : member.list_stored_volumes()) {
     cursor = std::max(cursor, {volume_id, 0});
     while (cursor.first == volume_id && cursor.second < kAllBlocks.end && !member.is_deleted(volume_id)) {
@@ -219,7 +224,7 @@ Task<Status> verify_stored_blocks(Member& member, MemberSet sources, SuspectBloc
       if (!extents.ok()) co_return extents.status();
       const uint64_t max_block_count = member.get_shaped_store().get_max_piece_blocks(shaper::IoClass::kRepair);
       for (const BlockRange blocks : list_data_ranges(*extents, max_block_count)) {
-        FEDPOOL_CO_RETURN_IF_ERROR(co_await verify_range(member, *quorum, sources, volume_id, blocks));
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await visitor(volume_id, blocks));
         cursor.second = blocks.end;
       }
       cursor.second = extents->size() < kMaxListedExtents ? kAllBlocks.end : extents->back().blocks.end;
@@ -228,10 +233,36 @@ Task<Status> verify_stored_blocks(Member& member, MemberSet sources, SuspectBloc
   co_return absl::OkStatus();
 }
 
+// Reads on from the scan cursor until the member has suspect blocks again.
+Task<> scan_for_suspect_blocks(Member& member) {
+  SuspectBlocks& suspects = member.get_suspect_blocks();
+  const auto read_range = [&](VolumeId volume_id, BlockRange blocks) -> Task<Status> {
+    if (!suspects.get_blocks().empty()) co_return absl::AbortedError("the member has suspect blocks");
+    const Status status = (co_await member.read_blocks(shaper::IoClass::kRepair, volume_id, blocks)).status();
+    co_return absl::IsDataLoss(status) ? absl::OkStatus() : status;
+  };
+  const Status status = co_await visit_data_ranges(member, *suspects.get_scan_cursor(), read_range);
+  if (status.ok()) {
+    suspects.get_scan_cursor().reset();
+  } else if (suspects.get_blocks().empty()) {
+    co_await sleep_for(member.get_context().runtime, kRetryDelay);
+  }
+}
+
+}  // namespace
+
+Task<Status> verify_stored_blocks(Member& member, MemberSet sources, SuspectBlocks::BlockId& cursor) {
+  return visit_data_ranges(member, cursor,
+                           [&member, sources, quorum = member.get_quorum()](VolumeId volume_id, BlockRange blocks) {
+                             return verify_range(member, *quorum, sources, volume_id, blocks);
+                           });
+}
+
 Task<> run_corruption_repair(Member& member) {
   SuspectBlocks& suspects = member.get_suspect_blocks();
   while (true) {
-    while (suspects.get_blocks().empty()) co_await member.get_change_condition().wait();
+    while (suspects.get_blocks().empty() && !suspects.get_scan_cursor()) co_await member.get_change_condition().wait();
+    if (suspects.get_blocks().empty()) co_await scan_for_suspect_blocks(member);
     suspects.set_repair_result(co_await repair_suspect_blocks(member));
     member.notify_change();
     (co_await suspects.persist_blocks()).IgnoreError();  // The next attempt persists them again.

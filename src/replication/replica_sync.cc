@@ -76,6 +76,8 @@ class SyncPass {
     const proto::ShardConfig& config = quorum.get_config();
     if (progress.move_start_number != config.move_start_number()) progress = {config.move_start_number()};
     FEDPOOL_CO_RETURN_IF_ERROR(co_await verify_stored_blocks(member_, leaving, progress.cursor));
+    // The writes of earlier configs may have had no BlockWrite::is_only_copy.
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_context().metadata.confirm_commits());
     co_return member_.has_config(config.number()) ? absl::OkStatus() : absl::AbortedError("the config changed");
   }
 

@@ -12,17 +12,18 @@ class SuspectBlocks {
  public:
   using BlockId = std::pair<VolumeId, uint64_t>;
 
-  // After a restart, a read or the scrub must find further blocks again.
-  static constexpr size_t kMaxPersistedCount = 256;
-
   // Loads the persisted blocks.
   SuspectBlocks(store::MetadataStore& metadata, GrantId grant_id);
 
   [[nodiscard]] const std::set<BlockId>& get_blocks() const { return blocks_; }
-  // Returns whether any block is new. Ignores blocks beyond a limit on memory.
+  // Set while blocks from there on may be missing, because they exceeded the limit on memory or on persisted blocks.
+  std::optional<BlockId>& get_scan_cursor() { return scan_cursor_; }
+  // Returns whether any block is new.
   bool add_blocks(VolumeId volume_id, BlockRange blocks);
   void remove_block(BlockId block) { blocks_.erase(block); }
   Task<Status> persist_blocks();
+  // Persists `block`, runs `write`, which stores its lost block marker, and adds the block.
+  Task<Status> add_lost_block(BlockId block, Task<Status> write);
   // Forgets all blocks, durably.
   Task<Status> delete_blocks();
 
@@ -31,6 +32,7 @@ class SuspectBlocks {
     size_t block_count = 0;
     std::vector<CorruptRange> ranges;
     std::vector<GrantId> searched_grant_ids;
+    std::vector<GrantId> retained_grant_ids;
   };
   void set_repair_result(RepairResult result);
   void fill_status(ReplicaStatus& status) const;
@@ -39,6 +41,8 @@ class SuspectBlocks {
   store::MetadataStore& metadata_;
   std::string key_;
   std::set<BlockId> blocks_;
+  std::set<BlockId> pending_markers_;  // Not in blocks_ yet, because a verification would find them intact.
+  std::optional<BlockId> scan_cursor_;
   RepairResult repair_result_;
 };
 

@@ -196,8 +196,7 @@ bool VolumeSync::can_mark_lost(const Extent& extent) const {
   const MemberSet leaving = (quorum.get_replicas() & ~quorum.get_next_replicas()) | quorum.get_former_members();
   const bool is_final = commit_state_.is_settled(extent.version) ||
                         (omitted & ~quorum.select_by_disk_state(proto::ShardMember::REMOVED)).none();
-  return omitted.none() || ((omitted & ~leaving).none() && is_final &&
-                            member_.get_suspect_blocks().get_blocks().size() < SuspectBlocks::kMaxPersistedCount);
+  return omitted.none() || ((omitted & ~leaving).none() && is_final);
 }
 
 Task<Status> VolumeSync::handle_lost_block(MergedExtent extent) {

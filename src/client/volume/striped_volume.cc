@@ -44,6 +44,14 @@ bool StripedVolume::verify_map(const proto::PoolLayout& layout, uint64_t rebuild
   return true;
 }
 
+// Its client may have closed an earlier connection, whose writes must not take effect after the new one's reads.
+void StripedVolume::add_connection() {
+  pool_->get_reporter().add_connection(volume_id_);
+  for (const std::unique_ptr<ShardSession>& session : sessions_) {
+    if (session) session->record_new_connection();
+  }
+}
+
 ShardSession* StripedVolume::find_session(uint32_t shard_index) {
   return shard_index < sessions_.size() ? sessions_[shard_index].get() : nullptr;
 }
@@ -93,6 +101,7 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
                                          CostFunction get_cost, Operation operation) {
   Runtime& runtime = pool_->get_runtime();
   PoolBudget& budget = pool_->get_budget();
+  std::optional<TimePoint>& write_outage_time = pool_->get_write_outage_time();
   const bool is_write = writer != nullptr;
   PoolSession::PendingRequest request(*pool_, writer);
   Status status = co_await run_until_failure(runtime, count, kMaxConcurrentPieces, [&](size_t index) -> Task<Status> {
@@ -121,7 +130,7 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
       // Members may answer and store nothing. The time in the queues then counts toward the timeout.
       if (const auto outage_time =
               is_write ? find_session(cost.shard_index)->find_write_outage(request.start_time) : std::nullopt) {
-        write_outage_time_ = write_outage_time_.value_or(*outage_time);
+        write_outage_time = write_outage_time.value_or(*outage_time);
         timeout = std::min(timeout, *outage_time + request_timeout_ - runtime.get_time());
         if (timeout <= 0s) {
           budget.refund_ticket(std::move(ticket));
@@ -130,14 +139,14 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
       }
       if (!is_blocked()) {
         // The other shards probably share the cause, but a healthy one must have time to answer.
-        if (is_write && write_outage_time_) {
-          const TimePoint deadline = std::max(*write_outage_time_, request.start_time) + request_timeout_;
+        if (is_write && write_outage_time) {
+          const TimePoint deadline = std::max(*write_outage_time, request.start_time) + request_timeout_;
           timeout = std::min(timeout, std::max(kMinWriteTimeout, deadline - runtime.get_time()));
         }
         Status result =
             co_await operation(index, RequestOptions{runtime.get_time() + timeout, ticket.is_above_budget,
                                                      budget.was_exceeded_since(request.start_time), cost.io_units});
-        if (is_write && result.ok()) write_outage_time_.reset();
+        if (is_write && result.ok()) write_outage_time.reset();
         co_return result;
       }
       budget.refund_ticket(std::move(ticket));
@@ -193,13 +202,18 @@ Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t l
   co_return buffers;
 }
 
-Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint deadline) {
+Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint deadline, const RequestOrigin& origin) {
   if (!check_range(offset, length).ok()) co_return;
   const ScopedIncrement request(request_count_);
   const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
-  const auto open_epoch = [deadline](ShardSession& session) { return session.open_epoch(deadline); };
+  const auto open_epoch = [&](ShardSession& session, BlockRange blocks) {
+    session.record_writer(origin, blocks);
+    return session.open_epoch(deadline);
+  };
   co_await run_in_parallel(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, [&](size_t index) -> Task<> {
-    (co_await call_session(ranges[index].shard_index, deadline, open_epoch)).IgnoreError();
+    (co_await call_session(ranges[index].shard_index, deadline, [&](ShardSession& session) {
+      return open_epoch(session, ranges[index].blocks);
+    })).IgnoreError();
   });
 }
 

@@ -12,11 +12,6 @@
 namespace fedpool::pool {
 namespace {
 
-void publish_drain(const market::Ledger& ledger, health::PeerMonitor& monitor) {
-  monitor.set_draining(ledger.is_draining());
-  monitor.set_undrained_grants(ledger.is_draining() && !ledger.get_grants().empty());
-}
-
 // Returns an empty string if enough servers can take the votes of a draining one.
 std::string describe_voter_shortfall(const membership::Membership& membership) {
   size_t up_count = 0;
@@ -50,7 +45,7 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   for (const PoolId pool_id : layout_store_.list_pools()) {
     if (!pools_.contains(pool_id)) layout_store_.erase_pool(pool_id);
   }
-  publish_drain(context_.ledger, context_.server.monitor);
+  publish_drain();
   rebalancer_.check_reserve();
   if (is_newly_formatted) rebalancer_.handle_arrival();
   registrations_ =
@@ -81,7 +76,7 @@ market::LedgerHooks MemberAgent::make_ledger_hooks(std::function<void()> handle_
   hooks.on_change = [this, handle_ledger_change = std::move(handle_ledger_change)] {
     prune_timer_.post();  // The release may run in a task of the membership that it ends.
     rebalancer_.check_reserve();
-    publish_drain(context_.ledger, context_.server.monitor);
+    publish_drain();
     handle_ledger_change();
   };
   return hooks;
@@ -144,6 +139,22 @@ proto::DiskCondition MemberAgent::get_disk_condition() const {
 
 bool MemberAgent::is_empty() const {
   return context_.ledger.get_grants().empty() && context_.server.group_host.get_group_count() == 0;
+}
+
+bool MemberAgent::has_undrained_grants() const {
+  return context_.ledger.is_draining() && std::ranges::any_of(context_.ledger.get_grants(), [&](const auto& entry) {
+           const auto pool = pools_.find(PoolId{entry.second.pool_id()});
+           return pool == pools_.end() || !pool->second.is_salvage_grant(entry.first);
+         });
+}
+
+bool MemberAgent::is_drained() const {
+  return context_.ledger.is_draining() && !has_undrained_grants() && context_.server.group_host.get_group_count() == 0;
+}
+
+void MemberAgent::publish_drain() const {
+  context_.server.monitor.set_draining(context_.ledger.is_draining());
+  context_.server.monitor.set_undrained_grants(has_undrained_grants());
 }
 
 std::optional<PoolId> MemberAgent::find_pool_id(std::string_view pool_name) const {
@@ -278,6 +289,7 @@ ResponseTask<proto::UpdateMemberRequest> MemberAgent::handle_request(proto::Upda
   if (request.is_abandoned()) rebalancer_.handle_abandonment();
   const auto pool = pools_.find(PoolId{request.pool_id()});
   if (pool != pools_.end()) pool->second.apply_update(std::move(request));
+  if (context_.ledger.is_draining()) publish_drain();
   proto::UpdateMemberRequest::Response response;
   *response.mutable_report() =
       pool != pools_.end() ? pool->second.make_report(base_sequence) : context_.make_empty_report();
@@ -329,7 +341,7 @@ ResponseTask<proto::OfferCapacityRequest> MemberAgent::handle_request(proto::Off
 Task<Status> MemberAgent::set_draining(bool is_draining) {
   const bool was_draining = context_.ledger.is_draining();
   FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.ledger.set_draining(is_draining));
-  publish_drain(context_.ledger, context_.server.monitor);
+  publish_drain();
   schedule_reports();
   if (was_draining && !is_draining) rebalancer_.handle_arrival();
   co_return absl::OkStatus();

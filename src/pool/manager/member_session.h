@@ -48,6 +48,8 @@ class MemberSession {
 
   [[nodiscard]] const ShardIndex::ServerShards& get_shards() const;
   void apply_grant_reports(const proto::MemberReport& report);
+  // Delivers any change of UpdateMemberRequest.salvage_grant_ids.
+  void update_salvage_grants();
   void set_busy(bool is_busy);
   void handle_peer_change();
   void reset_standby_auctions();
@@ -68,6 +70,7 @@ class MemberSession {
   bool is_report_due_ = true;
   bool is_abandoned_ = false;
   std::string blocked_reason_;
+  std::vector<uint64_t> salvage_grant_ids_;
   proto::Resources provisional_;
   std::optional<LedgerSteps> queued_steps_;
   std::optional<LedgerSteps> ledger_steps_;

@@ -15,7 +15,7 @@ const proto::ShardMember* find_source(const proto::ShardRecord& shard, const pro
 }
 
 bool may_have_needed_blocks(const proto::ShardRecord& shard, const Observations& observations,
-                            const proto::GrantRecord& record) {
+                            const proto::GrantRecord& record, bool counts_unreadable_blocks = true) {
   const MemberView& member = observations.get_member(record);
   // A namesake that answers does not prove that the disk is gone.
   if (member.peer.is_removed || (member.is_reachable() && !observations.is_usable(record))) return false;
@@ -23,7 +23,9 @@ bool may_have_needed_blocks(const proto::ShardRecord& shard, const Observations&
     const proto::GrantReport* report = observations.find_report(*replica);
     if (report == nullptr) return find_source(shard, record) != nullptr;
     return report->corrupt_block_count() > 0 &&
-           std::ranges::count(report->searched_grant_ids(), record.grant().grant_id()) == 0;
+           (std::ranges::count(report->searched_grant_ids(), record.grant().grant_id()) == 0 ||
+            (counts_unreadable_blocks &&
+             std::ranges::count(report->retained_grant_ids(), record.grant().grant_id()) > 0));
   });
 }
 
@@ -32,6 +34,12 @@ bool may_have_needed_blocks(const proto::ShardRecord& shard, const Observations&
 bool is_salvage_source(const proto::ShardRecord& shard, const Observations& observations,
                        const proto::GrantRecord& record) {
   return find_source(shard, record) != nullptr && may_have_needed_blocks(shard, observations, record);
+}
+
+bool is_searched_salvage_source(const proto::ShardRecord& shard, const Observations& observations,
+                                const proto::GrantRecord& record) {
+  return is_salvage_source(shard, observations, record) &&
+         !may_have_needed_blocks(shard, observations, record, /*counts_unreadable_blocks=*/false);
 }
 
 void update_salvage_sources(proto::ShardRecord& shard, const Observations& observations,

@@ -2,13 +2,21 @@
 
 // A member that leaves a config may have the only intact copy of a block that is corrupt on the replicas. It stays a
 // salvage source, and keeps its grant, until each replica has repaired its blocks or has found that it cannot help.
+// A corrupt or unreadable copy may still help, because disk faults can end.
 
 #include "pool/reconciler/observations.h"
 
 namespace fedpool::pool {
 
+// The required_converged_number of a salvage source. It makes a manager of version 0.3.0 keep the grant too.
+inline constexpr uint64_t kSalvageConvergedNumber = UINT64_MAX;
+
 bool is_salvage_source(const proto::ShardRecord& shard, const Observations& observations,
                        const proto::GrantRecord& record);
+
+// Whether `record` is a salvage source that can repair no block at present.
+bool is_searched_salvage_source(const proto::ShardRecord& shard, const Observations& observations,
+                                const proto::GrantRecord& record);
 
 // Call with a new config, while the records of the members that it omits are still ACTIVE.
 void update_salvage_sources(proto::ShardRecord& shard, const Observations& observations,

@@ -145,6 +145,19 @@ TEST_F(Reconciler, AnyDifferenceOrSilenceEndsTheComparisonWithASync) {
   }
 }
 
+TEST_F(Reconciler, SalvageSourceIsRetainedByTheRuleOfVersion030) {
+  set_silent(1, 6s);
+  commit_intents(run_pass().demands, {5});
+  run_until_stable();
+  get_report(5).set_corrupt_block_count(1);
+  for (int round = 0; round < 2; ++round) {
+    report_sync({2, 3, 5});
+    run_until_stable();
+  }
+  ASSERT_EQ(get_config().salvage_sources_size(), 1);
+  EXPECT_EQ(get_record(state_.get_shards()[0], GrantId{1}).required_converged_number(), UINT64_MAX);
+}
+
 TEST_F(Reconciler, GracePeriodGrowsWithTheData) {
   set_silent(1, 4s);
   EXPECT_THAT(run_pass().demands, IsEmpty());
@@ -302,6 +315,22 @@ TEST_F(Reconciler, CommandFromAnEarlierRevisionIsRefused) {
   command.mutable_header()->set_phase(proto::PoolHeader::DELETING);
   EXPECT_THAT(state_.apply_command(command), simulation::has_error(absl::StatusCode::kAborted));
   EXPECT_EQ(state_.get_phase(), proto::PoolHeader::ACTIVE);
+}
+
+TEST_F(Reconciler, MovedBytesIncludeThoseOfAReplacedDestination) {
+  get_member(1).is_draining = true;
+  commit_intents(run_pass().demands, {5});
+  run_until_stable();
+  get_report(5).set_copied_bytes(100);
+  get_member(5).is_draining = true;
+  commit_intents(run_pass().demands, {6});
+  run_until_stable();
+  get_report(6).set_copied_bytes(1000);
+  for (int sync_count = 0; sync_count < 2; ++sync_count) {
+    report_sync({2, 3, 6});
+    run_until_stable();
+  }
+  EXPECT_EQ(state_.get_snapshot().counters().moved_bytes(), 1100);
 }
 
 }  // namespace

@@ -1,0 +1,10 @@
+# A move waited for an absent member beyond 256 lost blocks
+
+- **Found by:** the developers, who listed it as a [limit](lost-blocks.md).
+- **Cause:** a member persists 256 suspect blocks. After a restart it would have repaired those and released the salvage
+  source of the others.
+- **Fix:** a full record stands for any number of further blocks. The member then keeps its salvage sources, and reads all its
+  blocks once it has repaired the known ones. A suspect block is now also persisted before its marker, because a crash between
+  the two released the source.
+- **Cost:** one read of the replica after such a restart.
+- **Test:** `LostBlock.RepairEndsWithMoreLostBlocksThanAMemberPersists`.

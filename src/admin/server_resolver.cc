@@ -100,7 +100,8 @@ Task<Result<proto::ServerRef>> ServerResolver::find_running_server(std::string s
 }
 
 Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::string server_name) {
-  const Result<std::vector<proto::ServerRecord>> records = co_await fleet_.find_servers_by_name(server_name);
+  const Result<std::vector<proto::ServerRecord>> records =
+      co_await fleet_.find_servers_by_name(server_name, /*finds_replaced_disks=*/true);
   if (!records.ok() && !absl::IsNotFound(records.status())) co_return records.status();
   // Gossip may lack a running identity that a pool or the directory refers to.
   ServerList servers = list_refs(records);

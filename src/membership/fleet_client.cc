@@ -173,6 +173,25 @@ std::vector<Address> draw_live_addresses(Runtime& runtime, const RecordPointers&
   return addresses;
 }
 
+struct ViewAnswers {
+  std::vector<ServerRecord> records;
+  size_t view_count = 0;
+};
+
+Task<ViewAnswers> query_views(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> addresses,
+                              std::string name_or_id) {
+  GetRacksRequest request;
+  request.set_server_name(std::move(name_or_id));
+  ViewAnswers answers;
+  co_await run_in_parallel(runtime, addresses.size(), kViewWindowSize, [&](size_t index) -> Task<> {
+    const auto view = co_await endpoint.call(addresses[index], request, kContactTimeout);
+    if (!view.ok()) co_return;
+    ++answers.view_count;
+    answers.records.insert(answers.records.end(), view->records().begin(), view->records().end());
+  });
+  co_return answers;
+}
+
 // Gossip does not spread the records of a dead rack, so a FleetPoll may wait for a server that few others know.
 Task<std::vector<ServerRecord>> search_views(Runtime& runtime, rpc::Endpoint& endpoint, RecordPointers servers,
                                              std::string name) {
@@ -240,7 +259,7 @@ Task<Result<std::vector<proto::RackSummary>>> FleetClient::list_gossiped_racks()
   co_return summaries;
 }
 
-Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::string name) {
+Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::string name, bool finds_replaced_disks) {
   const auto listings = co_await RackCollector(runtime_, endpoint_, join_addresses_, false).collect_listings();
   FEDPOOL_CO_RETURN_IF_ERROR(listings.status());
   std::vector<ServerRecord> identities;
@@ -249,6 +268,17 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::s
   }
   if (identities.empty()) identities = co_await search_views(runtime_, endpoint_, list_all_records(*listings), name);
   if (identities.empty()) co_return absl::NotFoundError(fmt::format("server {} does not exist", quote_text(name)));
+  if (finds_replaced_disks) {
+    // A server that has just joined lists only the latest disks of its rack.
+    const ViewAnswers answers =
+        co_await query_views(runtime_, endpoint_, draw_live_addresses(runtime_, list_all_records(*listings)), name);
+    for (const ServerRecord& record : answers.records) {
+      const auto has_address = [&](const auto& known) { return known.server().address() == record.server().address(); };
+      const auto has_id = [&](const auto& known) { return get_server_id(known) == get_server_id(record); };
+      if (std::ranges::any_of(identities, has_address) && std::ranges::none_of(identities, has_id))
+        identities.push_back(record);
+    }
+  }
   std::ranges::sort(identities, is_newer_identity);
   co_return identities;
 }
@@ -258,16 +288,7 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_live_records(proto::Se
   FEDPOOL_CO_RETURN_IF_ERROR(listings.status());
   const RecordPointers listed = list_all_records(*listings);
   const std::vector<Address> addresses = draw_live_addresses(runtime_, listed);
-  GetRacksRequest request;
-  request.set_server_name(format_server_id(server));
-  std::vector<ServerRecord> records;
-  size_t view_count = 0;
-  co_await run_in_parallel(runtime_, addresses.size(), kViewWindowSize, [&](size_t index) -> Task<> {
-    const auto view = co_await endpoint_.call(addresses[index], request, kContactTimeout);
-    if (!view.ok()) co_return;
-    ++view_count;
-    records.insert(records.end(), view->records().begin(), view->records().end());
-  });
+  auto [records, view_count] = co_await query_views(runtime_, endpoint_, addresses, format_server_id(server));
   if (2 * view_count <= addresses.size()) {
     co_return absl::UnavailableError(fmt::format("too few servers answer to tell whether '{}' runs", server.name()));
   }

@@ -32,7 +32,9 @@ class FleetClient {
   // As list_racks(), but some seconds old: calls only a join address.
   Task<Result<std::vector<proto::RackSummary>>> list_gossiped_racks();
   // Returns every known identity with this name or format_server_id(), the newest first, or kNotFound.
-  Task<Result<std::vector<proto::ServerRecord>>> find_servers_by_name(std::string name);
+  // With `finds_replaced_disks`, it also asks up to 256 servers for other disks at the addresses of those.
+  Task<Result<std::vector<proto::ServerRecord>>> find_servers_by_name(std::string name,
+                                                                      bool finds_replaced_disks = false);
   // Returns the records of this identity that call it alive: that of its rack, and those of other servers' gossip,
   // which also cover a rack that only the caller cannot reach. Fails unless most of the queried servers answer.
   Task<Result<std::vector<proto::ServerRecord>>> find_live_records(proto::ServerRef server);

@@ -41,8 +41,8 @@ auto FleetService::handle_request(GetRacksRequest request) -> rpc::ResponseTask<
   constexpr size_t kMaxAddressCount = 32;
   GetRacksRequest::Response response;
   if (!request.server_name().empty()) {
-    for (const proto::ServerRecord& record : list_newest_identities(view_)) {
-      if (has_name_or_id(record.server(), request.server_name())) *response.add_records() = record;
+    for (const proto::ServerRecord& record : find_identities(view_, request.server_name())) {
+      *response.add_records() = record;
     }
     co_return response;
   }

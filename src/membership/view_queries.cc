@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/server_ref.h"
+
 namespace fedpool::membership {
 namespace {
 
@@ -78,6 +80,20 @@ std::vector<ServerRecord> list_newest_identities(const FleetView& view) {
     servers.push_back(apply_rack_liveness(view, *record));
   }
   return servers;
+}
+
+std::vector<ServerRecord> find_identities(const FleetView& view, std::string_view name_or_id) {
+  std::vector<ServerRecord> identities = list_newest_identities(view);
+  std::erase_if(identities, [&](const ServerRecord& record) { return !has_name_or_id(record.server(), name_or_id); });
+  for (const auto& [rack_name, rack] : view.get_racks()) {
+    for (const auto& [server_id, record] : rack.records) {
+      if (record.server().name() == name_or_id &&
+          std::ranges::none_of(identities, [&](const auto& other) { return get_server_id(other) == server_id; })) {
+        identities.emplace_back(record).set_liveness(ServerRecord::DOWN);
+      }
+    }
+  }
+  return identities;
 }
 
 std::optional<ServerRecord> look_up_server(const FleetView& view, ServerId server_id) {

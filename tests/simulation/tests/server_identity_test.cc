@@ -63,6 +63,26 @@ TEST_P(ChangedRack, NoConfigAdmitsTheServerInItsFormerRackAndThePlacementIsRepai
 INSTANTIATE_TEST_SUITE_P(SeedsAndCopies, ChangedRack,
                          testing::Combine(testing::Range<uint64_t>(1, 4), testing::Values(2, 3)));
 
+TEST(ReplacedDisk, IsRemovedWithItsServerAlthoughANewServerListsTheRack) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  SimulatedServer& server = cluster.get_server("server-1");
+  const ServerId former_id = get_server_id(server.get_instance()->get_ref());
+  server.crash();
+  server.get_device().restore_image({});
+  server.start();
+  cluster.advance_time(1min);
+  ProcessList first_servers;
+  for (const SimulatedServer& other : cluster.get_servers()) first_servers.push_back(&other.get_process());
+  server.crash();
+  cluster.add_server("rack-4");
+  cluster.advance_time(10s);
+  cluster.refresh_join_addresses();
+  cluster.get_network().partition({&cluster.add_server(server.get_rack()).get_process()}, first_servers);
+  cluster.advance_time(5s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_server(server.get_name())));
+  EXPECT_TRUE(cluster.get_servers().front().get_instance()->get_membership().is_removed(former_id));
+}
+
 TEST(ChangedRackWithoutSpareRack, PoolRefusesWritesAndIsDegradedUntilARackArrives) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool(kLaxPool);

@@ -7,10 +7,11 @@
 | A corrupted disk counted as absent for every block. | Only for a block that its store cannot read |
 | An old disk counted as absent. | After a reboot it counts as rebooted, unless it lacks the grant. |
 | No read was required after the removal of a majority. | Only while the config names an absent member |
-| A failed status query or `server list` passed. | It fails, unless only empty disks are reachable. |
+| A failed status query or `server list` passed. | It fails, unless no server of the pool is reachable. |
 | A wrong report passed if it ended within 5 s. | Only if the layout changed, or a read found a corrupt block, after the query |
 | The state was compared with the first block of each shard, of one volume. | With every block of every volume |
 | No server was destroyed beside a corrupt disk. | Up to `copies - 2` are. |
+| `lost_voters` spared one voter of the directory. | It may destroy all, and the operator runs `cluster init`. |
 | A crashed gateway restarted only after its partition. | In half of the seeds with overlapping faults it restarts at once. |
 
 These stay, because the promises end there:

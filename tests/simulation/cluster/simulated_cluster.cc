@@ -2,6 +2,7 @@
 
 #include <regex>
 
+#include "directory/cluster_record.h"
 #include "replication/config_transitions.h"
 #include "runtime/parallel.h"
 
@@ -121,6 +122,16 @@ Status SimulatedCluster::remove_all_identities(const std::string& server_name) {
   const std::regex id_pattern(R"(([0-9a-f]{16}) \(rack)");
   const std::vector<std::string> ids(std::sregex_token_iterator(message.begin(), message.end(), id_pattern, 1), {});
   return ids.empty() ? status : run_task(admin_->remove_servers(ids));
+}
+
+Status SimulatedCluster::recreate_directory() {
+  const Status status = run_task(admin_->initialize_cluster()).status();
+  for (const SimulatedServer& server : servers_) {
+    if (!server.is_serving()) continue;
+    const proto::ClusterRecord& record = server.get_instance()->get_membership().get_cluster_record();
+    directory_group_id_ = std::max(directory_group_id_, directory::get_directory_group_id(record));
+  }
+  return status;
 }
 
 PoolId SimulatedCluster::create_pool(const PoolOptions& options) {

@@ -77,6 +77,9 @@ class SimulatedCluster {
   // Runs `server remove` with the name and, if that is refused as ambiguous, with each ID that the refusal lists.
   Status remove_all_identities(const std::string& server_name);
 
+  // Runs `cluster init` again, after the removal of every voter of the directory.
+  Status recreate_directory();
+
   // Creates a pool and its volume, and waits until it is healthy. Aborts on failure.
   PoolId create_pool(const PoolOptions& options = {});
   [[nodiscard]] consensus::GroupId get_directory_group_id() const { return directory_group_id_; }

@@ -18,15 +18,12 @@ std::vector<SimulatedServer*> draw_servers(RunContext& context, size_t max_count
   return servers;
 }
 
-// Returns every voter of a pool, or none if a shard or the directory would then have no replica left.
+// Returns every voter of a pool, or none if a shard would then have no replica left.
 std::vector<SimulatedServer*> choose_pool_voters(RunContext& context) {
   const proto::PoolLayout layout = context.cluster.get_pool_layout(draw_element(context.random, context.pools).first);
   const auto is_lost = [&](const proto::ServerRef& server) {
     return consensus::contains_server(layout.voters(), get_server_id(server));
   };
-  const consensus::GroupId directory_id = context.cluster.get_directory_group_id();
-  if (std::ranges::all_of(context.cluster.find_leader(directory_id)->find_group(directory_id)->get_voters(), is_lost))
-    return {};
   for (const auto& [pool_id, pool] : context.pools) {
     for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
       if (std::ranges::all_of(config.replicas(), is_lost, &proto::ShardMember::server)) return {};

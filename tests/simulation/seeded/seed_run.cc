@@ -133,6 +133,15 @@ class SeedRun {
   }
 
   void run_permitted_operator_step() {
+    const auto has_directory = [&](const auto* server) {
+      return server->find_group(cluster_.get_directory_group_id());
+    };
+    if (!context_.removed_server_names.empty() && std::ranges::none_of(context_.list_servers(), has_directory)) {
+      FEDPOOL_COVER("exception.directory_recreated");
+      cluster_.refresh_join_addresses();
+      const Status status = cluster_.recreate_directory();
+      log_info("recreate the directory: {}", status.ToString());
+    }
     const OperatorStep step = find_permitted_operator_step(context_);
     if (step >= OperatorStep::kConfirmation) confirm_intact_disks();
     if (step >= OperatorStep::kRemoval) remove_lost_disks();

@@ -55,9 +55,21 @@ Status scan_volume(RunContext& context, SimulatedGateway& gateway, CheckedVolume
   return context.cluster.run_task(volume.run_request(gateway, scan));
 }
 
+// Whether the operator reaches a voter or member. Otherwise nothing shows that the pool still exists.
+bool is_pool_reachable(RunContext& context, PoolId pool_id) {
+  return std::ranges::any_of(context.list_servers(), [&](const SimulatedServer* server) {
+    return context.is_reachable(context.cluster.get_admin_process(), *server) &&
+           (server->find_group(consensus::GroupId{to_number(pool_id)}) != nullptr ||
+            std::ranges::any_of(server->get_instance()->get_ledger().get_grants(),
+                                [&](const auto& entry) { return PoolId{entry.second.pool_id()} == pool_id; }));
+  });
+}
+
 Status compare_state(RunContext& context, SimulatedGateway& gateway, PoolId pool_id, std::list<Workload>& workloads) {
   const Result<proto::PoolStatus> report =
       context.cluster.run_task(context.cluster.get_admin().get_pool(context.pools.at(pool_id).name));
+  if (!report.ok() && !absl::IsNotFound(report.status()) && !is_pool_reachable(context, pool_id))
+    return absl::OkStatus();
   if (!report.ok()) return absl::InternalError("no status: " + report.status().ToString());
   FEDPOOL_COVER("lasting.state_compared");
   const auto make_error = [&](std::string_view observation, const Status& cause) {
@@ -134,14 +146,6 @@ void check_required_reads(RunContext& context, SimulatedGateway& gateway, std::l
 
 void check_reported_state(RunContext& context, SimulatedGateway& gateway, std::list<Workload>& workloads) {
   constexpr Duration kReportDelay = 5s;
-  // An empty disk that has reached no other server equals one of a new cluster.
-  if (std::ranges::none_of(context.list_servers(), [&](const SimulatedServer* server) {
-        return context.is_reachable(context.cluster.get_admin_process(), *server) &&
-               (!context.durability.is_disk_damaged(server->get_name()) ||
-                server->get_instance()->get_membership().get_cluster_record().cluster_id() != 0);
-      })) {
-    return;
-  }
   for (const auto& [pool_id, pool] : context.pools) {
     const proto::PoolLayout& layout = context.control_plane.get_layouts().at(pool_id);
     const uint64_t revision = layout.revision();

@@ -5,7 +5,6 @@ Exits 0 only if every safety gate and every expectation of the scenario holds. S
 """
 
 import argparse
-import dataclasses
 import json
 import os
 import resource
@@ -22,7 +21,7 @@ from scenario.fleet import Fleet
 from scenario.hosts import HostGroup
 from scenario.partitions import enter_network_namespace, install_partition_rules
 from scenario.runner import ScenarioRun, validate_event
-from scenario.spec import Scenario, load_scenario
+from scenario.spec import Scenario, load_scenario, make_untimed
 
 # For the runner itself, new addresses and clones.
 SPARE_PORT_COUNT = 100
@@ -64,7 +63,9 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
     group.add_argument("--secret-file", type=Path, help="from `fedpool secret create`")
     arguments = parser.parse_args()
     try:
-        scenario = dataclasses.replace(load_scenario(arguments.scenario), is_untimed=arguments.untimed)
+        scenario = load_scenario(arguments.scenario)
+        if arguments.untimed:
+            scenario = make_untimed(scenario)
         for event in scenario.events:
             validate_event(event)
     except (OSError, KeyError, TypeError, ValueError) as error:

@@ -88,13 +88,13 @@ def measure_catch_up(cluster: FullCluster) -> list[Figure]:
 
     def measure_cpu_seconds() -> float:
         start_seconds = fleet.read_cpu_seconds(*fleet.server_names)
-        fleet.processes["server-3"].send_signal(signal.SIGCONT)
+        fleet.processes["server-1"].send_signal(signal.SIGCONT)
         time.sleep(CATCH_UP_S)
         return fleet.read_cpu_seconds(*fleet.server_names) - start_seconds
 
     cluster.wait_for_idle_servers()
     idle_seconds = measure_cpu_seconds()
-    fleet.processes["server-3"].send_signal(signal.SIGSTOP)
+    fleet.processes["server-1"].send_signal(signal.SIGSTOP)
     with cluster.tenant.run_load(MISSED_WRITE_RATE, read_percent=0):
         time.sleep(3)
     catch_up_seconds = measure_cpu_seconds()

@@ -81,11 +81,11 @@ def make_attach_case(gateway_count: int) -> Callable[[WidePool], list[Figure]]:
     return measure_attaches
 
 
-def measure_silent_rack(pool: WidePool) -> list[Figure]:
+def measure_silent_rack(pool: WidePool, warm_up_s: float = 2) -> list[Figure]:
     """The rack includes the manager, and stays silent until the repairs have started."""
     names = pool.list_rack_servers(pool.fleet.server_names.index(pool.get_manager_name()))
     with pool.tenant.run_load(REQUEST_RATE):
-        time.sleep(2)
+        time.sleep(warm_up_s)
         for signal_number, duration_s in ((signal.SIGSTOP, 15), (signal.SIGCONT, 5)):
             for name in names:
                 pool.fleet.processes[name].send_signal(signal_number)
@@ -124,6 +124,7 @@ SUITE = Suite(
         "attach_one_gateway": make_attach_case(1),
         "attach_50_gateways": make_attach_case(50),
         "silent_rack": measure_silent_rack,
+        "silent_rack_after_attachment": lambda pool: measure_silent_rack(pool, warm_up_s=0),
         "rack_removal": measure_rack_removal,
     },
 )

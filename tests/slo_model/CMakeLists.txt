@@ -3,3 +3,14 @@ target_link_libraries(slo_benchmark PRIVATE fedpool_simulated_cluster)
 
 add_test(NAME write_overload_is_relieved COMMAND slo_benchmark ${PROJECT_SOURCE_DIR}/tests/scenarios/write_cost.json)
 set_tests_properties(write_overload_is_relieved PROPERTIES PASS_REGULAR_EXPRESSION "window=4 missed=0 ")
+
+# The limits on time that the runs on real processes drop with --untimed.
+if(NOT FEDPOOL_SANITIZERS)
+  foreach(name flapping_server interrupted_moves one_way_partition rack_kill rack_shortage
+               repair_after_drains rolling_restart server_arrival stranded_iops target_changes)
+    add_test(NAME timed_scenario_${name}
+             COMMAND slo_benchmark --check ${PROJECT_SOURCE_DIR}/tests/scenarios/self_organization/${name}.json)
+  endforeach()
+  add_test(NAME timed_scenario_full_fleet_repair
+           COMMAND slo_benchmark --check ${PROJECT_SOURCE_DIR}/tests/scenarios/full_fleet_repair.json)
+endif()

@@ -1,11 +1,14 @@
 // Runs a scenario file on production servers and gateways with emulated devices, in simulated time. The data is not
 // verified.
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <fstream>
+#include <regex>
 
+#include "base/quantity.h"
 #include "runtime/parallel.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "slo_model/environment.h"
@@ -29,6 +32,7 @@ struct Options {
   std::string environment = "{}";
   bool is_verbose = false;
   bool is_repair_only = false;
+  bool checks_expectations = false;
 };
 
 struct PoolGroup {
@@ -45,6 +49,29 @@ double get_quantile_ms(std::vector<Duration>& latencies, double quantile) {
   return to_seconds(*position) * 1000;
 }
 
+// Adds the repetitions and the undo actions, as tools/scenario/spec.py does.
+json expand_events(const json& entries) {
+  const std::map<std::string, std::string> undo_actions{
+      {"kill", "restart"}, {"stop", "restart"}, {"pause", "resume"}, {"partition", "heal"}};
+  json events = json::array();
+  for (const json& entry : entries) {
+    const json repeat = entry.value("repeat", json{{"count", 1}, {"period_s", 0}});
+    for (int index = 0; index < repeat.at("count").get<int>(); ++index) {
+      json event = entry;
+      const double time_s = entry.at("at_s").get<double>() + index * repeat.at("period_s").get<double>();
+      event["at_s"] = time_s;
+      event.emplace("label", std::to_string(events.size()));
+      events.push_back(event);
+      const auto undo_action = undo_actions.find(entry.at("action"));
+      if (!entry.contains("duration_s") || undo_action == undo_actions.end()) continue;
+      events.push_back({{"at_s", time_s + entry.at("duration_s").get<double>()},
+                        {"action", entry.value("undo", undo_action->second)},
+                        {"select", {{"label", event.at("label")}}}});
+    }
+  }
+  return events;
+}
+
 class ScenarioRun {
  public:
   explicit ScenarioRun(const Options& options)
@@ -54,6 +81,7 @@ class ScenarioRun {
         cluster_(make_cluster_options(options.seed)),
         environment_(cluster_, make_environment_options()) {
     if (options_.is_repair_only) scenario_.at("events").at(0).at("at_s") = kEarlyFaultTime / 1s;
+    scenario_["events"] = expand_events(scenario_.at("events"));
     for (json pool : scenario_.at("pools")) {
       pool["iops"] = std::lround(pool.at("iops").get<double>() * options.iops_scale);
       pool["prefill_mib"] = std::lround(std::ceil(pool.at("prefill_mib").get<double>() * options.prefill_scale));
@@ -70,20 +98,28 @@ class ScenarioRun {
     describe_devices();
     previous_usage_ = environment_.get_usage();
     RepairTimeline timeline(cluster_, pool_ids_);
+    TaskScope status_queries;
+    if (options_.checks_expectations) status_queries.spawn(check_status_queries());
+    const uint64_t initial_move_count = count_moves();
     for (Duration time = 0s; time < duration_ && !(options_.is_repair_only && timeline.is_complete()); time += 1s) {
       for (const json& event : scenario_.at("events")) {
         if (event.at("at_s").get<int>() * 1s == time) apply_event(event, timeline);
       }
       timeline.advance_time(1s);
-      if (!has_converged()) converged_time_ = time + 2s;
+      if (!has_converged()) {
+        converged_time_ = time + 2s;
+        healing_time_ = cluster_.get_simulation().get_time() + 1s - last_event_time_;
+      }
       if ((time + 1s) % kWindowTime == 0s)
         window_descriptions_.push_back(describe_costs(time / kWindowTime) + describe_devices());
     }
+    const uint64_t move_count = count_moves() - initial_move_count;
     repair_report_ = timeline.format_report();
     if (options_.is_verbose) fmt::print(stderr, "{}", timeline.format_servers());
     if (!options_.fleet_state_path.empty()) std::ofstream(options_.fleet_state_path) << timeline.get_fleet_state();
     for (Tenant& tenant : tenants_) tenant.stop_load();
     cluster_.advance_time(5s);
+    if (options_.checks_expectations) check_expectations(move_count);
   }
 
   void print_report() {
@@ -105,6 +141,37 @@ class ScenarioRun {
   }
 
  private:
+  Task<> check_status_queries() {
+    while (true) {
+      co_await sleep_for(cluster_.get_admin_process(), 1s);
+      Status status = (co_await cluster_.get_admin().list_pools()).status();
+      if (status.ok()) status = (co_await cluster_.get_admin().list_servers()).status();
+      FEDPOOL_CHECK(status.ok(), "a status query failed: {}", status.ToString());
+    }
+  }
+
+  uint64_t count_moves() {
+    uint64_t move_count = 0;
+    for (const PoolId pool_id : pool_ids_)
+      move_count += cluster_.get_pool_status(pool_id).counters().completed_move_count();
+    return move_count;
+  }
+
+  void check_expectations(uint64_t move_count) const {
+    const json& expected = scenario_.at("expect");
+    FEDPOOL_CHECK(converged_time_ <= duration_ && healing_time_ <= from_seconds(expected.at("healthy_within_s")),
+                  "not healthy for {} s after the last event: {}", to_seconds(healing_time_), last_reason_);
+    FEDPOOL_CHECK(move_count >= expected.value("min_move_count", 0U) &&
+                      move_count <= expected.value("max_move_count", UINT64_MAX),
+                  "unexpected move_count={}", move_count);
+    for (const Tenant& tenant : tenants_) {
+      for (const TenantWindow& window : tenant.get_results().windows) {
+        FEDPOOL_CHECK(window.success_count == window.request_count, "success_count={} is below request_count={}",
+                      window.success_count, window.request_count);
+      }
+    }
+  }
+
   [[nodiscard]] EnvironmentOptions make_environment_options() const {
     json environment = scenario_.value("environment", json::object());
     environment.update(json::parse(options_.environment));
@@ -155,8 +222,27 @@ class ScenarioRun {
     return cluster_.run_task(cluster_.get_admin().get_pool(pool_name)).value();
   }
 
+  proto::PoolStatus wait_for_pool(const std::string& pool_name, Duration timeout,
+                                  absl::FunctionRef<bool(const proto::PoolStatus&)> is_expected) {
+    for (const TimePoint deadline = cluster_.get_simulation().get_time() + timeout;; cluster_.advance_time(10ms)) {
+      proto::PoolStatus pool = fetch_pool(pool_name);
+      FEDPOOL_CHECK(cluster_.get_simulation().get_time() <= deadline, "{} is not as expected after {} s: {}", pool_name,
+                    to_seconds(timeout), fmt::join(pool.reasons(), "; "));
+      if (is_expected(pool)) return pool;
+    }
+  }
+
+  proto::MoveStatus wait_for_move(const std::string& pool_name) {
+    return wait_for_pool(pool_name, duration_, [](const auto& pool) { return !pool.moves().empty(); }).moves(0);
+  }
+
   std::vector<SimulatedServer*> select_servers(const json& selector) {
-    FEDPOOL_CHECK(!selector.contains("label"), "selection by label is not simulated");
+    if (selector.contains("during_move_of")) wait_for_move(selector.at("during_move_of"));
+    if (selector.contains("label")) return servers_by_label_.at(selector.at("label"));
+    if (selector.contains("manager_of")) return {&cluster_.get_server(fetch_pool(selector.at("manager_of")).manager())};
+    if (selector.contains("move_destination_of")) {
+      return {&cluster_.get_server(wait_for_move(selector.at("move_destination_of")).destinations(0))};
+    }
     std::vector<SimulatedServer*> servers;
     for (SimulatedServer& server : cluster_.get_servers()) {
       const bool is_in_rack = !selector.contains("rack_index") ||
@@ -169,17 +255,46 @@ class ScenarioRun {
         return std::ranges::count(pool.members(), server->get_name()) == 0;
       });
     }
-    if (selector.contains("manager_of")) {
-      const proto::PoolStatus pool = fetch_pool(selector.at("manager_of"));
-      std::erase_if(servers, [&](const SimulatedServer* server) { return server->get_name() != pool.manager(); });
-    }
     std::ranges::shuffle(servers, cluster_.get_simulation().get_random());
     servers.resize(std::min(servers.size(), selector.value("random", selector.value("count", servers.size()))));
     return servers;
   }
 
+  void expect_state(const json& event) {
+    const std::regex reason(event.value("reason", ""));
+    wait_for_pool(event.at("pool"), from_seconds(event.at("within_s")), [&](const proto::PoolStatus& pool) {
+      return absl::EqualsIgnoreCase(proto::PoolState_Name(pool.state()), "pool_state_" + event.value("state", "")) &&
+             std::regex_search(fmt::to_string(fmt::join(pool.reasons(), "\n")), reason);
+    });
+  }
+
+  void set_target(const json& event) {
+    admin::TargetChange change;
+    if (event.contains("capacity_mib")) change.set_capacity_bytes(event.value("capacity_mib", 0) * kMiB);
+    if (event.contains("iops")) change.set_iops(event.at("iops"));
+    if (event.contains("p99_ms")) change.set_p99_us(event.value("p99_ms", 0) * 1ms / 1us);
+    if (event.contains("copies")) change.set_copies(event.at("copies"));
+    const Status status = cluster_.run_task(cluster_.get_admin().set_pool_target(event.at("pool"), change)).status();
+    FEDPOOL_CHECK(status.ok(), "set_target failed: {}", status.ToString());
+  }
+
+  void resize_volume(const std::vector<std::string>& arguments) {
+    const std::string command = fmt::to_string(fmt::join(arguments, " "));
+    std::smatch match;
+    FEDPOOL_CHECK(std::regex_match(command, match, std::regex("volume resize (.+)/(.+) --size=(.+)")),
+                  "the command '{}' is not simulated", command);
+    const Status status =
+        cluster_.run_task(cluster_.get_admin().resize_volume(match[1], match[2], parse_size(match.str(3)).value()));
+    FEDPOOL_CHECK(status.ok(), "'{}' failed: {}", command, status.ToString());
+  }
+
   void apply_event(const json& event, RepairTimeline& timeline) {
     const std::string action = event.at("action");
+    if (action == "expect_state") return expect_state(event);
+    last_event_time_ = cluster_.get_simulation().get_time();
+    healing_time_ = 0s;
+    if (action == "set_target") return set_target(event);
+    if (action == "run_command") return resize_volume(event.at("arguments"));
     if (action == "add") {
       const json generation = *std::ranges::find_if(
           generations_, [&](const json& other) { return other.at("name") == event.at("generation"); });
@@ -190,11 +305,27 @@ class ScenarioRun {
       }
       return;
     }
-    for (SimulatedServer* server : select_servers(event.at("select"))) {
+    const auto& servers = servers_by_label_[event.value("label", "")] = select_servers(event.at("select"));
+    for (SimulatedServer* server : servers) {
+      if (action == "restart" || action == "resume" || action == "heal") {
+        if (action == "restart") server->start();
+        if (action == "resume") server->resume();
+        if (action == "heal") cluster_.get_network().heal(partitions_.at(server));
+        impaired_servers_.erase(server->get_name());
+        continue;
+      }
       timeline.record_fault(*server);
       impaired_servers_.insert(server->get_name());
       if (action == "kill") {
         server->crash();
+      } else if (action == "stop") {
+        cluster_.run_task(server->get_instance()->prepare_shutdown());
+        server->crash();
+      } else if (action == "partition") {
+        const std::map<std::string, Direction> directions{
+            {"both", Direction::kBoth}, {"outbound", Direction::kOutgoing}, {"inbound", Direction::kIncoming}};
+        partitions_[server] =
+            cluster_.get_network().isolate({&server->get_process()}, directions.at(event.value("direction", "both")));
       } else if (action == "pause") {
         server->pause();
       } else if (action == "stall") {
@@ -342,6 +473,10 @@ class ScenarioRun {
   std::vector<std::string> window_descriptions_;
   std::string last_reason_;
   Duration converged_time_{};
+  TimePoint last_event_time_;
+  Duration healing_time_{};  // From last_event_time_.
+  std::map<std::string, std::vector<SimulatedServer*>> servers_by_label_;
+  std::map<const SimulatedServer*, PartitionId> partitions_;
 };
 
 }  // namespace
@@ -360,6 +495,8 @@ int main(int argc, char** argv) {
   app.add_option("--environment", options.environment,
                  "A JSON object that overrides keys of the scenario's environment");
   app.add_flag("--verbose", options.is_verbose, "Prints each server's load after each window");
+  app.add_flag("--check", options.checks_expectations,
+               "Aborts if a request or status query fails, or the healing time or move count is not as expected");
   app.add_flag("--repair-only", options.is_repair_only,
                "Applies the first event after 3 s, and stops at full redundancy");
   app.add_option("--fleet-state", options.fleet_state_path, "Writes the input of bench/repair_optimum.py to this file");

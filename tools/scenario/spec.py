@@ -19,6 +19,7 @@ TARGET_FLAGS = {
     "write_percent": "--write-percent={}",
 }
 
+UNTIMED_STATE_TIMEOUT_S = 120
 UNDO_ACTIONS = {
     "kill": "restart",
     "stop": "restart",
@@ -108,6 +109,7 @@ class Scenario:
     expect: JsonObject
     # Checks only what holds on a host of any speed, and waits after the load until the cluster has settled.
     is_untimed: bool = False
+    untimed_p99_factor: int = 1
 
     @property
     def initial_server_count(self) -> int:
@@ -175,3 +177,19 @@ def load_scenario(path: Path) -> Scenario:
         events=sorted(events, key=lambda event: event.at_s),
         **document,
     )
+
+
+def make_untimed(scenario: Scenario) -> Scenario:
+    """Extend the p99 targets and the waits for a state, which a stalled host would exceed."""
+    factor = scenario.untimed_p99_factor
+
+    def extend_event(event: Event) -> Event:
+        arguments = dict(event.arguments)
+        if "p99_ms" in arguments:
+            arguments["p99_ms"] *= factor
+        if "within_s" in arguments:
+            arguments["within_s"] = max(arguments["within_s"], UNTIMED_STATE_TIMEOUT_S)
+        return dataclasses.replace(event, arguments=arguments)
+
+    pools = {name: dataclasses.replace(pool, p99_ms=factor * pool.p99_ms) for name, pool in scenario.pools.items()}
+    return dataclasses.replace(scenario, pools=pools, events=list(map(extend_event, scenario.events)), is_untimed=True)

@@ -90,6 +90,10 @@ class ModelStore final : public Store {
   Task<Result<uint64_t>> read_digest(ObjectId, BlockRange) override { std::abort(); }
   [[nodiscard]] store::ObjectSummary get_summary(ObjectId) const override { std::abort(); }
   [[nodiscard]] Version get_watermark(ObjectId) const override { std::abort(); }
+  [[nodiscard]] std::vector<VersionedRange> list_reversible_writes(ObjectId) const override { std::abort(); }
+  Task<Result<ExtentList>> read_prior_extents(ObjectId, BlockRange, store::WriteFilter) override { std::abort(); }
+  Task<Result<BlockData>> read_prior_blocks(ObjectId, BlockRange, store::WriteFilter) override { std::abort(); }
+  void release_versions(ObjectId, VersionRange) override { std::abort(); }
   Task<Status> discard_blocks(ObjectId, Version) override { std::abort(); }
   [[nodiscard]] std::vector<GrantId> list_grants() const override { std::abort(); }
   [[nodiscard]] std::vector<VolumeId> list_volumes(GrantId) const override { std::abort(); }

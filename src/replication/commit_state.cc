@@ -6,10 +6,23 @@
 #include "replication/wire.h"
 
 namespace fedpool::replication {
+namespace {
+
+// A state takes space in the metadata map. Once it has this many reported extents, each fence adds only a few.
+constexpr size_t kMaxReportedExtentCount = 256;
+constexpr size_t kMinExtentCountPerFence = 8;
+
+}  // namespace
 
 Version CommitState::skip_void_versions(Version version) const {
   const VersionRange* seal = find_range(seals_, version);
   return seal != nullptr ? seal->after : version;
+}
+
+bool CommitState::aborts_any_block(VersionedRange write) const {
+  return is_void(write.version) && std::ranges::any_of(aborted_writes_, [&](const AbortedWrites& writes) {
+           return writes.aborts_any_block(write);
+         });
 }
 
 bool CommitState::may_have_incomplete(Version converged_through, VersionRange versions) const {
@@ -31,6 +44,14 @@ void CommitState::add_seal(VersionRange seal) {
   normalize_seals();
 }
 
+void CommitState::add_aborted_writes(AbortedWrites writes) {
+  size_t max_count = kMaxReportedExtentCount;
+  for (const AbortedWrites& other : aborted_writes_) max_count -= std::min(max_count, other.reported.size());
+  writes.limit_extent_count(std::max(max_count, kMinExtentCountPerFence));
+  aborted_writes_.push_back(std::move(writes));
+  normalize_seals();
+}
+
 void CommitState::drop_seals(Version floor) {
   seal_floor_ = std::max(seal_floor_, floor);
   normalize_seals();
@@ -43,6 +64,7 @@ void CommitState::merge(const proto::CommitState& other) {
   std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.complete_ranges())),
                     std::back_inserter(complete_ranges_));
   std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.seals())), std::back_inserter(seals_));
+  std::ranges::transform(other.aborted_writes(), std::back_inserter(aborted_writes_), AbortedWrites::from_message);
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
 }
 
@@ -54,6 +76,7 @@ proto::CommitState CommitState::to_message() const {
   *message.mutable_incomplete_through() = to_text(get_object_bytes(incomplete_through_));
   *message.mutable_complete_through() = to_text(get_object_bytes(complete_through_));
   *message.mutable_complete_ranges() = to_text(get_array_bytes(complete_ranges_));
+  for (const AbortedWrites& writes : aborted_writes_) *message.add_aborted_writes() = writes.to_message();
   return message;
 }
 
@@ -63,6 +86,8 @@ void CommitState::normalize_seals() {
   std::erase_if(complete_ranges_,
                 [&](VersionRange range) { return range.through <= complete_through_ || !is_void(range.through); });
   merge_ranges(complete_ranges_);
+  std::erase_if(aborted_writes_, [&](const AbortedWrites& writes) { return writes.versions.through <= seal_floor_; });
+  merge_aborted_writes(aborted_writes_);
 }
 
 }  // namespace fedpool::replication

@@ -2,8 +2,9 @@
 
 #include <vector>
 
+#include "replication/aborted_writes.h"
 #include "replication/replication.pb.h"
-#include "store/extent.h"
+#include "store/block_store.h"
 
 namespace fedpool::replication {
 
@@ -27,6 +28,13 @@ class CommitState {
   // Returns the highest version up to `version` that is not void.
   [[nodiscard]] Version skip_void_versions(Version version) const;
   [[nodiscard]] bool is_settled(Version version) const { return version <= get_settled_through() && !is_void(version); }
+  // Whether `version` is never aborted, even if this state lacks some seals.
+  [[nodiscard]] bool is_committed(Version version) const {
+    return store::get_committed_versions(watermark_).contains(version);
+  }
+  // An aborted block of a void write was never acknowledged or read.
+  [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
+  [[nodiscard]] bool has_aborted_writes() const { return !aborted_writes_.empty(); }
 
   // No settled version above this one lacks a write quorum, and no void one above it was left without a rewrite.
   [[nodiscard]] Version get_incomplete_through() const { return incomplete_through_; }
@@ -39,6 +47,8 @@ class CommitState {
   void advance_watermark(Version watermark) { watermark_ = std::max(watermark_, watermark); }
   // Requires that every version up to seal.after is settled or void.
   void add_seal(VersionRange seal);
+  // Applies only within the seals.
+  void add_aborted_writes(AbortedWrites writes);
   // Requires that a majority has overwritten every void version up to `floor` that any member holds.
   void drop_seals(Version floor);
 
@@ -54,6 +64,7 @@ class CommitState {
   Version complete_through_;
   std::vector<VersionRange> complete_ranges_;  // Sorted and disjoint. Each ends within a seal.
   std::vector<VersionRange> seals_;
+  std::vector<AbortedWrites> aborted_writes_;
 };
 
 }  // namespace fedpool::replication

@@ -31,7 +31,7 @@ class BlockRepair {
   BlockRepair(Member& member, VolumeId volume_id, uint64_t block, Version stored_version)
       : member_(member),
         quorum_(member.get_quorum()),
-        peers_(member.get_context().endpoint, quorum_),
+        peers_(member.get_context().endpoint, quorum_, {}, get_next_version(stored_version)),
         own_index_(member.get_index()),
         volume_id_(volume_id),
         blocks_{block, block + 1},
@@ -128,7 +128,7 @@ class BlockRepair {
 
   Member& member_;
   std::shared_ptr<const ShardQuorum> quorum_;
-  PeerMembers peers_;
+  PeerMembers peers_;  // They skip their later writes that may be aborted.
   size_t own_index_;
   VolumeId volume_id_;
   BlockRange blocks_;

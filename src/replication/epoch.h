@@ -32,6 +32,7 @@ constexpr bool is_resumption_epoch(uint64_t epoch, uint64_t config_number) {
 // Returns a version that is above those of all lower epochs and below those of `epoch`.
 constexpr Version get_epoch_start(uint64_t epoch) { return {epoch, 0}; }
 constexpr Version get_epoch_end(uint64_t epoch) { return {epoch, kMaxSequence}; }
+constexpr Version get_next_version(Version version) { return {version.epoch, version.sequence + 1}; }
 constexpr Version get_config_start(uint64_t config_number) { return get_epoch_start(get_base_epoch(config_number)); }
 
 }  // namespace fedpool::replication

@@ -61,11 +61,12 @@ std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t m
 
 }  // namespace
 
-ExtentCopier::ExtentCopier(Member& member, const SyncSources& sources, VolumeId volume_id)
+ExtentCopier::ExtentCopier(Member& member, const SyncSources& sources, VolumeId volume_id, Version first_skipped)
     : member_(member),
       sources_(sources),
-      peers_(member.get_context().endpoint, sources.quorum, sources.unverified),
-      object_id_(member.get_object_id(volume_id)) {}
+      peers_(member.get_context().endpoint, sources.quorum, sources.unverified, first_skipped),
+      object_id_(member.get_object_id(volume_id)),
+      first_skipped_(first_skipped) {}
 
 Task<Result<MergedExtents>> ExtentCopier::copy_extents(MergedExtents extents) {
   const uint64_t max_batch_blocks = member_.get_shaped_store().get_max_fetch_blocks();
@@ -132,7 +133,7 @@ Task<Status> ExtentCopier::store_batch(const MergedExtents& batch, const store::
   const uint64_t byte_count = count_data_blocks(batch) * kBlockBytes;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_shaped_store().run_with_permit(shaper::IoClass::kRepair, true,
                                                                                  byte_count, write_batch(batch, data)));
-  member_.add_copied_bytes(byte_count);
+  if (first_skipped_ == kMaxVersion) member_.add_copied_bytes(byte_count);
   if (!sources_.quorum->get_replicas()[sources_.own_index]) check_stop_point("batch_copied");
   co_return absl::OkStatus();
 }
@@ -148,10 +149,14 @@ Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::
       Extent fetched = find_extent(data.extents, block);
       fetched.blocks = fetched.blocks.intersect({block, expected.blocks.end});
       const bool is_void_expected = (expected.holders & expected.void_holders).any();
-      if (fetched.version < expected.version || (commit_state.is_void(fetched.version) && !is_void_expected)) {
+      const bool is_void = commit_state.is_void(fetched.version);
+      if (fetched.version < expected.version || (is_void && !is_void_expected)) {
         co_return absl::AbortedError("a source's versions changed");
       }
       writes.push_back(make_extent_write(object_id_, data, get_batch_blocks(batch), fetched));
+      writes.back().is_reversible =
+          !is_void && fetched.version < first_skipped_ &&
+          (fetched.version > expected.version || reversible_versions_.contains(fetched.version));
     }
   }
   co_return co_await member_.write_detached(std::move(writes));

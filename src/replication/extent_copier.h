@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "replication/sync_requests.h"
 #include "replication/sync_sources.h"
 #include "replication/version_merge.h"
@@ -9,8 +11,13 @@ namespace fedpool::replication {
 // Copies extents of one volume from their holders to a replica. Fails with kAborted once the config has changed.
 class ExtentCopier {
  public:
-  // `sources` must outlive this object.
-  ExtentCopier(Member& member, const SyncSources& sources, VolumeId volume_id);
+  // `sources` must outlive this object. `first_skipped` selects their VolumeView.
+  ExtentCopier(Member& member, const SyncSources& sources, VolumeId volume_id, Version first_skipped);
+
+  // The copies of these versions are reversible too.
+  void add_reversible_versions(std::span<const Version> versions) {
+    reversible_versions_.insert(versions.begin(), versions.end());
+  }
 
   // Returns the extents that it has left out, because each holder has a corrupt block in or near them.
   Task<Result<MergedExtents>> copy_extents(MergedExtents extents);
@@ -28,6 +35,8 @@ class ExtentCopier {
   const SyncSources& sources_;
   PeerMembers peers_;
   store::ObjectId object_id_;
+  Version first_skipped_;
+  std::set<Version> reversible_versions_;
   std::array<size_t, kMaxMembers> pending_fetch_counts_{};  // By member index.
   std::array<size_t, kMaxMembers> failed_fetch_counts_{};   // Likewise. Corrupt blocks do not count.
 };

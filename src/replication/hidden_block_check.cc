@@ -76,15 +76,15 @@ class HiddenBlockCheck {
 
   // Returns nothing if a member fails to list its versions.
   Task<MergedExtents> resolve_range(VolumeId volume_id, BlockRange blocks) {
-    const Result<uint64_t> digest =
-        co_await member_.get_context().store.read_digest(member_.get_object_id(volume_id), blocks);
+    const Result<uint64_t> digest = co_await member_.get_view(volume_id).read_digest(blocks);
     const Result<ExtentList> local_extents = co_await member_.read_extents(volume_id, blocks);
     if (!digest.ok() || !local_extents.ok()) co_return MergedExtents();
     std::vector<ExtentList> extents(quorum_->get_members().size(), *local_extents);
     VersionReports reports;
     reports.add_report(own_index_, extents[own_index_]);
     for (const size_t index : MemberIndices(serving_peers_)) {
-      Result<ExtentListing> listing = co_await peers_.list_extents(index, volume_id, blocks, *digest);
+      Result<ExtentListing> listing =
+          co_await peers_.list_extents(index, volume_id, blocks, *digest, commit_states_.at(volume_id));
       if (!listing.ok()) co_return MergedExtents();
       if (!listing->is_equal) extents[index] = std::move(listing->extents);
       reports.add_report(index, extents[index]);

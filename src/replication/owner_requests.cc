@@ -38,6 +38,21 @@ void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_
   if (state.owner_link != link) state.owner_link = link;
 }
 
+// The next write releases the committed versions of the watermark's epoch. Those of earlier epochs may be aborted under
+// a seal that the member has missed, but an owner that has settled them knows every seal.
+void apply_watermark(const Member& member, VolumeState& state, const RequestHeader& header) {
+  state.commit_state.advance_watermark(header.watermark);
+  store::BlockStore& store = member.get_context().store;
+  const uint64_t epoch = header.watermark.epoch;
+  if (epoch > state.released_epoch && epoch == header.version.epoch &&
+      (header.flags & RequestHeader::kAbortedWrites) == 0 && !state.commit_state.has_aborted_writes()) {
+    state.released_epoch = epoch;
+    store.release_versions(member.get_object_id(header.volume_id), {.through = header.watermark});
+  } else if ((header.probe_flags & RequestHeader::kIdle) != 0) {
+    store.release_versions(member.get_object_id(header.volume_id), store::get_committed_versions(header.watermark));
+  }
+}
+
 shaper::IoClass get_io_class(const RequestHeader& header) {
   return (header.flags & RequestHeader::kAboveBudget) != 0 ? shaper::IoClass::kAboveBudget
                                                            : shaper::IoClass::kWithinBudget;
@@ -63,6 +78,14 @@ bool has_standby_space(const Member& member, bool is_failover) {
   return is_failover ? space.admits_failover(member.is_voting_standby()) : space.admits_hedge();
 }
 
+// Such a write takes no further space. A new owner needs it to store the tail again.
+Task<bool> is_overwrite(const Member& member, const RequestHeader& header) {
+  const Result<ExtentList> extents = co_await member.read_stored_extents(header.volume_id, header.blocks);
+  uint64_t block_count = 0;
+  for (const Extent& extent : extents.value_or(ExtentList())) block_count += extent.is_zero ? 0 : extent.blocks.size();
+  co_return block_count == header.blocks.size();
+}
+
 bool is_standby_nearly_full(const Member& member, const RequestHeader& header) {
   return (header.flags & RequestHeader::kFailover) != 0 && member.is_standby() &&
          member.get_context().get_standby_space().is_nearly_full();
@@ -79,12 +102,13 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
     if (member.is_former_member()) co_return ReplyStatus::kOverloaded;
     const bool is_failover = (header.flags & RequestHeader::kFailover) != 0;
     if (!request.data.empty() && !has_standby_space(member, is_failover)) {
-      co_return ReplyStatus::kOverloaded;
+      if (!co_await is_overwrite(member, header)) co_return ReplyStatus::kOverloaded;
     }
     if ((header.flags & RequestHeader::kReplicaSkipped) != 0) member.mark_replica_skipped();
   }
-  const store::BlockWrite write{member.get_object_id(header.volume_id), header.blocks, header.version,
-                                std::move(request.data), std::move(request.checksums)};
+  store::BlockWrite write{member.get_object_id(header.volume_id), header.blocks, header.version,
+                          std::move(request.data), std::move(request.checksums)};
+  write.is_reversible = true;
   bool may_be_stored = false;
   // The epoch is checked again under the permit, so that a fence waits only for the device and not for the queue.
   const auto write_piece = [&](BlockRange piece) -> Task<Status> {
@@ -104,7 +128,10 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
 
 Task<Result<store::BlockData>> serve_probe(Member& member, const RequestHeader& header) {
   if ((header.flags & RequestHeader::kQuorumMissed) != 0) member.mark_quorum_missed();
-  Result<ExtentList> extents = co_await member.read_extents(header.volume_id, header.blocks);
+  Task<Result<ExtentList>> lookup = (header.probe_flags & RequestHeader::kStoredVersions) != 0
+                                        ? member.read_stored_extents(header.volume_id, header.blocks)
+                                        : member.read_extents(header.volume_id, header.blocks);
+  Result<ExtentList> extents = co_await lookup;
   if (!extents.ok()) co_return extents.status();
   co_return store::BlockData{*std::move(extents)};
 }
@@ -169,7 +196,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
     // Only the gateway that won the epoch sends I/O, so a member that missed its fence follows it.
     VolumeState& state = member->get_volume_state(header.volume_id);
     set_owner(*member, state, header.version.epoch, header.owner_id, link);
-    state.commit_state.advance_watermark(header.watermark);
+    apply_watermark(*member, state, header);
     // A running write of an earlier owner will still count toward that owner's quorum, so this owner must see it.
     if (header.type != FrameType::kWrite && member->is_any_write_running(state.earlier_write_count)) {
       FEDPOOL_COVER("replication.read_waits_for_earlier_owner");

@@ -120,6 +120,7 @@ class SyncPass {
       // A void version of this replica may lie beyond the last block of every source.
       const uint64_t local_end_block = sources_.is_replica_leaving() ? get_sync_end_block(member_, volume_id) : 0;
       FEDPOOL_CO_RETURN_IF_ERROR(co_await volume.sync_range({0, std::max(end_block, local_end_block)}));
+      if (volume.get_postponed_status().ok()) FEDPOOL_CO_RETURN_IF_ERROR(co_await volume.sync_prior_versions());
       postponed_status.Update(volume.get_postponed_status());
     }
     co_return postponed_status;

@@ -31,10 +31,17 @@ uint64_t ShapedStore::get_max_piece_blocks(shaper::IoClass io_class) const {
   return shaper_.get_max_request_bytes(io_class) / kBlockBytes;
 }
 
-Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class, store::ObjectId object_id,
-                                                        BlockRange blocks) {
+Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class, VolumeView view, BlockRange blocks) {
+  const store::ObjectId object_id = view.object_id;
   Result<ExtentList> extents = co_await store_.read_extents(object_id, blocks, {}, blocks.size());
   if (!extents.ok()) co_return extents.status();
+  store::WriteFilter filter;
+  const auto is_skipped = [&](const Extent& extent) { return view.skips_any_block({extent.version, extent.blocks}); };
+  if (view.first_skipped != kMaxVersion || std::ranges::any_of(*extents, is_skipped)) {
+    filter = view.make_filter();
+    extents = co_await store_.read_prior_extents(object_id, blocks, filter);
+    if (!extents.ok()) co_return extents.status();
+  }
   store::BlockData whole{*std::move(extents)};
   if (std::ranges::all_of(whole.extents, &Extent::is_zero)) co_return whole;
   // Scrub and repair must read the device.
@@ -44,7 +51,9 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
   }
   whole.extents.clear();
   FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(io_class, false, blocks, [&](BlockRange piece) -> Task<Status> {
-    Result<store::BlockData> part = co_await store_.read_blocks(object_id, piece);
+    Task<Result<store::BlockData>> read =
+        filter ? store_.read_prior_blocks(object_id, piece, filter) : store_.read_blocks(object_id, piece);
+    Result<store::BlockData> part = co_await read;
     if (!part.ok()) co_return part.status();
     FEDPOOL_CO_RETURN_IF_ERROR(check_for_lost_blocks(object_id, piece, *part));
     if (piece == blocks) {
@@ -68,6 +77,7 @@ Task<Status> ShapedStore::run_with_permit(shaper::IoClass io_class, bool is_writ
 
 store::BlockWrite slice_write(const store::BlockWrite& write, BlockRange blocks) {
   store::BlockWrite slice{write.object_id, blocks, write.version, {}, {}, write.watermark, write.is_repair};
+  slice.is_reversible = write.is_reversible;
   if (!write.data.empty()) {
     slice.data = slice_blocks(write.data, write.blocks.begin, blocks);
     const auto* first_checksum = write.checksums.begin() + (blocks.begin - write.blocks.begin);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replication/hot_block_cache.h"
+#include "replication/volume_view.h"
 #include "runtime/parallel.h"
 #include "shaper/shaper.h"
 #include "store/block_store.h"
@@ -21,7 +22,7 @@ class ShapedStore {
   [[nodiscard]] uint64_t get_max_piece_blocks(shaper::IoClass io_class) const;
 
   // As BlockStore::read_blocks, but each piece is read at its own instant. Fails with kUnavailable on a full queue.
-  Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, store::ObjectId object_id, BlockRange blocks);
+  Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeView view, BlockRange blocks);
 
   // Awaits `operation(piece)`, a Task<Status>, under a permit for each piece of `blocks`. Returns the first failure.
   template <typename Operation>

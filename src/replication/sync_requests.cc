@@ -32,9 +32,25 @@ Status check_range(const Member& member, const proto::SyncRange& range, uint64_t
   return absl::OkStatus();
 }
 
-// Whether the member has at least the version of `expected` in each of its blocks. May be false for a long extent.
-Task<bool> has_extent(const Member& member, VolumeId volume_id, Extent expected) {
-  const Result<ExtentList> extents = co_await member.read_extents(volume_id, expected.blocks);
+Version get_first_skipped(const proto::SyncRange& range) {
+  return range.first_skipped().empty() ? kMaxVersion : decode_object<Version>(to_bytes(range.first_skipped()));
+}
+
+// A member that has none of the aborted writes does not take the seals, for which it may lack the space.
+void maybe_merge_commit_state(Member& member, VolumeId volume_id, const proto::CommitState& message) {
+  CommitState commit_state;
+  commit_state.merge(message);
+  if (std::ranges::any_of(member.get_view(volume_id).list_uncommitted_writes(),
+                          [&](VersionedRange write) { return commit_state.aborts_any_block(write); })) {
+    member.get_volume_state(volume_id).commit_state.merge(message);
+  }
+}
+
+// Whether the member has at least the version of `expected` in each of its blocks, even if later writes are aborted.
+// May be false for a long extent.
+Task<bool> has_extent(Member& member, VolumeId volume_id, Extent expected) {
+  const Result<ExtentList> extents =
+      co_await member.read_extents(volume_id, expected.blocks, {}, get_next_version(expected.version));
   uint64_t block_count = 0;
   for (const Extent& stored : extents.value_or(ExtentList())) {
     if (stored.version >= expected.version) block_count += stored.blocks.size();
@@ -84,16 +100,20 @@ Task<Result<proto::ListExtentsRequest::Response>> serve_list_extents(Member& mem
   const VolumeId volume_id{request.range().volume_id()};
   const BlockRange blocks{request.range().begin_block(), request.range().end_block()};
   proto::ListExtentsRequest::Response response;
-  const Result<uint64_t> digest =
-      co_await member.get_context().store.read_digest(member.get_object_id(volume_id), blocks);
+  if (request.has_commit_state()) maybe_merge_commit_state(member, volume_id, request.commit_state());
+  const VolumeView view = member.get_view(volume_id, get_first_skipped(request.range()));
+  const Result<uint64_t> digest = co_await view.read_digest(blocks);
   if (!digest.ok()) co_return digest.status();
   response.set_is_equal(*digest == request.digest());
   if (!response.is_equal()) {
     co_await member.get_context().sync_steps.admit_work(kListingCpuTime);
-    const Result<ExtentList> extents = co_await member.read_extents(volume_id, blocks);
+    const Result<ExtentList> extents = co_await member.read_extents(volume_id, blocks, {}, view.first_skipped);
     if (!extents.ok()) co_return extents.status();
     response.set_has_too_many_extents(extents->size() == kMaxListedExtents && blocks.size() > kMaxListedExtents);
     if (!response.has_too_many_extents()) response.set_extents(encode_extents(*extents));
+    for (const VersionedRange write : view.list_uncommitted_writes(blocks)) {
+      *response.mutable_reversible_versions() += to_text(get_object_bytes(write.version));
+    }
   }
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, request.range(), kAllBlocks.size()));
   co_return response;
@@ -124,8 +144,9 @@ Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_f
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks, range.config_number() != 0));
   co_await member.get_context().sync_steps.admit_work(
       estimate_transfer_cpu_time(range.end_block() - range.begin_block()));
-  const Result<store::BlockData> data = co_await member.read_blocks(
-      shaper::IoClass::kRepair, VolumeId{range.volume_id()}, {range.begin_block(), range.end_block()});
+  const Result<store::BlockData> data =
+      co_await member.read_blocks(shaper::IoClass::kRepair, VolumeId{range.volume_id()},
+                                  {range.begin_block(), range.end_block()}, get_first_skipped(range));
   if (!data.ok()) co_return data.status();
   co_await member.get_context().shaper.get_send_pacer().wait_for_turn(
       {std::move(link), data->data.size(), member.get_shaped_store().is_repair_urgent(), send_deadline});
@@ -155,6 +176,7 @@ proto::SyncRange PeerMembers::make_range(size_t member_index, VolumeId volume_id
     range.set_config_number(quorum_->get_config().number());
     range.set_is_known_unverified(unverified_[member_index]);
   }
+  if (first_skipped_ != kMaxVersion) *range.mutable_first_skipped() = to_text(get_object_bytes(first_skipped_));
   range.set_volume_id(to_number(volume_id));
   range.set_begin_block(blocks.begin);
   range.set_end_block(blocks.end);
@@ -170,17 +192,19 @@ Task<Result<proto::StartSyncRequest::Response>> PeerMembers::start_sync(size_t m
 }
 
 Task<Result<ExtentListing>> PeerMembers::list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks,
-                                                      uint64_t digest) {
+                                                      uint64_t digest, const CommitState& commit_state) {
   proto::ListExtentsRequest request;
   *request.mutable_range() = make_range(member_index, volume_id, blocks);
   request.set_digest(digest);
+  if (commit_state.has_aborted_writes()) *request.mutable_commit_state() = commit_state.to_message();
   const auto response = co_await endpoint_.call(get_address(member_index), request, kListTimeout);
   if (!response.ok()) co_return response.status();
   std::optional<ExtentList> extents = decode_extents(to_bytes(response->extents()));
   if (!extents || (response->has_too_many_extents() && blocks.size() <= kMaxListedExtents)) {
     co_return absl::InternalError("malformed extent list from " + get_address(member_index));
   }
-  co_return ExtentListing{response->is_equal(), response->has_too_many_extents(), *std::move(extents)};
+  co_return ExtentListing{response->is_equal(), response->has_too_many_extents(), *std::move(extents),
+                          decode_array<std::vector<Version>>(to_bytes(response->reversible_versions()))};
 }
 
 Task<Result<proto::ConfirmExtentsRequest::Response>> PeerMembers::confirm_extents(size_t member_index,

@@ -28,17 +28,20 @@ struct ExtentListing {
   bool is_equal = false;
   bool has_too_many_extents = false;
   ExtentList extents;  // Empty if either flag is set.
+  std::vector<Version> reversible_versions;
 };
 
 // The other members of a shard under one config. For fetch_blocks(), the salvage sources follow the members.
 class PeerMembers {
  public:
-  PeerMembers(rpc::Endpoint& endpoint, std::shared_ptr<const ShardQuorum> quorum, MemberSet unverified = {})
-      : endpoint_(endpoint), quorum_(std::move(quorum)), unverified_(unverified) {}
+  PeerMembers(rpc::Endpoint& endpoint, std::shared_ptr<const ShardQuorum> quorum, MemberSet unverified = {},
+              Version first_skipped = kMaxVersion)
+      : endpoint_(endpoint), quorum_(std::move(quorum)), unverified_(unverified), first_skipped_(first_skipped) {}
 
   [[nodiscard]] const proto::ShardMember& get_peer(size_t member_index) const;
   Task<Result<proto::StartSyncRequest::Response>> start_sync(size_t member_index, uint64_t min_epoch);
-  Task<Result<ExtentListing>> list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks, uint64_t digest);
+  Task<Result<ExtentListing>> list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks, uint64_t digest,
+                                           const CommitState& commit_state);
   Task<Result<proto::ConfirmExtentsRequest::Response>> confirm_extents(size_t member_index, VolumeId volume_id,
                                                                        const ExtentList& extents);
   // Waits for the pacer of `receiver`, and verifies the checksums.
@@ -52,6 +55,7 @@ class PeerMembers {
   rpc::Endpoint& endpoint_;
   std::shared_ptr<const ShardQuorum> quorum_;
   MemberSet unverified_;
+  Version first_skipped_;  // See VolumeView.
 };
 
 // Returns the write that stores `extent` of `data`, which was fetched for `fetched_blocks`.

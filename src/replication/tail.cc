@@ -11,13 +11,14 @@ Task<Result<ExtentList>> read_tail(Member& member, VolumeId volume_id, uint64_t 
   VolumeState& state = member.get_volume_state(volume_id);
   const CommitState commit_state = state.commit_state;
   const uint64_t void_write_count = state.void_write_count;
-  Result<ExtentList> tail = co_await member.read_extents(volume_id, blocks, {.after = commit_state.get_watermark()});
+  Result<ExtentList> tail =
+      co_await member.read_stored_extents(volume_id, blocks, {.after = commit_state.get_watermark()});
   if (!tail.ok()) co_return tail;
   std::vector<VersionRange> empty_seals;
   for (const VersionRange seal : commit_state.get_seals()) {
     Result<ExtentList> extents = ExtentList();
     if (!std::ranges::binary_search(state.empty_seals, seal))
-      extents = co_await member.read_extents(volume_id, blocks, seal);
+      extents = co_await member.read_stored_extents(volume_id, blocks, seal);
     if (!extents.ok()) co_return extents;
     if (extents->empty()) empty_seals.push_back(seal);
     std::ranges::copy_if(*extents, std::back_inserter(*tail),

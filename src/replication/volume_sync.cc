@@ -17,6 +17,7 @@ constexpr uint64_t kRegionBlocks = kMaxListedExtents;
 constexpr uint64_t kDigestFanout = 16;
 // One region is compared while another is copied.
 constexpr size_t kMaxConcurrentRegions = 2;
+constexpr size_t kMaxConcurrentPriorSyncs = 16;
 
 }  // namespace
 
@@ -26,13 +27,14 @@ VersionReports VolumeSync::Comparison::make_reports() const {
   return reports;
 }
 
-VolumeSync::VolumeSync(Member& member, const SyncSources& sources, VolumeId volume_id)
+VolumeSync::VolumeSync(Member& member, const SyncSources& sources, VolumeId volume_id, Version first_skipped)
     : member_(member),
       sources_(sources),
       volume_id_(volume_id),
+      view_(member.get_view(volume_id, first_skipped)),
       commit_state_(member.get_volume_state(volume_id).commit_state),
-      peers_(member.get_context().endpoint, sources.quorum, sources.unverified),
-      copier_(member, sources, volume_id) {}
+      peers_(member.get_context().endpoint, sources.quorum, sources.unverified, first_skipped),
+      copier_(member, sources, volume_id, first_skipped) {}
 
 Task<Status> VolumeSync::sync_range(BlockRange blocks) {
   if (blocks.size() <= kRegionBlocks) {
@@ -49,6 +51,34 @@ Task<Status> VolumeSync::sync_range(BlockRange blocks) {
   };
   co_return co_await run_until_failure(member_.get_context().runtime, divide_rounding_up(blocks.size(), step),
                                        step == kRegionBlocks ? kMaxConcurrentRegions : 1, sync_part);
+}
+
+Task<Status> VolumeSync::sync_prior_versions() {
+  if (FEDPOOL_PLANTED_BUG("skip_prior_versions")) co_return absl::OkStatus();
+  std::vector<VersionedRange> writes = view_.list_uncommitted_writes();
+  // The copies may be reversible too. Each is lower than the write for which it was made.
+  for (std::set<VersionedRange> synced_writes; !writes.empty();) {
+    FEDPOOL_CO_RETURN_IF_ERROR(
+        co_await run_until_failure(member_.get_context().runtime, writes.size(), kMaxConcurrentPriorSyncs,
+                                   [&](size_t index) { return sync_below_write(writes[index]); }));
+    synced_writes.insert(writes.begin(), writes.end());
+    const Version highest_version = writes.back().version;
+    writes = view_.list_uncommitted_writes();
+    std::erase_if(writes, [&](VersionedRange write) {
+      return write.version >= highest_version || synced_writes.contains(write);
+    });
+  }
+  co_return absl::OkStatus();
+}
+
+// A source on which `write` is irreversible still reports it. Its copy then makes it irreversible on the replica.
+Task<Status> VolumeSync::sync_below_write(VersionedRange write) {
+  VolumeSync prior(member_, sources_, volume_id_, write.version);
+  for (BlockRange rest = write.blocks; !rest.empty() && !commit_state_.is_committed(write.version);
+       rest.begin += kRegionBlocks) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await prior.sync_range(rest.intersect({0, rest.begin + kRegionBlocks})));
+  }
+  co_return absl::OkStatus();
 }
 
 // Equal digests then do not suffice, because the equal versions may be void.
@@ -86,13 +116,13 @@ Task<Result<bool>> VolumeSync::try_sync_whole_range(BlockRange blocks) {
 
 Task<Result<VolumeSync::Comparison>> VolumeSync::compare_range(BlockRange blocks, MemberSet members) {
   const MemberContext& context = member_.get_context();
-  const Result<uint64_t> digest = co_await context.store.read_digest(member_.get_object_id(volume_id_), blocks);
+  const Result<uint64_t> digest = co_await view_.read_digest(blocks);
   Status status = digest.status();
   FEDPOOL_CO_RETURN_IF_ERROR(status);
   Comparison comparison{.extents = std::vector<ExtentList>(sources_.quorum->get_members().size())};
   MemberSet failed;
   MemberCalls calls(context.runtime, members, [&](size_t index) -> Task<> {
-    Result<ExtentListing> listing = co_await peers_.list_extents(index, volume_id_, blocks, *digest);
+    Result<ExtentListing> listing = co_await peers_.list_extents(index, volume_id_, blocks, *digest, commit_state_);
     // A source that cannot read its index counts as unreachable, except where copy_single_block() relies on its answer.
     const bool is_omitted = absl::IsInternal(listing.status()) && blocks.size() > 1 &&
                             sources_.select_members(~failed.set(index)).can_sync();
@@ -100,6 +130,7 @@ Task<Result<VolumeSync::Comparison>> VolumeSync::compare_range(BlockRange blocks
     if (!listing.ok() || listing->has_too_many_extents) co_return;
     (listing->is_equal ? comparison.equal : comparison.listed).set(index);
     comparison.extents[index] = std::move(listing->extents);
+    copier_.add_reversible_versions(listing->reversible_versions);
   });
   co_await calls.wait_until([&] { return !status.ok(); });
   FEDPOOL_CO_RETURN_IF_ERROR(status);
@@ -125,6 +156,7 @@ Task<Result<MergedExtents>> VolumeSync::select_newer_extents(BlockRange blocks, 
 
 // Requires a range of at most kRegionBlocks.
 Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange blocks, MemberSet members) {
+  const std::vector<VersionRange> sent_seals = commit_state_.get_seals();
   const Result<Comparison> comparison = co_await compare_range(blocks, members);
   if (!comparison.ok()) co_return comparison.status();
   MergedExtents missing;
@@ -132,14 +164,16 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
     co_return missing;
   co_await member_.get_context().sync_steps.admit_work(2 * kListingCpuTime);
   // Read last, so that it includes the tenant writes that the sources had already stored.
-  const Result<ExtentList> local_extents = co_await member_.read_extents(volume_id_, blocks);
+  const Result<ExtentList> local_extents = co_await member_.read_extents(volume_id_, blocks, {}, view_.first_skipped);
   if (!local_extents.ok()) co_return local_extents.status();
   VersionReports reports = comparison->make_reports();
   for (const size_t index : MemberIndices(MemberSet(comparison->equal).set(sources_.own_index))) {
     reports.add_report(index, *local_extents);
   }
   // A restarted replica must not wait, because its other blocks would be unreadable too.
-  const bool can_wait = sources_.current[sources_.own_index] || !sources_.quorum->get_replicas()[sources_.own_index];
+  const bool can_wait =
+      (sources_.current[sources_.own_index] || !sources_.quorum->get_replicas()[sources_.own_index]) &&
+      view_.first_skipped == kMaxVersion;
   // Two remaining replicas that cannot reach each other may both have a void version.
   MemberSet remaining = sources_.quorum->get_next_replicas();
   if (sources_.is_replica_leaving()) remaining &= reports.get_members();
@@ -155,6 +189,9 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
       postponed_status_ = absl::UnavailableError(
           fmt::format("a failed write hides block {} of volume_id={}", extent.blocks.begin, to_number(volume_id_)));
     } else if (is_missing) {
+      if (commit_state_.is_void(extent.version) && commit_state_.get_seals() != sent_seals) {
+        co_return absl::AbortedError("the sources have not received a new seal");
+      }
       missing.push_back(extent);
     }
   }
@@ -202,7 +239,8 @@ bool VolumeSync::can_mark_lost(const Extent& extent) const {
 
 Task<Status> VolumeSync::handle_lost_block(MergedExtent extent) {
   if (FEDPOOL_PLANTED_BUG("skip_lost_block")) co_return absl::OkStatus();
-  if (can_mark_lost(extent)) {
+  // The write above a prior version may be the overwrite that repairs a lost block.
+  if (can_mark_lost(extent) || view_.first_skipped != kMaxVersion) {
     co_return co_await copier_.store_lost_block(extent);
   }
   postponed_status_ = absl::DataLossError(

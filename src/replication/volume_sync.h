@@ -8,11 +8,13 @@ namespace fedpool::replication {
 // smaller ranges until the sources can list their extents, so its cost follows the difference.
 class VolumeSync {
  public:
-  // `sources` must outlive this object.
-  VolumeSync(Member& member, const SyncSources& sources, VolumeId volume_id);
+  // `sources` must outlive this object. `first_skipped` selects the VolumeView of the replica and of the sources.
+  VolumeSync(Member& member, const SyncSources& sources, VolumeId volume_id, Version first_skipped = kMaxVersion);
 
   // Leaves out the blocks that must wait for an unreachable member. get_postponed_status() then describes one of them.
   Task<Status> sync_range(BlockRange blocks);
+  // Call after sync_range(). Copies what the replica must have if any of its reversible writes is aborted.
+  Task<Status> sync_prior_versions();
   [[nodiscard]] const Status& get_postponed_status() const { return postponed_status_; }
 
  private:
@@ -26,6 +28,7 @@ class VolumeSync {
   };
 
   [[nodiscard]] bool may_release_previous_contents() const;
+  Task<Status> sync_below_write(VersionedRange write);
   Task<Result<bool>> try_sync_whole_range(BlockRange blocks);
   Task<Result<Comparison>> compare_range(BlockRange blocks, MemberSet members);
   Task<Result<MergedExtents>> select_newer_extents(BlockRange blocks, const Comparison& comparison);
@@ -38,6 +41,7 @@ class VolumeSync {
   Member& member_;
   const SyncSources& sources_;
   VolumeId volume_id_;
+  VolumeView view_;
   const CommitState& commit_state_;
   PeerMembers peers_;
   ExtentCopier copier_;

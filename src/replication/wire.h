@@ -43,10 +43,15 @@ struct RequestHeader {
   static constexpr uint8_t kFailover = 8;        // To a standby: a replica is unreachable, so the write depends on it.
   static constexpr uint8_t kPolled = 16;         // A hint: the gateway polls for the reply.
   static constexpr uint8_t kNoCopy = 32;         // The gateway knows that the member is in another rack.
+  static constexpr uint8_t kAbortedWrites = 64;  // The owner's commit state has aborted writes.
+
+  // The values of `probe_flags`.
+  static constexpr uint16_t kIdle = 1;  // No write follows soon, so the member should release the committed ones.
+  static constexpr uint16_t kStoredVersions = 2;  // The reply includes the aborted writes.
 
   FrameType type{};
   uint8_t flags = 0;
-  uint16_t reserved = 0;
+  uint16_t probe_flags = 0;
   VolumeId volume_id{};
   uint64_t request_id = 0;
   GrantId grant_id{};

@@ -11,6 +11,19 @@ uint64_t bound_index_bytes(uint64_t extent_count, uint64_t checksum_count) {
   return kEncodedObjectBytes + (4 + extent_bytes / kMinSplitLeafBytes) * kEncodedLeafBytes + extent_bytes;
 }
 
+// A replaced extent may be retained. Any other may divide the write's entry, and supersede each of its blocks.
+uint64_t bound_undo_bytes(const WriteRecord& write, bool may_have_undo_log) {
+  constexpr uint64_t kEntryBytes = std::max(UndoRecord::kMaxEncodedBytes, kEncodedObjectBytes);
+  uint64_t byte_count = write.is_reversible ? kEntryBytes + write.previous_checksums.size() * kEncodedChecksumBytes : 0;
+  for (const StoredExtent& extent : write.previous) {
+    if (write.is_reversible) byte_count += write.replaces(extent.version) ? kEncodedExtentBytes : kEntryBytes;
+    if (write.replaces(extent.version) || !may_have_undo_log) continue;
+    byte_count +=
+        (write.has_data() ? extent.blocks.size() : 1) * (kEntryBytes + kEncodedExtentBytes + kEncodedChecksumBytes);
+  }
+  return byte_count;
+}
+
 uint64_t get_lendable_bytes(const Geometry& geometry) { return geometry.index_capacity_bytes / 2; }
 
 // A change that can remove extents may use a reserve, so that a full index can shrink. Any other leaves room for the
@@ -40,8 +53,10 @@ Result<Growth> admit_write(const WriteRecord& write, const StoreState& state, co
   // A long write lies within one leaf. It adds an extent in each gap between higher versions, and may split one more.
   const uint64_t extent_count =
       write.blocks.size() <= kMaxTransferBlocks ? write.blocks.size() + 1 : write.previous.size() + 2;
+  const bool may_have_undo_log = state.index.get_undo_bytes() > 0 || pending.index_bytes > 0;
   const Growth growth{.data_blocks = write.checksums.size(),
-                      .index_bytes = bound_index_bytes(extent_count, write.checksums.size())};
+                      .index_bytes = bound_index_bytes(extent_count, write.checksums.size()) +
+                                     bound_undo_bytes(write, may_have_undo_log)};
   return admit_index_growth(
       growth, write.blocks.size() > kMaxTransferBlocks || (!write.has_data() && write.previous.size() > 1), state,
       pending, geometry);
@@ -80,7 +95,8 @@ Growth& Growth::operator+=(const Growth& other) {
 
 uint64_t compute_metadata_space(const StoreState& state, const Geometry& geometry) {
   const uint64_t flushed_index_bytes =
-      std::min(state.index.get_encoded_bytes() - state.index.get_recent_bytes(), geometry.index_capacity_bytes);
+      std::min(state.index.get_encoded_bytes() - state.index.get_recent_bytes() - state.index.get_undo_bytes(),
+               geometry.index_capacity_bytes);
   return geometry.metadata_capacity_bytes +
          std::min(get_lendable_bytes(geometry), geometry.index_capacity_bytes - flushed_index_bytes);
 }

@@ -44,15 +44,15 @@ struct ReadPlan {
 
 // Fills in the extents of `result`, its checksums, and the data of the blocks that need no device read.
 ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectId object_id, BlockRange blocks,
-                   BlockData& result) {
+                   const WriteFilter& is_skipped, BlockData& result) {
   std::bitset<kMaxTransferBlocks> is_cached;
-  cache.visit_blocks(object_id, blocks, [&](uint64_t block_index, ByteSpan data) {
+  const auto add_cached_block = [&](uint64_t block_index, ByteSpan data) {
     if (result.data.empty()) result.data = Buffer::allocate_zeroed(to_byte_count(blocks.size()));
     std::ranges::copy(data, result.data.data() + to_byte_count(block_index - blocks.begin));
     is_cached.set(block_index - blocks.begin);
-  });
+  };
   ReadPlan plan;
-  index.visit_extents({object_id, blocks}, [&](const StoredExtent& extent) {
+  const auto add_extent = [&](const StoredExtent& extent) {
     if (extent.has_data()) result.checksums.resize(blocks.size(), get_zero_block_checksum());
     uint32_t block = extent.blocks.begin - blocks.begin;
     for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address, ++block) {
@@ -60,7 +60,13 @@ ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectI
       if (!is_cached[block]) plan.add_block(block, address);
     }
     return append_extent(extent, SIZE_MAX, result.extents);
-  });
+  };
+  if (is_skipped) {
+    std::ranges::for_each(index.list_prior_extents({object_id, blocks}, is_skipped), add_extent);
+  } else {
+    cache.visit_blocks(object_id, blocks, add_cached_block);
+    index.visit_extents({object_id, blocks}, add_extent);
+  }
   return plan;
 }
 
@@ -89,15 +95,18 @@ Status validate_range(BlockRange blocks, uint64_t max_blocks) {
                   blocks.begin, blocks.end, max_blocks, kAllBlocks.end));
 }
 
-Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange blocks, ChecksumType checksum_type) {
+Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange blocks, ChecksumType checksum_type,
+                                                 WriteFilter is_skipped) {
   FEDPOOL_CO_RETURN_IF_ERROR(validate_range(blocks, kMaxTransferBlocks));
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_range({object_id, blocks}));
+  Task<Status> load =
+      is_skipped ? loader_.load_prior_range({object_id, blocks}) : loader_.load_range({object_id, blocks});
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await load);
   BlockData result;
-  const ReadPlan plan = plan_read(index_, cache_, object_id, blocks, result);
+  const ReadPlan plan = plan_read(index_, cache_, object_id, blocks, is_skipped, result);
 
   if (RetriedRun* retried = find_retried_run(plan.runs)) {
     co_await retried->finished.wait();
-    co_return co_await read_blocks(object_id, blocks, checksum_type);
+    co_return co_await read_blocks(object_id, blocks, checksum_type, std::move(is_skipped));
   }
   if (has_unreadable_run(plan.runs)) co_return absl::DataLossError("the device has recently failed to read the blocks");
 

@@ -26,7 +26,8 @@ class BlockReader {
         keyed_checksum_(checksum_key),
         handle_device_failure_(std::move(handle_device_failure)) {}
 
-  Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks, ChecksumType checksum_type);
+  Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks, ChecksumType checksum_type,
+                                      WriteFilter is_skipped = nullptr);
   // A write to one of `runs` may make it readable again.
   void handle_freed_runs(std::span<const BlockRun> runs);
 

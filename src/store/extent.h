@@ -45,6 +45,14 @@ struct BlockRange {
 // The address space of one object: 16 TiB.
 inline constexpr BlockRange kAllBlocks{0, uint64_t{1} << 32};
 
+// The blocks of a write, or of a part of one.
+struct VersionedRange {
+  Version version;
+  BlockRange blocks;
+
+  auto operator<=>(const VersionedRange&) const = default;
+};
+
 // Consecutive blocks with one version.
 struct Extent {
   BlockRange blocks;

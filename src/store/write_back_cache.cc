@@ -10,12 +10,13 @@ constexpr size_t kMaxWriteBackBlocks = 7;
 // Bounds the time of one call. It frees enough blocks for the largest commit.
 constexpr size_t kMaxDroppedEntries = 4 * kMaxTransferBlocks;
 
-using AddressList = absl::InlinedVector<BlockAddress, WriteBackCache::kMaxWriteBlocks>;
-
-AddressList list_addresses(std::span<const BlockRun> runs) {
-  AddressList addresses;
-  for (const BlockRun run : runs) {
-    for (uint64_t address = run.address; address < run.get_end(); ++address) addresses.push_back(address);
+// Returns the addresses of the data that `write` has replaced.
+auto list_replaced_addresses(const WriteRecord& write) {
+  absl::InlinedVector<BlockAddress, WriteBackCache::kMaxWriteBlocks> addresses;
+  for (const StoredExtent& extent : write.previous) {
+    if (!write.replaces(extent.version)) continue;
+    for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address)
+      addresses.push_back(address);
   }
   return addresses;
 }
@@ -32,6 +33,7 @@ void WriteBackCache::set_state(Entry& entry, State state) {
 
 void WriteBackCache::erase_entry(Entry& entry) {
   --counts_[entry.state];
+  entries_by_future_home_.erase(entry.future_home);
   entries_.erase(Key(entry.key));
 }
 
@@ -60,36 +62,46 @@ WriteBackCache::Entry* WriteBackCache::find_neighbor(const Entry& entry, int ste
   return is_compatible && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor : nullptr;
 }
 
-void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number, bool reserves_home,
-                               std::vector<BlockRun>& freed_runs) {
-  // Unless the write replaced data in every block, it freed fewer blocks or some of its own.
-  const AddressList replaced = list_addresses(freed_runs);
-  if (replaced.size() != write.blocks.size() ||
-      std::ranges::find_first_of(replaced, list_addresses(write.runs)) != replaced.end()) {
-    return;
-  }
-  freed_runs.clear();
+void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, bool reserves_home) {
+  const auto replaced = list_replaced_addresses(write);
+  if (replaced.size() != write.blocks.size()) return;
   for (size_t offset = 0; offset < replaced.size(); ++offset) {
     const auto [position, is_new] = entries_.try_emplace({write.object_id, write.blocks.begin + offset});
     Entry& entry = position->second;
     entry.key = position->first;
-    if (reserves_home && entry.home == kNoAddress) {
-      entry.home = replaced[offset];
-      entry.reserving_commit_number = commit_number;
-    } else {
-      freed_runs.push_back({replaced[offset], 1});
+    entry.is_rewritten = !is_new;
+    if (reserves_home && entry.home == kNoAddress && entry.future_home == kNoAddress &&
+        entries_by_future_home_.emplace(replaced[offset], &entry).second) {
+      entry.future_home = replaced[offset];
     }
     if (entry.home == kNoAddress) {
       set_state(entry, kClean);
     } else if (entry.has_write_in_flight()) {
       set_state(entry, kWritingBackOldData);
     } else {
-      set_state(entry, is_new ? kWrittenOnce : kRewritten);
+      set_state(entry, kRewritten);
     }
     entry.version = write.version;
     entry.checksum = write.checksums[offset];
     std::copy_n(data.data() + to_byte_count(offset), kBlockBytes, entry.data.begin());
   }
+}
+
+void WriteBackCache::reserve_homes(uint64_t commit_number, std::vector<BlockRun>& freed_runs) {
+  if (entries_by_future_home_.empty()) return;
+  for (size_t index = 0; index < freed_runs.size(); ++index) {
+    const auto position = entries_by_future_home_.lower_bound(freed_runs[index].address);
+    if (position == entries_by_future_home_.end() || position->first >= freed_runs[index].get_end()) continue;
+    Entry& entry = *entries_by_future_home_.extract(position).mapped();
+    entry.home = std::exchange(entry.future_home, kNoAddress);
+    entry.reserving_commit_number = commit_number;
+    set_state(entry, entry.is_rewritten ? kRewritten : kWrittenOnce);
+    BlockRun suffix = freed_runs[index];
+    freed_runs[index] = suffix.remove_prefix(entry.home - suffix.address);
+    suffix.remove_prefix(1);
+    freed_runs.push_back(suffix);
+  }
+  std::erase_if(freed_runs, [](BlockRun run) { return run.block_count == 0; });
 }
 
 void WriteBackCache::move_block(const Block& block, BlockAddress home, std::vector<BlockRun>& freed_runs) {

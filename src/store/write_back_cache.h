@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include "base/intrusive_list.h"
@@ -41,10 +42,11 @@ class WriteBackCache {
 
   explicit WriteBackCache(const BlockIndex& index) : index_(index) {}
 
-  // Caches `write`, which has just been applied, if it replaced data. If `reserves_home`, removes its home from its
-  // `freed_runs`.
-  void add_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number, bool reserves_home,
-                 std::vector<BlockRun>& freed_runs);
+  // Caches `write`, which has just been applied, if it replaced data. If `reserves_home`, the replaced blocks become
+  // its home once they are freed.
+  void add_write(const WriteRecord& write, const Buffer& data, bool reserves_home);
+  // Removes such homes from `freed_runs`, the blocks that the commit with `commit_number` has freed.
+  void reserve_homes(uint64_t commit_number, std::vector<BlockRun>& freed_runs);
 
   // Makes the allocated, reusable block at `home` the home of `block`, unless `block` has changed or is being written
   // back. Appends the home that is not used to `freed_runs`.
@@ -91,7 +93,9 @@ class WriteBackCache {
   struct Entry : ListHook {
     Key key;
     State state = kStateCount;
+    bool is_rewritten = false;
     BlockAddress home = kNoAddress;
+    BlockAddress future_home = kNoAddress;  // Only in a clean entry.
     uint64_t reserving_commit_number = 0;
     Version version;
     uint32_t checksum = 0;
@@ -121,6 +125,7 @@ class WriteBackCache {
   std::array<size_t, kStateCount> counts_{};
   // Never iterated, because its order differs between runs.
   absl::node_hash_map<Key, Entry> entries_;
+  absl::btree_map<BlockAddress, Entry*> entries_by_future_home_;
 };
 
 }  // namespace fedpool::store

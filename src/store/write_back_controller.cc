@@ -85,8 +85,7 @@ bool WriteBackController::is_backlogged() const {
          (urgent_count_ > 0 || reclaimer_.is_delayed_by_reads());
 }
 
-void WriteBackController::handle_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number,
-                                       std::vector<BlockRun>& freed_runs) {
+void WriteBackController::handle_write(const WriteRecord& write, const Buffer& data) {
   if (write.blocks.size() > WriteBackCache::kMaxWriteBlocks) return;
   multi_block_share_ += kShareSmoothing * ((write.blocks.size() > 1 ? 1 : 0) - multi_block_share_);
   if (multi_block_share_ < kMinMultiBlockShare || cache_.get_home_count() >= get_limit_blocks() + kMaxExcessBlocks) {
@@ -94,7 +93,7 @@ void WriteBackController::handle_write(const WriteRecord& write, const Buffer& d
   }
   const bool may_add_home = cache_.get_home_count() < get_limit_blocks() ||
                             index_.get_data_block_count() >= kMinUrgentFillFraction * geometry_.capacity_blocks;
-  cache_.add_write(write, data, commit_number, may_add_home && is_write_back_useful(), freed_runs);
+  cache_.add_write(write, data, may_add_home && is_write_back_useful());
   has_recent_write_ = true;
   is_draining_ = false;
   if (!idle_timer_.is_pending()) idle_timer_.start_after(kIdlePeriod);

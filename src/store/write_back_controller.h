@@ -23,8 +23,7 @@ class WriteBackController {
                       std::function<void(const Status&)> handle_result);
 
   // Call after applying a write with data; see WriteBackCache::add_write.
-  void handle_write(const WriteRecord& write, const Buffer& data, uint64_t commit_number,
-                    std::vector<BlockRun>& freed_runs);
+  void handle_write(const WriteRecord& write, const Buffer& data);
   void start_write_backs();
 
   // Moves `blocks` to the allocated blocks from `address` on; see WriteBackCache::move_block.

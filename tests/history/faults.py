@@ -27,7 +27,6 @@ class Impact:
     gateways: Sequence[Gateway] = ()
     # False if the remaining servers may be unreachable or recovering too, so that only safety is promised.
     is_exact: bool = True
-    has_old_disk: bool = False
 
 
 Fault = AbstractContextManager[Impact]
@@ -149,7 +148,7 @@ class Faults:
         self._sleep_up_to(4)
         with self._isolate_servers([peer for peer in self._draw_racks(1) if peer is not server]) as impact:
             self._actions.restart_old(server)
-            yield Impact(impact.servers, is_exact=False, has_old_disk=True)
+            yield Impact(impact.servers, is_exact=False)
 
     @contextmanager
     def destroy_all_but_one_copy(self) -> Iterator[Impact]:

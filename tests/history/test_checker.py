@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness.cli import JsonObject
-from history.checks import VIOLATION_EXIT_CODE, allow_late_writes, read_records, run_checker, write_records
+from history.checks import VIOLATION_EXIT_CODE, read_records, run_checker, write_records
 from history.cluster import make_scenario, run_fleet
 from history.recorder import MALFORMED_VALUE, RecordingClient, decode_sectors, encode_sector
 from history.schedule import requires_root
@@ -28,6 +28,7 @@ HISTORIES = {
     "failed_write_vanishes": ("i 1 2 0 1, r 3 4 0 1", "r 5 6 0 1", "r 5 6 0 0"),
     "failed_write_appears_late": ("i 1 2 0 1, r 3 4 0 0", "r 5 6 0 0", "r 5 6 0 1"),
     "failed_write_replaces_later_write": ("i 1 2 0 1, w 3 4 0 2", "r 5 6 0 2", "r 5 6 0 1"),
+    "second_block_of_failed_write_appears_late": ("i 1 2 7 11, w 3 4 7 2, r 5 6 7 20", "r 7 8 7 20", "r 7 8 7 21"),
 }
 
 
@@ -48,23 +49,6 @@ def test_distinguishes_bad_history_from_similar_good_one(binary: Path, tmp_path:
     records = list(map(parse_operation, prefix.split(",")))
     assert get_exit_code(binary, tmp_path, [*records, parse_operation(good_read)]) == 0
     assert get_exit_code(binary, tmp_path, [*records, parse_operation(bad_read)]) == VIOLATION_EXIT_CODE
-
-
-@pytest.mark.parametrize(
-    ("history", "exit_code"),
-    [
-        ("i 11 12 7 11, r 13 14 7 00, r 30 31 7 11", 0),
-        ("i 1 2 7 11, r 13 14 7 00, r 15 16 7 11", VIOLATION_EXIT_CODE),
-        ("i 11 12 7 11, r 21 22 7 00, r 30 31 7 11", VIOLATION_EXIT_CODE),
-        ("i 11 12 7 11, w 13 14 7 2, r 15 16 7 20, r 17 18 7 21", 0),
-        ("i 11 12 7 11, w 13 14 7 2, r 15 16 7 11", VIOLATION_EXIT_CODE),
-    ],
-)
-def test_late_write_is_allowed_only_within_the_known_limit(
-    binary: Path, tmp_path: Path, history: str, exit_code: int
-) -> None:
-    records = allow_late_writes(list(map(parse_operation, history.split(","))), [range(10, 20)])
-    assert get_exit_code(binary, tmp_path, list(records)) == exit_code
 
 
 def test_misplaced_and_damaged_sectors_are_malformed() -> None:

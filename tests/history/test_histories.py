@@ -18,14 +18,7 @@ import pytest
 
 from harness.waiting import wait_until
 from history import recorder
-from history.checks import (
-    VIOLATION_EXIT_CODE,
-    allow_late_writes,
-    count_outcomes,
-    read_records,
-    run_checker,
-    write_records,
-)
+from history.checks import count_outcomes, read_records, run_checker
 from history.cluster import NetworkedFleet, make_scenario, run_fleet
 from history.faults import Impact
 from history.recorder import RecordingClient
@@ -62,10 +55,6 @@ class RecordedVolume:
         self._history = fleet.directory / f"{pool_name}.jsonl"
         # The periods with fewer racks than copies.
         self._rack_shortages: list[range] = []
-        # The periods from one recovery to the next in which a disk was rolled back.
-        self._rollbacks: list[range] = []
-        self._recovery_time = 0
-        self._has_old_disk = False
 
     @contextmanager
     def record_load(self) -> Iterator[None]:
@@ -87,7 +76,6 @@ class RecordedVolume:
         usable_racks = {server.rack_index for server in self._fleet.servers.values() if server not in impact.servers}
         has_enough_racks = len(usable_racks) >= self._copy_count
         start_time = time.monotonic_ns()
-        self._track_rollback(impact)
         voter_count = self._copy_count + (self._copy_count % 2 == 0)
         is_readable = impact.is_exact and 2 * len(failed_racks) < voter_count
         if is_readable:
@@ -103,25 +91,12 @@ class RecordedVolume:
         outcomes = count_outcomes(records)
         print(self._pool_name, dict(sorted(outcomes.items())), f"rack_shortage_count={len(self._rack_shortages)}")
         result = run_checker(self._fleet.cli.binary, self._history)
-        if result.returncode == VIOLATION_EXIT_CODE:
-            print(f"checking whether a known limit explains this: {result.stdout.splitlines()[0]}")
-            relaxed_history = self._history.with_suffix(".relaxed.jsonl")
-            write_records(relaxed_history, allow_late_writes(records, self._rollbacks))
-            result = run_checker(self._fleet.cli.binary, relaxed_history)
         assert result.returncode == 0, f"{self._history}: {result.stdout}"
         for write in (record for record in records if record["kind"] == "write"):
             assert not any(
                 write["start_time"] in period and write["end_time"] in period for period in self._rack_shortages
             ), f"{self._pool_name} acknowledged a write with fewer racks than copies: {write}"
         assert all(outcomes[f"{command} ok"] > 0 for command in COMMAND_WEIGHTS)
-
-    def _track_rollback(self, impact: Impact) -> None:
-        now = time.monotonic_ns()
-        if self._has_old_disk:
-            self._rollbacks.append(range(self._recovery_time, now))
-        self._has_old_disk = impact.has_old_disk
-        if impact.is_exact:
-            self._recovery_time = now
 
     def _count_clients(self) -> int:
         text = self._history.read_text() if self._history.exists() else ""

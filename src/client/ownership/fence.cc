@@ -12,15 +12,21 @@ namespace {
 constexpr Duration kHandoverWait = 50ms;
 constexpr Duration kSealTimeout = 2s;
 
+proto::FenceRequest make_fence_request(const Ownership& ownership) {
+  const OwnerState& state = ownership.get_state();
+  proto::FenceRequest request;
+  *request.mutable_config() = ownership.get_route().get_config();
+  request.set_volume_id(to_number(state.volume_id));
+  request.set_epoch(ownership.get_epoch());
+  request.set_owner_id(state.owner_id);
+  request.set_gateway_id(state.gateway.gateway_id);
+  return request;
+}
+
 class FenceRound {
  public:
   FenceRound(Ownership& ownership, FenceOptions options)
       : ownership_(ownership), state_(ownership.get_state()), route_(ownership.get_route()), options_(options) {
-    *request_.mutable_config() = route_.get_config();
-    request_.set_volume_id(to_number(state_.volume_id));
-    request_.set_epoch(ownership.get_epoch());
-    request_.set_owner_id(state_.owner_id);
-    request_.set_gateway_id(state_.gateway.gateway_id);
     request_.set_wait_ms(ownership.get_runtime().get_random().add_jitter(kHandoverWait) / 1ms);
     request_.set_is_forced(options.is_forced);
     result_.tails.resize(route_.get_members().size());
@@ -31,7 +37,7 @@ class FenceRound {
     const std::vector<VersionRange> sent_seals = state_.commit_state.get_seals();
     const TimePoint start_time = runtime.get_time();
     replication::MemberCalls calls(runtime, route_.get_all(), [this](size_t index) { return fence_member(index); });
-    const auto has_quorum = [&] { return route_.is_read_quorum(result_.granted, current_); };
+    const auto has_quorum = [&] { return route_.is_read_quorum(result_.granted, result_.current); };
     const auto is_decided = [&] { return ownership_.has_ended() || has_quorum() || !route_.is_majority(~taken_); };
     co_await calls.wait_until(is_decided, start_time + options_.timeout);
     if (has_quorum()) {
@@ -68,12 +74,12 @@ class FenceRound {
       const std::optional<ExtentList> page = replication::decode_extents(to_bytes(response->tail()));
       if (!page) co_return;
       state_.commit_state.merge(response->commit_state());
-      if (tail.empty()) current_[index] = response->is_current();
+      if (tail.empty()) result_.current[index] = response->is_current();
       tail.insert(tail.end(), page->begin(), page->end());
       if (page->size() < replication::kMaxListedExtents) break;
       request.set_first_tail_block(tail.back().blocks.end);
     }
-    ownership_.set_current(index, current_[index]);
+    ownership_.set_current(index, result_.current[index]);
     result_.granted.set(index);
     result_.tails[index] = std::move(tail);
   }
@@ -92,8 +98,7 @@ class FenceRound {
   OwnerState& state_;
   const ShardRoute& route_;
   FenceOptions options_;
-  proto::FenceRequest request_;
-  MemberSet current_;
+  proto::FenceRequest request_ = make_fence_request(ownership_);
   MemberSet taken_;  // Has granted the same epoch to another gateway.
   FenceResult result_;
 };
@@ -102,6 +107,17 @@ class FenceRound {
 
 Task<FenceResult> fence_members(Ownership& ownership, FenceOptions options) {
   co_return co_await FenceRound(ownership, options).run_round();
+}
+
+// Unlike a SealRequest, a repeated fence needs no metadata space.
+Task<bool> send_commit_state(Ownership& ownership, size_t member_index) {
+  const OwnerState& state = ownership.get_state();
+  proto::FenceRequest request = make_fence_request(ownership);
+  *request.mutable_commit_state() = state.commit_state.to_message();
+  request.set_first_tail_block(kAllBlocks.end - 1);
+  const auto response =
+      co_await ownership.get_route().call_member(state.gateway.endpoint, member_index, request, kSealTimeout);
+  co_return response.ok() && response->is_granted();
 }
 
 Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state) {

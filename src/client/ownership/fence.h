@@ -14,6 +14,7 @@ struct FenceOptions {
 struct FenceResult {
   bool has_quorum = false;
   MemberSet granted;
+  MemberSet current;
   std::vector<ExtentList> tails;  // By member index.
   // Whether the tails list every void version, because each member knew every seal.
   bool has_all_void_versions = false;
@@ -24,6 +25,9 @@ struct FenceResult {
 
 // Asks every member once to grant the epoch of `ownership`, and merges their commit states into the owner's.
 Task<FenceResult> fence_members(Ownership& ownership, FenceOptions options);
+
+// Returns whether the member has merged the owner's commit state, in memory.
+Task<bool> send_commit_state(Ownership& ownership, size_t member_index);
 
 // Stores `commit_state` durably on a majority, and on the other members if they respond. Fails with kResourceExhausted
 // if only space is lacking.

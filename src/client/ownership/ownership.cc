@@ -4,6 +4,12 @@
 #include "replication/epoch.h"
 
 namespace fedpool::client {
+namespace {
+
+// An idle volume leaves fewer replaced blocks than this on each member.
+constexpr uint64_t kMinReleasedBlockCount = 256;
+
+}  // namespace
 
 Ownership::Ownership(OwnerState& state)
     : state_(state),
@@ -17,6 +23,7 @@ Ownership::Ownership(OwnerState& state)
 
 replication::RequestHeader Ownership::make_header(replication::FrameType type) const {
   return {.type = type,
+          .flags = state_.commit_state.has_aborted_writes() ? replication::RequestHeader::kAbortedWrites : uint8_t{0},
           .volume_id = state_.volume_id,
           .owner_id = state_.owner_id,
           .version = replication::get_epoch_start(epoch_),
@@ -73,6 +80,15 @@ void Ownership::commit_write(UncommittedWrite& write) {
   write.unlink();
   mark_readable(write);
   advance_watermark();
+}
+
+bool Ownership::count_committed_blocks(uint64_t block_count) {
+  unreleased_block_count_ += block_count;
+  if (unreleased_block_count_ < kMinReleasedBlockCount || !uncommitted_writes_.empty() || !is_settled_ || has_ended_) {
+    return false;
+  }
+  unreleased_block_count_ = 0;
+  return true;
 }
 
 bool Ownership::is_readable(Version version) const {

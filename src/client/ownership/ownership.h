@@ -90,6 +90,8 @@ class Ownership : private RouteListener {
   [[nodiscard]] uint64_t get_write_count() const { return last_sequence_; }
   void mark_readable(UncommittedWrite& write);
   void commit_write(UncommittedWrite& write);
+  // Call after commit_write(). Returns whether the caller must send the watermark, because no other write will.
+  bool count_committed_blocks(uint64_t block_count);
   // Whether a read may return `version`, which is of this epoch or settled.
   [[nodiscard]] bool is_readable(Version version) const;
   Condition& get_readable_condition() { return became_readable_; }
@@ -110,6 +112,7 @@ class Ownership : private RouteListener {
   bool has_full_member_ = false;
   bool has_delayed_rewrite_ = false;
   uint64_t last_sequence_ = 0;
+  uint64_t unreleased_block_count_ = 0;
   IntrusiveList<UncommittedWrite> uncommitted_writes_;
   IntrusiveList<Wakeup> wakeups_;
   Wakeup became_readable_{*this};

@@ -1,7 +1,7 @@
 #include "client/ownership/sealing.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
@@ -25,29 +25,68 @@ bool has_majority(const ShardRoute& route, const FenceResult& fence, const Exten
   return route.is_majority(holders);
 }
 
-// Every member has reported its tail, so the other versions can stay valid.
+// Returns the lowest version that no member of some read quorum exceeds, for a range that starts at `block`.
+Extent find_quorum_extent(const ShardRoute& route, const FenceResult& fence, uint64_t block) {
+  Extent extent{{block, kAllBlocks.end}};
+  absl::InlinedVector<std::pair<Version, size_t>, 4> reports;
+  for (const size_t index : MemberIndices(fence.granted)) {
+    const Extent stored = replication::find_extent(fence.tails[index], block);
+    extent.blocks.end = std::min(extent.blocks.end, stored.blocks.end);
+    reports.emplace_back(stored.version, index);
+  }
+  std::ranges::sort(reports);
+  for (MemberSet members; const auto& [version, index] : reports) {
+    extent.version = version;
+    if (route.is_read_quorum(members.set(index), fence.current)) break;
+  }
+  return extent;
+}
+
+// Call before adding the seals. The tails have every version above the settled ones.
+void abort_minority_writes(CommitState& sealed, const Ownership& ownership, const FenceResult& fence) {
+  replication::AbortedWrites writes{
+      {sealed.get_settled_through(), replication::get_epoch_start(ownership.get_epoch())}};
+  for (uint64_t block = 0; block < kAllBlocks.end;) {
+    const Extent extent = find_quorum_extent(ownership.get_route(), fence, block);
+    if (extent.version > writes.versions.after) writes.reported.push_back(extent);
+    block = extent.blocks.end;
+  }
+  sealed.add_aborted_writes(std::move(writes));
+}
+
+void seal_unsettled_versions(CommitState& sealed, const std::vector<VersionRange>& valid_versions, Version through) {
+  Version after = sealed.get_settled_through();
+  for (const VersionRange valid : valid_versions) {
+    sealed.add_seal({after, std::min(valid.after, through)});
+    after = std::max(after, valid.through);
+  }
+  sealed.add_seal({after, through});
+}
+
+// Every member has reported its tail, so the other versions in the tails can stay valid. Those in no tail are sealed
+// too, because an aborted write may have overwritten them.
 void seal_minority_versions(CommitState& sealed, const Ownership& ownership, const FenceResult& fence,
                             const std::vector<BlockRange>& ranges) {
-  std::set<Version> versions;
+  std::map<Version, bool> is_minority_by_version;
+  Version last_sealed;
   for (const ExtentList& tail : fence.tails) {
     for (const Extent& extent : tail) {
       const auto range = std::ranges::upper_bound(ranges, extent.blocks.begin, {}, &BlockRange::end);
-      if (range != ranges.end() && range->overlaps(extent.blocks) && !sealed.is_settled(extent.version) &&
-          !ownership.get_state().is_committed(extent.version) && !has_majority(ownership.get_route(), fence, extent)) {
-        versions.insert(extent.version);
-      }
+      const bool is_minority =
+          range != ranges.end() && range->overlaps(extent.blocks) && !sealed.is_settled(extent.version) &&
+          !ownership.get_state().is_committed(extent.version) && !has_majority(ownership.get_route(), fence, extent);
+      is_minority_by_version[extent.version] |= is_minority;
+      if (is_minority) last_sealed = std::max(last_sealed, extent.version);
     }
   }
-  for (const Version version : versions) sealed.add_seal({{version.epoch, version.sequence - 1}, version});
-}
-
-void seal_unsettled_versions(CommitState& sealed, const OwnerState& state, Version epoch_start) {
-  Version after = sealed.get_settled_through();
-  for (const VersionRange committed : state.committed_versions) {
-    sealed.add_seal({after, committed.after});
-    after = std::max(after, committed.through);
+  if (last_sealed <= sealed.get_settled_through()) return;
+  std::vector<VersionRange> valid_versions = ownership.get_state().committed_versions;
+  for (const auto& [version, is_minority] : is_minority_by_version) {
+    if (!is_minority) valid_versions.push_back({{version.epoch, version.sequence - 1}, version});
   }
-  sealed.add_seal({after, epoch_start});
+  replication::merge_ranges(valid_versions);
+  abort_minority_writes(sealed, ownership, fence);
+  seal_unsettled_versions(sealed, valid_versions, last_sealed);
 }
 
 }  // namespace
@@ -71,7 +110,8 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, const 
   if (fence.granted != ownership.get_route().get_all()) {
     if (!is_clean_handover && !FEDPOOL_PLANTED_BUG("no_seal")) {
       FEDPOOL_COVER("client.seal_added");
-      seal_unsettled_versions(sealed, state, epoch_start);
+      abort_minority_writes(sealed, ownership, fence);
+      seal_unsettled_versions(sealed, state.committed_versions, epoch_start);
       if (!has_deferred_ranges) sealed.mark_complete(plan.complete_versions);
     }
   } else if (sealed.get_incomplete_through() > epoch_start) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "client/ownership/fence.h"
 #include "replication/shaped_store.h"
 #include "runtime/parallel.h"
 
@@ -45,6 +46,7 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
     // A retry avoids a member that reports versions whose data it cannot supply.
     const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members() | unreadable_;
     if (required_.empty()) maybe_resolve_versions();
+    if (required_.empty() && newly_informed_.any()) co_return co_await read_again();
     // One bad block fails a member's read of the whole range, which must not expose void versions of the others.
     if (unreadable_.any() && blocks_.size() > 1 &&
         (needs_all_versions_ || std::ranges::any_of(required_, is_void_required))) {
@@ -106,6 +108,13 @@ Task<Result<BlockContents>> QuorumRead::read_single_blocks() {
   co_return contents;
 }
 
+// New request identifiers exclude the replies from before the members were informed.
+Task<Result<BlockContents>> QuorumRead::read_again() {
+  QuorumRead read(ownership_, blocks_, mode_, options_);
+  read.informed_ = informed_ | newly_informed_;
+  co_return co_await read.read_contents();
+}
+
 void QuorumRead::observe_reply(FrameType request_type, size_t member_index, replication::Reply& reply) {
   const bool has_data = request_type == FrameType::kRead;
   ReplyStatus& status = reply.header.status;
@@ -139,10 +148,30 @@ void QuorumRead::maybe_resolve_versions() {
       covered.end = std::min(covered.end, extents.back().blocks.end);
   }
   required_ = resolve_versions(covered, reports, ownership_.get_state().commit_state, route_, current_, excluded_);
-  if (mode_ != Mode::kAnyVersions && std::ranges::any_of(required_, &MergedExtent::is_undecided)) {
-    needs_all_versions_ = true;
-    required_.clear();
+  if (mode_ == Mode::kAnyVersions) return;
+  const MemberSet uninformed = find_uninformed_holders();
+  if (uninformed.none() && std::ranges::none_of(required_, &MergedExtent::is_undecided)) return;
+  needs_all_versions_ = true;
+  required_.clear();
+  if (!tasks_) tasks_.emplace();
+  for (const size_t index : MemberIndices(uninformed & ~being_informed_)) tasks_->spawn(inform_member(index));
+}
+
+MemberSet QuorumRead::find_uninformed_holders() const {
+  MemberSet holders;
+  for (const MergedExtent& extent : required_) {
+    if (ownership_.get_state().commit_state.aborts_any_block({extent.version, extent.blocks}))
+      holders |= extent.holders;
   }
+  return holders & ~informed_;
+}
+
+Task<> QuorumRead::inform_member(size_t member_index) {
+  FEDPOOL_COVER("client.member_informed_of_seal");
+  being_informed_.set(member_index);
+  if (!co_await send_commit_state(ownership_, member_index)) co_return;
+  newly_informed_.set(member_index);
+  wakeup_.notify_all();
 }
 
 std::optional<size_t> QuorumRead::find_data_source(const MergedExtent& required, uint64_t block) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/task_scope.h"
 #include "client/quorum/member_requests.h"
 #include "replication/version_merge.h"
 
@@ -35,7 +36,10 @@ class QuorumRead : private ReplyObserver {
  private:
   void observe_reply(replication::FrameType request_type, size_t member_index, replication::Reply& reply) override;
   Task<Result<BlockContents>> read_single_blocks();
+  Task<Result<BlockContents>> read_again();
   void maybe_resolve_versions();
+  [[nodiscard]] MemberSet find_uninformed_holders() const;
+  Task<> inform_member(size_t member_index);
   // Returns the contents, or sets missing_holders_ if no reply has the data of a required version.
   std::optional<BlockContents> assemble_contents();
   [[nodiscard]] std::optional<size_t> find_data_source(const replication::MergedExtent& required, uint64_t block) const;
@@ -59,10 +63,15 @@ class QuorumRead : private ReplyObserver {
   MemberSet excluded_;    // Holds the only copies of a version, all corrupt; so the quorum must form without it.
   replication::MergedExtents required_;  // Empty until a read quorum has reported.
   MemberSet missing_holders_;
+  // A member that has missed a seal reports its aborted writes until it is informed of it.
+  MemberSet informed_;  // Before the first request of this read.
+  MemberSet being_informed_;
+  MemberSet newly_informed_;
   bool needs_all_versions_ = false;
   Ownership::Wakeup wakeup_;
   MemberRequests data_requests_;
   MemberRequests probes_;
+  std::optional<TaskScope> tasks_;
 };
 
 }  // namespace fedpool::client

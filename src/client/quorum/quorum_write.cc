@@ -60,17 +60,25 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     report_missed_quorum();
   }
   ownership_->commit_write(uncommitted_);
+  if (ownership_->count_committed_blocks(requests_.get_header().blocks.size())) {
+    send_probes(requests_.get_succeeded(), /*flags=*/0, replication::RequestHeader::kIdle);
+  }
   co_return absl::OkStatus();
 }
 
-// The write may be read, and no later epoch need revisit it, so the members must complete its copies. The replies are
-// not needed.
+// The write may be read, and no later epoch need revisit it, so the members must complete its copies.
 void QuorumWrite::report_missed_quorum() {
   ownership_->get_state().commit_state.mark_incomplete(get_version());
+  send_probes(requests_.get_succeeded(), replication::RequestHeader::kQuorumMissed, /*probe_flags=*/0);
+}
+
+// The replies are not needed.
+void QuorumWrite::send_probes(MemberSet members, uint8_t flags, uint16_t probe_flags) {
   replication::RequestHeader header = ownership_->make_header(replication::FrameType::kProbe);
-  header.flags = replication::RequestHeader::kQuorumMissed;
+  header.flags |= flags;
+  header.probe_flags = probe_flags;
   header.blocks = requests_.get_header().blocks;
-  for (const size_t index : MemberIndices(requests_.get_succeeded())) {
+  for (const size_t index : MemberIndices(members)) {
     header.grant_id = route_.get_grant_id(index);
     replication::send_request(route_.get_channel(index).get_link(), header);
   }

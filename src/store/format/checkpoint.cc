@@ -50,18 +50,28 @@ bool CheckpointEncoder::encode_next_object() {
   encode_record(ObjectRecord{object_id, object->watermark, object->end_block, is_garbage}, pending_);
   branches_ = object->leaves.list_branches();
   std::ranges::reverse(branches_);
+  undo_log_ = object->undo_log;
   return true;
 }
 
 bool CheckpointEncoder::encode_next_leaves() {
   if (branches_.empty() && !encode_next_object()) return false;
-  for (const auto& [begin, leaf] : *branches_.back()) {
+  encode_leaves(*branches_.back());
+  branches_.pop_back();
+  if (!branches_.empty()) return true;
+  for (const UndoEntry& entry : undo_log_.get_entries()) {
+    encode_record(entry, pending_);
+    encode_leaves(entry.leaves);
+  }
+  return true;
+}
+
+void CheckpointEncoder::encode_leaves(const LeafDirectory::SlotList& slots) {
+  for (const auto& [begin, leaf] : slots) {
     LeafRecord record{.begin = begin, .summary = leaf->summary, .recent = leaf->recent};
     if (leaf->page) record.page = {leaf->page->get_location(), leaf->page->get_version_bound()};
     encode_record(record, pending_);
   }
-  branches_.pop_back();
-  return true;
 }
 
 bool CheckpointEncoder::encode_next_bitmap_chunk() {

@@ -31,12 +31,14 @@ class CheckpointEncoder {
   bool encode_next_leaves();
   bool encode_next_bitmap_chunk();
   bool encode_next_metadata();
+  void encode_leaves(const LeafDirectory::SlotList& slots);
 
   const StoreState& state_;
   // What is encoded is released at once, so that freeing replaced leaves takes many short steps.
   ObjectSnapshot objects_;
   std::deque<std::shared_ptr<BlockIndex::Object>> garbage_;
   std::vector<std::shared_ptr<const LeafDirectory::SlotList>> branches_;  // Of the current object, in reverse order.
+  UndoLog undo_log_;                                                      // Of the current object.
   uint64_t next_chunk_index_ = 0;
   const uint64_t chunk_count_;
   std::optional<std::string> last_key_;

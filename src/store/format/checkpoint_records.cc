@@ -5,6 +5,15 @@
 namespace fedpool::store {
 namespace {
 
+void put_extents(const ExtentBuffer& extents, uint64_t origin, Encoder& encoder) {
+  ExtentCodec codec(origin);
+  extents.visit_extents(kAllBlocks, [&](const StoredExtent& extent) {
+    codec.put_extent(extent, encoder);
+    encoder.put_bytes(extent.get_checksum_bytes());
+    return true;
+  });
+}
+
 ExtentBuffer read_extents(uint64_t origin, BlockRun data_region, Decoder& decoder) {
   constexpr size_t kTypicalExtentCount = 160;
   absl::InlinedVector<StoredExtent, kTypicalExtentCount> extents;
@@ -26,6 +35,14 @@ LeafRecord read_leaf_record(const Geometry& geometry, Decoder& decoder) {
     record.page = {read_page_location(geometry, decoder), read_version(decoder)};
   }
   record.recent = read_extents(record.begin, geometry.data, decoder);
+  return record;
+}
+
+UndoRecord read_undo_record(BlockRun data_region, Decoder& decoder) {
+  UndoRecord record{read_version(decoder), read_range(0, decoder).blocks};
+  record.kind =
+      static_cast<UndoRecord::Kind>(decoder.read_varint(static_cast<uint64_t>(UndoRecord::Kind::kLateIrreversible)));
+  record.extents = read_extents(record.blocks.begin, data_region, decoder);
   return record;
 }
 
@@ -68,12 +85,15 @@ void encode_record(const LeafRecord& record, Encoder& encoder) {
     put_page_location(record.page->location, encoder);
     put_version(record.page->version_bound, encoder);
   }
-  ExtentCodec codec(record.begin);
-  record.recent.visit_extents(kAllBlocks, [&](const StoredExtent& extent) {
-    codec.put_extent(extent, encoder);
-    encoder.put_bytes(extent.get_checksum_bytes());
-    return true;
-  });
+  put_extents(record.recent, record.begin, encoder);
+}
+
+void encode_record(const UndoRecord& record, Encoder& encoder) {
+  const RecordFrame frame(encoder, RecordType::kUndo);
+  put_version(record.version, encoder);
+  put_range({record.blocks}, 0, encoder);
+  encoder.put_varint(static_cast<uint64_t>(record.kind));
+  put_extents(record.extents, record.blocks.begin, encoder);
 }
 
 void encode_record(const BitmapRecord& record, Encoder& encoder) {
@@ -90,6 +110,8 @@ std::optional<CheckpointRecord> decode_checkpoint_record(ByteSpan bytes, const G
       return finish_record<CheckpointRecord>(read_object_record(decoder), decoder);
     case RecordType::kLeaf:
       return finish_record<CheckpointRecord>(read_leaf_record(geometry, decoder), decoder);
+    case RecordType::kUndo:
+      return finish_record<CheckpointRecord>(read_undo_record(geometry.data, decoder), decoder);
     case RecordType::kBitmap:
       return finish_record<CheckpointRecord>(read_bitmap_record(geometry, decoder), decoder);
     case RecordType::kLegacyExtents:

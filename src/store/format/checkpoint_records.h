@@ -27,6 +27,23 @@ struct LeafRecord {
   ExtentBuffer recent;
 };
 
+// An entry in the undo log of the latest object. Its leaves follow.
+struct UndoRecord {
+  enum class Kind : uint8_t {
+    kReplaced,  // A reversible write with `version` has replaced `extents` in `blocks`.
+    // In both, `extents` arrived after that write, and have at most its version.
+    kLateReversible,
+    kLateIrreversible,
+  };
+  // Without the extents.
+  static constexpr uint64_t kMaxEncodedBytes = 40;
+
+  Version version;
+  BlockRange blocks;
+  Kind kind = Kind::kReplaced;
+  ExtentBuffer extents;
+};
+
 // Which blocks are in use, from address chunk_index x kBlockCount on.
 struct BitmapRecord {
   static constexpr size_t kWordCount = 64;
@@ -44,7 +61,8 @@ struct LegacyExtentsRecord {
   ExtentBuffer extents;
 };
 
-using CheckpointRecord = std::variant<ObjectRecord, LeafRecord, BitmapRecord, LegacyExtentsRecord, MetadataRecord>;
+using CheckpointRecord =
+    std::variant<ObjectRecord, LeafRecord, UndoRecord, BitmapRecord, LegacyExtentsRecord, MetadataRecord>;
 
 // Returns an upper bound of the size of a LeafRecord without its recent extents, wherever its page is. It is at most
 // kEncodedLeafBytes.
@@ -53,6 +71,7 @@ uint64_t bound_leaf_record_bytes(uint64_t begin, std::optional<Version> page_ver
 // Each appends the record with its length prefix.
 void encode_record(const ObjectRecord& record, Encoder& encoder);
 void encode_record(const LeafRecord& record, Encoder& encoder);
+void encode_record(const UndoRecord& record, Encoder& encoder);
 void encode_record(const BitmapRecord& record, Encoder& encoder);
 
 // As decode_journal_record().

@@ -23,6 +23,7 @@ class ExtentBuffer {
   void prefetch_entries() const;
 
   [[nodiscard]] size_t get_extent_count() const { return entries_.size(); }
+  [[nodiscard]] uint64_t get_data_block_count() const { return checksum_bytes_.size() / kEncodedChecksumBytes; }
   // Returns the size in memory, which is also an upper bound of the size in a checkpoint.
   [[nodiscard]] uint64_t get_size_bytes() const {
     return entries_.size() * kEncodedExtentBytes + checksum_bytes_.size();

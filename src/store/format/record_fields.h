@@ -17,7 +17,11 @@ enum class RecordType : uint8_t {
   kObject,
   kLeaf,
   kBitmap,
-  kPageMove
+  kPageMove,
+  kReversibleWrite,
+  kReversibleClear,
+  kRelease,
+  kUndo
 };
 
 inline constexpr size_t kLengthPrefixBytes = sizeof(uint32_t);

@@ -24,7 +24,7 @@ StoredExtentList read_previous_extents(BlockRange blocks, uint64_t epoch, BlockR
 }
 
 void encode_record(const WriteRecord& record, Encoder& encoder) {
-  const RecordFrame frame(encoder, RecordType::kWrite);
+  const RecordFrame frame(encoder, record.is_reversible ? RecordType::kReversibleWrite : RecordType::kWrite);
   put_object_id(record.object_id, encoder);
   put_range({record.blocks, record.has_data(), record.is_repair}, 0, encoder);
   put_version(record.version, encoder);
@@ -32,10 +32,24 @@ void encode_record(const WriteRecord& record, Encoder& encoder) {
   encoder.put_varint(record.watermark.sequence);
   put_runs(record.runs, encoder);
   for (const uint32_t checksum : record.checksums) encoder.put_fixed(checksum);
+  if (record.is_reversible) encoder.put_varint(record.previous_checksums.size());
+  for (const uint32_t checksum : record.previous_checksums) encoder.put_fixed(checksum);
   put_previous_extents(record.previous, ExtentCodec(record.blocks.begin, record.version.epoch), encoder);
 }
 
-WriteRecord read_write_record(BlockRun data_region, Decoder& decoder) {
+BlockChecksums read_checksums(uint64_t block_count, Decoder& decoder) {
+  BlockChecksums checksums(block_count);
+  for (uint32_t& checksum : checksums) checksum = decoder.read_fixed<uint32_t>();
+  return checksums;
+}
+
+uint64_t count_data_blocks(const StoredExtentList& extents) {
+  uint64_t block_count = 0;
+  for (const StoredExtent& extent : extents) block_count += extent.get_run().block_count;
+  return block_count;
+}
+
+WriteRecord read_write_record(bool is_reversible, BlockRun data_region, Decoder& decoder) {
   WriteRecord record{.object_id = read_object_id(decoder)};
   const auto [blocks, has_data, is_repair] = read_range(0, decoder);
   record.blocks = blocks;
@@ -45,10 +59,14 @@ WriteRecord read_write_record(BlockRun data_region, Decoder& decoder) {
   record.watermark = {decoder.read_varint() ^ record.version.epoch, decoder.read_varint()};
   if (has_data) {
     record.runs = read_runs(blocks.size(), data_region, decoder);
-    record.checksums.resize(blocks.size());
-    for (uint32_t& checksum : record.checksums) checksum = decoder.read_fixed<uint32_t>();
+    record.checksums = read_checksums(blocks.size(), decoder);
+  }
+  record.is_reversible = is_reversible;
+  if (is_reversible) {
+    record.previous_checksums = read_checksums(decoder.read_varint(kMaxTransferBlocks * kMaxTransferBlocks), decoder);
   }
   record.previous = read_previous_extents(blocks, record.version.epoch, data_region, decoder);
+  decoder.require(!is_reversible || record.previous_checksums.size() == count_data_blocks(record.previous));
   return record;
 }
 
@@ -67,19 +85,31 @@ DiscardRecord read_discard_record(BlockRun data_region, Decoder& decoder) {
 }
 
 void encode_record(const ClearRecord& record, Encoder& encoder) {
-  const RecordFrame frame(encoder, RecordType::kClear);
+  const RecordFrame frame(encoder, record.is_reversible ? RecordType::kReversibleClear : RecordType::kClear);
   put_object_id(record.object_id, encoder);
   put_range({.blocks = record.blocks, .is_marked = record.deletes_object}, 0, encoder);
   put_version(record.version, encoder);
   put_version(record.watermark, encoder);
 }
 
-ClearRecord read_clear_record(Decoder& decoder) {
+ClearRecord read_clear_record(bool is_reversible, Decoder& decoder) {
   const ObjectId object_id = read_object_id(decoder);
   const FlaggedRange range = read_range(0, decoder);
-  const ClearRecord record{object_id, range.blocks, read_version(decoder), read_version(decoder), range.is_marked};
+  const ClearRecord record{object_id,       range.blocks, read_version(decoder), read_version(decoder),
+                           range.is_marked, is_reversible};
   decoder.require(record.version.sequence <= kMaxStoredSequence);
   return record;
+}
+
+void encode_record(const ReleaseRecord& record, Encoder& encoder) {
+  const RecordFrame frame(encoder, RecordType::kRelease);
+  put_object_id(record.object_id, encoder);
+  put_version(record.versions.after, encoder);
+  put_version(record.versions.through, encoder);
+}
+
+ReleaseRecord read_release_record(Decoder& decoder) {
+  return {read_object_id(decoder), {read_version(decoder), read_version(decoder)}};
 }
 
 void encode_record(const ReclaimRecord& record, Encoder& encoder) {
@@ -146,11 +176,13 @@ PageMoveRecord read_page_move_record(const Geometry& geometry, Decoder& decoder)
 
 uint64_t get_max_body_bytes(const WriteRecord& record) {
   return record.checksums.size() * (kEncodedChecksumBytes + kMaxRunBytes) +
-         record.previous.size() * kEncodedExtentBytes;
+         record.previous.size() * kEncodedExtentBytes +
+         (record.is_reversible ? record.previous_checksums.size() + 1 : 0) * kEncodedChecksumBytes;
 }
 
 uint64_t get_max_body_bytes(const DiscardRecord& record) { return record.previous.size() * kEncodedExtentBytes; }
 uint64_t get_max_body_bytes(const ClearRecord& /*record*/) { return 0; }
+uint64_t get_max_body_bytes(const ReleaseRecord& /*record*/) { return 0; }
 uint64_t get_max_body_bytes(const ReclaimRecord& record) { return record.data_runs.size() * kMaxReclaimedRunBytes; }
 uint64_t get_max_body_bytes(const FlushRecord& record) { return record.pages.size() * kEncodedLeafBytes; }
 uint64_t get_max_body_bytes(const PageMoveRecord& record) { return record.pages.size() * kMaxMovedPageBytes; }
@@ -184,13 +216,18 @@ uint64_t get_max_encoded_bytes(const JournalRecord& record) {
 
 std::optional<JournalRecord> decode_journal_record(ByteSpan bytes, const Geometry& geometry) {
   Decoder decoder(bytes);
-  switch (read_record_type(decoder)) {
+  switch (const RecordType type = read_record_type(decoder)) {
     case RecordType::kWrite:
-      return finish_record<JournalRecord>(read_write_record(geometry.data, decoder), decoder);
+    case RecordType::kReversibleWrite:
+      return finish_record<JournalRecord>(
+          read_write_record(type == RecordType::kReversibleWrite, geometry.data, decoder), decoder);
     case RecordType::kDiscard:
       return finish_record<JournalRecord>(read_discard_record(geometry.data, decoder), decoder);
     case RecordType::kClear:
-      return finish_record<JournalRecord>(read_clear_record(decoder), decoder);
+    case RecordType::kReversibleClear:
+      return finish_record<JournalRecord>(read_clear_record(type == RecordType::kReversibleClear, decoder), decoder);
+    case RecordType::kRelease:
+      return finish_record<JournalRecord>(read_release_record(decoder), decoder);
     case RecordType::kReclaim:
       return finish_record<JournalRecord>(read_reclaim_record(geometry.data, decoder), decoder);
     case RecordType::kFlush:

@@ -24,6 +24,8 @@ struct WriteRecord {
   RunList runs;               // The location of the data, in block order. Empty for zeros.
   BlockChecksums checksums;   // See KeyedChecksum. Empty for zeros.
   StoredExtentList previous;  // What `blocks` held before, without checksums.
+  bool is_reversible = false;
+  BlockChecksums previous_checksums;  // Of the data blocks in `previous`, if the write is reversible.
 
   [[nodiscard]] bool has_data() const { return !checksums.empty(); }
   [[nodiscard]] bool replaces(Version other) const { return is_repair ? other <= version : other < version; }
@@ -46,6 +48,13 @@ struct ClearRecord {
   Version version;
   Version watermark;
   bool deletes_object = false;
+  bool is_reversible = false;
+};
+
+// See BlockStore::release_versions.
+struct ReleaseRecord {
+  ObjectId object_id;
+  VersionRange versions;
 };
 
 // Frees the next leaf of the garbage.
@@ -86,8 +95,8 @@ struct MetadataRecord {
   MetadataUse use = MetadataUse::kEssential;  // Not part of the encoding.
 };
 
-using JournalRecord =
-    std::variant<WriteRecord, DiscardRecord, ClearRecord, ReclaimRecord, FlushRecord, PageMoveRecord, MetadataRecord>;
+using JournalRecord = std::variant<WriteRecord, DiscardRecord, ClearRecord, ReleaseRecord, ReclaimRecord, FlushRecord,
+                                   PageMoveRecord, MetadataRecord>;
 
 // Both append the record with its length prefix.
 void encode_journal_record(const JournalRecord& record, Encoder& encoder);

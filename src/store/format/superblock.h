@@ -17,7 +17,8 @@ using JournalKey = SecretKey;
 // The bits of Superblock::required_features.
 inline constexpr uint64_t kKeyedChecksumsFeature = 1;
 inline constexpr uint64_t kSharedPageBlocksFeature = 2;
-inline constexpr uint64_t kSupportedFeatures = kKeyedChecksumsFeature | kSharedPageBlocksFeature;
+inline constexpr uint64_t kUndoLogFeature = 4;
+inline constexpr uint64_t kSupportedFeatures = kKeyedChecksumsFeature | kSharedPageBlocksFeature | kUndoLogFeature;
 
 struct CheckpointLocation {
   uint64_t region_index = 0;

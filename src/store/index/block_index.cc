@@ -20,6 +20,11 @@ uint64_t bound_record_bytes(const Leaf& leaf) {
                                  leaf.page ? std::optional(leaf.page->get_version_bound()) : std::nullopt);
 }
 
+// The leaves of a released entry become a garbage object.
+uint64_t bound_record_bytes(const UndoRecord& record) {
+  return std::max(UndoRecord::kMaxEncodedBytes, kEncodedObjectBytes) + record.extents.get_size_bytes();
+}
+
 // Whether a flush shrinks the resident index, however few recent bytes the leaf has: it must not split the page.
 bool is_small_flush_useful(const Leaf& leaf) {
   if (leaf.page) return leaf.recent.get_size_bytes() > 0 && leaf.page->get_location().get_page_bytes() < kBlockBytes;
@@ -117,12 +122,9 @@ void BlockIndex::assign_extent(Leaf& leaf, const StoredExtent& extent) {
   if (get_rank(leaf) != old_rank || !leaf.candidate.is_linked()) list_candidate(leaf);
 }
 
-void BlockIndex::apply_effect(ObjectId object_id, const RecordEffect& effect, Version watermark,
-                              std::vector<BlockRun>& freed_runs) {
-  Object& object = edit_object(object_id);
+void BlockIndex::apply_effect(ObjectId object_id, Object& object, const RecordEffect& effect, Version watermark) {
   const uint64_t old_block_count = object.leaves.get_summary().data_block_count;
   for (const StoredExtent& extent : effect.removed) {
-    free_run(extent.get_run(), freed_runs);
     object.leaves.update_leaves(extent.blocks, [&](Leaf& leaf, BlockRange leaf_blocks) {
       leaf.summary -= ExtentSummary::from_extent(extent.clip_to(leaf_blocks));
     });
@@ -169,15 +171,63 @@ void BlockIndex::maybe_split_leaf(ObjectId object_id, Object& object, uint64_t b
 
 bool BlockIndex::apply_record(const WriteRecord& record, std::vector<BlockRun>& freed_runs) {
   const RecordEffect effect = compute_effect(record);
-  if (!effect.added.empty()) apply_effect(record.object_id, effect, record.watermark, freed_runs);
+  Object& object = edit_object(record.object_id);
+  if (record.is_reversible) {
+    for (UndoRecord& undo_record : make_undo_records(record)) add_undo_entry(object, {std::move(undo_record)});
+  } else {
+    for (const StoredExtent& extent : effect.removed) free_run(extent.get_run(), freed_runs);
+  }
+  if (!effect.added.empty()) apply_effect(record.object_id, object, effect, record.watermark);
   for (const StoredExtent& extent : effect.added) use_run(extent.get_run());
-  freed_runs.insert(freed_runs.end(), effect.unused_runs.begin(), effect.unused_runs.end());
+  for (const StoredExtent& extent : effect.superseded) {
+    if (!retain_late_extent(object, record, extent) && extent.has_data()) freed_runs.push_back(extent.get_run());
+  }
+  release_versions(object, get_committed_versions(record.watermark), freed_runs);
+  return true;
+}
+
+UndoEntry& BlockIndex::add_undo_entry(Object& object, UndoEntry entry) {
+  undo_bytes_ += bound_record_bytes(entry);
+  return object.undo_log.add_entry(std::move(entry));
+}
+
+bool BlockIndex::retain_late_extent(Object& object, const WriteRecord& record, const StoredExtent& extent) {
+  const auto get_end = [](const StoredExtent& previous) { return previous.blocks.end; };
+  const Version version = std::ranges::upper_bound(record.previous, extent.blocks.begin, {}, get_end)->version;
+  // A repair leaves the reversibility of its version unchanged.
+  const bool is_irreversible = !record.is_reversible && !record.is_repair;
+  if ((version == extent.version && !is_irreversible) || !object.undo_log.has_replacement(version, extent.blocks)) {
+    return false;
+  }
+  use_run(extent.get_run());
+  const auto kind = is_irreversible ? UndoRecord::Kind::kLateIrreversible : UndoRecord::Kind::kLateReversible;
+  add_undo_entry(object, {{version, extent.blocks, kind, ExtentBuffer({&extent, 1})}});
+  return true;
+}
+
+void BlockIndex::release_versions(Object& object, VersionRange versions, std::vector<BlockRun>& freed_runs) {
+  const std::span<const UndoEntry> entries = object.undo_log.get_entries(versions);
+  if (entries.empty()) return;
+  for (const UndoEntry& entry : entries) {
+    undo_bytes_ -= bound_record_bytes(entry);
+    entry.extents.visit_extents(kAllBlocks, [&](const StoredExtent& extent) {
+      free_run(extent.get_run(), freed_runs);
+      return true;
+    });
+    if (!entry.leaves.empty()) discard_leaves(entry.leaves, freed_runs);
+  }
+  object.undo_log.remove_entries(versions);
+}
+
+bool BlockIndex::apply_record(const ReleaseRecord& record, std::vector<BlockRun>& freed_runs) {
+  if (objects_.contains(record.object_id)) release_versions(edit_object(record.object_id), record.versions, freed_runs);
   return true;
 }
 
 bool BlockIndex::apply_record(const DiscardRecord& record, std::vector<BlockRun>& freed_runs) {
   const RecordEffect effect = compute_effect(record);
-  if (!effect.added.empty()) apply_effect(record.object_id, effect, Version{}, freed_runs);
+  for (const StoredExtent& extent : effect.removed) free_run(extent.get_run(), freed_runs);
+  if (!effect.added.empty()) apply_effect(record.object_id, edit_object(record.object_id), effect, Version{});
   return true;
 }
 
@@ -193,31 +243,43 @@ void BlockIndex::add_data_blocks(ObjectId object_id, int64_t block_count) {
   if (grant_block_count == 0) data_blocks_by_grant_.erase(object_id.grant_id);
 }
 
-void BlockIndex::add_garbage(ObjectId object_id, std::shared_ptr<Object> garbage) {
-  const uint64_t block_count = garbage->leaves.get_summary().data_block_count;
-  add_data_blocks(object_id, -static_cast<int64_t>(block_count));
-  garbage_block_count_ += block_count;
+void BlockIndex::add_garbage(std::shared_ptr<Object> garbage) {
+  garbage_block_count_ += garbage->leaves.get_summary().data_block_count;
   if (!garbage->leaves.empty()) garbage_.push_back(std::move(garbage));
+}
+
+void BlockIndex::discard_leaves(const LeafDirectory::SlotList& slots, std::vector<BlockRun>& freed_runs) {
+  auto garbage = std::make_shared<Object>();
+  for (const LeafDirectory::Slot& slot : slots) {
+    const bool uses_blocks = slot.leaf->page || slot.leaf->summary.data_block_count > 0;
+    uses_blocks ? append_leaf(garbage->leaves, slot) : release_leaf(*slot.leaf, freed_runs);
+  }
+  add_garbage(std::move(garbage));
 }
 
 bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& freed_runs) {
   const StoredExtent extent{record.blocks, record.version};
   if (!objects_.contains(record.object_id) && (extent.is_erasure() || record.deletes_object)) return true;
+  Object& object = edit_object(record.object_id);
+  const uint64_t old_block_count = object.leaves.get_summary().data_block_count;
   if (record.deletes_object) {
-    if (snapshot_ != nullptr) snapshot_->preserve_object(record.object_id);
-    add_garbage(record.object_id, std::move(objects_.extract(record.object_id).mapped()));
+    release_versions(object, {}, freed_runs);
+    add_data_blocks(record.object_id, -static_cast<int64_t>(old_block_count));
+    add_garbage(std::move(objects_.extract(record.object_id).mapped()));
     return true;
   }
-  Object& object = edit_object(record.object_id);
   if (!object.leaves.is_aligned(record.blocks)) return false;
-  auto garbage = std::make_shared<Object>();
   const LeafDirectory::SlotList slots{
       add_leaf(record.object_id, record.blocks.begin, extent.is_erasure() ? Leaf() : make_leaf({&extent, 1}))};
-  for (LeafDirectory::Slot& slot : object.leaves.replace_leaves(record.blocks, slots)) {
-    const bool uses_blocks = slot.leaf->page || slot.leaf->summary.data_block_count > 0;
-    uses_blocks ? append_leaf(garbage->leaves, std::move(slot)) : release_leaf(*slot.leaf, freed_runs);
+  LeafDirectory::SlotList replaced = object.leaves.replace_leaves(record.blocks, slots);
+  add_data_blocks(record.object_id,
+                  static_cast<int64_t>(object.leaves.get_summary().data_block_count - old_block_count));
+  if (record.is_reversible) {
+    add_undo_entry(object, {{record.version, record.blocks}, std::move(replaced)});
+  } else {
+    discard_leaves(replaced, freed_runs);
   }
-  add_garbage(record.object_id, std::move(garbage));
+  release_versions(object, get_committed_versions(record.watermark), freed_runs);
   if (!extent.is_erasure()) object.end_block = std::max(object.end_block, record.blocks.end);
   object.watermark = std::max(object.watermark, record.watermark);
   return true;
@@ -295,6 +357,7 @@ void BlockIndex::prefetch_leaves(std::span<const WriteRecord* const> records) co
 bool BlockIndex::load_record(const ObjectRecord& record) {
   loading_record_ = record;
   loading_object_ = nullptr;
+  loading_entry_ = nullptr;
   return true;
 }
 
@@ -311,12 +374,24 @@ bool BlockIndex::load_record(LeafRecord& record) {
   if (record.page) {
     leaf.page = std::make_shared<IndexPage>(page_cache_, record.page->location, record.page->version_bound);
   }
+  if (loading_entry_ != nullptr) {
+    LeafDirectory::SlotList& slots = loading_entry_->leaves;
+    if (!slots.empty() && slots.back().begin >= record.begin) return false;
+    slots.push_back(add_leaf(object_id, record.begin, std::move(leaf)));
+    return true;
+  }
   if (is_garbage) {
     garbage_block_count_ += record.summary.data_block_count;
   } else {
     add_data_blocks(object_id, static_cast<int64_t>(record.summary.data_block_count));
   }
   return loading_object_->leaves.append_leaf(add_leaf(object_id, record.begin, std::move(leaf)));
+}
+
+bool BlockIndex::load_record(UndoRecord& record) {
+  if (loading_object_ == nullptr) return false;
+  loading_entry_ = &add_undo_entry(*loading_object_, {std::move(record)});
+  return true;
 }
 
 bool BlockIndex::load_record(const BitmapRecord& record) {
@@ -331,8 +406,7 @@ bool BlockIndex::load_record(const LegacyExtentsRecord& record) {
     return true;
   });
   if (!effect.added.empty() && effect.added.front().blocks.begin < get_object(record.object_id).end_block) return false;
-  std::vector<BlockRun> no_runs;
-  apply_effect(record.object_id, effect, record.watermark, no_runs);
+  apply_effect(record.object_id, edit_object(record.object_id), effect, record.watermark);
   return true;
 }
 
@@ -377,6 +451,24 @@ StoredExtentList BlockIndex::list_extents(ObjectRange range) const {
     return true;
   });
   return extents;
+}
+
+StoredExtentList BlockIndex::list_prior_extents(ObjectRange range, const WriteFilter& is_skipped) const {
+  return get_object(range.object_id).undo_log.skip_writes(range.blocks, list_extents(range), is_skipped);
+}
+
+std::vector<ObjectId> BlockIndex::list_largest_undo_logs(size_t max_count) const {
+  if (undo_bytes_ == 0) return {};
+  std::vector<std::pair<uint64_t, ObjectId>> logs;
+  for (const auto& [object_id, object] : objects_) {
+    uint64_t size = 0;
+    for (const UndoEntry& entry : object->undo_log.get_entries()) size += 1 + entry.count_data_blocks();
+    if (size > 0) logs.emplace_back(size, object_id);
+  }
+  std::vector<ObjectId> object_ids(std::min(max_count, logs.size()));
+  std::ranges::partial_sort(logs, logs.begin() + std::ssize(object_ids), std::greater());
+  for (size_t index = 0; index < object_ids.size(); ++index) object_ids[index] = logs[index].second;
+  return object_ids;
 }
 
 std::optional<ObjectRange> BlockIndex::find_next_leaf(IndexCursor cursor) const {

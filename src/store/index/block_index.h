@@ -8,6 +8,7 @@
 #include "store/index/leaf_directory.h"
 #include "store/index/page_groups.h"
 #include "store/index/record_effect.h"
+#include "store/index/undo_log.h"
 
 namespace fedpool::store {
 
@@ -41,6 +42,7 @@ class BlockIndex {
     LeafDirectory leaves;
     Version watermark;
     uint64_t end_block = 0;  // No extent has ever reached beyond this.
+    UndoLog undo_log;
   };
   using ObjectMap = absl::btree_map<ObjectId, std::shared_ptr<Object>>;
 
@@ -53,6 +55,7 @@ class BlockIndex {
   [[nodiscard]] bool apply_record(const WriteRecord& record, std::vector<BlockRun>& freed_runs);
   [[nodiscard]] bool apply_record(const DiscardRecord& record, std::vector<BlockRun>& freed_runs);
   [[nodiscard]] bool apply_record(const ClearRecord& record, std::vector<BlockRun>& freed_runs);
+  [[nodiscard]] bool apply_record(const ReleaseRecord& record, std::vector<BlockRun>& freed_runs);
   [[nodiscard]] bool apply_record(const ReclaimRecord& record, std::vector<BlockRun>& freed_runs);
   // Both move the contents out of the pages.
   [[nodiscard]] bool apply_record(PageMoveRecord& record, std::vector<BlockRun>& freed_runs);
@@ -64,6 +67,7 @@ class BlockIndex {
   // Each adds the next record of a checkpoint, and returns false if it is out of order.
   [[nodiscard]] bool load_record(const ObjectRecord& record);
   [[nodiscard]] bool load_record(LeafRecord& record);
+  [[nodiscard]] bool load_record(UndoRecord& record);
   [[nodiscard]] bool load_record(const BitmapRecord& record);
   [[nodiscard]] bool load_record(const LegacyExtentsRecord& record);
   // Derives the used blocks from the extents. Returns false if two overlap. There must be no page and no garbage.
@@ -83,6 +87,10 @@ class BlockIndex {
   void visit_extents(ObjectRange range, ExtentVisitor visitor) const;
   // The same as a list. Its checksums are valid until the index changes.
   [[nodiscard]] StoredExtentList list_extents(ObjectRange range) const;
+  // The same without some reversible writes. Requires PageLoader::load_prior_range().
+  [[nodiscard]] StoredExtentList list_prior_extents(ObjectRange range, const WriteFilter& is_skipped) const;
+  // Returns the objects of at most `max_count` nonempty undo logs.
+  [[nodiscard]] std::vector<ObjectId> list_largest_undo_logs(size_t max_count) const;
   // Returns the remainder of the leaf at or after `cursor`, or nullopt at the end of the index.
   [[nodiscard]] std::optional<ObjectRange> find_next_leaf(IndexCursor cursor) const;
   // Returns a leaf with about the most recent bytes, and at least `min_recent_bytes`, for which `is_eligible` is true.
@@ -99,9 +107,10 @@ class BlockIndex {
   [[nodiscard]] uint64_t get_garbage_block_count() const { return garbage_block_count_; }
   // Returns the total size of Leaf::recent.
   [[nodiscard]] uint64_t get_recent_bytes() const { return recent_bytes_; }
+  [[nodiscard]] uint64_t get_undo_bytes() const { return undo_bytes_; }
   // Returns an upper bound of the size of the objects and leaves in a checkpoint.
   [[nodiscard]] uint64_t get_encoded_bytes() const {
-    return (objects_.size() + garbage_.size()) * kEncodedObjectBytes + leaf_record_bytes_ + recent_bytes_;
+    return (objects_.size() + garbage_.size()) * kEncodedObjectBytes + leaf_record_bytes_ + recent_bytes_ + undo_bytes_;
   }
   [[nodiscard]] const PageGroups& get_page_groups() const { return page_groups_; }
   [[nodiscard]] const PageCache& get_page_cache() const { return page_cache_; }
@@ -123,13 +132,18 @@ class BlockIndex {
   void use_run(BlockRun run);
   void free_run(BlockRun run, std::vector<BlockRun>& freed_runs);
 
-  void apply_effect(ObjectId object_id, const RecordEffect& effect, Version watermark,
-                    std::vector<BlockRun>& freed_runs);
+  void apply_effect(ObjectId object_id, Object& object, const RecordEffect& effect, Version watermark);
   void assign_extent(Leaf& leaf, const StoredExtent& extent);
   // Divides the leaf at `block_index` if it has no page and many extents.
   void maybe_split_leaf(ObjectId object_id, Object& object, uint64_t block_index);
   void add_data_blocks(ObjectId object_id, int64_t block_count);
-  void add_garbage(ObjectId object_id, std::shared_ptr<Object> garbage);
+  void add_garbage(std::shared_ptr<Object> garbage);
+  void discard_leaves(const LeafDirectory::SlotList& slots, std::vector<BlockRun>& freed_runs);
+
+  UndoEntry& add_undo_entry(Object& object, UndoEntry entry);
+  // Retains `extent`, a superseded part of `record`, if its blocks have a reversible write. Returns whether it has.
+  bool retain_late_extent(Object& object, const WriteRecord& record, const StoredExtent& extent);
+  void release_versions(Object& object, VersionRange versions, std::vector<BlockRun>& freed_runs);
 
   const uint64_t address_count_;
   const uint64_t memory_limit_bytes_;
@@ -144,11 +158,13 @@ class BlockIndex {
   // The latest ObjectRecord of the checkpoint, and its object once it has a leaf.
   std::optional<ObjectRecord> loading_record_;
   Object* loading_object_ = nullptr;
+  UndoEntry* loading_entry_ = nullptr;  // The latest of that object.
   BlockBitmap used_blocks_;
   bool has_block_conflict_ = false;
   uint64_t leaf_count_ = 0;
   uint64_t leaf_record_bytes_ = 0;  // Without the recent extents.
   uint64_t recent_bytes_ = 0;
+  uint64_t undo_bytes_ = 0;
   uint64_t data_block_count_ = 0;
   absl::btree_map<GrantId, uint64_t> data_blocks_by_grant_;  // Without zeros.
   uint64_t garbage_block_count_ = 0;

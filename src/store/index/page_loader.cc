@@ -49,6 +49,15 @@ Task<Status> PageLoader::load_range(ObjectRange range) {
   co_return absl::OkStatus();
 }
 
+Task<Status> PageLoader::load_prior_range(ObjectRange range) {
+  while (true) {
+    PinnedPages pages = index_.pin_pages(range);
+    index_.get_object(range.object_id).undo_log.pin_pages(range.blocks, pages);
+    if (std::ranges::all_of(pages, &IndexPage::is_loaded)) co_return absl::OkStatus();
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await load_pages(pages));
+  }
+}
+
 Task<> PageLoader::run_load(std::shared_ptr<IndexPage> page) {
   FEDPOOL_COVER("store.page_loaded");
   Result<ExtentPage> contents = co_await read_page(*page);

@@ -25,6 +25,8 @@ class PageLoader {
   Task<Status> load_pages(const PinnedPages& pages);
   // On success, `range` stays loaded until the caller next suspends.
   Task<Status> load_range(ObjectRange range);
+  // The same, and also the pages that the undo log retains for `range`.
+  Task<Status> load_prior_range(ObjectRange range);
   // Checks `page` on the device, and repairs it, if necessary from memory. The index must refer to it.
   Task<Status> scrub_page(std::shared_ptr<IndexPage> page);
 

@@ -9,7 +9,7 @@ void add_extent(const StoredExtent& extent, std::span<const BlockRange>& kept, R
   while (!kept.empty() && kept.front().overlaps(remainder)) {
     const BlockRange range = kept.front();
     if (remainder.begin < range.begin) effect.added.push_back(extent.clip_to({remainder.begin, range.begin}));
-    if (extent.has_data()) effect.unused_runs.push_back(extent.clip_to(range).get_run());
+    effect.superseded.push_back(extent.clip_to(range));
     remainder.begin = range.end;
     if (range.end <= extent.blocks.end) kept = kept.subspan(1);
   }
@@ -47,6 +47,30 @@ RecordEffect compute_effect(const DiscardRecord& record) {
     is_previous_erased = is_erased;
   }
   return effect;
+}
+
+absl::InlinedVector<UndoRecord, 1> make_undo_records(const WriteRecord& record) {
+  absl::InlinedVector<UndoRecord, 1> records;
+  StoredExtentList replaced;
+  uint64_t begin = record.blocks.begin;
+  const auto finish_record = [&](uint64_t end) {
+    if (begin == end) return;
+    records.push_back({record.version, {begin, end}, UndoRecord::Kind::kReplaced, ExtentBuffer(replaced)});
+    replaced.clear();
+  };
+  size_t checksum_index = 0;
+  for (StoredExtent extent : record.previous) {
+    if (extent.has_data()) extent.checksum_bytes = get_object_bytes(record.previous_checksums[checksum_index]).data();
+    checksum_index += extent.get_run().block_count;
+    if (record.replaces(extent.version)) {
+      replaced.push_back(extent);
+    } else {
+      finish_record(extent.blocks.begin);
+      begin = extent.blocks.end;
+    }
+  }
+  finish_record(record.blocks.end);
+  return records;
 }
 
 uint64_t count_new_blocks(const WriteRecord& record) {

@@ -8,6 +8,16 @@ namespace {
 // A change that has replaced this many extents moves to the end of the queue after each further part.
 constexpr uint64_t kMaxUninterruptedExtents = 4096;
 
+BlockChecksums list_checksums(const StoredExtentList& extents) {
+  BlockChecksums checksums;
+  for (const StoredExtent& extent : extents) {
+    for (uint32_t offset = 0; offset < extent.get_run().block_count; ++offset) {
+      checksums.push_back(extent.get_checksum(extent.blocks.begin + offset));
+    }
+  }
+  return checksums;
+}
+
 }  // namespace
 
 void ChangeQueue::push_change(Change change) {
@@ -58,6 +68,9 @@ ChangeQueue::Resolution ChangeQueue::try_resolve_first() {
   std::optional<StoredExtentList> extents = resolver_.list_extents(range);
   if (!extents) return Resolution::kMustWait;
   if (extents->size() > kMaxTransferBlocks) return split_at((*extents)[kMaxTransferBlocks].blocks.begin);
+  if (auto* write = std::get_if<WriteRecord>(&change.record); write != nullptr && write->is_reversible) {
+    write->previous_checksums = list_checksums(*extents);
+  }
   *previous = remove_checksums(*std::move(extents));
   return Resolution::kResolved;
 }
@@ -95,6 +108,13 @@ Change ChangeQueue::take_first() {
 void ChangeQueue::split_first(uint64_t end) {
   FEDPOOL_COVER("store.change_split");
   changes_.push_front(changes_.front().split_prefix(end));
+}
+
+bool ChangeQueue::make_first_irreversible() {
+  auto* write = std::get_if<WriteRecord>(&changes_.front().record);
+  if (write == nullptr) return false;
+  write->previous_checksums.clear();
+  return std::exchange(write->is_reversible, false);
 }
 
 void ChangeQueue::reject_first(const Status& status) {

@@ -100,7 +100,8 @@ std::optional<ClearRecord> RecordResolver::find_clear_prefix(const JournalRecord
   }
   const auto* write = std::get_if<WriteRecord>(&record);
   if (write == nullptr || write->has_data()) return std::nullopt;
-  return clear_leading_leaves(*write, {write->object_id, {}, write->version, write->watermark});
+  return clear_leading_leaves(
+      *write, {write->object_id, {}, write->version, write->watermark, /*deletes_object=*/false, write->is_reversible});
 }
 
 }  // namespace fedpool::store

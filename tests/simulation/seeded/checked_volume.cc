@@ -45,21 +45,6 @@ int64_t find_overwrite_time(const std::vector<HistoryOperation>& history, const 
   return time;
 }
 
-// Lets each failed write take effect until a later write of its block is acknowledged, which is still linearizable.
-// Requires operations of one block each.
-void allow_late_writes(std::vector<HistoryOperation>& history) {
-  for (HistoryOperation& write : history) {
-    if (write.kind != Kind::kIndeterminateWrite) continue;
-    const int64_t failure_time = std::exchange(write.end_time, kNoEndTime);
-    for (const HistoryOperation& other : history) {
-      if (other.kind == Kind::kWrite && other.start_time > failure_time &&
-          other.first_sector / kSectorsPerBlock == write.first_sector / kSectorsPerBlock) {
-        write.end_time = std::min(write.end_time, other.end_time);
-      }
-    }
-  }
-}
-
 bool has_sector_value(const StoredWrite& write, uint64_t block, uint64_t sector_in_block, uint64_t value) {
   if (!write.blocks.overlaps({block, block + 1})) return false;
   if (write.sector_values.empty()) return value == 0;
@@ -141,16 +126,8 @@ Version CheckedVolume::find_highest_version(const SimulatedServer& server, uint6
 
 void CheckedVolume::check_history() {
   if (check_linearizability(history_).ok()) return;
-  if (context_.scenario.overlap != FaultOverlap::kNone) {
-    split_history_by_block();
-    if (std::ranges::any_of(context_.cluster.get_servers(), [&](const SimulatedServer& server) {
-          return server.get_last_power_loss_time() != TimePoint::min() ||
-                 context_.durability.is_disk_damaged(server.get_name());
-        })) {
-      allow_late_writes(history_);
-    }
-  }
   if (context_.scenario.overlap == FaultOverlap::kAny) {
+    split_history_by_block();
     for (const auto& [server, image_time, time] : context_.rollbacks) {
       if (server->get_last_power_loss_time() >= image_time) forget_rolled_back_reads(time, *server);
     }

@@ -64,10 +64,11 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   }
 
   Task<Result<store::BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) override {
-    Result<store::BlockData> data = co_await store_.read_blocks(object_id, blocks);
-    FEDPOOL_CHECK(disk_.is_corrupt || !absl::IsDataLoss(data.status()), "corrupt block: on the intact disk of {}: {}",
-                  disk_.server_name, get_message(data.status()));
-    co_return data;
+    return check_read(store_.read_blocks(object_id, blocks));
+  }
+  Task<Result<store::BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks,
+                                                   store::WriteFilter is_skipped) override {
+    return check_read(store_.read_prior_blocks(object_id, blocks, std::move(is_skipped)));
   }
 
   Task<Status> discard_blocks(ObjectId object_id, Version through) override {
@@ -85,6 +86,16 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
                                         size_t max_count) override {
     return store_.read_extents(object_id, blocks, versions, max_count);
   }
+  Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks,
+                                              store::WriteFilter is_skipped) override {
+    return store_.read_prior_extents(object_id, blocks, std::move(is_skipped));
+  }
+  std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const override {
+    return store_.list_reversible_writes(object_id);
+  }
+  void release_versions(ObjectId object_id, VersionRange versions) override {
+    store_.release_versions(object_id, versions);
+  }
   Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
     return store_.read_digest(object_id, blocks);
   }
@@ -97,6 +108,13 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   uint64_t get_used_bytes(GrantId grant_id) const override { return store_.get_used_bytes(grant_id); }
 
  private:
+  Task<Result<store::BlockData>> check_read(Task<Result<store::BlockData>> read) {
+    Result<store::BlockData> data = co_await read;
+    FEDPOOL_CHECK(disk_.is_corrupt || !absl::IsDataLoss(data.status()), "corrupt block: on the intact disk of {}: {}",
+                  disk_.server_name, get_message(data.status()));
+    co_return data;
+  }
+
   void record_discard(ObjectId object_id, Version through) {
     std::vector<StoredCopy>& copies = disk_.copies[object_id];
     const auto tail = std::ranges::partition(copies, [&](const StoredCopy& copy) { return copy.version > through; });

@@ -46,6 +46,20 @@ class Corruption : public ShardFixture {
   }
 };
 
+TEST_F(Corruption, FailedWriteDoesNotDestroyTheOnlyIntactCopy) {
+  Gateway& writer = fill_shard(2);
+  cut_links(writer, {1, 2});
+  start_write(writer, kCorruptBlock, 3);
+  simulation.advance_time(5ms);
+  writer.process.pause();
+  Gateway& owner = add_gateway();
+  cut_links(owner, {0});
+  ASSERT_EQ(read_block(owner, kCorruptBlock), 2);
+  owner.process.pause();
+  corrupt_blocks(1, 2);
+  EXPECT_EQ(read_block(add_gateway(), kCorruptBlock), 2);
+}
+
 TEST_F(Corruption, LowerCopyCountRepairsTheRemainingReplicaFirst) {
   Gateway& gateway = fill_shard(3);
   corrupt_blocks(0, 2);

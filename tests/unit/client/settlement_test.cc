@@ -167,6 +167,25 @@ TEST_F(SettlementTest, WriteThatAFullMajorityRefusedStaysVoid) {
   EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 0);
 }
 
+TEST_F(SettlementTest, WriteThatAFullMajorityRefusedHidesNoBlock) {
+  Gateway& gateway = fill_shard(3, 1);
+  for (const size_t index : {1, 2, 3}) fill_store(index);
+  ASSERT_NE(write_blocks(gateway, kDeferredBlock, 2), absl::OkStatus());
+  ASSERT_EQ(read_block(gateway, kDeferredBlock), 0);
+  stop_server(2);
+  stop_server(3);
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 0);
+}
+
+TEST_F(SettlementTest, FullStandbyAcceptsTheRewriteOfTheLastWrite) {
+  Gateway& writer = fill_shard(2, 1);
+  stop_server(0);
+  ASSERT_OK(write_blocks(writer, kDeferredBlock, 2));
+  writer.process.crash(simulation::CrashKind::kKill);
+  servers[2].instance->host->set_standby_capacity(0);
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 2);
+}
+
 TEST_F(SettlementTest, SealsAFailedWriteWhoseHolderAnswersTheFenceButMissesTheRewrite) {
   Gateway& crashed = fill_shard(3, 0);
   cut_links(crashed, {1, 2});

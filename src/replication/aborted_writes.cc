@@ -1,0 +1,86 @@
+#include "replication/aborted_writes.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "replication/version_merge.h"
+#include "replication/wire.h"
+
+namespace fedpool::replication {
+namespace {
+
+// Also the number of values of the version range.
+constexpr int kValuesPerExtent = 4;
+
+}  // namespace
+
+AbortedWrites AbortedWrites::from_message(const proto::AbortedWrites& message) {
+  constexpr VersionRange kNoVersions{.through = {}};
+  const auto& values = message.values();
+  if (values.empty() || values.size() % kValuesPerExtent != 0) return {kNoVersions};
+  AbortedWrites writes{{{values[0], values[1]}, {values[0] + values[2], values[3]}}};
+  uint64_t end = 0;
+  for (int index = kValuesPerExtent; index < values.size(); index += kValuesPerExtent) {
+    const BlockRange blocks{end + values[index], end + values[index] + values[index + 1]};
+    if (blocks.begin < std::exchange(end, blocks.end) || !is_valid_range(blocks)) return {kNoVersions};
+    writes.reported.push_back({blocks, {values[0] + values[index + 2], values[index + 3]}});
+  }
+  return writes;
+}
+
+proto::AbortedWrites AbortedWrites::to_message() const {
+  proto::AbortedWrites message;
+  const auto add_values = [&](std::initializer_list<uint64_t> values) {
+    message.mutable_values()->Add(values.begin(), values.end());
+  };
+  const uint64_t epoch = versions.after.epoch;
+  add_values({epoch, versions.after.sequence, versions.through.epoch - epoch, versions.through.sequence});
+  for (uint64_t end = 0; const Extent& extent : reported) {
+    add_values(
+        {extent.blocks.begin - end, extent.blocks.size(), extent.version.epoch - epoch, extent.version.sequence});
+    end = extent.blocks.end;
+  }
+  return message;
+}
+
+bool AbortedWrites::aborts_any_block(VersionedRange write) const {
+  if (!versions.contains(write.version)) return false;
+  for (uint64_t block = write.blocks.begin; block < write.blocks.end;) {
+    const Extent extent = find_extent(reported, block);
+    if (extent.version < write.version) return true;
+    block = extent.blocks.end;
+  }
+  return false;
+}
+
+void AbortedWrites::limit_extent_count(size_t max_count) {
+  for (uint64_t max_gap = 0; reported.size() > max_count; max_gap = 2 * max_gap + 1) {
+    size_t excess_count = reported.size() - max_count;
+    for (const Extent& extent : std::exchange(reported, {})) {
+      if (excess_count == 0 || reported.empty() || extent.blocks.begin - reported.back().blocks.end > max_gap) {
+        reported.push_back(extent);
+        continue;
+      }
+      reported.back().blocks.end = extent.blocks.end;
+      reported.back().version = std::max(reported.back().version, extent.version);
+      --excess_count;
+    }
+  }
+}
+
+void merge_aborted_writes(std::vector<AbortedWrites>& list) {
+  std::ranges::sort(list, {}, &AbortedWrites::versions);
+  for (AbortedWrites& writes : std::exchange(list, {})) {
+    const auto earlier = std::find_if(list.rbegin(), list.rend(), [&](const AbortedWrites& other) {
+      return writes.versions.after <= other.versions.through &&
+             (writes.reported.empty() || writes.reported == other.reported);
+    });
+    if (earlier == list.rend()) {
+      list.push_back(std::move(writes));
+    } else {
+      earlier->versions.through = std::max(earlier->versions.through, writes.versions.through);
+    }
+  }
+}
+
+}  // namespace fedpool::replication

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/replication.pb.h"
+#include "store/extent.h"
+
+namespace fedpool::replication {
+
+// What one fence has shown about the writes of earlier epochs. A version within `versions` is aborted in each block for
+// which `reported` has no version that is at least as high: a read quorum lacked it, so it was never acknowledged or
+// read there.
+struct AbortedWrites {
+  VersionRange versions;
+  ExtentList reported;
+
+  // Returns a value that aborts nothing if `message` is malformed.
+  static AbortedWrites from_message(const proto::AbortedWrites& message);
+  [[nodiscard]] proto::AbortedWrites to_message() const;
+
+  [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
+  // Joins the closest extents of `reported` until at most `max_count` remain, which aborts fewer writes.
+  void limit_extent_count(size_t max_count);
+};
+
+// Sorts `list`, and joins the elements that one can describe.
+void merge_aborted_writes(std::vector<AbortedWrites>& list);
+
+}  // namespace fedpool::replication

@@ -1,0 +1,87 @@
+#include "replication/volume_view.h"
+
+#include "base/test_hooks.h"
+#include "replication/sync_requests.h"
+#include "replication/wire.h"
+
+namespace fedpool::replication {
+namespace {
+
+// Appends what the view has in place of `stored`, until `extents` has at least kMaxListedExtents.
+Task<Status> append_prior_extents(const VolumeView& view, Extent stored, VersionRange versions, ExtentList& extents) {
+  for (BlockRange rest = stored.blocks; !rest.empty() && extents.size() < kMaxListedExtents;
+       rest.begin += store::kDigestRegionBlocks) {
+    if (rest != stored.blocks) co_await view.steps.admit_work(kListingCpuTime);
+    const Result<ExtentList> prior = co_await view.store.read_prior_extents(
+        view.object_id, rest.intersect({0, rest.begin + store::kDigestRegionBlocks}), view.make_filter());
+    FEDPOOL_CO_RETURN_IF_ERROR(prior.status());
+    std::ranges::copy_if(*prior, std::back_inserter(extents),
+                         [&](const Extent& extent) { return versions.contains(extent.version); });
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Result<ExtentList>> read_visible_extents(VolumeView view, BlockRange blocks, VersionRange versions) {
+  ExtentList extents;
+  while (!blocks.empty() && extents.size() < kMaxListedExtents) {
+    const Result<ExtentList> stored =
+        co_await view.store.read_extents(view.object_id, blocks, {.after = versions.after}, kMaxListedExtents);
+    if (!stored.ok()) co_return stored;
+    for (const Extent& extent : *stored) {
+      if (view.skips_any_block({extent.version, extent.blocks})) {
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await append_prior_extents(view, extent, versions, extents));
+      } else if (versions.contains(extent.version)) {
+        extents.push_back(extent);
+      }
+    }
+    blocks.begin = stored->size() < kMaxListedExtents ? blocks.end : stored->back().blocks.end;
+  }
+  extents.resize(std::min(extents.size(), kMaxListedExtents));
+  co_return extents;
+}
+
+Task<Result<uint64_t>> read_visible_digest(VolumeView view, BlockRange blocks) {
+  Result<uint64_t> digest = co_await view.store.read_digest(view.object_id, blocks);
+  if (digest.ok() && (view.first_skipped != kMaxVersion || view.has_skipped_write(blocks))) {
+    *digest += to_number(view.object_id.grant_id);
+  }
+  co_return digest;
+}
+
+bool may_skip_writes(const VolumeView& view) {
+  return view.first_skipped != kMaxVersion || view.commit_state.has_aborted_writes();
+}
+
+}  // namespace
+
+std::vector<VersionedRange> VolumeView::list_uncommitted_writes(BlockRange blocks) const {
+  std::vector<VersionedRange> writes = store.list_reversible_writes(object_id);
+  std::erase_if(writes, [&](VersionedRange write) {
+    return !write.blocks.overlaps(blocks) || commit_state.is_committed(write.version);
+  });
+  return writes;
+}
+
+bool VolumeView::has_skipped_write(BlockRange blocks) const {
+  return may_skip_writes(*this) && std::ranges::any_of(list_uncommitted_writes(blocks),
+                                                       [&](VersionedRange write) { return skips_any_block(write); });
+}
+
+bool VolumeView::skips_any_block(VersionedRange write) const {
+  if (write.version >= first_skipped && !commit_state.is_committed(write.version)) return true;
+  return commit_state.aborts_any_block(write) && !FEDPOOL_PLANTED_BUG("show_aborted_write");
+}
+
+store::WriteFilter VolumeView::make_filter() const {
+  return
+      [view = *this](Version version, uint64_t block) { return view.skips_any_block({version, {block, block + 1}}); };
+}
+
+Task<Result<ExtentList>> VolumeView::read_extents(BlockRange blocks, VersionRange versions) const {
+  return may_skip_writes(*this) ? read_visible_extents(*this, blocks, versions)
+                                : store.read_extents(object_id, blocks, versions, kMaxListedExtents);
+}
+
+Task<Result<uint64_t>> VolumeView::read_digest(BlockRange blocks) const { return read_visible_digest(*this, blocks); }
+
+}  // namespace fedpool::replication

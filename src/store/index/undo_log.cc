@@ -1,0 +1,118 @@
+#include "store/index/undo_log.h"
+
+namespace fedpool::store {
+namespace {
+
+using Kind = UndoRecord::Kind;
+
+struct RetainedBlock {
+  StoredExtent extent;
+  Kind kind;
+};
+
+void visit_leaves(const UndoEntry& entry, BlockRange blocks, absl::FunctionRef<void(const Leaf&)> visitor) {
+  for (size_t index = 0; index < entry.leaves.size(); ++index) {
+    const uint64_t end = index + 1 < entry.leaves.size() ? entry.leaves[index + 1].begin : entry.blocks.end;
+    if (blocks.overlaps({entry.leaves[index].begin, end})) visitor(*entry.leaves[index].leaf);
+  }
+}
+
+bool has_version(std::span<const RetainedBlock> retained, Version version, Kind kind) {
+  return std::ranges::any_of(
+      retained, [&](const RetainedBlock& block) { return block.extent.version == version && block.kind == kind; });
+}
+
+// Returns an erasure if `retained` has no lower version. Of equal versions, the last may be a repair.
+StoredExtent find_predecessor(std::span<const RetainedBlock> retained, const StoredExtent& block) {
+  StoredExtent predecessor{block.blocks};
+  for (const auto& [extent, kind] : retained) {
+    if (predecessor.version <= extent.version && extent.version < block.version) predecessor = extent;
+  }
+  return predecessor;
+}
+
+}  // namespace
+
+uint64_t UndoEntry::count_data_blocks() const {
+  uint64_t block_count = extents.get_data_block_count();
+  for (const LeafDirectory::Slot& slot : leaves) block_count += slot.leaf->summary.data_block_count;
+  return block_count;
+}
+
+std::span<const UndoEntry> UndoLog::get_entries(VersionRange versions) const {
+  const auto first = std::ranges::upper_bound(entries_, versions.after, {}, &UndoEntry::version);
+  return {first, std::ranges::upper_bound(first, entries_.end(), versions.through, {}, &UndoEntry::version)};
+}
+
+UndoEntry& UndoLog::add_entry(UndoEntry entry) {
+  const auto position = std::ranges::upper_bound(entries_, entry.version, {}, &UndoEntry::version);
+  return *entries_.insert(position, std::move(entry));
+}
+
+void UndoLog::remove_entries(VersionRange versions) {
+  std::erase_if(entries_, [&](const UndoEntry& entry) { return versions.contains(entry.version); });
+}
+
+bool UndoLog::has_replacement(Version version, BlockRange blocks) const {
+  const auto first = std::ranges::lower_bound(entries_, version, {}, &UndoEntry::version);
+  return std::any_of(
+      first, std::ranges::upper_bound(entries_, version, {}, &UndoEntry::version),
+      [&](const UndoEntry& entry) { return entry.kind == Kind::kReplaced && entry.blocks.overlaps(blocks); });
+}
+
+std::vector<VersionedRange> UndoLog::list_reversible_writes() const {
+  std::vector<VersionedRange> writes;
+  for (const UndoEntry& entry : entries_) {
+    if (entry.kind == Kind::kReplaced) writes.push_back({entry.version, entry.blocks});
+    if (entry.kind != Kind::kLateReversible) continue;
+    entry.extents.visit_extents(kAllBlocks, [&](const StoredExtent& extent) {
+      writes.push_back({extent.version, extent.blocks});
+      return true;
+    });
+  }
+  std::ranges::sort(writes);
+  return writes;
+}
+
+void UndoLog::pin_pages(BlockRange blocks, PinnedPages& pages) const {
+  for (const UndoEntry& entry : entries_) {
+    visit_leaves(entry, blocks, [&](const Leaf& leaf) { pages.add_page(leaf.page); });
+  }
+}
+
+StoredExtentList UndoLog::skip_writes(BlockRange blocks, const StoredExtentList& extents,
+                                      const WriteFilter& is_skipped) const {
+  std::vector<absl::InlinedVector<RetainedBlock, 1>> retained_by_block(blocks.size());
+  for (const UndoEntry& entry : entries_) {
+    if (!entry.blocks.overlaps(blocks)) continue;
+    const auto add_blocks = [&](const StoredExtent& extent) {
+      for (uint64_t index = extent.blocks.begin; index < extent.blocks.end; ++index) {
+        retained_by_block[index - blocks.begin].push_back({extent.clip_to({index, index + 1}), entry.kind});
+      }
+      return true;
+    };
+    entry.extents.visit_extents(blocks, add_blocks);
+    visit_leaves(entry, blocks, [&](const Leaf& leaf) { leaf.visit_extents(blocks, Version{}, add_blocks); });
+  }
+  const auto is_reversible = [&](std::span<const RetainedBlock> retained, const StoredExtent& block) {
+    if (has_version(retained, block.version, Kind::kLateIrreversible)) return false;
+    if (has_replacement(block.version, block.blocks)) return true;
+    // A late duplicate of an irreversible write does not restore what that write has replaced.
+    return has_version(retained, block.version, Kind::kLateReversible) &&
+           !has_version(retained, block.version, Kind::kReplaced);
+  };
+  StoredExtentList prior_extents;
+  for (const StoredExtent& extent : extents) {
+    for (uint64_t index = extent.blocks.begin; index < extent.blocks.end; ++index) {
+      const auto& retained = retained_by_block[index - blocks.begin];
+      StoredExtent block = extent.clip_to({index, index + 1});
+      while (is_skipped(block.version, index) && is_reversible(retained, block)) {
+        block = find_predecessor(retained, block);
+      }
+      if (!block.is_erasure()) prior_extents.push_back(block);
+    }
+  }
+  return prior_extents;
+}
+
+}  // namespace fedpool::store

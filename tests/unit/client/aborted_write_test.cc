@@ -1,0 +1,180 @@
+// A failed write that the next owner has not seen leaves its holders with the previous contents.
+
+#include "unit/client/shard_fixture.h"
+
+namespace fedpool::client {
+namespace {
+
+class AbortedWrite : public ShardFixture {
+ protected:
+  static constexpr uint64_t kProbeBlock = 0;
+  static constexpr uint64_t kBlock = 1;
+
+  // Writes `value` from kBlock on, and moves the watermark past it.
+  void commit_value(Gateway& gateway, uint8_t value, uint64_t block_count = 1) {
+    ASSERT_OK(write_blocks(gateway, kBlock, value, block_count));
+    ASSERT_OK(write_blocks(gateway, kProbeBlock, value));
+  }
+
+  void write_only_to_first_server(Gateway& gateway, uint8_t value) {
+    cut_links(gateway, {1, 2, 3, 4});
+    start_write(gateway, kBlock, value);
+    simulation.advance_time(5ms);
+    gateway.process.pause();
+  }
+
+  // Server 0 misses the seal.
+  void abort_write(uint8_t expected_value) {
+    Gateway& owner = add_gateway();
+    cut_links(owner, {0, 4});
+    ASSERT_EQ(read_block(owner, kBlock), expected_value);
+    owner.process.pause();
+  }
+
+  // Leaves the aborted value 9 above the acknowledged value 1 on server 0.
+  void store_aborted_write(size_t copies) {
+    create_shard(copies, 1);
+    Gateway& writer = add_gateway();
+    commit_value(writer, 1);
+    write_only_to_first_server(writer, 9);
+    abort_write(1);
+  }
+
+  void remove_server(size_t index) {
+    stop_server(index);
+    commit_config(replication::record_disk_state(config, servers[index].grant_id, proto::ShardMember::REMOVED));
+  }
+
+  [[nodiscard]] size_t count_reversible_writes(size_t index) const {
+    return servers[index].instance->store->list_reversible_writes({servers[index].grant_id, volume_id}).size();
+  }
+};
+
+TEST_F(AbortedWrite, DoesNotHideItsBlockFromAMajority) {
+  store_aborted_write(3);
+  stop_server(2);
+  stop_server(3);
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
+}
+
+TEST_F(AbortedWrite, DoesNotHideItsBlockFromTheOwnerThatMissedItsHolder) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  write_only_to_first_server(writer, 9);
+  Gateway& owner = add_gateway();
+  const simulation::PartitionId partition = cut_links(owner, {0});
+  ASSERT_EQ(read_block(owner, kBlock), 1);
+  simulation.advance_time(60s);
+  stop_server(2);
+  stop_server(3);
+  simulation.advance_time(5s);
+  simulation.get_network().heal(partition);
+  EXPECT_EQ(read_block(owner, kBlock), 1);
+}
+
+TEST_F(AbortedWrite, DoesNotTakeEffectAfterARemoval) {
+  store_aborted_write(3);
+  servers[0].process.pause();
+  remove_server(2);
+  remove_server(3);
+  servers[0].process.resume();
+  simulation.advance_time(5s);
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
+}
+
+TEST_F(AbortedWrite, DoesNotTakeEffectAfterARebootOfBothReplicas) {
+  store_aborted_write(2);
+  for (const size_t index : {0, 1}) stop_server(index);
+  for (const size_t index : {0, 1}) rejoin_server(index);
+  converge_shard();
+  stop_server(1);
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
+}
+
+TEST_F(AbortedWrite, HolderSuppliesAWriteThatTheOtherReplicaHasMissed) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  cut_links(writer, {1});
+  commit_value(writer, 2);
+  write_only_to_first_server(writer, 9);
+  abort_write(2);
+  stop_server(2);
+  stop_server(3);
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 2);
+}
+
+TEST_F(AbortedWrite, HolderBecomesTheOnlyReplicaWithoutAGateway) {
+  store_aborted_write(2);
+  commit_config(replication::begin_move(config, make_members({0})));
+  converge_shard();
+  stop_server(0);
+  rejoin_server(0);
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
+}
+
+TEST_F(AbortedWrite, SynchronizationCopiesAMissedWriteBelowAnUnsettledOne) {
+  create_shard(2, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  cut_links(writer, {0});
+  commit_value(writer, 2);
+  writer.process.pause();
+  // Server 1 completes its synchronization without server 0, on which the writer's next write has arrived.
+  servers[0].process.pause();
+  commit_config(replication::renew_config(config));
+  simulation.advance_time(1s);
+  servers[0].process.resume();
+  store::Store& store = *servers[0].instance->store;
+  const store::ObjectId object_id{servers[0].grant_id, volume_id};
+  store::BlockWrite trim{object_id, {kBlock, kBlock + 1}, {store.get_watermark(object_id).epoch, 100}};
+  trim.is_reversible = true;
+  const simulation::PartitionId partition =
+      simulation.get_network().partition({&servers[0].process}, {&servers[1].process, &servers[2].process});
+  ASSERT_OK(simulation.run_task(store.write_blocks(trim)));
+  simulation.get_network().heal(partition);
+  commit_config(config);
+  converge_shard();
+
+  abort_write(2);
+  stop_server(1);
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 2);
+}
+
+TEST_F(AbortedWrite, LongTrimLeavesEveryBlock) {
+  constexpr uint64_t kBlockCount = kVolumeBytes / kBlockBytes - kBlock;
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1, kBlockCount);
+  cut_links(writer, {1});
+  commit_value(writer, 2, kBlockCount);
+  cut_links(writer, {2, 3});
+  writer.tasks.spawn([&]() -> Task<> {
+    (co_await writer.volume.write_zeroes(kBlock * kBlockBytes, kBlockCount * kBlockBytes, writer)).IgnoreError();
+  });
+  simulation.advance_time(100ms);
+  writer.process.pause();
+  ASSERT_EQ(servers[0].instance->store->get_used_bytes(), kBlockBytes);
+  abort_write(2);
+  stop_server(2);
+  stop_server(3);
+  commit_config(replication::renew_config(config));
+  ASSERT_TRUE(simulation.wait_until([&] { return servers[1].get_status().synced_number == config.number(); }, 20s));
+  Gateway& reader = add_gateway();
+  for (uint64_t block = kBlock; block <= kBlockCount; block += 93) ASSERT_EQ(read_block(reader, block), 2);
+}
+
+TEST_F(AbortedWrite, MembersReleaseTheirVersionsOnceTheSealsAreDropped) {
+  store_aborted_write(3);
+  Gateway& gateway = add_gateway();
+  ASSERT_EQ(read_block(gateway, kBlock), 1);
+  simulation.advance_time(10s);
+  ASSERT_OK(write_blocks(gateway, 2, 3, store::kMaxTransferBlocks));
+  simulation.advance_time(1s);
+  for (const size_t index : {0, 1, 2}) EXPECT_EQ(count_reversible_writes(index), 0);
+  EXPECT_EQ(read_block(gateway, kBlock), 1);
+}
+
+}  // namespace
+}  // namespace fedpool::client

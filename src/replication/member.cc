@@ -27,6 +27,8 @@ void compute_digests(Member& member, ReplicaStatus& status) {
     }
     const CommitState& commit_state = member.get_volume_state(volume_id).commit_state;
     if (commit_state.get_seals().empty() && commit_state.get_incomplete_through() == Version{}) continue;
+    // Equal aborted writes may have replaced different versions.
+    if (member.get_view(volume_id).has_skipped_write()) status.seal_digest += to_number(member.get_grant_id());
     proto::CommitState message = commit_state.to_message();
     message.clear_watermark();
     const std::string bytes = message.SerializeAsString();
@@ -216,9 +218,21 @@ Version Member::get_handed_off_version() const {
   return uses_standby_space() ? get_config_start(get_config().converged_number()) : Version{};
 }
 
-Task<Result<ExtentList>> Member::read_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions) const {
+Task<Result<ExtentList>> Member::read_stored_extents(VolumeId volume_id, BlockRange blocks,
+                                                     VersionRange versions) const {
   versions.after = std::max(versions.after, get_handed_off_version());
   return context_.store.read_extents(get_object_id(volume_id), blocks, versions, kMaxListedExtents);
+}
+
+VolumeView Member::get_view(VolumeId volume_id, Version first_skipped) {
+  return {context_.store, context_.sync_steps, get_volume_state(volume_id).commit_state, get_object_id(volume_id),
+          first_skipped};
+}
+
+Task<Result<ExtentList>> Member::read_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions,
+                                              Version first_skipped) {
+  versions.after = std::max(versions.after, get_handed_off_version());
+  return get_view(volume_id, first_skipped).read_extents(blocks, versions);
 }
 
 bool Member::has_extents(VolumeId volume_id) const {
@@ -310,8 +324,10 @@ Task<> Member::delete_volume(VolumeId volume_id) {
   if (!status.ok()) log_warning("cannot delete volume_id={}: {}", to_number(volume_id), get_message(status));
 }
 
-Task<Result<store::BlockData>> Member::read_blocks(shaper::IoClass io_class, VolumeId volume_id, BlockRange blocks) {
-  Result<store::BlockData> data = co_await shaped_store_.read_blocks(io_class, get_object_id(volume_id), blocks);
+Task<Result<store::BlockData>> Member::read_blocks(shaper::IoClass io_class, VolumeId volume_id, BlockRange blocks,
+                                                   Version first_skipped) {
+  Result<store::BlockData> data =
+      co_await shaped_store_.read_blocks(io_class, get_view(volume_id, first_skipped), blocks);
   if (data.ok() && is_standby()) {
     const auto is_handed_off = [&](const Extent& extent) { return extent.version <= get_handed_off_version(); };
     data->extents.erase(std::remove_if(data->extents.begin(), data->extents.end(), is_handed_off), data->extents.end());

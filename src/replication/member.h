@@ -52,6 +52,7 @@ struct VolumeState {
   CommitState commit_state;
   std::vector<VersionRange> empty_seals;  // Sorted. The member stores no version within these.
   uint64_t void_write_count = 0;
+  uint64_t released_epoch = 0;  // The member has released the reversible writes of the lower epochs.
 };
 
 // The state of one replica or standby, and its only path for changing the store.
@@ -141,10 +142,14 @@ class Member {
   // Returns the highest version that a standby has handed off and must no longer report; zero on a replica.
   [[nodiscard]] Version get_handed_off_version() const;
   // Returns the first kMaxListedExtents extents that are not handed off.
-  [[nodiscard]] Task<Result<ExtentList>> read_extents(VolumeId volume_id, BlockRange blocks,
-                                                      VersionRange versions = {}) const;
+  [[nodiscard]] Task<Result<ExtentList>> read_stored_extents(VolumeId volume_id, BlockRange blocks,
+                                                             VersionRange versions = {}) const;
   // Whether the volume has such an extent.
   [[nodiscard]] bool has_extents(VolumeId volume_id) const;
+  VolumeView get_view(VolumeId volume_id, Version first_skipped = kMaxVersion);
+  // As read_stored_extents(), but from that view.
+  Task<Result<ExtentList>> read_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions = {},
+                                        Version first_skipped = kMaxVersion);
 
   // Requires a permit. The caller must not be cancelled while the member exists; see write_detached().
   Task<Status> write_blocks(store::BlockWrite write);
@@ -162,8 +167,9 @@ class Member {
   [[nodiscard]] bool has_seal_space() const;
   Task<> delete_volume(VolumeId volume_id);
 
-  // Reads through the shaper, and records the range for repair if it is corrupt.
-  Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeId volume_id, BlockRange blocks);
+  // Reads the view through the shaper, and records the range for repair if it is corrupt.
+  Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeId volume_id, BlockRange blocks,
+                                             Version first_skipped = kMaxVersion);
   SuspectBlocks& get_suspect_blocks() { return suspect_blocks_; }
 
   // The latest config under which this standby stored a write that a replica did not receive.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/buffer.h"
@@ -39,7 +40,16 @@ struct BlockWrite {
   bool is_repair = false;    // Also replace blocks of an equal version.
   // Also wait until damage to the device can no longer pass for a torn write. This costs a second device write.
   bool is_only_copy = false;
+  // Until `version` is released, the store retains the lower versions of the blocks, also those that it receives later.
+  // A write of the same version without this flag makes its blocks irreversible. Excludes `is_repair`.
+  bool is_reversible = false;
 };
+
+// Returns the versions that a write with `watermark` releases: those of its epoch, up to it.
+inline VersionRange get_committed_versions(Version watermark) { return {{watermark.epoch, 0}, watermark}; }
+
+// Selects the reversible writes that a query skips, block by block.
+using WriteFilter = std::function<bool(Version version, uint64_t block_index)>;
 
 struct BlockData {
   ExtentList extents;        // The written parts of the range.
@@ -82,6 +92,17 @@ class BlockStore {
   [[nodiscard]] virtual ObjectSummary get_summary(ObjectId object_id) const = 0;
   // Returns the highest BlockWrite::watermark among the writes that changed the object, also after a restart.
   [[nodiscard]] virtual Version get_watermark(ObjectId object_id) const = 0;
+
+  // Returns the reversible writes that are not released, overwritten ones included, sorted by version.
+  [[nodiscard]] virtual std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const = 0;
+  // As read_extents() and read_blocks(), but with the highest version of each block that is irreversible or not
+  // skipped. The first takes up to kDigestRegionBlocks.
+  virtual Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks,
+                                                      WriteFilter is_skipped) = 0;
+  virtual Task<Result<BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks, WriteFilter is_skipped) = 0;
+  // Makes `versions` irreversible with a later commit, which frees what they have replaced. A discard releases its
+  // versions too. Retained blocks do not count as used: a store without other space releases whole objects.
+  virtual void release_versions(ObjectId object_id, VersionRange versions) = 0;
 
   // Returns the blocks with a version of at most `through` to the never-written state; kMaxVersion deletes the object.
   // Is ordered after the writes that started earlier. Durable on return; succeeds on a full device.

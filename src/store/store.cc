@@ -51,6 +51,7 @@ class DeviceStore final : public Store {
   Task<Status> write_blocks(BlockWrite write) override {
     if (Status status = validate_write(write); !status.ok()) return return_status(std::move(status));
     WriteRecord record{write.object_id, write.blocks, write.version, write.watermark, write.is_repair};
+    record.is_reversible = write.is_reversible && !write.is_repair;
     for (size_t index = 0; index < write.data.size() / kBlockBytes; ++index) {
       const ByteSpan block = ByteSpan(write.data).subspan(to_byte_count(index), kBlockBytes);
       record.checksums.push_back(keyed_checksum_.compute_checksum(block, write.checksums[index]));
@@ -59,7 +60,26 @@ class DeviceStore final : public Store {
   }
 
   Task<Status> discard_blocks(ObjectId object_id, Version through) override {
-    return pipeline_.submit_change(DiscardRecord{object_id, kAllBlocks, through});
+    Status status = co_await pipeline_.submit_change(DiscardRecord{object_id, kAllBlocks, through});
+    if (through != kMaxVersion) release_versions(object_id, {.through = through});
+    co_return status;
+  }
+
+  [[nodiscard]] std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const override {
+    return state_->index.get_object(object_id).undo_log.list_reversible_writes();
+  }
+
+  Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks, WriteFilter is_skipped) override {
+    return index_reader_.read_prior_extents({object_id, blocks}, std::move(is_skipped));
+  }
+
+  Task<Result<BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks, WriteFilter is_skipped) override {
+    return pipeline_.get_block_reader().read_blocks(object_id, blocks, BlockReader::ChecksumType::kCrc32c,
+                                                    std::move(is_skipped));
+  }
+
+  void release_versions(ObjectId object_id, VersionRange versions) override {
+    pipeline_.defer_release({object_id, versions});
   }
 
   Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) override {

@@ -79,6 +79,21 @@ Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data, bo
   co_return std::move(completion->status);
 }
 
+void CommitPipeline::defer_release(const ReleaseRecord& record) {
+  if (state_.index.get_object(record.object_id).undo_log.get_entries(record.versions).empty()) return;
+  deferred_releases_.push_back(record);
+  commit_timer_.post();
+}
+
+bool CommitPipeline::release_largest_undo_logs(size_t max_count) {
+  if (!deferred_releases_.empty()) return true;
+  for (const ObjectId object_id : state_.index.list_largest_undo_logs(max_count)) {
+    FEDPOOL_COVER("store.undo_log_released_for_space");
+    deferred_releases_.push_back({object_id});
+  }
+  return !deferred_releases_.empty();
+}
+
 // All changes of the queues happen here, so a device may complete a write before it first suspends.
 void CommitPipeline::advance_commits() {
   for (; failure_.ok() && !commits_.empty() && commits_.front().pending_write_count == 0; commits_.pop_front()) {
@@ -179,7 +194,13 @@ bool CommitPipeline::admit_change(Commit& commit) {
   const uint64_t max_bulk_blocks = get_cache().get_home_count() > 0 ? kMaxTransferBlocks : kMaxBulkCommitBlocks;
   const uint64_t max_block_count = growth->data_blocks >= kMinBulkWriteBlocks ? max_bulk_blocks : kMaxCommitBlocks;
   if (commit.growth.data_blocks > 0 && block_count > max_block_count) return false;
-  if (!prepare_blocks(block_count)) return false;
+  if (!prepare_blocks(block_count)) {
+    const bool expects_free_blocks = commits_.size() > 1 || !commit.changes.empty() ||
+                                     reclaimer_.has_deferred_frees() || !state_.index.get_garbage().empty() ||
+                                     get_cache().get_home_count() > 0;
+    if (!expects_free_blocks) release_largest_undo_logs(1);
+    return false;
+  }
 
   add_change(commit, waiting_changes_.take_first(), *growth);
   return commit.changes.size() < kMaxCommitChanges && count_extents_in_flight() < kMaxExtentsInFlight;
@@ -194,6 +215,10 @@ bool CommitPipeline::has_journal_space(uint64_t record_bytes) {
 bool CommitPipeline::handle_refusal(const Commit& commit, const Status& status) {
   if (absl::IsOutOfRange(status) && (maintenance_.shrink_index() || reclaimer_.has_deferred_frees())) return false;
   if (commits_.size() > 1 || !commit.changes.empty()) return false;
+  if (absl::IsOutOfRange(status)) {
+    if (waiting_changes_.make_first_irreversible()) return true;
+    if (release_largest_undo_logs(kMaxCommitChanges)) return false;
+  }
   waiting_changes_.reject_first(absl::ResourceExhaustedError(status.message()));
   return true;
 }
@@ -274,11 +299,20 @@ void CommitPipeline::add_relocations(Commit& commit) {
   if (is_index_full) drop_cached_blocks();
 }
 
+void CommitPipeline::add_releases(Commit& commit) {
+  for (size_t count = 0; count < kMaxCommitChanges && !deferred_releases_.empty(); ++count) {
+    if (!has_journal_space(get_max_encoded_bytes(deferred_releases_.back()))) return;
+    add_change(commit, {deferred_releases_.back()}, {});
+    deferred_releases_.pop_back();
+  }
+}
+
 void CommitPipeline::write_commit(Commit& commit) {
   const CommitEncoder::Options options{.are_overwrites_temporary = get_cache().get_home_count() > 0,
                                        .is_defragmenting = write_back_.is_defragmenting(),
                                        .may_pack = scheduler_.get_time() < confirmation_deadline_};
   add_relocations(commit);
+  add_releases(commit);
   commit.layout = encoder_.encode_commit(commit.changes, options, writes_);
   if (commit.layout.uses_tail_slot()) slot_confirming_number_ = *commit.layout.confirmed_number;
   resolver_.attach_changes(commit.changes);
@@ -290,7 +324,8 @@ void CommitPipeline::write_commit(Commit& commit) {
 }
 
 bool CommitPipeline::needs_confirmation() {
-  return reclaimer_.needs_confirmation() || write_back_.get_cache().get_relocation_count() > 0;
+  return reclaimer_.needs_confirmation() || write_back_.get_cache().get_relocation_count() > 0 ||
+         (!deferred_releases_.empty() && has_journal_space(get_max_encoded_bytes(deferred_releases_.back())));
 }
 
 void CommitPipeline::maybe_write_confirmation() {
@@ -351,8 +386,9 @@ void CommitPipeline::apply_change(Change& change, uint64_t commit_number) {
   }
   reader_.handle_freed_runs(freed_runs_);
   if (!change.data.empty() && options_.uses_write_back) {
-    write_back_.handle_write(std::get<WriteRecord>(change.record), change.data, commit_number, freed_runs_);
+    write_back_.handle_write(std::get<WriteRecord>(change.record), change.data);
   }
+  write_back_.get_cache().reserve_homes(commit_number, freed_runs_);
   reclaimer_.defer_frees(freed_runs_);
 }
 

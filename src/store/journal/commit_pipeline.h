@@ -27,6 +27,8 @@ class CommitPipeline {
   // `data` belongs to a WriteRecord, whose runs are still empty. Cancellation does not withdraw the change.
   // With `needs_confirmation`, returns only once no damage to one block can make a recovery drop the change as torn.
   Task<Status> submit_change(JournalRecord record, Buffer data = {}, bool needs_confirmation = false);
+  // Adds `record` to a later commit, at the latest to the next confirmation.
+  void defer_release(const ReleaseRecord& record);
   [[nodiscard]] uint64_t get_max_record_bytes() const { return journal_.get_capacity_bytes(); }
   void mirror_position(uint64_t* mirror) { position_mirror_ = mirror; }
 
@@ -55,6 +57,8 @@ class CommitPipeline {
   [[nodiscard]] Growth sum_pending_growth() const;
   [[nodiscard]] uint64_t count_extents_in_flight() const;
   void drop_cached_blocks();
+  // For a change that has no other way to obtain space. Returns whether a release is waiting.
+  bool release_largest_undo_logs(size_t max_count);
   // Returns whether `block_count` blocks are available now.
   bool prepare_blocks(uint64_t block_count);
   // Moves the first waiting change, or a prefix of it, to `commit`. Returns whether another may follow.
@@ -69,6 +73,7 @@ class CommitPipeline {
   bool has_journal_space(uint64_t record_bytes);
   void add_change(Commit& commit, Change change, const Growth& growth);
   void add_relocations(Commit& commit);
+  void add_releases(Commit& commit);
   void write_commit(Commit& commit);
   bool needs_confirmation();
   void maybe_write_confirmation();
@@ -95,6 +100,7 @@ class CommitPipeline {
   ChangeQueue waiting_changes_{state_.index, resolver_, loader_};
   // These never wait for the other changes, which may wait for them.
   std::deque<Change> maintenance_changes_;
+  std::vector<ReleaseRecord> deferred_releases_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;
   std::deque<AppliedChange> applied_changes_;  // They finish in order.

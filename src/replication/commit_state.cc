@@ -20,9 +20,8 @@ Version CommitState::skip_void_versions(Version version) const {
 }
 
 bool CommitState::aborts_any_block(VersionedRange write) const {
-  return is_void(write.version) && std::ranges::any_of(aborted_writes_, [&](const AbortedWrites& writes) {
-           return writes.aborts_any_block(write);
-         });
+  return std::ranges::any_of(aborted_writes_,
+                             [&](const AbortedWrites& writes) { return writes.aborts_any_block(write); });
 }
 
 bool CommitState::may_have_incomplete(Version converged_through, VersionRange versions) const {

@@ -32,7 +32,7 @@ class CommitState {
   [[nodiscard]] bool is_committed(Version version) const {
     return store::get_committed_versions(watermark_).contains(version);
   }
-  // An aborted block of a void write was never acknowledged or read.
+  // An aborted block of a write was never acknowledged or read.
   [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
   [[nodiscard]] bool has_aborted_writes() const { return !aborted_writes_.empty(); }
 
@@ -47,7 +47,7 @@ class CommitState {
   void advance_watermark(Version watermark) { watermark_ = std::max(watermark_, watermark); }
   // Requires that every version up to seal.after is settled or void.
   void add_seal(VersionRange seal);
-  // Applies only within the seals.
+  // Requires that each aborted version that a member has not overwritten is void, or below one of a majority.
   void add_aborted_writes(AbortedWrites writes);
   // Requires that a majority has overwritten every void version up to `floor` that any member holds.
   void drop_seals(Version floor);

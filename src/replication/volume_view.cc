@@ -48,6 +48,13 @@ Task<Result<uint64_t>> read_visible_digest(VolumeView view, BlockRange blocks) {
   co_return digest;
 }
 
+// A version that is valid in some blocks may be aborted in others, where a void one covers it. It must not be exposed.
+store::WriteVisibility get_visibility(const VolumeView& view, VersionedRange write) {
+  using enum store::WriteVisibility;
+  if (view.commit_state.aborts_any_block(write) && !FEDPOOL_PLANTED_BUG("show_aborted_write")) return kAborted;
+  return write.version >= view.first_skipped && !view.commit_state.is_committed(write.version) ? kSkipped : kVisible;
+}
+
 bool may_skip_writes(const VolumeView& view) {
   return view.first_skipped != kMaxVersion || view.commit_state.has_aborted_writes();
 }
@@ -68,13 +75,12 @@ bool VolumeView::has_skipped_write(BlockRange blocks) const {
 }
 
 bool VolumeView::skips_any_block(VersionedRange write) const {
-  if (write.version >= first_skipped && !commit_state.is_committed(write.version)) return true;
-  return commit_state.aborts_any_block(write) && !FEDPOOL_PLANTED_BUG("show_aborted_write");
+  return get_visibility(*this, write) != store::WriteVisibility::kVisible;
 }
 
 store::WriteFilter VolumeView::make_filter() const {
   return
-      [view = *this](Version version, uint64_t block) { return view.skips_any_block({version, {block, block + 1}}); };
+      [view = *this](Version version, uint64_t block) { return get_visibility(view, {version, {block, block + 1}}); };
 }
 
 Task<Result<ExtentList>> VolumeView::read_extents(BlockRange blocks, VersionRange versions) const {

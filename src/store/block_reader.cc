@@ -44,7 +44,7 @@ struct ReadPlan {
 
 // Fills in the extents of `result`, its checksums, and the data of the blocks that need no device read.
 ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectId object_id, BlockRange blocks,
-                   const WriteFilter& is_skipped, BlockData& result) {
+                   const WriteFilter& filter, BlockData& result) {
   std::bitset<kMaxTransferBlocks> is_cached;
   const auto add_cached_block = [&](uint64_t block_index, ByteSpan data) {
     if (result.data.empty()) result.data = Buffer::allocate_zeroed(to_byte_count(blocks.size()));
@@ -61,8 +61,8 @@ ReadPlan plan_read(const BlockIndex& index, const WriteBackCache& cache, ObjectI
     }
     return append_extent(extent, SIZE_MAX, result.extents);
   };
-  if (is_skipped) {
-    std::ranges::for_each(index.list_prior_extents({object_id, blocks}, is_skipped), add_extent);
+  if (filter) {
+    std::ranges::for_each(index.list_prior_extents({object_id, blocks}, filter), add_extent);
   } else {
     cache.visit_blocks(object_id, blocks, add_cached_block);
     index.visit_extents({object_id, blocks}, add_extent);
@@ -96,17 +96,16 @@ Status validate_range(BlockRange blocks, uint64_t max_blocks) {
 }
 
 Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange blocks, ChecksumType checksum_type,
-                                                 WriteFilter is_skipped) {
+                                                 WriteFilter filter) {
   FEDPOOL_CO_RETURN_IF_ERROR(validate_range(blocks, kMaxTransferBlocks));
-  Task<Status> load =
-      is_skipped ? loader_.load_prior_range({object_id, blocks}) : loader_.load_range({object_id, blocks});
+  Task<Status> load = filter ? loader_.load_prior_range({object_id, blocks}) : loader_.load_range({object_id, blocks});
   FEDPOOL_CO_RETURN_IF_ERROR(co_await load);
   BlockData result;
-  const ReadPlan plan = plan_read(index_, cache_, object_id, blocks, is_skipped, result);
+  const ReadPlan plan = plan_read(index_, cache_, object_id, blocks, filter, result);
 
   if (RetriedRun* retried = find_retried_run(plan.runs)) {
     co_await retried->finished.wait();
-    co_return co_await read_blocks(object_id, blocks, checksum_type, std::move(is_skipped));
+    co_return co_await read_blocks(object_id, blocks, checksum_type, std::move(filter));
   }
   if (has_unreadable_run(plan.runs)) co_return absl::DataLossError("the device has recently failed to read the blocks");
 

@@ -27,7 +27,7 @@ class BlockReader {
         handle_device_failure_(std::move(handle_device_failure)) {}
 
   Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks, ChecksumType checksum_type,
-                                      WriteFilter is_skipped = nullptr);
+                                      WriteFilter filter = nullptr);
   // A write to one of `runs` may make it readable again.
   void handle_freed_runs(std::span<const BlockRun> runs);
 

@@ -48,8 +48,12 @@ struct BlockWrite {
 // Returns the versions that a write with `watermark` releases: those of its epoch, up to it.
 inline VersionRange get_committed_versions(Version watermark) { return {{watermark.epoch, 0}, watermark}; }
 
-// Selects the reversible writes that a query skips, block by block.
-using WriteFilter = std::function<bool(Version version, uint64_t block_index)>;
+enum class WriteVisibility : uint8_t {
+  kVisible,
+  kSkipped,  // The next lower version counts instead, unless the write is irreversible.
+  kAborted,  // The same, but if the write is irreversible, the block's present version counts.
+};
+using WriteFilter = std::function<WriteVisibility(Version version, uint64_t block_index)>;
 
 struct BlockData {
   ExtentList extents;        // The written parts of the range.
@@ -95,11 +99,10 @@ class BlockStore {
 
   // Returns the reversible writes that are not released, overwritten ones included, sorted by version.
   [[nodiscard]] virtual std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const = 0;
-  // As read_extents() and read_blocks(), but with the highest version of each block that is irreversible or not
-  // skipped. The first takes up to kDigestRegionBlocks.
-  virtual Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks,
-                                                      WriteFilter is_skipped) = 0;
-  virtual Task<Result<BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks, WriteFilter is_skipped) = 0;
+  // As read_extents() and read_blocks(), but with the highest visible version of each block. The first takes up to
+  // kDigestRegionBlocks.
+  virtual Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks, WriteFilter filter) = 0;
+  virtual Task<Result<BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks, WriteFilter filter) = 0;
   // Makes `versions` irreversible with a later commit, which frees what they have replaced. A discard releases its
   // versions too. Retained blocks do not count as used: a store without other space releases whole objects.
   virtual void release_versions(ObjectId object_id, VersionRange versions) = 0;

@@ -69,13 +69,13 @@ class DeviceStore final : public Store {
     return state_->index.get_object(object_id).undo_log.list_reversible_writes();
   }
 
-  Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks, WriteFilter is_skipped) override {
-    return index_reader_.read_prior_extents({object_id, blocks}, std::move(is_skipped));
+  Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks, WriteFilter filter) override {
+    return index_reader_.read_prior_extents({object_id, blocks}, std::move(filter));
   }
 
-  Task<Result<BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks, WriteFilter is_skipped) override {
+  Task<Result<BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks, WriteFilter filter) override {
     return pipeline_.get_block_reader().read_blocks(object_id, blocks, BlockReader::ChecksumType::kCrc32c,
-                                                    std::move(is_skipped));
+                                                    std::move(filter));
   }
 
   void release_versions(ObjectId object_id, VersionRange versions) override {

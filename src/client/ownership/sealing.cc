@@ -1,7 +1,7 @@
 #include "client/ownership/sealing.h"
 
 #include <algorithm>
-#include <map>
+#include <set>
 
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
@@ -25,6 +25,10 @@ bool has_majority(const ShardRoute& route, const FenceResult& fence, const Exten
   return route.is_majority(holders);
 }
 
+Version get_last_sealed(const CommitState& state) {
+  return state.get_seals().empty() ? Version{} : state.get_seals().back().through;
+}
+
 // Returns the lowest version that no member of some read quorum exceeds, for a range that starts at `block`.
 Extent find_quorum_extent(const ShardRoute& route, const FenceResult& fence, uint64_t block) {
   Extent extent{{block, kAllBlocks.end}};
@@ -42,10 +46,11 @@ Extent find_quorum_extent(const ShardRoute& route, const FenceResult& fence, uin
   return extent;
 }
 
-// Call before adding the seals. The tails have every version above the settled ones.
+// Call before adding the seals. The tails have every version above the settled ones. An earlier seal is left out,
+// because an older program may have dropped its aborted writes, and those below them would then pass as settled.
 void abort_minority_writes(CommitState& sealed, const Ownership& ownership, const FenceResult& fence) {
   replication::AbortedWrites writes{
-      {sealed.get_settled_through(), replication::get_epoch_start(ownership.get_epoch())}};
+      {std::max(sealed.get_watermark(), get_last_sealed(sealed)), replication::get_epoch_start(ownership.get_epoch())}};
   for (uint64_t block = 0; block < kAllBlocks.end;) {
     const Extent extent = find_quorum_extent(ownership.get_route(), fence, block);
     if (extent.version > writes.versions.after) writes.reported.push_back(extent);
@@ -54,39 +59,30 @@ void abort_minority_writes(CommitState& sealed, const Ownership& ownership, cons
   sealed.add_aborted_writes(std::move(writes));
 }
 
-void seal_unsettled_versions(CommitState& sealed, const std::vector<VersionRange>& valid_versions, Version through) {
-  Version after = sealed.get_settled_through();
-  for (const VersionRange valid : valid_versions) {
-    sealed.add_seal({after, std::min(valid.after, through)});
-    after = std::max(after, valid.through);
-  }
-  sealed.add_seal({after, through});
-}
-
-// Every member has reported its tail, so the other versions in the tails can stay valid. Those in no tail are sealed
-// too, because an aborted write may have overwritten them.
+// Every member has reported its tail, so the other versions can stay valid.
 void seal_minority_versions(CommitState& sealed, const Ownership& ownership, const FenceResult& fence,
                             const std::vector<BlockRange>& ranges) {
-  std::map<Version, bool> is_minority_by_version;
-  Version last_sealed;
+  std::set<Version> versions;
   for (const ExtentList& tail : fence.tails) {
     for (const Extent& extent : tail) {
       const auto range = std::ranges::upper_bound(ranges, extent.blocks.begin, {}, &BlockRange::end);
-      const bool is_minority =
-          range != ranges.end() && range->overlaps(extent.blocks) && !sealed.is_settled(extent.version) &&
-          !ownership.get_state().is_committed(extent.version) && !has_majority(ownership.get_route(), fence, extent);
-      is_minority_by_version[extent.version] |= is_minority;
-      if (is_minority) last_sealed = std::max(last_sealed, extent.version);
+      if (range != ranges.end() && range->overlaps(extent.blocks) && !sealed.is_settled(extent.version) &&
+          !ownership.get_state().is_committed(extent.version) && !has_majority(ownership.get_route(), fence, extent)) {
+        versions.insert(extent.version);
+      }
     }
   }
-  if (last_sealed <= sealed.get_settled_through()) return;
-  std::vector<VersionRange> valid_versions = ownership.get_state().committed_versions;
-  for (const auto& [version, is_minority] : is_minority_by_version) {
-    if (!is_minority) valid_versions.push_back({{version.epoch, version.sequence - 1}, version});
+  if (!versions.empty()) abort_minority_writes(sealed, ownership, fence);
+  for (const Version version : versions) sealed.add_seal({{version.epoch, version.sequence - 1}, version});
+}
+
+void seal_unsettled_versions(CommitState& sealed, const OwnerState& state, Version epoch_start) {
+  Version after = sealed.get_settled_through();
+  for (const VersionRange committed : state.committed_versions) {
+    sealed.add_seal({after, committed.after});
+    after = std::max(after, committed.through);
   }
-  replication::merge_ranges(valid_versions);
-  abort_minority_writes(sealed, ownership, fence);
-  seal_unsettled_versions(sealed, valid_versions, last_sealed);
+  sealed.add_seal({after, epoch_start});
 }
 
 }  // namespace
@@ -111,7 +107,7 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, const 
     if (!is_clean_handover && !FEDPOOL_PLANTED_BUG("no_seal")) {
       FEDPOOL_COVER("client.seal_added");
       abort_minority_writes(sealed, ownership, fence);
-      seal_unsettled_versions(sealed, state.committed_versions, epoch_start);
+      seal_unsettled_versions(sealed, state, epoch_start);
       if (!has_deferred_ranges) sealed.mark_complete(plan.complete_versions);
     }
   } else if (sealed.get_incomplete_through() > epoch_start) {
@@ -129,9 +125,8 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, const 
     sealed.mark_incomplete(epoch_start);
   }
   // A seal, and a rewrite without a write quorum, must be on record before the watermark passes them.
-  const Version last_sealed = sealed.get_seals().empty() ? Version{} : sealed.get_seals().back().through;
   if (sealed.get_seals() == state.commit_state.get_seals() &&
-      std::max(last_sealed, sealed.get_incomplete_through()) <= sealed.get_watermark()) {
+      std::max(get_last_sealed(sealed), sealed.get_incomplete_through()) <= sealed.get_watermark()) {
     co_return absl::OkStatus();
   }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await seal_members(ownership, sealed));

@@ -172,11 +172,11 @@ Task<> Defragmenter::evacuate_zone(BlockRun zone) {
   const auto select_extents = [&](Window& window) {
     // Otherwise a pass would undo its own work.
     if (!is_fragmented(window)) return false;
-    const auto is_skipped = [&](const StoredExtent& extent) {
+    const auto filter = [&](const StoredExtent& extent) {
       return !zone.contains(extent.get_run()) ||
              write_back_.get_cache().find_home(window.object_id, extent.blocks.begin).has_value();
     };
-    window.extents.erase(std::ranges::remove_if(window.extents, is_skipped).begin(), window.extents.end());
+    window.extents.erase(std::ranges::remove_if(window.extents, filter).begin(), window.extents.end());
     return !window.extents.empty();
   };
   IndexCursor cursor;

@@ -453,8 +453,8 @@ StoredExtentList BlockIndex::list_extents(ObjectRange range) const {
   return extents;
 }
 
-StoredExtentList BlockIndex::list_prior_extents(ObjectRange range, const WriteFilter& is_skipped) const {
-  return get_object(range.object_id).undo_log.skip_writes(range.blocks, list_extents(range), is_skipped);
+StoredExtentList BlockIndex::list_prior_extents(ObjectRange range, const WriteFilter& filter) const {
+  return get_object(range.object_id).undo_log.skip_writes(range.blocks, list_extents(range), filter);
 }
 
 std::vector<ObjectId> BlockIndex::list_largest_undo_logs(size_t max_count) const {

@@ -88,7 +88,7 @@ class BlockIndex {
   // The same as a list. Its checksums are valid until the index changes.
   [[nodiscard]] StoredExtentList list_extents(ObjectRange range) const;
   // The same without some reversible writes. Requires PageLoader::load_prior_range().
-  [[nodiscard]] StoredExtentList list_prior_extents(ObjectRange range, const WriteFilter& is_skipped) const;
+  [[nodiscard]] StoredExtentList list_prior_extents(ObjectRange range, const WriteFilter& filter) const;
   // Returns the objects of at most `max_count` nonempty undo logs.
   [[nodiscard]] std::vector<ObjectId> list_largest_undo_logs(size_t max_count) const;
   // Returns the remainder of the leaf at or after `cursor`, or nullopt at the end of the index.

@@ -44,12 +44,11 @@ Task<Result<ExtentList>> IndexReader::read_extents(ObjectId object_id, BlockRang
   }
 }
 
-Task<Result<ExtentList>> IndexReader::read_prior_extents(ObjectRange range, WriteFilter is_skipped) {
+Task<Result<ExtentList>> IndexReader::read_prior_extents(ObjectRange range, WriteFilter filter) {
   FEDPOOL_CHECK(range.blocks.size() <= kDigestRegionBlocks, "block_count={} is too large", range.blocks.size());
   FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_prior_range(range));
   ExtentList extents;
-  for (const StoredExtent& extent : index_.list_prior_extents(range, is_skipped))
-    append_extent(extent, SIZE_MAX, extents);
+  for (const StoredExtent& extent : index_.list_prior_extents(range, filter)) append_extent(extent, SIZE_MAX, extents);
   co_return extents;
 }
 

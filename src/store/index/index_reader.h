@@ -11,7 +11,7 @@ class IndexReader {
       : scheduler_(scheduler), index_(index), loader_(loader) {}
 
   Task<Result<ExtentList>> read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions, size_t max_count);
-  Task<Result<ExtentList>> read_prior_extents(ObjectRange range, WriteFilter is_skipped);
+  Task<Result<ExtentList>> read_prior_extents(ObjectRange range, WriteFilter filter);
   Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks);
 
  private:

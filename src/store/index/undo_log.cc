@@ -81,7 +81,7 @@ void UndoLog::pin_pages(BlockRange blocks, PinnedPages& pages) const {
 }
 
 StoredExtentList UndoLog::skip_writes(BlockRange blocks, const StoredExtentList& extents,
-                                      const WriteFilter& is_skipped) const {
+                                      const WriteFilter& filter) const {
   std::vector<absl::InlinedVector<RetainedBlock, 1>> retained_by_block(blocks.size());
   for (const UndoEntry& entry : entries_) {
     if (!entry.blocks.overlaps(blocks)) continue;
@@ -106,7 +106,12 @@ StoredExtentList UndoLog::skip_writes(BlockRange blocks, const StoredExtentList&
     for (uint64_t index = extent.blocks.begin; index < extent.blocks.end; ++index) {
       const auto& retained = retained_by_block[index - blocks.begin];
       StoredExtent block = extent.clip_to({index, index + 1});
-      while (is_skipped(block.version, index) && is_reversible(retained, block)) {
+      while (!block.is_erasure()) {
+        const WriteVisibility visibility = filter(block.version, index);
+        if (visibility == WriteVisibility::kVisible || !is_reversible(retained, block)) {
+          if (visibility == WriteVisibility::kAborted) block = extent.clip_to(block.blocks);
+          break;
+        }
         block = find_predecessor(retained, block);
       }
       if (!block.is_erasure()) prior_extents.push_back(block);

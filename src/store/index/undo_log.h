@@ -27,10 +27,10 @@ class UndoLog {
   [[nodiscard]] std::vector<VersionedRange> list_reversible_writes() const;
   // Adds the pages that skip_writes() needs.
   void pin_pages(BlockRange blocks, PinnedPages& pages) const;
-  // Returns what `blocks`, which have `extents`, would have without the reversible writes that `is_skipped` selects.
+  // Returns what `blocks`, which have `extents`, would have without the reversible writes that `filter` skips.
   // The checksums of the result are valid until the index changes.
   [[nodiscard]] StoredExtentList skip_writes(BlockRange blocks, const StoredExtentList& extents,
-                                             const WriteFilter& is_skipped) const;
+                                             const WriteFilter& filter) const;
 
  private:
   std::vector<UndoEntry> entries_;

@@ -67,8 +67,8 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
     return check_read(store_.read_blocks(object_id, blocks));
   }
   Task<Result<store::BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks,
-                                                   store::WriteFilter is_skipped) override {
-    return check_read(store_.read_prior_blocks(object_id, blocks, std::move(is_skipped)));
+                                                   store::WriteFilter filter) override {
+    return check_read(store_.read_prior_blocks(object_id, blocks, std::move(filter)));
   }
 
   Task<Status> discard_blocks(ObjectId object_id, Version through) override {
@@ -87,8 +87,8 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
     return store_.read_extents(object_id, blocks, versions, max_count);
   }
   Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks,
-                                              store::WriteFilter is_skipped) override {
-    return store_.read_prior_extents(object_id, blocks, std::move(is_skipped));
+                                              store::WriteFilter filter) override {
+    return store_.read_prior_extents(object_id, blocks, std::move(filter));
   }
   std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const override {
     return store_.list_reversible_writes(object_id);

@@ -101,7 +101,8 @@ TEST_F(StateWithoutVoters, UnreadablePoolIsUnavailable) {
   expect_state(proto::POOL_STATE_UNAVAILABLE);
 }
 
-// Two copies. A failed write has overwritten block 0 on one replica and is void, and the other replica is down.
+// Two copies. A failed write has irreversibly overwritten block 0 on one replica and is void, and the other replica is
+// down.
 class StateWithHiddenBlock : public testing::Test {
  protected:
   void SetUp() override {
@@ -118,6 +119,10 @@ class StateWithHiddenBlock : public testing::Test {
         [&]() -> Task<> { (co_await volume->write(0, Buffer::copy_from(make_block(2)), connection)).IgnoreError(); });
     cluster_.advance_time(20ms);
     writer.crash();
+    store::Store& store = holder_.get_instance()->get_store();
+    const GrantId grant_id{config_.replicas(0).grant_id()};
+    store.release_versions({grant_id, store.list_volumes(grant_id).front()}, {});
+    ASSERT_OK(cluster_.run_task(store.commit_metadata({{"absent key"}})));
     network.partition({&cluster_.get_gateways()[1].get_process()}, {&holder_.get_process()});
     ASSERT_OK(cluster_.read_block(pool_id_, 1, 1));
     cluster_.get_gateways()[1].crash();

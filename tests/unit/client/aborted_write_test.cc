@@ -114,6 +114,19 @@ TEST_F(AbortedWrite, HolderBecomesTheOnlyReplicaWithoutAGateway) {
   EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
 }
 
+TEST_F(AbortedWrite, CopyOnANewReplicaIsSkippedToo) {
+  store_aborted_write(2);
+  // The new replica reaches only server 0, which has the failed write but not its seal.
+  const simulation::PartitionId partition = simulation.get_network().partition(
+      {&servers[0].process, &servers[3].process}, {&servers[1].process, &servers[2].process});
+  commit_config(replication::begin_move(config, make_members({0, 3})));
+  ASSERT_TRUE(simulation.wait_until([&] { return servers[3].get_status().copied_bytes == 2 * kBlockBytes; }, 10s));
+  simulation.get_network().heal(partition);
+  converge_shard();
+  stop_server(0);
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
+}
+
 TEST_F(AbortedWrite, SynchronizationCopiesAMissedWriteBelowAnUnsettledOne) {
   create_shard(2, 1);
   Gateway& writer = add_gateway();

@@ -14,6 +14,7 @@ class LowerCopyCount : public ShardFixture {
     start_write(writer, block, 2);
     simulation.advance_time(5ms);
     writer.process.pause();
+    make_writes_irreversible(0);
     Gateway& reader = add_gateway();
     cut_links(reader, {0});
     ASSERT_EQ(read_block(reader, block), 0);
@@ -55,6 +56,7 @@ TEST_F(FailedWrite, MoveWaitsWhileEveryNextReplicaHasTheVoidVersion) {
   start_write(writer, 1, 2);
   simulation.advance_time(5ms);
   writer.process.pause();
+  make_writes_irreversible(0);
   Gateway& reader = add_gateway();
   cut_links(reader, {0});
   ASSERT_EQ(read_block(reader, 1), 1);
@@ -93,6 +95,7 @@ TEST_F(FailedWrite, StaysVoidOnAMajorityAfterALaterWriteWithoutAQuorum) {
   start_write(writer, 1, 2);
   simulation.advance_time(5ms);
   writer.process.pause();
+  make_writes_irreversible(0);
   // So does that of block 0.
   Gateway& reader = add_gateway();
   const simulation::PartitionId partition = cut_links(reader, {0});

@@ -162,6 +162,7 @@ TEST_F(Takeover, FenceWithTheEpochOfAnotherGatewayDoesNotWaitForASilentMember) {
 TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileHealthyMembersAreBrieflySilent) {
   hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
   servers[2].process.resume();
+  make_writes_irreversible(2);
   Gateway& third = add_gateway();
   cut_links(third, {0, 3});
   // The fence takes the first second.
@@ -172,6 +173,7 @@ TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileHealthyMembersAreBrieflySilent)
 TEST_F(Takeover, BlockWithUnreachablePreviousContentsWaitsAndOtherBlocksDoNot) {
   hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
   servers[2].process.resume();
+  make_writes_irreversible(2);
   Gateway& third = add_gateway();
   cut_links(third, {0, 3});
   EXPECT_EQ(read_block(third, 1), 1);
@@ -183,6 +185,7 @@ TEST_F(Takeover, BlockWithUnreachablePreviousContentsWaitsAndOtherBlocksDoNot) {
 TEST_F(Takeover, LowerCopyCountWaitsUntilTheRemainingReplicaHasThePreviousContents) {
   hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
   servers[2].process.resume();
+  make_writes_irreversible(2);
   commit_config(replication::begin_move(config, make_members({2})));
   simulation.advance_time(10s);
   EXPECT_LT(servers[2].get_status().synced_number, config.number());

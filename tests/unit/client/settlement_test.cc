@@ -177,6 +177,34 @@ TEST_F(SettlementTest, WriteThatAFullMajorityRefusedHidesNoBlock) {
   EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 0);
 }
 
+TEST_F(SettlementTest, AbortedRewriteDoesNotExposeTheMinorityBlockOfAValidWrite) {
+  Gateway& crashed = fill_shard(3, 0);
+  for (const size_t index : {1, 2}) fill_store(index);
+  crashed.tasks.spawn([&]() -> Task<> {
+    const Buffer data = Buffer::copy_from(std::vector<uint8_t>(2 * kBlockBytes, 2));
+    (co_await crashed.volume.write(0, data, crashed)).IgnoreError();
+  });
+  simulation.advance_time(20ms);
+  crashed.process.crash(simulation::CrashKind::kKill);
+  // A synchronization has copied the block that fits, and a rewrite of the other one has failed.
+  store::Store& store = *servers[0].instance->store;
+  const store::BlockData first = *simulation.run_task(store.read_blocks({servers[0].grant_id, volume_id}, {0, 1}));
+  const Version version = first.extents.front().version;
+  for (const size_t index : {1, 2}) {
+    ASSERT_OK(simulation.run_task(servers[index].instance->store->write_blocks(
+        {{servers[index].grant_id, volume_id}, {0, 1}, version, first.data, first.checksums})));
+  }
+  store::BlockWrite rewrite{
+      {servers[0].grant_id, volume_id}, {1, 2}, {version.epoch, version.sequence + 1}, first.data, first.checksums};
+  rewrite.is_reversible = true;
+  ASSERT_OK(simulation.run_task(store.write_blocks(rewrite)));
+
+  Gateway& owner = add_gateway();
+  ASSERT_EQ(read_block(owner, kProbeBlock), 2);
+  stop_server(2);
+  EXPECT_EQ(read_block(owner, kDeferredBlock), 0);
+}
+
 TEST_F(SettlementTest, FullStandbyAcceptsTheRewriteOfTheLastWrite) {
   Gateway& writer = fill_shard(2, 1);
   stop_server(0);

@@ -79,6 +79,12 @@ void ShardFixture::stop_server(size_t index) {
   servers[index].instance.reset();
 }
 
+void ShardFixture::make_writes_irreversible(size_t index) {
+  store::Store& store = *servers[index].instance->store;
+  store.release_versions({servers[index].grant_id, volume_id}, {});
+  ASSERT_OK(simulation.run_task(store.commit_metadata({{"absent key"}})));
+}
+
 void ShardFixture::rejoin_server(size_t index) {
   start_server(index);
   commit_config(

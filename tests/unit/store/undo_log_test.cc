@@ -7,8 +7,10 @@ constexpr Version kBase{2, 1};
 constexpr Version kFirst{2, 2};
 constexpr Version kSecond{2, 3};
 
-WriteFilter skip_from(Version first_skipped) {
-  return [first_skipped](Version version, uint64_t /*block_index*/) { return version >= first_skipped; };
+WriteFilter skip_from(Version first_skipped, WriteVisibility visibility = WriteVisibility::kSkipped) {
+  return [=](Version version, uint64_t /*block_index*/) {
+    return version >= first_skipped ? visibility : WriteVisibility::kVisible;
+  };
 }
 
 class UndoLogTest : public testing::Test, protected StoreHarness {
@@ -80,6 +82,9 @@ TEST_F(UndoLogTest, LateDuplicateDoesNotMakeAWriteReversible) {
   ASSERT_OK(write_reversibly(make_write({0, 2}, kSecond)));
   ASSERT_OK(write_reversibly(make_write({0, 4}, kFirst)));
   expect_prior_data({0, 4}, kFirst, kFirst);
+  const WriteFilter filter = skip_from(kFirst, WriteVisibility::kAborted);
+  EXPECT_EQ(simulation.run_task(store->read_prior_extents(kObject, {0, 4}, filter)).value(),
+            (ExtentList{{{0, 2}, kSecond}, {{2, 4}, kFirst}}));
 }
 
 TEST_F(UndoLogTest, WatermarkReleasesOnlyItsOwnEpoch) {

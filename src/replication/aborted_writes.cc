@@ -19,6 +19,7 @@ AbortedWrites AbortedWrites::from_message(const proto::AbortedWrites& message) {
   const auto& values = message.values();
   if (values.empty() || values.size() % kValuesPerExtent != 0) return {kNoVersions};
   AbortedWrites writes{{{values[0], values[1]}, {values[0] + values[2], values[3]}}};
+  writes.has_deferred_blocks = message.has_deferred_blocks();
   uint64_t end = 0;
   for (int index = kValuesPerExtent; index < values.size(); index += kValuesPerExtent) {
     const BlockRange blocks{end + values[index], end + values[index] + values[index + 1]};
@@ -30,6 +31,7 @@ AbortedWrites AbortedWrites::from_message(const proto::AbortedWrites& message) {
 
 proto::AbortedWrites AbortedWrites::to_message() const {
   proto::AbortedWrites message;
+  message.set_has_deferred_blocks(has_deferred_blocks);
   const auto add_values = [&](std::initializer_list<uint64_t> values) {
     message.mutable_values()->Add(values.begin(), values.end());
   };
@@ -78,6 +80,7 @@ void merge_aborted_writes(std::vector<AbortedWrites>& list) {
     if (earlier == list.rend()) {
       list.push_back(std::move(writes));
     } else {
+      earlier->has_deferred_blocks |= writes.has_deferred_blocks;
       earlier->versions.through = std::max(earlier->versions.through, writes.versions.through);
     }
   }

@@ -8,11 +8,12 @@
 namespace fedpool::replication {
 
 // What one fence has shown about the writes of earlier epochs. A version within `versions` is aborted in each block for
-// which `reported` has no version that is at least as high: a read quorum lacked it, so it was never acknowledged or
+// which `reported` has no version that is at least as high: no majority had it, so it was never acknowledged or
 // read there.
 struct AbortedWrites {
   VersionRange versions;
   ExtentList reported;
+  bool has_deferred_blocks = false;  // Some of `reported` was not stored again.
 
   // Returns a value that aborts nothing if `message` is malformed.
   static AbortedWrites from_message(const proto::AbortedWrites& message);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/version_merge.h"
 #include "replication/version_ranges.h"
 #include "replication/wire.h"
 
@@ -11,6 +12,19 @@ namespace {
 // A state takes space in the metadata map. Once it has this many reported extents, each fence adds only a few.
 constexpr size_t kMaxReportedExtentCount = 256;
 constexpr size_t kMinExtentCountPerFence = 8;
+// Reads add no element to a longer list.
+constexpr size_t kMaxAbortedWritesCount = 256;
+
+bool aborts_every_block(const std::vector<AbortedWrites>& list, VersionedRange write) {
+  while (!write.blocks.empty()) {
+    const uint64_t block = write.blocks.begin;
+    const auto writes = std::ranges::find_if(
+        list, [&](const AbortedWrites& other) { return other.aborts_any_block({write.version, {block, block + 1}}); });
+    if (writes == list.end()) return false;
+    write.blocks.begin = find_extent(writes->reported, block).blocks.end;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -22,6 +36,24 @@ Version CommitState::skip_void_versions(Version version) const {
 bool CommitState::aborts_any_block(VersionedRange write) const {
   return std::ranges::any_of(aborted_writes_,
                              [&](const AbortedWrites& writes) { return writes.aborts_any_block(write); });
+}
+
+std::vector<AbortedWrites> CommitState::find_bypassed_writes(const Extent& extent) const {
+  std::vector<AbortedWrites> bypassed;
+  if (aborted_writes_.size() >= kMaxAbortedWritesCount) return bypassed;
+  for (const AbortedWrites& writes : aborted_writes_) {
+    const auto is_bypassed = [&](const Extent& reported) {
+      return reported.version > extent.version && writes.versions.contains(reported.version) &&
+             !aborts_every_block(aborted_writes_, {reported.version, reported.blocks.intersect(extent.blocks)});
+    };
+    if (!writes.has_deferred_blocks || std::ranges::none_of(writes.reported, is_bypassed)) continue;
+    bypassed.push_back({{std::max(writes.versions.after, extent.version), writes.versions.through}});
+    for (const BlockRange others :
+         {BlockRange{0, extent.blocks.begin}, BlockRange{extent.blocks.end, kAllBlocks.end}}) {
+      if (!others.empty()) bypassed.back().reported.push_back({others, writes.versions.through});
+    }
+  }
+  return bypassed;
 }
 
 bool CommitState::may_have_incomplete(Version converged_through, VersionRange versions) const {

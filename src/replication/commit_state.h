@@ -34,6 +34,8 @@ class CommitState {
   }
   // An aborted block of a write was never acknowledged or read.
   [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
+  // Returns what aborts the deferred versions above `extent`, the result of a read. Empty if they are aborted already.
+  [[nodiscard]] std::vector<AbortedWrites> find_bypassed_writes(const Extent& extent) const;
   [[nodiscard]] bool has_aborted_writes() const { return !aborted_writes_.empty(); }
 
   // No settled version above this one lacks a write quorum, and no void one above it was left without a rewrite.

@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
 #include "replication/version_merge.h"
+#include "replication/write_history.h"
 
 namespace fedpool::client {
 namespace {
@@ -29,8 +30,9 @@ Version get_last_sealed(const CommitState& state) {
   return state.get_seals().empty() ? Version{} : state.get_seals().back().through;
 }
 
-// Returns the lowest version that no member of some read quorum exceeds, for a range that starts at `block`.
-Extent find_quorum_extent(const ShardRoute& route, const FenceResult& fence, uint64_t block) {
+// Returns the highest version that a majority may have, for a range that starts at `block`.
+Extent find_majority_extent(const ShardRoute& route, const replication::WriteHistory& history, const FenceResult& fence,
+                            uint64_t block) {
   Extent extent{{block, kAllBlocks.end}};
   absl::InlinedVector<std::pair<Version, size_t>, 4> reports;
   for (const size_t index : MemberIndices(fence.granted)) {
@@ -41,18 +43,23 @@ Extent find_quorum_extent(const ShardRoute& route, const FenceResult& fence, uin
   std::ranges::sort(reports);
   for (MemberSet members; const auto& [version, index] : reports) {
     extent.version = version;
-    if (route.is_read_quorum(members.set(index), fence.current)) break;
+    members.set(index);
+    if (route.is_sync_quorum(members & fence.current) || history.intersects_every_majority(members, fence.current))
+      break;
   }
   return extent;
 }
 
 // Call before adding the seals. The tails have every version above the settled ones. An earlier seal is left out,
 // because an older program may have dropped its aborted writes, and those below them would then pass as settled.
-void abort_minority_writes(CommitState& sealed, const Ownership& ownership, const FenceResult& fence) {
+void abort_minority_writes(CommitState& sealed, const Ownership& ownership, const FenceResult& fence,
+                           const SealPlan& plan) {
   replication::AbortedWrites writes{
       {std::max(sealed.get_watermark(), get_last_sealed(sealed)), replication::get_epoch_start(ownership.get_epoch())}};
+  writes.has_deferred_blocks = !plan.deferred_ranges.empty();
+  const replication::WriteHistory history(ownership.get_route());
   for (uint64_t block = 0; block < kAllBlocks.end;) {
-    const Extent extent = find_quorum_extent(ownership.get_route(), fence, block);
+    const Extent extent = find_majority_extent(ownership.get_route(), history, fence, block);
     if (extent.version > writes.versions.after) writes.reported.push_back(extent);
     block = extent.blocks.end;
   }
@@ -61,7 +68,7 @@ void abort_minority_writes(CommitState& sealed, const Ownership& ownership, cons
 
 // Every member has reported its tail, so the other versions can stay valid.
 void seal_minority_versions(CommitState& sealed, const Ownership& ownership, const FenceResult& fence,
-                            const std::vector<BlockRange>& ranges) {
+                            const SealPlan& plan, const std::vector<BlockRange>& ranges) {
   std::set<Version> versions;
   for (const ExtentList& tail : fence.tails) {
     for (const Extent& extent : tail) {
@@ -72,7 +79,7 @@ void seal_minority_versions(CommitState& sealed, const Ownership& ownership, con
       }
     }
   }
-  if (!versions.empty()) abort_minority_writes(sealed, ownership, fence);
+  if (!versions.empty()) abort_minority_writes(sealed, ownership, fence, plan);
   for (const Version version : versions) sealed.add_seal({{version.epoch, version.sequence - 1}, version});
 }
 
@@ -106,15 +113,15 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, const 
   if (fence.granted != ownership.get_route().get_all()) {
     if (!is_clean_handover && !FEDPOOL_PLANTED_BUG("no_seal")) {
       FEDPOOL_COVER("client.seal_added");
-      abort_minority_writes(sealed, ownership, fence);
+      abort_minority_writes(sealed, ownership, fence, plan);
       seal_unsettled_versions(sealed, state, epoch_start);
       if (!has_deferred_ranges) sealed.mark_complete(plan.complete_versions);
     }
   } else if (sealed.get_incomplete_through() > epoch_start) {
     // A rewrite has missed a member, whose version must not count as settled if an old disk loses that rewrite.
-    seal_minority_versions(sealed, ownership, fence, plan.tail_ranges);
+    seal_minority_versions(sealed, ownership, fence, plan, plan.tail_ranges);
   } else if (has_deferred_ranges) {
-    seal_minority_versions(sealed, ownership, fence, plan.deferred_ranges);
+    seal_minority_versions(sealed, ownership, fence, plan, plan.deferred_ranges);
   } else if (plan.are_void_versions_replaced && fence.has_all_void_versions && !sealed.get_seals().empty()) {
     FEDPOOL_COVER("client.seals_dropped");
     sealed.drop_seals(epoch_start);
@@ -131,6 +138,24 @@ Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, const 
   }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await seal_members(ownership, sealed));
   state.commit_state = std::move(sealed);
+  co_return absl::OkStatus();
+}
+
+Task<Status> abort_deferred_writes(Ownership& ownership, const ExtentList& extents) {
+  CommitState& commit_state = ownership.get_state().commit_state;
+  std::optional<CommitState> sealed;
+  for (const Extent& extent : extents) {
+    if (commit_state.is_void(extent.version)) continue;
+    for (replication::AbortedWrites& writes : (sealed ? *sealed : commit_state).find_bypassed_writes(extent)) {
+      if (!sealed) sealed = commit_state;
+      sealed->add_aborted_writes(std::move(writes));
+    }
+  }
+  if (!sealed) co_return absl::OkStatus();
+  FEDPOOL_COVER("client.deferred_write_aborted");
+  const Status status = co_await seal_members(ownership, *sealed);
+  if (!absl::IsResourceExhausted(status)) FEDPOOL_CO_RETURN_IF_ERROR(status);
+  commit_state.merge(sealed->to_message());
   co_return absl::OkStatus();
 }
 

@@ -19,4 +19,8 @@ VersionRange find_complete_versions(const Ownership& ownership);
 // Adds or drops seals, so that the watermark may pass the earlier epochs. Fails as seal_members().
 Task<Status> update_seals(Ownership& ownership, const FenceResult& fence, const SealPlan& plan);
 
+// Call before a read returns `extents`. Aborts the higher deferred versions of their blocks on a majority, if that has
+// the space. Fails with kUnavailable.
+Task<Status> abort_deferred_writes(Ownership& ownership, const ExtentList& extents);
+
 }  // namespace fedpool::client

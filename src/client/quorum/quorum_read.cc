@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "client/ownership/fence.h"
+#include "client/ownership/sealing.h"
 #include "replication/shaped_store.h"
 #include "runtime/parallel.h"
 
@@ -53,7 +54,12 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
       co_return co_await read_single_blocks();
     }
     if (!required_.empty()) {
-      if (std::optional<BlockContents> contents = assemble_contents()) co_return *std::move(contents);
+      if (std::optional<BlockContents> contents = assemble_contents()) {
+        if (ownership_.is_settled() && ownership_.get_state().commit_state.has_aborted_writes()) {
+          FEDPOOL_CO_RETURN_IF_ERROR(co_await abort_deferred_writes(ownership_, contents->extents));
+        }
+        co_return *std::move(contents);
+      }
     }
     if (mode_ == Mode::kData) request_data(timer, late);
     if (should_exclude_corrupt_holders(late)) {

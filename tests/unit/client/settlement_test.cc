@@ -205,6 +205,27 @@ TEST_F(SettlementTest, AbortedRewriteDoesNotExposeTheMinorityBlockOfAValidWrite)
   EXPECT_EQ(read_block(owner, kDeferredBlock), 0);
 }
 
+TEST_F(SettlementTest, DeferredWriteDoesNotTakeEffectAfterAReadHasBypassedIt) {
+  Gateway& crashed = fill_shard(3, 0);
+  cut_links(crashed, {1, 2});
+  start_write(crashed, kDeferredBlock, 2);
+  simulation.advance_time(5ms);
+  crashed.process.crash(simulation::CrashKind::kKill);
+  fill_store(1);
+  Gateway& owner = add_gateway();
+  cut_links(owner, {2});
+  ASSERT_EQ(read_block(owner, kProbeBlock), 1);
+  owner.process.crash(simulation::CrashKind::kKill);
+  Gateway& reader = add_gateway();
+  cut_links(reader, {0});
+  ASSERT_EQ(read_block(reader, kDeferredBlock), 0);
+  reader.process.crash(simulation::CrashKind::kKill);
+  free_store(1);
+  stop_server(2);
+  commit_config(replication::record_disk_state(config, servers[2].grant_id, proto::ShardMember::REMOVED));
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 0);
+}
+
 TEST_F(SettlementTest, FullStandbyAcceptsTheRewriteOfTheLastWrite) {
   Gateway& writer = fill_shard(2, 1);
   stop_server(0);

@@ -85,45 +85,6 @@ std::vector<uint64_t> CheckedVolume::list_first_blocks_of_shards() const {
   return blocks;
 }
 
-std::vector<const SimulatedServer*> CheckedVolume::list_holders_of_void_writes(uint64_t block) const {
-  int64_t last_success_time = 0;
-  for (const HistoryOperation& operation : history_) {
-    for (const uint64_t sector : list_first_sectors(operation)) {
-      if (operation.kind != Kind::kIndeterminateWrite &&
-          map_block(sector / kSectorsPerBlock).shard_index == map_block(block).shard_index) {
-        last_success_time = operation.end_time;
-      }
-    }
-  }
-  std::vector<const SimulatedServer*> servers;
-  for (const HistoryOperation& write : started_writes_) {
-    if (write.kind != Kind::kIndeterminateWrite || write.end_time > last_success_time) continue;
-    for (const uint64_t sector : list_first_sectors(write)) {
-      if (sector / kSectorsPerBlock != block) continue;
-      for (const auto& [name, version] : find_holders(write, sector, TimePoint::max()).version_by_server) {
-        const SimulatedServer& server = context_.cluster.get_server(std::string(name));
-        if (version == find_highest_version(server, block)) servers.push_back(&server);
-      }
-    }
-  }
-  return servers;
-}
-
-Version CheckedVolume::find_highest_version(const SimulatedServer& server, uint64_t block) const {
-  const auto [shard_index, blocks] = map_block(block);
-  Version version;
-  for (const auto& [object_id, copies] : context_.durability.get_copies(server.get_name())) {
-    if (object_id.volume_id != VolumeId{layout_.volume_id()} ||
-        context_.control_plane.find_shard(object_id.grant_id) != std::pair(pool_id_, shard_index)) {
-      continue;
-    }
-    for (const StoredCopy& copy : copies) {
-      if (copy.blocks.overlaps(blocks)) version = std::max(version, copy.version);
-    }
-  }
-  return version;
-}
-
 void CheckedVolume::check_history() {
   if (check_linearizability(history_).ok()) return;
   if (context_.scenario.overlap == FaultOverlap::kAny) {

@@ -31,9 +31,6 @@ class CheckedVolume {
   [[nodiscard]] PoolId get_pool_id() const { return pool_id_; }
   [[nodiscard]] const std::string& get_name() const { return layout_.name(); }
   [[nodiscard]] std::vector<uint64_t> list_first_blocks_of_shards() const;
-  // Returns the servers on which a failed write has overwritten `block`, if a later request to its shard has succeeded.
-  // That write must not take effect any more, so these servers have no copy of the block.
-  [[nodiscard]] std::vector<const SimulatedServer*> list_holders_of_void_writes(uint64_t block) const;
   // The size at construction.
   [[nodiscard]] uint64_t get_block_count() const { return map_.get_size_bytes() / kBlockBytes; }
   [[nodiscard]] client::ShardRange map_block(uint64_t block) const { return map_.map_stripe({block, block + 1}); }
@@ -54,7 +51,6 @@ class CheckedVolume {
   Task<Status> run_write(client::Volume& volume, HistoryOperation operation);
   // Returns the version that holds `write` from `sector` to the end of its block, or zero without a quorum.
   [[nodiscard]] Version find_quorum_version(const HistoryOperation& write, uint64_t sector) const;
-  [[nodiscard]] Version find_highest_version(const SimulatedServer& server, uint64_t block) const;
   [[nodiscard]] bool was_block_stored(uint64_t block, int64_t time) const;
   [[nodiscard]] bool is_zeroing_of_empty_block(const HistoryOperation& write, uint64_t sector) const;
   void record_operation(HistoryOperation operation);

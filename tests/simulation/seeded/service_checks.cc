@@ -27,7 +27,6 @@ void check_required_read(RunContext& context, SimulatedGateway& gateway, Checked
   const VolumeId volume_id{std::ranges::find(volumes, volume.get_name(), &proto::VolumeLayout::name)->volume_id()};
   std::vector<const SimulatedServer*> damaged_servers = list_servers_with_lost_block(
       context, gateway, {pool_id, shard_index, volume_id, volume.map_block(block).blocks.begin});
-  std::ranges::copy(volume.list_holders_of_void_writes(block), std::back_inserter(damaged_servers));
   // A config that was already proposed may have changed the members.
   if (!must_serve_reads(context, gateway, pool_id, shard_index, damaged_servers)) return;
   log_cluster_state(context);

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "unit/store/store_harness.h"
 
 namespace fedpool::store {
@@ -115,6 +117,89 @@ TEST_F(UndoLogTest, FullDeviceAcceptsOverwritesWithoutAWatermark) {
   }
   ASSERT_OK(write_reversibly(make_zero_write(kAllBlocks, {4, 1})));
   EXPECT_OK(fill_blocks(block_count, {5, 1}));
+}
+
+// Concurrent writes and trims in any order of versions, with crashes.
+class UndoLogCrashTest : public testing::TestWithParam<uint64_t>, protected StoreHarness {
+ protected:
+  UndoLogCrashTest() : StoreHarness(GetParam() % 2 == 0 ? 8 * kMiB : 24 * kMiB, GetParam()) {}
+  ~UndoLogCrashTest() override { tasks.cancel_all(); }
+
+  void open_store() { ASSERT_OK(open({.memory_limit_bytes = GetParam() % 3 == 0 ? 1U : 0U})); }
+  uint64_t draw_below(uint64_t limit) { return simulation.get_random().draw_below(limit); }
+  Version draw_recent_version() { return {3, sequence_ - draw_below(20)}; }
+
+  Task<> run_write() {
+    const bool is_trim = draw_below(10) == 0;
+    const uint64_t long_count = is_trim ? stored_versions.size() / 2 : kMaxTransferBlocks;
+    const uint64_t begin = draw_below(draw_below(3) == 0 ? 16 : stored_versions.size());
+    const BlockRange blocks{
+        begin, std::min(stored_versions.size(), begin + 1 + draw_below(draw_below(60) == 0 ? long_count : 4))};
+    sequence_ += 2;
+    // The parity of a sequence tells whether its blocks are zeros.
+    Version version = draw_below(5) == 0 ? draw_recent_version() : Version{3, sequence_};
+    version.sequence = version.sequence / 2 * 2 + (is_trim ? 1 : 0);
+    BlockWrite block_write = is_trim ? make_zero_write(blocks, version) : make_write(blocks, version);
+    block_write.is_reversible = draw_below(10) != 0;
+    block_write.watermark = {3, sequence_ - 20 - draw_below(20)};
+    const Status status = co_await store->write_blocks(block_write);
+    EXPECT_OK(status);
+    for (uint64_t block = blocks.begin; block < blocks.end; ++block) stored_versions[block].insert(version);
+  }
+
+  // A block may keep a skipped version, but must not fall below a stored one that is not skipped.
+  void check_prior_blocks() {
+    const Version first_skipped = draw_recent_version();
+    for (uint64_t begin = 0; begin < stored_versions.size(); begin += 64) {
+      const BlockRange blocks{begin, std::min(begin + 64, stored_versions.size())};
+      const Result<BlockData> prior =
+          simulation.run_task(store->read_prior_blocks(kObject, blocks, skip_from(first_skipped)));
+      ASSERT_OK(prior);
+      skipped_count += prior->extents == list_extents(kObject, blocks) ? 0 : 1;
+      uint64_t block = begin;
+      for (const Extent& extent : prior->extents) {
+        ASSERT_EQ(extent.blocks.begin, block);
+        ASSERT_EQ(extent.is_zero, extent.version.sequence % 2 == 1);
+        ASSERT_TRUE(extent.is_zero || to_text(prior->data)
+                                          .substr((block - begin) * kBlockBytes)
+                                          .starts_with(to_text(make_data(kObject, extent.blocks, extent.version))));
+        for (; block < extent.blocks.end; ++block) {
+          ASSERT_GE(extent.version, *std::prev(stored_versions[block].lower_bound(first_skipped)));
+        }
+      }
+      ASSERT_EQ(block, blocks.end);
+    }
+  }
+
+  std::vector<std::set<Version>> stored_versions;  // By block index.
+  uint64_t skipped_count = 0;
+
+ private:
+  uint64_t sequence_ = 100;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, UndoLogCrashTest, testing::Range<uint64_t>(1, 301));
+
+TEST_P(UndoLogCrashTest, RetainsEveryPriorVersionAndLeaksNoBlock) {
+  open_store();
+  const uint64_t capacity_blocks = store->get_capacity_bytes() / kBlockBytes;
+  stored_versions.assign(capacity_blocks * std::array{50, 80, 90, 98, 100}.at(GetParam() % 5) / 100, {{3, 2}});
+  ASSERT_OK(fill_blocks(stored_versions.size(), {3, 2}));
+  for (int round = 0; round < 6; ++round) {
+    for (uint64_t count = draw_below(1000); count > 0; --count) {
+      tasks.spawn(run_write());
+      simulation.advance_time(simulation.draw_duration(0s, 1ms));
+    }
+    if (round % 2 == 0) {
+      ASSERT_TRUE(simulation.wait_until([&] { return tasks.is_empty(); }, 10s));
+      simulation.advance_time(simulation.draw_duration(0s, 5s));
+      ASSERT_NO_FATAL_FAILURE(check_prior_blocks());
+    }
+    crash();
+    ASSERT_NO_FATAL_FAILURE(open_store());
+    ASSERT_NO_FATAL_FAILURE(check_prior_blocks());
+  }
+  EXPECT_GT(skipped_count, 0);
+  EXPECT_OK(fill_blocks(capacity_blocks, {4, 2}));
 }
 
 }  // namespace

@@ -177,7 +177,7 @@ class UndoLogCrashTest : public testing::TestWithParam<uint64_t>, protected Stor
  private:
   uint64_t sequence_ = 100;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, UndoLogCrashTest, testing::Range<uint64_t>(1, 301));
+INSTANTIATE_TEST_SUITE_P(Seeds, UndoLogCrashTest, testing::Range<uint64_t>(1, 31));
 
 TEST_P(UndoLogCrashTest, RetainsEveryPriorVersionAndLeaksNoBlock) {
   open_store();

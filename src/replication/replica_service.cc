@@ -67,6 +67,10 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   explicit ReplicaService(MemberContext context) : context_(std::move(context)) {
     context_.get_standby_space = [this] { return get_standby_space(); };
     context_.endpoint.set_frame_handler(this);
+    context_.store.set_aborted_version_finder([this](store::ObjectId object_id) {
+      const MemberPtr member = find_member(object_id.grant_id);
+      return member ? member->get_view(object_id.volume_id).find_last_skipped_version() : Version{};
+    });
     serve_method<proto::FenceRequest>(serve_relay_request<proto::FenceRequest, serve_fence>);
     serve_method<proto::TurnRequest>(serve_turn);
     serve_method<proto::SealRequest>(serve_seal);
@@ -80,7 +84,10 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     tasks_.spawn(check_standbys());
   }
 
-  ~ReplicaService() override { context_.endpoint.set_frame_handler(nullptr); }
+  ~ReplicaService() override {
+    context_.endpoint.set_frame_handler(nullptr);
+    context_.store.set_aborted_version_finder(nullptr);
+  }
 
   void add_replica(PoolId pool_id, GrantId grant_id, uint64_t /*capacity_bytes*/) override {
     Entry& entry = entries_[grant_id];

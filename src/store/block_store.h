@@ -54,6 +54,8 @@ enum class WriteVisibility : uint8_t {
   kAborted,  // The same, but if the write is irreversible, the block's present version counts.
 };
 using WriteFilter = std::function<WriteVisibility(Version version, uint64_t block_index)>;
+// Returns the highest version of an object that is known to be aborted, or zero.
+using AbortedVersionFinder = std::function<Version(ObjectId)>;
 
 struct BlockData {
   ExtentList extents;        // The written parts of the range.
@@ -104,8 +106,10 @@ class BlockStore {
   virtual Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks, WriteFilter filter) = 0;
   virtual Task<Result<BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks, WriteFilter filter) = 0;
   // Makes `versions` irreversible with a later commit, which frees what they have replaced. A discard releases its
-  // versions too. Retained blocks do not count as used: a store without other space releases whole objects.
+  // versions too. Retained blocks do not count as used: a store without other space releases them.
   virtual void release_versions(ObjectId object_id, VersionRange versions) = 0;
+  // Such a store releases the versions up to the result of `finder` last. `finder` may be null.
+  virtual void set_aborted_version_finder(AbortedVersionFinder finder) = 0;
 
   // Returns the blocks with a version of at most `through` to the never-written state; kMaxVersion deletes the object.
   // Is ordered after the writes that started earlier. Durable on return; succeeds on a full device.

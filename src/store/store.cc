@@ -78,6 +78,10 @@ class DeviceStore final : public Store {
                                                     std::move(filter));
   }
 
+  void set_aborted_version_finder(AbortedVersionFinder finder) override {
+    pipeline_.set_aborted_version_finder(std::move(finder));
+  }
+
   void release_versions(ObjectId object_id, VersionRange versions) override {
     pipeline_.defer_release({object_id, versions});
   }

@@ -457,18 +457,22 @@ StoredExtentList BlockIndex::list_prior_extents(ObjectRange range, const WriteFi
   return get_object(range.object_id).undo_log.skip_writes(range.blocks, list_extents(range), filter);
 }
 
-std::vector<ObjectId> BlockIndex::list_largest_undo_logs(size_t max_count) const {
+std::vector<ReleaseRecord> BlockIndex::plan_releases(size_t max_count,
+                                                     absl::FunctionRef<Version(ObjectId)> find_last_kept) const {
   if (undo_bytes_ == 0) return {};
-  std::vector<std::pair<uint64_t, ObjectId>> logs;
+  std::vector<std::tuple<uint64_t, ObjectId, VersionRange>> logs;
   for (const auto& [object_id, object] : objects_) {
+    if (object->undo_log.get_entries().empty()) continue;
+    const VersionRange versions{.after = find_last_kept(object_id)};
     uint64_t size = 0;
-    for (const UndoEntry& entry : object->undo_log.get_entries()) size += 1 + entry.count_data_blocks();
-    if (size > 0) logs.emplace_back(size, object_id);
+    for (const UndoEntry& entry : object->undo_log.get_entries(versions)) size += 1 + entry.count_data_blocks();
+    if (size > 0) logs.emplace_back(size, object_id, versions);
   }
-  std::vector<ObjectId> object_ids(std::min(max_count, logs.size()));
-  std::ranges::partial_sort(logs, logs.begin() + std::ssize(object_ids), std::greater());
-  for (size_t index = 0; index < object_ids.size(); ++index) object_ids[index] = logs[index].second;
-  return object_ids;
+  const size_t count = std::min(max_count, logs.size());
+  std::ranges::partial_sort(logs, logs.begin() + static_cast<ptrdiff_t>(count), std::greater());
+  std::vector<ReleaseRecord> records;
+  for (const auto& [size, object_id, versions] : std::span(logs).first(count)) records.push_back({object_id, versions});
+  return records;
 }
 
 std::optional<ObjectRange> BlockIndex::find_next_leaf(IndexCursor cursor) const {

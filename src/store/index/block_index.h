@@ -89,8 +89,9 @@ class BlockIndex {
   [[nodiscard]] StoredExtentList list_extents(ObjectRange range) const;
   // The same without some reversible writes. Requires PageLoader::load_prior_range().
   [[nodiscard]] StoredExtentList list_prior_extents(ObjectRange range, const WriteFilter& filter) const;
-  // Returns the objects of at most `max_count` nonempty undo logs.
-  [[nodiscard]] std::vector<ObjectId> list_largest_undo_logs(size_t max_count) const;
+  // Returns the `max_count` releases at most that free the most. Each keeps the versions through `find_last_kept`.
+  [[nodiscard]] std::vector<ReleaseRecord> plan_releases(size_t max_count,
+                                                         absl::FunctionRef<Version(ObjectId)> find_last_kept) const;
   // Returns the remainder of the leaf at or after `cursor`, or nullopt at the end of the index.
   [[nodiscard]] std::optional<ObjectRange> find_next_leaf(IndexCursor cursor) const;
   // Returns a leaf with about the most recent bytes, and at least `min_recent_bytes`, for which `is_eligible` is true.

@@ -87,10 +87,11 @@ void CommitPipeline::defer_release(const ReleaseRecord& record) {
 
 bool CommitPipeline::release_largest_undo_logs(size_t max_count) {
   if (!deferred_releases_.empty()) return true;
-  for (const ObjectId object_id : state_.index.list_largest_undo_logs(max_count)) {
-    FEDPOOL_COVER("store.undo_log_released_for_space");
-    deferred_releases_.push_back({object_id});
+  if (find_aborted_version_) deferred_releases_ = state_.index.plan_releases(max_count, find_aborted_version_);
+  if (deferred_releases_.empty()) {
+    deferred_releases_ = state_.index.plan_releases(max_count, [](ObjectId) { return Version{}; });
   }
+  if (!deferred_releases_.empty()) FEDPOOL_COVER("store.undo_log_released_for_space");
   return !deferred_releases_.empty();
 }
 

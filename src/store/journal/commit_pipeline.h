@@ -29,6 +29,7 @@ class CommitPipeline {
   Task<Status> submit_change(JournalRecord record, Buffer data = {}, bool needs_confirmation = false);
   // Adds `record` to a later commit, at the latest to the next confirmation.
   void defer_release(const ReleaseRecord& record);
+  void set_aborted_version_finder(AbortedVersionFinder finder) { find_aborted_version_ = std::move(finder); }
   [[nodiscard]] uint64_t get_max_record_bytes() const { return journal_.get_capacity_bytes(); }
   void mirror_position(uint64_t* mirror) { position_mirror_ = mirror; }
 
@@ -101,6 +102,7 @@ class CommitPipeline {
   // These never wait for the other changes, which may wait for them.
   std::deque<Change> maintenance_changes_;
   std::vector<ReleaseRecord> deferred_releases_;
+  AbortedVersionFinder find_aborted_version_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;
   std::deque<AppliedChange> applied_changes_;  // They finish in order.

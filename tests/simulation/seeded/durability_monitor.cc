@@ -93,6 +93,9 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const override {
     return store_.list_reversible_writes(object_id);
   }
+  void set_aborted_version_finder(store::AbortedVersionFinder finder) override {
+    store_.set_aborted_version_finder(std::move(finder));
+  }
   void release_versions(ObjectId object_id, VersionRange versions) override {
     store_.release_versions(object_id, versions);
   }

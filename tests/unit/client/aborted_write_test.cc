@@ -178,6 +178,25 @@ TEST_F(AbortedWrite, LongTrimLeavesEveryBlock) {
   for (uint64_t block = kBlock; block <= kBlockCount; block += 93) ASSERT_EQ(read_block(reader, block), 2);
 }
 
+TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
+  store_aborted_write(2);
+  commit_config(replication::begin_move(config, make_members({0})));
+  converge_shard();
+  // Another grant fills the device, and retains one block in each of many volumes.
+  store::Store& store = *servers[0].instance->store;
+  const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 7));
+  const auto write_filler = [&](uint32_t index, Version version) {
+    store::BlockWrite write{
+        {GrantId{}, VolumeId{index % 100}}, {index, index + 1}, version, data, compute_block_checksums(data)};
+    write.is_reversible = version.sequence > 1;
+    return simulation.run_task(store.write_blocks(write));
+  };
+  for (uint32_t index = 0; write_filler(index, {1, 1}).ok(); ++index) continue;
+  ASSERT_EQ(store.get_used_bytes(), store.get_capacity_bytes());
+  for (uint32_t index = 0; index < 100; ++index) ASSERT_OK(write_filler(index, {1, 2}));
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
+}
+
 TEST_F(AbortedWrite, MembersReleaseTheirVersionsOnceTheSealsAreDropped) {
   store_aborted_write(3);
   Gateway& gateway = add_gateway();

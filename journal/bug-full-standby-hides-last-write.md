@@ -1,4 +1,4 @@
-# A full standby makes a volume's last acknowledged write unreadable (open)
+# A full standby made a volume's last acknowledged write unreadable
 
 **Found by** an independent tester.
 
@@ -10,7 +10,12 @@ standby acknowledge a write, another volume fills the standby, and the gateway r
 although a write quorum reports it. The standby refuses that, so the block is
 [deferred](bug-full-replica-blocks-reads.md), and each read needs the same rewrite.
 
-**Not fixed, and not attempted.** Skipping the rewrite changes which versions a seal must keep valid when a member is
-absent. A mistake there voids an acknowledged write or revives a failed one, and there was no time to verify it.
+**Fix.** A full standby accepts a write if it already stores data in all of its blocks, as a full replica does. That takes no
+further space.
 
-**Test.** The script, as an expected failure.
+**Wrong guess.** We first looked for a way to skip the rewrite. A seal cannot keep a version valid in only some of its blocks,
+and the absent member may have other blocks of the same write.
+
+**Cost.** One index lookup per write that a full standby would refuse.
+
+**Tests.** `SettlementTest.FullStandbyAcceptsTheRewriteOfTheLastWrite`, `full_standby_hides_last_write.py`.

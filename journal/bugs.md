@@ -49,7 +49,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A failed growth of a local fleet is saved](bug-failed-cluster-up-keeps-flags.md)
 - [Failed starts erased the evidence of an intact disk](bug-failed-starts-defeat-confirmation.md)
 - [A restart trusted cached writes that had never reached the disk](bug-failed-sync-trusted-after-restart.md)
-- [A failed write hides a block, or takes effect late](bug-failed-write-hides-block.md)
+- [A failed write hid a block, or took effect late](bug-failed-write-hides-block.md)
 - [Failed writes returned after a cancelled reduction of the copy count](bug-failed-write-returns-after-cancelled-reduction.md)
 - [A failed write replaced an acknowledged one after restarts](bug-failed-write-returns-after-restart.md)
 - [A failed write returned although an absent member had the previous contents](bug-failed-write-returns-with-two-copies.md)
@@ -58,7 +58,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A full metadata map hid a rollback](bug-full-metadata-hides-rollback.md)
 - [One refused write made a shard with a full replica unreadable](bug-full-replica-blocks-reads.md)
 - [A full standby made a two-copy shard unreadable](bug-full-standby-blocks-reads.md)
-- [A full standby makes a volume's last acknowledged write unreadable (open)](bug-full-standby-hides-last-write.md)
+- [A full standby made a volume's last acknowledged write unreadable](bug-full-standby-hides-last-write.md)
 - [A gateway can forge a shard config](bug-gateway-forges-shard-config.md)
 - [A revocation misses a credential that only silent servers know](bug-gateway-revoke-misses-newer-credential.md)
 - [A subtable of [gateway] is ignored](bug-gateway-subtable-ignored.md)

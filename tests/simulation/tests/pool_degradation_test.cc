@@ -150,8 +150,17 @@ class LostQuorum : public testing::Test {
     cluster_.advance_time(5s);
   }
 
-  // Servers in as many racks as the pool has copies may have moved a shard among themselves, and taken writes.
   void remove_and_accept_loss(const std::set<std::string>& names) {
+    remove_and_accept_loss(names, cluster_.get_pool_layout(pool_id_));
+  }
+
+  // Servers in as many racks as the pool has copies may have moved a shard of `layout` among themselves, and taken
+  // writes, if they include a majority of its replicas. Otherwise the pool must recover without accept_loss().
+  void remove_and_accept_loss(const std::set<std::string>& names, const proto::PoolLayout& layout) {
+    const auto is_removed = [&](const proto::ShardMember& member) { return names.contains(member.server().name()); };
+    const bool has_lost_majority = std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& shard) {
+      return 2 * std::ranges::count_if(shard.replicas(), is_removed) > shard.replicas_size();
+    });
     remove_servers(cluster_, names);
     std::set<std::string> racks;
     for (const std::string& name : names) racks.insert(cluster_.get_server(name).get_rack());
@@ -159,7 +168,7 @@ class LostQuorum : public testing::Test {
       return testing::Value(cluster_.get_pool_status(pool_id_).reasons(),
                             testing::Contains(testing::HasSubstr("accept-loss")));
     };
-    if (racks.size() >= 5 && cluster_.wait_until(reports_loss, 2min, 1s))
+    if (has_lost_majority && racks.size() >= 5 && cluster_.wait_until(reports_loss, 2min, 1s))
       EXPECT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
   }
 
@@ -255,7 +264,7 @@ TEST_F(LostQuorum, RebuiltGroupAdoptsWhatItsOnlySurvivorMissed) {
   for (const proto::ServerRef& voter : later_layout.voters()) victims.insert(voter.name());
   for (const std::string& name : victims) cluster_.get_server(name).pause();
   survivor.start();
-  remove_and_accept_loss(victims);
+  remove_and_accept_loss(victims, later_layout);
   ASSERT_OK(cluster_.verify_final_state());
   EXPECT_EQ(cluster_.get_pool_status(pool_id_).volumes_size(), 2);
   EXPECT_OK(cluster_.run_task(tenant.verify_all_blocks(cluster_.add_gateway())));

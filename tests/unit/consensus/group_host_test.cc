@@ -470,6 +470,18 @@ TEST_F(GroupHostTest, MonitorReportsANewDiskAtANewAddress) {
   EXPECT_TRUE(simulation.wait_until([&] { return watch->get_state().is_replaced; }, 60s));
 }
 
+TEST_F(GroupHostTest, MonitorReportsNoReplacementByAServerWithTheSameNameInAnotherRack) {
+  add_servers(3, 3);
+  const auto watch = servers[0].monitor->watch_peer(servers[1].reference, {});
+  servers[1].crash_process();
+  servers[1].metadata.restore_entries({});
+  servers[1].reference.set_server_id(99);
+  servers[1].reference.set_address("server-1:2");
+  servers[1].reference.set_rack(servers[2].reference.rack());
+  start_server(servers[1]);
+  EXPECT_FALSE(simulation.wait_until([&] { return watch->get_state().is_replaced; }, 60s));
+}
+
 TEST_F(GroupHostTest, MonitorReportsSilenceAndNewIncarnation) {
   add_servers(2, 2);
   int change_count = 0;

@@ -24,4 +24,10 @@ inline bool is_same_ref(const proto::ServerRef& left, const proto::ServerRef& ri
          left.address() == right.address();
 }
 
+// If false, the shared memory of the other host may still vouch for a copy of the disk.
+inline bool has_same_address_and_host(const proto::ServerRef& left, const proto::ServerRef& right) {
+  return left.address() == right.address() &&
+         (left.host_id() == right.host_id() || left.host_id() == 0 || right.host_id() == 0);
+}
+
 }  // namespace fedpool

@@ -1,7 +1,9 @@
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <thread>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "base/quantity.h"
 #include "base/task_scope.h"
@@ -17,6 +19,14 @@
 
 namespace fedpool::cli {
 namespace {
+
+// Containers often lack a machine identifier, and cloned images share one.
+uint32_t compute_host_id() {
+  utsname system{};
+  uname(&system);
+  const std::string identity = read_small_file("/etc/machine-id").value_or("") + system.nodename;
+  return std::max(1U, compute_crc32c(to_bytes(identity)));
+}
 
 constexpr Duration kSlowdownPollInterval = 250ms;
 constexpr Duration kDevicePollInterval = 250ms;
@@ -130,18 +140,18 @@ Status run_server(const Arguments& given_arguments) {
     scope.spawn(follow_slowdown_file(runtime, emulated_device, *profile, arguments.get_text("--slowdown-file")));
   }
   std::error_code path_error;
-  const server::ServerOptions options{
-      .name = get_server_name(arguments),
-      .rack = arguments.get_text("--rack"),
-      .listen_address = arguments.get_text("--listen"),
-      .advertised_address = *advertised_address,
-      .join_addresses = arguments.get_items("--join"),
-      .secret = endpoint_options->secret,
-      .profile = *profile,
-      .memory_limit_bytes = arguments.get_number("--memory-limit"),
-      .encrypts_local_links = endpoint_options->encrypts_local_links,
-      .uses_unix_links = endpoint_options->uses_unix_links,
-      .device_path = std::filesystem::canonical(get_device_path(arguments), path_error)};
+  const server::ServerOptions options{.name = get_server_name(arguments),
+                                      .rack = arguments.get_text("--rack"),
+                                      .listen_address = arguments.get_text("--listen"),
+                                      .advertised_address = *advertised_address,
+                                      .join_addresses = arguments.get_items("--join"),
+                                      .secret = endpoint_options->secret,
+                                      .profile = *profile,
+                                      .memory_limit_bytes = arguments.get_number("--memory-limit"),
+                                      .encrypts_local_links = endpoint_options->encrypts_local_links,
+                                      .uses_unix_links = endpoint_options->uses_unix_links,
+                                      .device_path = std::filesystem::canonical(get_device_path(arguments), path_error),
+                                      .host_id = compute_host_id()};
   return runtime.run(
       serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, std::move(termination)));
 }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/server_ref.h"
 #include "base/test_hooks.h"
 #include "replication/member_identity.h"
 
@@ -49,7 +50,7 @@ bool FenceMemory::may_resume(const proto::ShardMember& member) const {
 
 // At another address, this process may run on a clone of the disk, beside the original.
 bool FenceMemory::may_resume_after_reboot(const proto::ShardMember& member) const {
-  return (member.server().address() == server_.address() || has_writes_of(member)) &&
+  return (has_same_address_and_host(member.server(), server_) || has_writes_of(member)) &&
          member.disk_state() != proto::ShardMember::REMOVED && !is_suspended(member) && !evidence_.is_rolled_back();
 }
 

@@ -69,7 +69,7 @@ bool lacks_mirrored_commit(const HostMemory& memory, const proto::DiskHistory& h
 }  // namespace
 
 Task<> DiskWitness::start(Runtime& runtime, store::Store& store, std::string device_path, Address address,
-                          Incarnation incarnation) {
+                          uint32_t host_id, Incarnation incarnation) {
   const uint64_t server_id = to_number(store.get_server_id());
   memory_key_ = server_id ^ uint64_t { compute_crc32c(to_bytes(device_path)) } << 32;
   memory_ = runtime.open_host_memory(memory_key_);
@@ -98,7 +98,7 @@ Task<> DiskWitness::start(Runtime& runtime, store::Store& store, std::string dev
   memory[kIncarnationIndex] = is_continued ? previous.incarnations(0) : 0;
 
   history_.add_incarnations(to_number(incarnation));
-  history_.add_address_checksums(compute_crc32c(to_bytes(address)));
+  history_.add_address_checksums(compute_crc32c(to_bytes(address)) ^ host_id);
   history_.MergeFrom(previous);
   history_.set_continued_count(is_continued ? std::min<uint32_t>(previous.continued_count() + 1, kMaxHistoryLength)
                                             : 1);

@@ -13,11 +13,11 @@ namespace fedpool::server {
 class DiskWitness {
  public:
   // Call before any other change of `store`, which must not commit after this object is destroyed.
-  Task<> start(Runtime& runtime, store::Store& store, std::string device_path, Address address,
+  Task<> start(Runtime& runtime, store::Store& store, std::string device_path, Address address, uint32_t host_id,
                Incarnation incarnation);
 
-  // Extends the evidence to every incarnation that has run on the disk at the present address, on the operator's word.
-  // Fails with kFailedPrecondition if start() found that the disk lacks a commit.
+  // Extends the evidence to every incarnation that has run on the disk at the present address and host, on the
+  // operator's word. Fails with kFailedPrecondition if start() found that the disk lacks a commit.
   Status confirm_disk();
 
   // The reference stays valid, and follows confirm_disk().

@@ -79,11 +79,13 @@ class StorageServer final : public Server {
     is_first_start_ = store_->list_metadata("").empty();
     // A start that cannot listen must not enter the history. This also waits for the exit of a predecessor.
     FEDPOOL_CO_RETURN_IF_ERROR(runtime_.get_network().listen(options_.listen_address, [](auto&&...) {}).status());
-    co_await witness_.start(runtime_, *store_, options_.device_path, options_.advertised_address, incarnation_);
+    co_await witness_.start(runtime_, *store_, options_.device_path, options_.advertised_address, options_.host_id,
+                            incarnation_);
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
     ref_.set_rack(options_.rack);
     ref_.set_address(options_.advertised_address);
+    ref_.set_host_id(options_.host_id);
     // There is no suspension point from here on, so no peer sees a server with only some of its methods.
     FEDPOOL_CO_RETURN_IF_ERROR(start_data_plane());
     co_return start_control_plane();

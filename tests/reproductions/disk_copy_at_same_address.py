@@ -27,10 +27,10 @@ class TwoHostFleet(RelocatingFleet):
         return {"preexec_fn": mount_private_shared_memory} if name in self.data_directories else {}
 
 
-def main():
+def main(fleet_class=TwoHostFleet):
     # Both hosts need the disks, so they cannot be in /dev/shm.
     os.environ.setdefault("DISK_ROOT", "/var/tmp")
-    fleet = TwoHostFleet(rack_count=8, servers_per_rack=1, capacity="8GiB")
+    fleet = fleet_class(rack_count=8, servers_per_rack=1, capacity="8GiB")
     fleet.create_pool("p", 32, iops=100, copies=2)
     handle = connect_volume(fleet.start_gateway("g0"), "p")
     offsets = range(0, 32 * MIB, MIB)
@@ -71,4 +71,5 @@ def main():
     return set(final_results) == {"ok"} and not {"previous_value", "wrong_data"} & set(early_results)
 
 
-run_main(main)
+if __name__ == "__main__":
+    run_main(main)

@@ -72,7 +72,8 @@ struct Problem {
     if (!lost_servers.empty()) clauses.push_back(format_names(lost_servers) + " removed or without the data");
     if (!restarted_servers.empty()) clauses.push_back(format_names(restarted_servers) + " not yet readmitted");
     if (!suspended_servers.empty()) {
-      clauses.push_back(format_names(suspended_servers) + " rebooted at a new address, which may be a clone");
+      clauses.push_back(format_names(suspended_servers) +
+                        " rebooted at a new address or on another host, which may be a clone");
     }
     if (has_shared_rack) clauses.emplace_back("replicas share a rack since a server changed its rack");
     if (clauses.empty()) return lacks_replicas ? "the target needs more replicas" : fallback;
@@ -88,7 +89,8 @@ struct Problem {
   [[nodiscard]] std::string describe_quorum_remedy() const {
     if (silent_servers.empty() && lost_servers.empty()) return "";
     if (!restarted_servers.empty()) return fmt::format("; if this lasts, {}", kConfirmationRemedy);
-    if (!suspended_servers.empty()) return "; restore the servers, or start the rebooted one at its former address";
+    if (!suspended_servers.empty())
+      return "; restore the servers, or start the rebooted one at its former address and host";
     return "; restore the servers, or declare them permanently gone with `fedpool server remove`";
   }
 };

@@ -61,7 +61,7 @@ bool awaits_confirmation(const CollectedLayout& collected, const proto::ShardMem
   if (report == collected.reports.end()) return false;
   const proto::DiskEvidence& evidence = report->second.disk_evidence();
   return !evidence.is_confirmed() && !evidence.is_rolled_back() &&
-         report->second.server().address() == member.server().address();
+         has_same_address_and_host(report->second.server(), member.server());
 }
 
 void add_outage(proto::PoolStatus& status, proto::PoolState state, const Outage& outage, std::string_view effect) {

@@ -4,6 +4,7 @@
 
 #include "base/disk_evidence.h"
 #include "base/quantity.h"
+#include "base/server_ref.h"
 #include "base/test_hooks.h"
 #include "pool/reconciler/shard_rules.h"
 #include "replication/member_identity.h"
@@ -27,7 +28,7 @@ bool has_writes_of(const MemberView& view, const proto::ShardMember& member) {
 
 // Whether the process of `view` may run on a copy of the disk, while the original runs at the address of `member`.
 bool may_be_clone(const MemberView& view, const proto::ShardMember& member) {
-  return view.peer.server.address() != member.server().address() &&
+  return !has_same_address_and_host(view.peer.server, member.server()) &&
          view.peer.incarnation != Incarnation{member.incarnation()} && !has_writes_of(view, member);
 }
 

@@ -169,6 +169,20 @@ TEST_F(TwoCopies, CopyThatCannotRecordItselfOnTheHostDoesNotResume) {
   EXPECT_NE(read_value(1), 1);
 }
 
+TEST_F(TwoCopies, CopyThatTakesTheAddressOnAnotherHostDoesNotResume) {
+  replicas_[0]->get_options().host_id = 1;
+  restart_at_path(*replicas_[0], "");
+  ASSERT_TRUE(wait_for_convergence());
+  stop_voters_outside_the_shard(3);
+  replicas_[0]->get_options().host_id = 2;
+  reboot_server(*replicas_[0]);
+  cluster_.advance_time(20s);
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  cluster_.advance_time(20s);
+  standby_->crash();
+  EXPECT_FALSE(write_value(2).ok());
+}
+
 TEST_F(TwoCopies, RebootedReplicaResumesWithoutAnyRequest) {
   stop_voters_outside_the_shard(3);
   reboot_server(*replicas_[0]);
@@ -207,6 +221,21 @@ TEST_F(ThreeCopies, DetectsACloneThatIsAdmittedAtOnce) {
   start_clone_behind_partition();
   ASSERT_OK(write_value(2));
   EXPECT_EQ(read_value(1), 1);
+}
+
+TEST_F(ThreeCopies, CopyThatTakesTheAddressOnAnotherHostWaitsForTheOtherReplicas) {
+  replicas_[0]->get_options().host_id = 1;
+  restart_at_path(*replicas_[0], "");
+  ASSERT_TRUE(wait_for_convergence());
+  replicas_[1]->crash();
+  replicas_[0]->get_options().host_id = 2;
+  reboot_server(*replicas_[0]);
+  cluster_.advance_time(10s);
+  EXPECT_FALSE(write_value(2).ok());
+  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), Contains(HasSubstr("on another host")));
+  start_server(*replicas_[1]);
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_OK(write_value(3));
 }
 
 TEST_F(ThreeCopies, AllServersRebootAtNewAddresses) {

@@ -4,7 +4,17 @@ import os
 import sys
 import time
 
-from history_support import BLOCK_SIZE, READ, WRITE, Fleet, NbdClient, decode_block, get_socket_path, make_block
+from history_support import (
+    BLOCK_SIZE,
+    READ,
+    WRITE,
+    Fleet,
+    NbdClient,
+    decode_block,
+    get_socket_path,
+    make_block,
+    wait_until,
+)
 
 ACKNOWLEDGED_WRITE, FAILED_WRITE = 1, 2
 
@@ -15,10 +25,11 @@ def read_block(gateway):
     return os.strerror(error) if error else decode_block(0, 0, data)
 
 
-def create_void_version():
+def create_void_version(sealing_binary=None):
     """Returns (fleet, [C, S]) for replicas A, B and C and the standby S. Only A, B and the unused gateway g2 run.
 
     FAILED_WRITE has reached only A, or with CONTROL=1 no server. A later read has returned ACKNOWLEDGED_WRITE.
+    The gateway of that read runs `sealing_binary`, if it is set.
     """
     fleet = Fleet(sys.argv[1], rack_count=4, servers_per_rack=1, gateway_count=3, capacity_mib=512)
     fleet.run_command("pool create p --capacity 1MiB --iops 100 --p99 100ms --copies 3", check=True)
@@ -40,6 +51,13 @@ def create_void_version():
     fleet.stop_processes(["g0"])
 
     fleet.start_servers([replica_b, replica_c])
+    if sealing_binary:
+        fleet.stop_processes(["g1"])
+        binary, fleet.binary = fleet.binary, sealing_binary
+        os.unlink(get_socket_path("g1"))
+        fleet.start_process("g1", "gateway", "run", "--nbd-socket", get_socket_path("g1"))
+        fleet.binary = binary
+        assert wait_until(lambda: os.path.exists(get_socket_path("g1")), 20), "gateway g1 has no socket"
     assert read_block("g1") == ACKNOWLEDGED_WRITE, "B and C did not return write 1"
     fleet.stop_processes(["g1", replica_c])
     fleet.start_servers([replica_a])

@@ -10,8 +10,10 @@ to keep the silent replica as a salvage source, which version 0.3.0 does not.
 
 **Fix.** A replica with corrupt blocks reports the synchronization of a move in `learned_number`, which only later
 managers read. A flag in the config was rejected, because an old manager can take over after the marker is stored. An
-old manager that takes over after the move has ended still releases the salvage source.
+old manager that takes over after the move has ended would release the salvage source, so its record has the highest
+`required_converged_number`, which that version waits for. That was checked by reading its source, not on real processes.
 
 **Cost.** Under a manager of version 0.3.0, such a move waits for the repair of the block or for the upgrade.
 
-**Tests.** `Corruption.MoveThatNeedsASalvageSourceIsNotReportedToAnOldManager`.
+**Tests.** `Corruption.MoveThatNeedsASalvageSourceIsNotReportedToAnOldManager`,
+`Reconciler.SalvageSourceIsRetainedByTheRuleOfVersion030`.

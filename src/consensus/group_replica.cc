@@ -367,8 +367,10 @@ store::MetadataUse GroupReplica::get_metadata_use(const RaftOutput& output) cons
 
 Task<> GroupReplica::flush_output(RaftOutput output) {
   if (output.hard_state) {
-    const Status status =
+    const bool is_sole_voter = list_voters(node_.get_log().get_config()).size() == 1;
+    Status status =
         co_await context_.metadata.commit_metadata_for(get_metadata_use(output), storage_.encode_output(output));
+    if (status.ok() && is_sole_voter) status = co_await context_.metadata.confirm_commits();
     iteration_timer_.post();
     if (!status.ok()) {
       log_warning("group {:016x}: cannot store the log: {}", to_number(group_id_), get_message(status));

@@ -14,5 +14,7 @@ Buffer make_lost_block_marker(store::ObjectId object_id, uint64_t block, Version
 
 // Fails with kDataLoss if `data`, which was read from `blocks` of the object, contains a marker.
 Status check_for_lost_blocks(store::ObjectId object_id, BlockRange blocks, const store::BlockData& data);
+// Whether `status`, which may come from a peer, is that failure. Any other block may become readable again.
+bool is_lost_block_error(const Status& status);
 
 }  // namespace fedpool::replication

@@ -36,7 +36,7 @@ class MemberAgent {
   [[nodiscard]] proto::DiskCondition get_disk_condition() const;
   // Whether the server has neither grants nor groups.
   [[nodiscard]] bool is_empty() const;
-  [[nodiscard]] bool is_drained() const { return context_.ledger.is_draining() && is_empty(); }
+  [[nodiscard]] bool is_drained() const;
   [[nodiscard]] std::optional<PoolId> find_pool_id(std::string_view pool_name) const;
   // Has no catalog if this server is no member of the pool.
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision) const {
@@ -54,6 +54,8 @@ class MemberAgent {
   Task<> release_grant(proto::Grant grant);
   bool describe_grant(proto::MovableGrant& listing) const;
   void prune_pools();
+  [[nodiscard]] bool has_undrained_grants() const;
+  void publish_drain() const;
   void complete_bid(proto::Bid& bid) const;
   void reclaim_resources(const proto::ReclaimRequest& reclaim);
   void shed_load(double excess_iops);

@@ -68,6 +68,7 @@ class PoolMember {
   // See proto::UpdateMemberRequest.
   [[nodiscard]] const proto::Resources& get_provisional() const { return provisional_; }
   [[nodiscard]] const std::string& get_pool_name() const { return pool_name_; }
+  [[nodiscard]] bool is_salvage_grant(GrantId grant_id) const { return salvage_grant_ids_.contains(grant_id); }
   [[nodiscard]] proto::DrainingPool get_drain_status() const;
 
  private:
@@ -84,6 +85,7 @@ class PoolMember {
   AgentContext& context_;
   PoolId pool_id_;
   std::set<GrantId> grant_ids_;
+  std::set<GrantId> salvage_grant_ids_;  // See proto::UpdateMemberRequest.
   ReportDelta report_delta_;
   std::string pool_name_;
   uint64_t catalog_revision_ = 0;

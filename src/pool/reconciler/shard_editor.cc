@@ -99,8 +99,10 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
 
 bool ShardEditor::is_retained(const proto::GrantRecord& record) const {
   if (is_salvage_source(get_shard(), context_.observations, record)) return true;
-  return get_config().converged_number() < record.required_converged_number() &&
-         !context_.observations.get_member(record).is_gone();
+  const bool awaits_convergence = record.required_converged_number() == kSalvageConvergedNumber
+                                      ? get_config().has_dropped_member()
+                                      : get_config().converged_number() < record.required_converged_number();
+  return awaits_convergence && !context_.observations.get_member(record).is_gone();
 }
 
 bool ShardEditor::has_write_quorum() const {
@@ -161,6 +163,8 @@ void ShardEditor::set_config(proto::ShardConfig config) {
       set_state(record, proto::GrantRecord::RELEASING);
       record.set_is_abandoned(!record.grant().is_standby() && context_.observations.get_member(record).is_silent());
       if (shard.config().has_dropped_member()) record.set_required_converged_number(shard.config().number());
+      if (is_salvage_source(shard, context_.observations, record))
+        record.set_required_converged_number(kSalvageConvergedNumber);
     }
   }
 }

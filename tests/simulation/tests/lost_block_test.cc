@@ -32,6 +32,15 @@ class LostBlock : public testing::Test {
     return copies;
   }
 
+  bool wait_until_drained(SimulatedServer& server) {
+    const auto is_drained = [&] {
+      const auto status = cluster.run_task(
+          cluster.get_admin_endpoint().call(server.get_options().listen_address, proto::GetDrainStatusRequest()));
+      return status.ok() && status->is_drained();
+    };
+    return cluster.wait_until(is_drained, 2min, 1s);
+  }
+
   void expect_lost_block() {
     EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE,
                                fmt::format("volume disk offset {} length 4096", kBlockIndex * kBlockBytes), 30s));
@@ -48,12 +57,76 @@ TEST_F(LostBlock, DrainEndsAndTheStatusNamesTheVolumeAndTheOffset) {
   const auto [server, offset] = find_copies().at(0);
   server->get_device().corrupt_bytes(offset, 1);
   ASSERT_OK(set_drain(cluster, *server));
-  const market::Ledger& ledger = server->get_instance()->get_ledger();
-  ASSERT_TRUE(cluster.wait_until([&] { return ledger.get_grants().empty(); }, 2min));
+  ASSERT_TRUE(wait_until_drained(*server));
   expect_lost_block();
 
   ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(3)));
   EXPECT_EQ(cluster.read_block(pool_id, kBlockIndex).value_or(Block()), make_block(3));
+  const market::Ledger& ledger = server->get_instance()->get_ledger();
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return cluster.is_pool_converged(pool_id) && ledger.get_grants().empty(); }, 1min));
+}
+
+TEST_F(LostBlock, DamageToTheLastWriteBeforeAPowerLossIsNoRollback) {
+  create_pool(1);
+  ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(3)));
+  cluster.advance_time(5s);
+  ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(2)));
+  const auto copies = find_copies();
+  for (const auto& [server, offset] : copies) server->get_device().corrupt_bytes(offset, 1);
+  reboot_server(*copies.at(0).first);
+  EXPECT_THAT(cluster.read_block(pool_id, kBlockIndex), has_error(absl::StatusCode::kDataLoss));
+}
+
+TEST_F(LostBlock, DrainedServerRepairsTheBlockWhenItsSectorRecovers) {
+  create_pool(1);
+  const auto [server, offset] = find_copies().at(0);
+  server->get_device().corrupt_bytes(offset, 1);
+  ASSERT_OK(set_drain(cluster, *server));
+  ASSERT_TRUE(wait_until_drained(*server));
+  expect_lost_block();
+
+  // A server that has only the marker is released.
+  const uint32_t shard_index = server->get_instance()->get_ledger().get_grants().begin()->second.shard_index();
+  SimulatedServer& successor = cluster.get_server(
+      cluster.get_pool_layout(pool_id).shards(static_cast<int>(shard_index)).replicas(0).server().name());
+  ASSERT_OK(set_drain(cluster, successor));
+  EXPECT_TRUE(cluster.wait_until([&] { return successor.get_instance()->get_ledger().get_grants().empty(); }, 2min));
+
+  DiskImage image = server->get_device().get_image();
+  image.write_bytes(offset, make_block(2));
+  server->get_device().restore_image(image);
+  cluster.advance_time(10s);
+  EXPECT_EQ(cluster.read_block(pool_id, kBlockIndex).value_or(Block()), make_block(2));
+  EXPECT_TRUE(server->get_instance()->get_ledger().get_grants().empty());
+}
+
+TEST_F(LostBlock, RepairEndsWithMoreLostBlocksThanAMemberPersists) {
+  constexpr uint64_t kBlockCount = 4096;
+  create_pool(2);
+  for (uint64_t index = 0; index < kBlockCount; ++index) ASSERT_OK(cluster.write_block(pool_id, index, make_block(2)));
+  for (uint64_t index = 0; index < kBlockCount; ++index) ASSERT_OK(cluster.read_block(pool_id, index));
+  const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+  ASSERT_GT(kBlockCount / layout.shards_size(), 300);
+  SimulatedServer& corrupt_server = cluster.get_server(layout.shards(0).replicas(0).server().name());
+  SimulatedServer& silent_server = cluster.get_server(layout.shards(0).replicas(1).server().name());
+  silent_server.crash();
+  for (const auto& [server, offset] : find_copies()) {
+    if (server == &corrupt_server) server->get_device().corrupt_bytes(offset, 1);
+  }
+  cluster.advance_time(20min);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).move_count(), 0);
+
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (&server != &silent_server) restart_server(server);
+  }
+  cluster.advance_time(1min);
+  silent_server.start();
+  cluster.advance_time(3min);
+  EXPECT_EQ(cluster.get_pool_layout(pool_id).shards(0).next_replicas_size(), 0);
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    ASSERT_EQ(cluster.read_block(pool_id, index).value_or(Block()), make_block(2)) << "index=" << index;
+  }
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min));
 }
 

@@ -85,12 +85,11 @@ void CommitPipeline::defer_release(const ReleaseRecord& record) {
   commit_timer_.post();
 }
 
-bool CommitPipeline::release_largest_undo_logs(size_t max_count) {
+bool CommitPipeline::release_largest_undo_logs(size_t max_count, bool keeps_aborted) {
   if (!deferred_releases_.empty()) return true;
-  if (find_aborted_version_) deferred_releases_ = state_.index.plan_releases(max_count, find_aborted_version_);
-  if (deferred_releases_.empty()) {
-    deferred_releases_ = state_.index.plan_releases(max_count, [](ObjectId) { return Version{}; });
-  }
+  deferred_releases_ = state_.index.plan_releases(max_count, [&](ObjectId object_id) {
+    return keeps_aborted && find_aborted_version_ ? find_aborted_version_(object_id) : Version{};
+  });
   if (!deferred_releases_.empty()) FEDPOOL_COVER("store.undo_log_released_for_space");
   return !deferred_releases_.empty();
 }
@@ -199,7 +198,9 @@ bool CommitPipeline::admit_change(Commit& commit) {
     const bool expects_free_blocks = commits_.size() > 1 || !commit.changes.empty() ||
                                      reclaimer_.has_deferred_frees() || !state_.index.get_garbage().empty() ||
                                      get_cache().get_home_count() > 0;
-    if (!expects_free_blocks) release_largest_undo_logs(1);
+    if (!expects_free_blocks && !release_largest_undo_logs(1, /*keeps_aborted=*/true)) {
+      release_largest_undo_logs(1, /*keeps_aborted=*/false);
+    }
     return false;
   }
 
@@ -217,8 +218,9 @@ bool CommitPipeline::handle_refusal(const Commit& commit, const Status& status) 
   if (absl::IsOutOfRange(status) && (maintenance_.shrink_index() || reclaimer_.has_deferred_frees())) return false;
   if (commits_.size() > 1 || !commit.changes.empty()) return false;
   if (absl::IsOutOfRange(status)) {
+    if (release_largest_undo_logs(kMaxCommitChanges, /*keeps_aborted=*/true)) return false;
     if (waiting_changes_.make_first_irreversible()) return true;
-    if (release_largest_undo_logs(kMaxCommitChanges)) return false;
+    if (release_largest_undo_logs(kMaxCommitChanges, /*keeps_aborted=*/false)) return false;
   }
   waiting_changes_.reject_first(absl::ResourceExhaustedError(status.message()));
   return true;

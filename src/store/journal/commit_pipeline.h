@@ -59,7 +59,7 @@ class CommitPipeline {
   [[nodiscard]] uint64_t count_extents_in_flight() const;
   void drop_cached_blocks();
   // For a change that has no other way to obtain space. Returns whether a release is waiting.
-  bool release_largest_undo_logs(size_t max_count);
+  bool release_largest_undo_logs(size_t max_count, bool keeps_aborted);
   // Returns whether `block_count` blocks are available now.
   bool prepare_blocks(uint64_t block_count);
   // Moves the first waiting change, or a prefix of it, to `commit`. Returns whether another may follow.

@@ -89,8 +89,8 @@ void CheckedVolume::check_history() {
   if (check_linearizability(history_).ok()) return;
   if (context_.scenario.overlap == FaultOverlap::kAny) {
     split_history_by_block();
-    for (const auto& [server, image_time, time] : context_.rollbacks) {
-      if (server->get_last_power_loss_time() >= image_time) forget_rolled_back_reads(time, *server);
+    for (const Rollback& rollback : context_.rollbacks) {
+      if (rollback.server->get_last_power_loss_time() >= rollback.image_time) forget_rolled_back_reads(rollback);
     }
   }
   const Status status = check_linearizability(history_);
@@ -229,14 +229,19 @@ void CheckedVolume::split_history_by_block() {
   }
 }
 
-// A write that was read without a write quorum may vanish when a disk that holds it is destroyed, or is rolled back on
-// a host that reboots. docs/internals/failed-writes.md proves this exception. Requires operations of one block each.
-void CheckedVolume::forget_rolled_back_reads(TimePoint rollback_time, const SimulatedServer& server) {
-  const int64_t time = to_history_time(rollback_time);
+// A write that was read without a write quorum may vanish when every disk that holds it is lost, or one is rolled back
+// on a host that reboots. docs/internals/failed-writes.md proves this exception. Requires operations of one block each.
+void CheckedVolume::forget_rolled_back_reads(const Rollback& rollback) {
+  const auto is_lost = [&](const auto& holder) {
+    const std::string name(holder.first);
+    return context_.removed_server_names.contains(name) || context_.durability.is_disk_damaged(name);
+  };
+  const int64_t time = to_history_time(rollback.time);
   for (const HistoryOperation& write : history_) {
     if (write.kind == Kind::kRead || (write.kind == Kind::kWrite && write.end_time <= time)) continue;
-    const Holders holders = find_holders(write, write.first_sector, rollback_time);
-    if (!holders.has_version_above_quorum(server.get_name())) continue;
+    const Holders holders = find_holders(write, write.first_sector, rollback.time);
+    if (!holders.has_version_above_quorum(rollback.server->get_name())) continue;
+    if (rollback.is_destruction && !std::ranges::all_of(holders.version_by_server, is_lost)) continue;
     // A nonzero value is unique, so any write quorum with it belongs to this write.
     if (write.values.front() != 0 && holders.quorum_version != Version()) continue;
     // The remaining holder may return the write after the rollback too, but not once it is overwritten.

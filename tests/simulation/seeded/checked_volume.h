@@ -56,7 +56,7 @@ class CheckedVolume {
   void record_operation(HistoryOperation operation);
   [[nodiscard]] uint64_t get_length(const HistoryOperation& operation) const;
   void split_history_by_block();
-  void forget_rolled_back_reads(TimePoint rollback_time, const SimulatedServer& server);
+  void forget_rolled_back_reads(const Rollback& rollback);
   // Returns where the value that `write` gives `sector` was durable at `time`.
   [[nodiscard]] Holders find_holders(const HistoryOperation& write, uint64_t sector, TimePoint time) const;
 

@@ -123,7 +123,7 @@ void destroy_server(RunContext& context, SimulatedServer& server) {
   server.crash(CrashKind::kPowerLoss);
   context.removed_server_names.insert(server.get_name());
   context.durability.record_replacement(server.get_name(), false);
-  context.rollbacks.push_back({&server, TimePoint(), context.simulation.get_time()});
+  context.rollbacks.push_back({&server, TimePoint(), context.simulation.get_time(), /*is_destruction=*/true});
 }
 
 void replace_servers(RunContext& context, const std::vector<SimulatedServer*>& servers) {

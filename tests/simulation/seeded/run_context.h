@@ -14,6 +14,7 @@ struct Rollback {
   const SimulatedServer* server;
   TimePoint image_time;
   TimePoint time;
+  bool is_destruction = false;
 };
 
 // The monitored cluster of one seed, and what its workloads, faults and checks need to know of each other.

@@ -178,6 +178,14 @@ TEST_F(AbortedWrite, LongTrimLeavesEveryBlock) {
   for (uint64_t block = kBlock; block <= kBlockCount; block += 93) ASSERT_EQ(read_block(reader, block), 2);
 }
 
+TEST_F(AbortedWrite, HandoversUnderASealDoNotAccumulateRetainedVersions) {
+  store_aborted_write(3);
+  stop_server(0);
+  const std::array writers{&add_gateway(), &add_gateway()};
+  for (size_t index = 0; index < 40; ++index) ASSERT_OK(write_blocks(*writers.at(index % 2), kProbeBlock, 2));
+  EXPECT_LE(count_reversible_writes(1), 3);
+}
+
 TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
   store_aborted_write(2);
   commit_config(replication::begin_move(config, make_members({0})));

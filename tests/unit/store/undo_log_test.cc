@@ -119,6 +119,14 @@ TEST_F(UndoLogTest, FullDeviceAcceptsOverwritesWithoutAWatermark) {
   EXPECT_OK(fill_blocks(block_count, {5, 1}));
 }
 
+TEST_F(UndoLogTest, FullIndexReleasesIdleObjectsBeforeItMakesAWriteIrreversible) {
+  for (uint32_t index = 0; index < 3000; ++index) {
+    const ObjectId object_id{GrantId{8}, VolumeId{index / 10}};
+    ASSERT_OK(write_reversibly(make_write({0, 1}, {2, index + 1}, object_id)));
+    ASSERT_THAT(store->list_reversible_writes(object_id), testing::Contains(VersionedRange{{2, index + 1}, {0, 1}}));
+  }
+}
+
 // Concurrent writes and trims in any order of versions, with crashes.
 class UndoLogCrashTest : public testing::TestWithParam<uint64_t>, protected StoreHarness {
  protected:

@@ -1,7 +1,7 @@
 """Usage: survivor_misses_seal.py BINARY   (needs root)
 
-Three copies. A failed write has reached only A, and B and C have sealed it and returned the previous contents. All
-members but A are then destroyed and removed, before A learns of the seal. A read must not return the failed write.
+Three copies. A failed write has reached only A, and B and C have sealed it and returned the previous contents. Both are
+then destroyed and removed, before A or the standby learns of the seal. A read must not return the failed write.
 
 With CONTROL=1, the failed write reaches no server.
 Exit code: 1 if the read returns the failed write, 0 otherwise, 2 on a set-up error.

@@ -29,7 +29,7 @@ def create_void_version(sealing_binary=None, keeps_replica_b=True):
     """Returns (fleet, [C, S]) for replicas A, B and C and the standby S. Only A, B and the unused gateway g2 run.
 
     FAILED_WRITE has reached only A, or with CONTROL=1 no server. A later read has returned ACKNOWLEDGED_WRITE.
-    The gateway of that read runs `sealing_binary`, if it is set. Without `keeps_replica_b`, B is absent too.
+    The gateway of that read runs `sealing_binary`, if it is set. Without `keeps_replica_b`, B and S swap roles.
     """
     fleet = Fleet(sys.argv[1], rack_count=4, servers_per_rack=1, gateway_count=3, capacity_mib=512)
     fleet.run_command("pool create p --capacity 1MiB --iops 100 --p99 100ms --copies 3", check=True)
@@ -59,7 +59,9 @@ def create_void_version(sealing_binary=None, keeps_replica_b=True):
         fleet.binary = binary
         assert wait_until(lambda: os.path.exists(get_socket_path("g1")), 20), "gateway g1 has no socket"
     assert read_block("g1") == ACKNOWLEDGED_WRITE, "B and C did not return write 1"
-    absent_replicas = [replica_c] if keeps_replica_b else [replica_b, replica_c]
-    fleet.stop_processes(["g1", *absent_replicas])
+    fleet.stop_processes(["g1", replica_c])
+    if not keeps_replica_b:
+        fleet.stop_processes([replica_b])
+        fleet.start_servers([standby])
     fleet.start_servers([replica_a])
-    return fleet, [*absent_replicas, standby]
+    return fleet, [replica_c, standby if keeps_replica_b else replica_b]

@@ -20,6 +20,7 @@ AbortedWrites AbortedWrites::from_message(const proto::AbortedWrites& message) {
   if (values.empty() || values.size() % kValuesPerExtent != 0) return {kNoVersions};
   AbortedWrites writes{{{values[0], values[1]}, {values[0] + values[2], values[3]}}};
   writes.has_deferred_blocks = message.has_deferred_blocks();
+  writes.last_rewrite = decode_object<Version>(to_bytes(message.last_rewrite()));
   uint64_t end = 0;
   for (int index = kValuesPerExtent; index < values.size(); index += kValuesPerExtent) {
     const BlockRange blocks{end + values[index], end + values[index] + values[index + 1]};
@@ -32,6 +33,7 @@ AbortedWrites AbortedWrites::from_message(const proto::AbortedWrites& message) {
 proto::AbortedWrites AbortedWrites::to_message() const {
   proto::AbortedWrites message;
   message.set_has_deferred_blocks(has_deferred_blocks);
+  if (last_rewrite != Version{}) *message.mutable_last_rewrite() = to_text(get_object_bytes(last_rewrite));
   const auto add_values = [&](std::initializer_list<uint64_t> values) {
     message.mutable_values()->Add(values.begin(), values.end());
   };

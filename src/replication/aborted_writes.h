@@ -14,6 +14,7 @@ struct AbortedWrites {
   VersionRange versions;
   ExtentList reported;
   bool has_deferred_blocks = false;  // Some of `reported` was not stored again.
+  Version last_rewrite;              // Of the settlement after that fence; zero if it stored nothing.
 
   // Returns a value that aborts nothing if `message` is malformed.
   static AbortedWrites from_message(const proto::AbortedWrites& message);

@@ -15,7 +15,7 @@ constexpr size_t kMinExtentCountPerFence = 8;
 // Reads add no element to a longer list.
 constexpr size_t kMaxAbortedWritesCount = 256;
 
-bool aborts_every_block(const std::vector<AbortedWrites>& list, VersionedRange write) {
+bool aborts_every_block(std::span<const AbortedWrites> list, VersionedRange write) {
   while (!write.blocks.empty()) {
     const uint64_t block = write.blocks.begin;
     const auto writes = std::ranges::find_if(
@@ -36,6 +36,13 @@ Version CommitState::skip_void_versions(Version version) const {
 bool CommitState::aborts_any_block(VersionedRange write) const {
   return std::ranges::any_of(aborted_writes_,
                              [&](const AbortedWrites& writes) { return writes.aborts_any_block(write); });
+}
+
+bool CommitState::is_rewrite_after_abort(Version version, VersionedRange write) const {
+  return std::ranges::any_of(aborted_writes_, [&](const AbortedWrites& writes) {
+    return write.version.epoch < version.epoch && version.epoch == writes.last_rewrite.epoch &&
+           version <= writes.last_rewrite && aborts_every_block({&writes, 1}, write);
+  });
 }
 
 std::vector<AbortedWrites> CommitState::find_bypassed_writes(const Extent& extent) const {

@@ -173,6 +173,8 @@ Task<bool> wait_for_handover(Member& member, const VolumeState& state, const pro
 void serve_release(Member& member, const RequestHeader& header) {
   VolumeState& state = member.get_volume_state(header.volume_id);
   state.commit_state.advance_watermark(header.watermark);
+  member.get_context().store.release_versions(member.get_object_id(header.volume_id),
+                                              store::get_committed_versions(header.watermark));
   if (state.owner_id != header.owner_id || state.epoch > header.version.epoch) return;
   state.owner_link = nullptr;
   member.get_release_condition().notify_all();

@@ -57,6 +57,7 @@ void abort_minority_writes(CommitState& sealed, const Ownership& ownership, cons
   replication::AbortedWrites writes{
       {std::max(sealed.get_watermark(), get_last_sealed(sealed)), replication::get_epoch_start(ownership.get_epoch())}};
   writes.has_deferred_blocks = !plan.deferred_ranges.empty();
+  if (ownership.get_write_count() > 0) writes.last_rewrite = {ownership.get_epoch(), ownership.get_write_count()};
   const replication::WriteHistory history(ownership.get_route());
   for (uint64_t block = 0; block < kAllBlocks.end;) {
     const Extent extent = find_majority_extent(ownership.get_route(), history, fence, block);

@@ -207,7 +207,7 @@ Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange 
       co_return co_await settle_unreadable_range(ownership, blocks, should_rewrite, stop_time);
     }
     if (!contents.ok()) co_return contents.status();
-    mark_conflicts(*contents);
+    mark_conflicts(*contents, ownership->get_state().commit_state);
     if (should_rewrite) {
       const Status status = co_await rewrite_contents(ownership, *contents, options);
       has_failed_for_space_ |= absl::IsResourceExhausted(status);
@@ -244,11 +244,12 @@ bool Settlement::may_conflict(const Extent& extent) const {
                              [&](const SentWrite& write) { return is_overwritten_by_other_owner(write, extent); });
 }
 
-void Settlement::mark_conflicts(const BlockContents& contents) {
+void Settlement::mark_conflicts(const BlockContents& contents, const replication::CommitState& commit_state) {
   for (const Extent& extent : contents.extents) {
     for (SentWrite& write : sent_writes_) {
-      write.has_conflict |= is_overwritten_by_other_owner(write, extent) &&
-                            !has_same_bytes(write, contents, extent.blocks.intersect(write.blocks));
+      const BlockRange blocks = extent.blocks.intersect(write.blocks);
+      write.has_conflict |= is_overwritten_by_other_owner(write, extent) && !has_same_bytes(write, contents, blocks) &&
+                            !commit_state.is_rewrite_after_abort(extent.version, {write.version, blocks});
     }
   }
 }

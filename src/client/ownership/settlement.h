@@ -53,7 +53,7 @@ class Settlement {
                                        TimePoint stop_time);
   [[nodiscard]] bool is_overwritten_by_other_owner(const SentWrite& write, const Extent& extent) const;
   [[nodiscard]] bool may_conflict(const Extent& extent) const;
-  void mark_conflicts(const BlockContents& contents);
+  void mark_conflicts(const BlockContents& contents, const replication::CommitState& commit_state);
 
   IntrusiveList<SentWrite> sent_writes_;
   std::vector<BlockRange> requested_ranges_;

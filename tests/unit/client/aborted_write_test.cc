@@ -205,6 +205,25 @@ TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
   EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
 }
 
+class DeposedWriter : public ShardFixture, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(OtherGatewayWrites, DeposedWriter, testing::Bool());
+
+TEST_P(DeposedWriter, SendsItsWriteAgainUnlessTheOtherGatewayHasWrittenTheBlock) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  ASSERT_OK(write_blocks(writer, 0, 1));
+  servers[2].process.pause();
+  const simulation::PartitionId partition = cut_links(writer, {0, 1, 2, 3});
+  start_write(writer, 0, 2);
+  Gateway& other = add_gateway();
+  ASSERT_EQ(read_block(other, 0), 1);
+  if (GetParam()) ASSERT_OK(write_blocks(other, 0, 3));
+  simulation.get_network().heal(partition);
+  ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
+  EXPECT_EQ(writer.started_write_status->ok(), !GetParam());
+  EXPECT_EQ(read_block(other, 0), GetParam() ? 3 : 2);
+}
+
 TEST_F(AbortedWrite, MembersReleaseTheirVersionsOnceTheSealsAreDropped) {
   store_aborted_write(3);
   Gateway& gateway = add_gateway();

@@ -26,6 +26,8 @@ What went wrong on the way:
   an uncommitted write then copied an aborted one for good. The store now tells the two reasons for skipping apart.
 - A version counted as aborted only if a read quorum lacked it. With two replicas and no voting standby, none ever does, and the
   write took effect once the standby gained its vote (`removals` seed 321). One member of every majority now suffices.
+- While a seal existed, each handover between two gateways left one more undo entry, because a watermark releases only its own
+  epoch. The handover now releases them.
 - The first scripts passed without a fix, with the previous write as the shard's last one, because a new owner stores the tail again.
 
 **On full members.** A write that a fence has seen but could not store again takes effect at its block's next successful read, or
@@ -35,7 +37,9 @@ aborts the write on a majority.
 **Left open.** [Some void versions stay](../docs/internals/failed-writes.md#void-versions-that-stay): beside older programs, on a
 device without any free block, and in very long tails. Refusing the write instead would make sold capacity unavailable, and an
 exact list of every tail would fill the metadata map. A seal that is rolled back across a reboot
-[cannot be handled](../docs/internals/failed-writes.md#a-seal-that-is-rolled-back).
+[cannot be handled](../docs/internals/failed-writes.md#a-seal-that-is-rolled-back). Nor can one whose holders are all removed, unless
+`server remove` stops recovering from that loss by itself. `old_gateway_seal_hides_block.py` and `survivor_misses_seal.py` are
+expected failures.
 
 **Cost.** Four record types and a required feature in the disk format. Each write adds an undo entry in memory, and 4 bytes per
 replaced block to its journal record, but no device write. A seal grows by about 15 bytes, and 8 per extent of its tail. A

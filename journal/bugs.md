@@ -119,6 +119,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A raised target that does not fit releases capacity](bug-raised-target-releases-grants.md)
 - [A read failed although each block had two intact copies](bug-read-fails-with-intact-copies.md)
 - [A value that was read disappears after the removal of its holders](bug-read-value-disappears-after-removal.md)
+- [A gateway that only read closed the writer's connection](bug-reading-gateway-closes-writer.md)
 - [Writes without a quorum stalled reads](bug-reads-wait-behind-blocked-writes.md)
 - [Reads wait 2 s for each large write that has no quorum](bug-reads-wait-behind-split-writes.md)
 - [Writes to a stalled disk delayed reads](bug-reads-wait-behind-stalled-writes.md)

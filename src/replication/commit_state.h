@@ -35,7 +35,7 @@ class CommitState {
   // An aborted block of a write was never acknowledged or read.
   [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
   // Whether `version` is a rewrite by a settlement that has aborted all of `write`. If it is still the version of those
-  // blocks, no read can have returned `write` or a later write from any lower version.
+  // blocks, no read can have returned `write` under its own version, and no tenant has overwritten it.
   [[nodiscard]] bool is_rewrite_after_abort(Version version, VersionedRange write) const;
   // Returns what aborts the deferred versions above `extent`, the result of a read. Empty if they are aborted already.
   [[nodiscard]] std::vector<AbortedWrites> find_bypassed_writes(const Extent& extent) const;

@@ -5,7 +5,6 @@
   2 and 3 start. Both sides were initialized.
 - **Cause:** {0, 3} was a majority of the servers in its gossip, and the silent 1 counted as a join address that answers.
 - **Fix:** the servers that answer must also be a majority of those in gossip and the silent join addresses together.
-- **Cost:** a silent server counts twice if gossip lists it and `--join` spells its address differently. Three servers
-  with host names then need the silent one started or removed.
+- **Cost:** a silent server [counted twice](bug-init-counts-silent-server-twice.md).
 - **Rejected:** this condition alone. It accepts both sides of an early partition if each has many servers.
 - **Test:** `PartitionedInit.CreatesAtMostOneCluster`.

@@ -24,3 +24,9 @@ over guarantee 2.
 The tester's script read through the gateway of the pending write, which knows that 1 is false. It could return `v1` if
 members kept overwritten versions. That removes one path and leaves the one above, so the script is kept as an open bug:
 `tests/reproductions/read_value_disappears_after_removal.py`.
+
+## The refusal was built and withdrawn
+
+A [wait for `pool accept-loss`](bug-rebuild-trusts-outdated-replica.md#a-fix-that-was-built-and-withdrawn) made the script pass. The brief
+does not require the read in history 3, but the fault model of 0.4.0 does: it tolerates the loss of fewer racks than copies after
+`server remove`. With that promise as the premise, the three histories are a proof.

@@ -33,3 +33,13 @@ The survivors cannot tell this from servers that were destroyed at once, so that
 The fix was first withdrawn, because four `LostQuorum` tests and an integration test required a recovery without it. An
 independent reviewer found that those tests contradict the promise. They now accept the loss, and still verify the data.
 The seeded checker is unchanged, so 2 of 250 seeds of `lost_voters` fail while they wait for that command.
+
+## A fix that was built and withdrawn
+
+The survivors of any removed majority of a shard waited for `pool accept-loss`. That replaced the marking of configs by one condition
+in the recovery rule, and made this script and `read_value_disappears_after_removal.py` pass. But 0.4.0 promises recovery from the loss
+of fewer racks than copies by `server remove` alone, and over a dozen tests and scripts check that.
+
+No narrower guard exists on the survivor's side: the copies of any pool can be lowered while C is away, so a guard must fire in
+history 1 too. On the other side, A and B would have to refuse the lower count, or writes under it, until C returns or is removed. But
+0.4.0 documents that command as the remedy for a missing rack. With both promises, the two histories above are a proof.

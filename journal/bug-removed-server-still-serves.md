@@ -1,8 +1,7 @@
 # Writes to servers that were removed while they ran are lost
 
 - **Found by:** the developers, who listed it as an assumption.
-- **Outcome:** guarded where any reachable server can tell. Otherwise the stale reads are unavoidable, and the lost writes
-  are open in part.
+- **Outcome:** guarded where any reachable server can tell. Otherwise no protocol can keep all promises.
 
 `server remove` refuses a server that answers, or that [gossip](bug-remove-ignores-gossip-liveness.md) on
 [any reachable server](bug-remove-trusts-one-isolated-server.md) reports as running. A write is acknowledged only by as
@@ -13,10 +12,20 @@ gateway and a whole write quorum W behind a complete partition. Let R be the oth
 2. R has failed. W is a majority of the copies, and must serve reads.
 3. W and R are cut off from each other, and the operator removes W.
 
-R cannot tell 3 from 1, and W cannot tell it from 2. So both serve in 3, and W's reads miss R's writes. Stale reads
-need only a removed majority of the replicas, and no `pool accept-loss`.
+R cannot tell 3 from 1, and W cannot tell it from 2. So both serve in 3, and W's reads miss R's writes.
+Stale reads need only a removed majority of the replicas. If W is a write quorum, R serves nothing before `pool accept-loss`, so the
+writes are never lost silently.
 
-We first claimed that refusing W's writes would need a lease, and so clocks. An independent review refuted that: history 2
-requires only reads, and confirming each write with a majority of the voters needs no clock. The proof covers lost writes
-only if W also has a majority of the voters, so that it must write in history 2. For any other W the loss is the price of
-keeping the voters off the I/O path, and is open: `tests/reproductions/removed_servers_acknowledge_writes.py`.
+## If W is a minority of the voters
+
+We first claimed that refusing W's writes would need a lease, and so clocks. An independent review refuted that: confirming each write
+with a majority of the voters needs no clock. But it would not save W's writes.
+
+- It breaks the promise that reads and writes continue without a manager or a pool quorum. By that promise, W must write in history 2.
+- Let W acknowledge a write, with every confirmation, just before the partition. Only W stores it, because W is `copies` racks. R cannot
+  tell 3 from 1, so it accepts the removal, and that write is lost like a later one.
+
+That leaves undoing the removal when W returns, before the loss is accepted. It breaks the promise that a removed server stays out, on
+which the rebuild of a group relies: R may have formed quorums without W's votes.
+
+`tests/reproductions/removed_servers_acknowledge_writes.py` shows history 3.

@@ -8,8 +8,9 @@
   identifiers. For a new cluster, most of the servers' own join addresses must also answer or be known to gossip.
   A reservation names the server that will create the directory, and a later command waits for that one, so safety no
   longer rests on the reservation's 6 s.
-- **What remains:** reservations are in memory. An interrupted command is forgotten if its founder was cut off before it
-  told any server, and all the others then restart.
+- **Second fix:** reservations were in memory, so an interrupted command was forgotten if its founder was cut off and all
+  others restarted. Each server now stores the founder before it answers, and names it until it is removed
+  (`DirectoryTest.InitWaitsForTheFounderOfAnInterruptedOne`). That costs one metadata write per server.
 - **Cost:** the command fails after 15 s while half of the servers are silent, and names them.
 - **Tried and rejected:** a majority of the join addresses alone refuses a fleet that is connected, but has lost two of
   its three join servers. A majority for the final announcement changes only the exit code: the directory exists by then.
@@ -24,3 +25,14 @@ Let S be servers that are a majority of all that they have heard of, by gossip o
 2. The others are cut off, and form a majority with servers that S has never heard of. They are initialized.
 
 S has the same disks, options and messages in both.
+
+## Why half of the join addresses must have answered
+
+Let S be servers that have reached at most half of their join addresses, and have never heard of the others.
+
+1. Nothing runs at those addresses.
+2. Servers with the same join list run there, behind a partition, and `cluster init` is run on both sides.
+
+S has the same state in both, and in the second the other side can be its mirror image. A rule that accepts S thus creates two
+clusters. At exactly half, a fixed order of the addresses could break the tie, but only if all servers spell them alike. The
+message names the addresses to start or omit.

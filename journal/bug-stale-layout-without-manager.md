@@ -6,20 +6,29 @@ the same cause.
 
 **Cause.** A change was confirmed once the voters had it, but without a manager the members' catalogs answer.
 
-**Fix.** The manager confirms a resize, a deletion or a revocation only when every member that answers has made it
+**First fix.** The manager confirms a resize, a deletion or a revocation only when every member that answers has made it
 durable.
 
 **First attempt.** Creations waited too, and `storm_in_45_full_racks` then could not create two of its pools. That
-set-up fails in 3 of 20 seeds with the wait and in 2 of 20 without, so the wait is not its cause, which remains open. A
-creation needs no wait: a catalog without the volume makes an attachment wait, and a member stores the volume before its
-first write.
+set-up fails in 3 of 20 seeds with the wait and in 2 of 20 without, so the wait is not its cause, which remains open.
 
-**What remains.** Let S be a majority of a shard's copies and a minority of the voters, cut off from the rest. In one
-history the rest confirms a revocation, and in the other it does not. A new gateway that reaches only S sees the same in
-both, and must serve reads in the second. Only refusing revocations while any shard is unreachable would avoid that, and
-would leave the key valid everywhere. A member whose disk is stalled or full counts as cut off.
+**What that left.** Let S be a majority of a shard's copies and a minority of the voters, cut off from the rest. A new gateway
+that reaches only S must serve reads, and cannot know of a revocation or deletion. We took that for a proof, because refusing
+the revocation would leave the key valid everywhere. But the change can take effect without being reported as a success.
+
+**Second fix.** Every change, also a creation, a new credential or a target, is confirmed only once the members without it are
+no majority of any shard. `volume delete` is refused beforehand in that state, unless it is forced. A
+gateway without a manager no longer uses a layout that only a minority has vouched for. If the servers do not reach each other, it
+asks one shard's members itself.
+
+**What remains.** `volume delete --force`, and `pool delete` without attachments, succeed while S is silent. We built their refusal, and
+withdrew it: deleting a pool whose servers are down works in 0.4.0, and `deleted_pool_serves_attachment.py` requires it. Given that, S
+has the same state with and without the deletion, and must serve in the second case.
 
 **Cost.** One more call to each member, and its disk write. A member that has just failed delays the command by up to 2
-s. The call has a new field; members of earlier versions answer at once.
+s. The call has a new field; members of earlier versions answer at once. While a majority of one shard is silent, the
+pool confirms no change until those servers return or are removed. If no shard has a majority and
+there is no manager, an attachment fails, where only its requests did.
 
-**Test.** `ColdStart.MinorityOfVotersRefusesCredentialThatWasRevokedJustBefore`.
+**Test.** `ColdStart.MinorityOfVotersRefusesCredentialThatWasRevokedJustBefore`, `ShardMajority`.
+`tests/reproductions/stale_members_serve_deleted_volume.py` shows what remains.

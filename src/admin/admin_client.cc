@@ -60,6 +60,8 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
     }
   }
   if (status.ok()) co_return response;
+  // The manager has committed the change, but could not confirm it.
+  if (absl::IsUnknown(status)) co_return absl::UnavailableError(status.message());
   if (!absl::IsUnavailable(status)) co_return status;
   co_return absl::UnavailableError(
       fmt::format("no manager of pool '{}' confirmed the change, which may still take effect: {}", pool.name(),

@@ -103,7 +103,6 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
   update_exclusions(now);
   ServerList failed_voters;
   ServerList candidates = list_retained_voters(now, failed_voters);
-  bool has_abandoned_server = false;
   for (const proto::ServerRef& server : node_.get_requested_voters()) {
     const ServerId server_id = get_server_id(server);
     if (is_voter(node_.get_log().get_config(), server_id)) continue;
@@ -111,7 +110,7 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
       candidates.push_back(server);
     } else {
       FEDPOOL_COVER("consensus.new_voter_abandoned");
-      has_abandoned_server = true;
+      is_second_voter_urgent_ = true;
       exclude_server(server, now);
     }
   }
@@ -133,8 +132,8 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
   std::ranges::copy_if(candidates, std::back_inserter(draining_servers), is_draining);
   std::erase_if(candidates, is_draining);
   // A replacement may be in the same silent rack, so a single voter first adds the servers that do answer.
-  const bool is_urgent = has_abandoned_server && list_voters(node_.get_log().get_config()).size() == 1;
-  if (!is_urgent || candidates.size() < kMinFaultTolerantVoterCount) add_sampled_servers(candidates);
+  is_second_voter_urgent_ &= list_voters(node_.get_log().get_config()).size() == 1;
+  if (!is_second_voter_urgent_ || candidates.size() < kMinFaultTolerantVoterCount) add_sampled_servers(candidates);
   candidates.insert(candidates.end(), draining_servers.begin(), draining_servers.end());
 
   // A failed voter stays if there is no replacement, because it may return, unless its server has a new disk.

@@ -59,6 +59,7 @@ class VoterMaintainer {
   TimePoint request_time_;
   TimePoint review_time_ = TimePoint::min();
   bool is_settled_ = false;
+  bool is_second_voter_urgent_ = false;  // The only voter has abandoned a candidate.
 };
 
 }  // namespace fedpool::consensus

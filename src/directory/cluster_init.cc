@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 
 #include "base/name_list.h"
@@ -16,6 +17,8 @@ namespace fedpool::directory {
 namespace {
 
 constexpr rpc::GatherOptions kCallOptions = {.grace_period = 200ms, .timeout = 5s};
+// Each server writes to its disk first.
+constexpr rpc::GatherOptions kDurableCallOptions = {.grace_period = 1s, .timeout = 5s};
 constexpr Duration kCreationTimeout = 20s;
 // Longer than the reservations of an initialization that has crashed.
 constexpr Duration kConflictTimeout = 15s;
@@ -52,6 +55,8 @@ class InitAttempt {
       known_addresses_.insert(server_join_addresses_.begin(), server_join_addresses_.end());
       status = co_await reserve_servers({known_addresses_.begin(), known_addresses_.end()});
     }
+    // A name server may be slow, so it is asked only if the quorum depends on it.
+    if (status.ok() && !has_cluster_id_ && !check_quorum(reserved_addresses_).ok()) co_await normalize_join_addresses();
     if (status.ok()) status = check_quorum(reserved_addresses_);
     if (status.ok() && !existing_cluster_) co_return co_await create_directory();
 
@@ -68,7 +73,8 @@ class InitAttempt {
   Task<Status> select_servers() {
     const auto founder = co_await endpoint_.call(reserved_addresses_.front(), proto::GetClusterRecordRequest());
     FEDPOOL_CO_RETURN_IF_ERROR(founder.status());
-    known_addresses_.insert(founder_address_ = founder->server().address());
+    founder_ = founder->server();
+    known_addresses_.insert(founder_->address());
     auto records = co_await membership::FleetClient(runtime_, endpoint_, reserved_addresses_).list_servers();
     FEDPOOL_CO_RETURN_IF_ERROR(records.status());
     std::ranges::sort(*records, {}, [](const proto::ServerRecord& record) { return record.server().server_id(); });
@@ -80,12 +86,34 @@ class InitAttempt {
     co_return absl::OkStatus();
   }
 
+  // Spells each silent join address as gossip does, so that its server counts once.
+  Task<> normalize_join_addresses() {
+    const auto has_answered = [&](const Address& address) {
+      return std::ranges::count(reserved_addresses_, address) > 0;
+    };
+    std::map<Address, std::set<Address>> spellings;  // By numeric address.
+    for (const Address& address : server_join_addresses_) {
+      if (has_answered(address) || quorum_addresses_.contains(address)) continue;
+      for (const Address& numeric : co_await runtime_.get_network().list_numeric_addresses(address)) {
+        spellings[numeric].insert(address);
+      }
+    }
+    for (const Address& address : quorum_addresses_) {
+      if (has_answered(address) || spellings.empty()) continue;
+      for (const Address& numeric : co_await runtime_.get_network().list_numeric_addresses(address)) {
+        for (const Address& spelling : spellings[numeric]) {
+          server_join_addresses_.erase(spelling);
+          server_join_addresses_.insert(address);
+        }
+      }
+    }
+  }
+
   // The conditions on join addresses cover a partition that is older than the gossip between its sides. The join
   // addresses of a cluster that has lost its directory may be retired.
   [[nodiscard]] Status check_quorum(std::vector<Address> answered_addresses) const {
     FEDPOOL_RETURN_IF_ERROR(check_majority(quorum_addresses_, answered_addresses, "start or remove them"));
-    for (const Address& address : listed_addresses_) {
-      if (!earlier_founders_.contains(address)) continue;
+    for (const Address& address : earlier_founders_) {
       FEDPOOL_RETURN_IF_ERROR(check_majority({address}, answered_addresses, "start or remove them"));
     }
     if (has_cluster_id_) return absl::OkStatus();
@@ -102,9 +130,9 @@ class InitAttempt {
   Task<Status> reserve_servers(std::vector<Address> addresses) {
     proto::ReserveInitRequest request;
     request.set_attempt_id(attempt_id_);
-    request.set_founder_address(founder_address_);
-    const auto result =
-        co_await rpc::gather_responses(runtime_, endpoint_, addresses, request, kCallOptions, has_cluster);
+    if (founder_) *request.mutable_founder() = *founder_;
+    const auto result = co_await rpc::gather_responses(runtime_, endpoint_, addresses, request,
+                                                       founder_ ? kDurableCallOptions : kCallOptions, has_cluster);
     if (result.responses.empty()) co_return rpc::make_no_answer_error(addresses, result.last_error);
     Status status;
     reserved_addresses_.clear();
@@ -129,7 +157,7 @@ class InitAttempt {
   Task<Result<InitResult>> create_directory() {
     proto::CreateDirectoryRequest request;
     request.set_attempt_id(attempt_id_);
-    const auto response = co_await endpoint_.call(founder_address_, request, kCreationTimeout);
+    const auto response = co_await endpoint_.call(founder_->address(), request, kCreationTimeout);
     FEDPOOL_CO_RETURN_IF_ERROR(response.status());
     proto::AnnounceClusterRequest announcement;
     *announcement.mutable_cluster() = response->cluster();
@@ -146,7 +174,7 @@ class InitAttempt {
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
   uint64_t attempt_id_;
-  Address founder_address_;
+  std::optional<proto::ServerRef> founder_;
   std::set<Address> earlier_founders_;
   bool has_cluster_id_ = false;
   std::set<Address> server_join_addresses_;

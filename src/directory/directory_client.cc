@@ -62,8 +62,9 @@ class DirectoryClient::Implementation {
       const Duration elapsed_time = runtime_.get_time() - start_time;
       const bool has_answer = answer.ok();
       if (has_answer) {
-        const bool is_usable =
-            elapsed_time >= kFailoverTimeout && !answer->is_from_restarted_server() && is_sufficient();
+        // Only a majority of a shard is certain to have every confirmed change.
+        const bool is_usable = elapsed_time >= kFailoverTimeout && !answer->is_from_restarted_server() &&
+                               !answer->lacks_majority() && is_sufficient();
         if (answer->is_from_manager() || is_usable) co_return answer;
         answer = absl::UnavailableError(
             fmt::format("pool '{}' has no manager; a majority of its voters must be running", pool_name));
@@ -114,6 +115,9 @@ class DirectoryClient::Implementation {
       if (answer && answer->lacks_majority()) {
         LayoutAnswer other = co_await search_moved_pool(answer->layout(), query);
         if (other) answer = std::move(other);
+      }
+      if (answer && answer->lacks_majority() && query.requires_confirmation()) {
+        answer = co_await finder_.query_shard_members(*std::move(answer), query);
       }
       if (answer) co_return *std::move(answer);
       if (pool.ok()) co_return absl::UnavailableError(fmt::format("no server of pool '{}' answers", pool_name));
@@ -228,18 +232,33 @@ class DirectoryClient::Implementation {
     co_return absl::OkStatus();
   }
 
-  // Adds an entry with only a name for each further pool of which a live server holds a grant.
+  // Adds an entry for each further pool of which a live server holds a grant. It may have only a name.
   Task<std::vector<proto::PoolRef>> add_unlisted_pools(std::vector<proto::PoolRef> pools) {
     constexpr size_t kWindowSize = 64;
     auto servers = (co_await make_fleet_client().list_servers()).value_or(std::vector<proto::ServerRecord>());
     std::erase_if(servers, std::not_fn(membership::is_alive));
-    std::set<std::string> names;
+    std::map<std::string, Address> holders_by_name;
     co_await run_in_parallel(runtime_, servers.size(), kWindowSize, [&](size_t index) -> Task<> {
-      auto held_names = co_await fetch_pool_names(endpoint_, servers[index].server().address());
-      if (held_names.ok()) names.merge(*held_names);
+      const Address& address = servers[index].server().address();
+      const auto names = co_await fetch_pool_names(endpoint_, address);
+      if (!names.ok()) co_return;
+      for (const std::string& name : *names) holders_by_name[name] = address;
     });
-    for (const proto::PoolRef& pool : pools) names.erase(pool.name());
-    for (const std::string& name : names) pools.emplace_back().set_name(name);
+    for (const proto::PoolRef& pool : pools) holders_by_name.erase(pool.name());
+    const std::vector<std::pair<std::string, Address>> holders(holders_by_name.begin(), holders_by_name.end());
+    co_await run_in_parallel(runtime_, holders.size(), kWindowSize, [&](size_t index) -> Task<> {
+      LayoutQuery query;
+      query.set_name(holders[index].first);
+      query.mutable_selection()->set_omits_shards(true);
+      const LayoutResult answer = co_await endpoint_.call(holders[index].second, query);
+      if (absl::IsNotFound(answer.status())) co_return;
+      proto::PoolRef& pool = pools.emplace_back();
+      pool.set_name(query.name());
+      if (!answer.ok()) co_return;
+      pool.set_pool_id(answer->layout().pool_id());
+      *pool.mutable_voters() = answer->layout().voters();
+      *pool.mutable_target() = answer->layout().target();
+    });
     std::ranges::sort(pools, {}, &proto::PoolRef::name);
     co_return pools;
   }
@@ -361,14 +380,14 @@ Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accep
   while (true) {
     auto result = co_await implementation_->run_query(request, kLeaderTimeout, is_usable, accepts_partial_list);
     auto& page = result.response;
-    is_complete &= result.is_current && !page->may_lack_pools();
+    is_complete &= (result.is_current || !accepts_partial_list) && page.ok() && !page->may_lack_pools();
     if (!page.ok() && accepts_partial_list) break;
     FEDPOOL_CO_RETURN_IF_ERROR(page.status());
     for (proto::PoolRef& pool : *page->mutable_pools()) pools.push_back(std::move(pool));
     if (!page->has_more() || page->pools().empty()) break;
     request.set_after_name(pools.back().name());
   }
-  if (is_complete || !accepts_partial_list) co_return pools;
+  if (is_complete) co_return pools;
   co_return co_await implementation_->add_unlisted_pools(std::move(pools));
 }
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/name_list.h"
+#include "base/server_ref.h"
 #include "base/task_scope.h"
 #include "directory/cluster_record.h"
 #include "directory/directory_state.h"
@@ -22,6 +23,7 @@ constexpr size_t kReservedPeerCount = 8;
 // Leaves room for deletions and for the voters' other metadata.
 constexpr uint64_t kReservedMetadataBytes = 64 * kKiB;
 constexpr size_t kMaxListedNameCount = 8;
+constexpr std::string_view kFounderKeyPrefix = "directory/founder/";
 
 class DirectoryReplica final : public consensus::StateMachine {
  public:
@@ -139,8 +141,12 @@ class DirectoryReplica final : public consensus::StateMachine {
 class Service final : public DirectoryService {
  public:
   Service(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership, consensus::GroupHost& host,
-          std::vector<Address> join_addresses)
-      : runtime_(runtime), membership_(membership), host_(host), join_addresses_(std::move(join_addresses)) {
+          store::MetadataStore& metadata, std::vector<Address> join_addresses)
+      : runtime_(runtime),
+        membership_(membership),
+        host_(host),
+        metadata_(metadata),
+        join_addresses_(std::move(join_addresses)) {
     registrations_.push_back(
         host.register_kind(consensus::GroupKind::kDirectory, [this, &endpoint](consensus::Group& group) {
           return std::make_unique<DirectoryReplica>(runtime_, endpoint, group, membership_);
@@ -267,6 +273,20 @@ class Service final : public DirectoryService {
     });
   }
 
+  // Covers the founders of the directory that is to be created next.
+  [[nodiscard]] std::string make_founder_prefix() const {
+    return fmt::format("{}{:016x}/", kFounderKeyPrefix,
+                       to_number(get_directory_group_id(membership_.get_cluster_record())));
+  }
+
+  Task<Status> save_founder(const proto::ReserveInitRequest& request) {
+    if (!needs_directory() || (!request.has_founder() && !request.is_release())) co_return absl::OkStatus();
+    store::MetadataChange change{.key = fmt::format("{}{:016x}", make_founder_prefix(), request.attempt_id())};
+    if (request.has_founder()) change.value = request.founder().SerializeAsString();
+    std::vector<store::MetadataChange> changes = {std::move(change)};
+    co_return co_await metadata_.commit_metadata(std::move(changes));
+  }
+
   Reply<proto::ReserveInitRequest> reserve_initialization(proto::ReserveInitRequest request) {
     const TimePoint now = runtime_.get_time();
     if (!is_creating_ && (reserved_attempt_id_ == 0 || reserved_attempt_id_ == request.attempt_id() ||
@@ -274,12 +294,15 @@ class Service final : public DirectoryService {
       reserved_attempt_id_ = request.is_release() ? 0 : request.attempt_id();
       reservation_time_ = now;
     }
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await save_founder(request));
     proto::ReserveInitRequest::Response response;
     *response.mutable_cluster() = membership_.get_cluster_record();
-    std::map<uint64_t, Address>& founders = founders_[get_directory_group_id(response.cluster())];
-    if (!request.founder_address().empty()) founders[request.attempt_id()] = request.founder_address();
-    if (request.is_release()) founders.erase(request.attempt_id());
-    for (const auto& [attempt_id, address] : founders) response.add_founder_addresses(address);
+    for (const auto& [key, value] : metadata_.list_metadata(make_founder_prefix())) {
+      proto::ServerRef founder;
+      if (!founder.ParseFromString(value) || membership_.is_removed(get_server_id(founder))) continue;
+      const std::optional<proto::ServerRecord> record = membership_.find_server(get_server_id(founder));
+      response.add_founder_addresses((record ? record->server() : founder).address());
+    }
     response.set_is_directory_lost(needs_directory());
     response.set_reserved_attempt_id(reserved_attempt_id_);
     response.mutable_join_addresses()->Assign(join_addresses_.begin(), join_addresses_.end());
@@ -320,6 +343,7 @@ class Service final : public DirectoryService {
   Runtime& runtime_;
   membership::Membership& membership_;
   consensus::GroupHost& host_;
+  store::MetadataStore& metadata_;
   std::vector<Address> join_addresses_;
   uint64_t reserved_attempt_id_ = 0;
   TimePoint reservation_time_;
@@ -333,9 +357,9 @@ class Service final : public DirectoryService {
 
 std::unique_ptr<DirectoryService> start_directory_service(Runtime& runtime, rpc::Endpoint& endpoint,
                                                           membership::Membership& membership,
-                                                          consensus::GroupHost& host,
+                                                          consensus::GroupHost& host, store::MetadataStore& metadata,
                                                           std::vector<Address> join_addresses) {
-  return std::make_unique<Service>(runtime, endpoint, membership, host, std::move(join_addresses));
+  return std::make_unique<Service>(runtime, endpoint, membership, host, metadata, std::move(join_addresses));
 }
 
 }  // namespace fedpool::directory

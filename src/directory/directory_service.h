@@ -17,7 +17,7 @@ class DirectoryService {
 // `join_addresses` are those of the server. The references must outlive the result.
 std::unique_ptr<DirectoryService> start_directory_service(Runtime& runtime, rpc::Endpoint& endpoint,
                                                           membership::Membership& membership,
-                                                          consensus::GroupHost& host,
+                                                          consensus::GroupHost& host, store::MetadataStore& metadata,
                                                           std::vector<Address> join_addresses);
 
 }  // namespace fedpool::directory

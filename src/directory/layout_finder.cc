@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "replication/quorum.h"
 #include "rpc/gathered_call.h"
 #include "rpc/hedged_call.h"
 
@@ -14,6 +15,7 @@ constexpr rpc::GatherOptions kQueryOptions = {.hedge_delay = rpc::kHedgeDelay,
                                               .grace_period = 50ms,
                                               .timeout = rpc::kCallTimeout,
                                               .hedge_priority = rpc::Priority::kBackground};
+constexpr rpc::GatherOptions kMemberQueryOptions = {.grace_period = 500ms, .timeout = 1s};
 constexpr rpc::HedgeOptions kSearchOptions = {.delay = 5ms, .timeout = 1s, .priority = rpc::Priority::kBackground};
 constexpr size_t kSearchBatchSize = 512;
 constexpr size_t kMaxKnownMemberCount = 3;
@@ -60,6 +62,25 @@ Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool, LayoutQuery q
   Location location{.pool_id = pool.pool_id()};
   for (const proto::ServerRef& voter : pool.voters()) location.addresses.push_back(voter.address());
   return query_servers(pool.name(), std::move(location), query);
+}
+
+Task<LayoutAnswer> LayoutFinder::query_shard_members(proto::GetPoolLayoutRequest::Response answer, LayoutQuery query) {
+  if (!replication::validate_config(answer.sample_config()).ok()) co_return answer;
+  const replication::ShardQuorum quorum(answer.sample_config());
+  std::set<Address> silent_addresses;
+  for (const proto::ShardMember* member : quorum.get_members()) silent_addresses.insert(member->server().address());
+  query.set_pool_id(answer.layout().pool_id());
+  auto result = co_await rpc::gather_responses(runtime_, endpoint_, {silent_addresses.begin(), silent_addresses.end()},
+                                               query, kMemberQueryOptions,
+                                               [](const auto& response) { return !response.lacks_majority(); });
+  LayoutAnswer merged = std::move(answer);
+  for (auto& [address, response] : result.responses) {
+    silent_addresses.erase(address);
+    merged = merge_answers(std::move(merged), std::move(response));
+  }
+  const auto has_answered = [&](const auto& member) { return !silent_addresses.contains(member.server().address()); };
+  if (quorum.is_majority(quorum.select_members(has_answered))) merged->clear_lacks_majority();
+  co_return merged;
 }
 
 Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, proto::PoolRef pool, LayoutQuery query,

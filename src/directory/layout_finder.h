@@ -32,6 +32,8 @@ class LayoutFinder {
   // Asks some members of that layout, and the voters for which their racks report a new address.
   Task<LayoutAnswer> query_located_servers(membership::FleetClient fleet, std::string pool_name, LayoutQuery query);
   Task<LayoutAnswer> query_voters(proto::PoolRef pool, LayoutQuery query);
+  // Merges the answers of one shard's members into `answer`. This client may reach a majority although no server does.
+  Task<LayoutAnswer> query_shard_members(proto::GetPoolLayoutRequest::Response answer, LayoutQuery query);
   // Asks every server until one knows the pool. pool.pool_id() may be 0. Only its manager can then introduce a pool for
   // which may_have_name() is false.
   Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool, LayoutQuery query,

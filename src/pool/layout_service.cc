@@ -37,6 +37,10 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
     const auto collection = co_await (*call)->call([&] { return collect_parts(pool_id); });
     FEDPOOL_CO_RETURN_IF_ERROR(collection->status());
     response.set_lacks_majority(!collection->value().has_majority);
+    if (response.lacks_majority()) {
+      const auto& configs = collection->value().lists.shards();
+      *response.mutable_sample_config() = configs[server_.runtime.get_random().draw_below(configs.size())];
+    }
     *response.mutable_layout() = select_parts(collection->value(), selection);
   }
   if (!request.has_selection()) replication::expand_volumes(*response.mutable_layout()->mutable_volumes());

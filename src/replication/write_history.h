@@ -33,6 +33,9 @@ class WriteHistory {
   // `others`, but not alone.
   [[nodiscard]] bool may_form_majority(size_t member_index, MemberSet others) const;
 
+  // Whether `members` may include a majority of a config since the last convergence.
+  [[nodiscard]] bool may_be_majority(MemberSet members) const;
+
  private:
   // A write was acknowledged once `copies` racks of `copy_holders`, and a majority, had it.
   struct WriteRule {
@@ -40,7 +43,6 @@ class WriteHistory {
     size_t copies = 0;
   };
 
-  [[nodiscard]] bool may_be_majority(MemberSet members) const;
   [[nodiscard]] size_t count_possible_racks(MemberSet members) const;
   [[nodiscard]] MemberSet select_intact_members(MemberSet merged, MemberSet current) const;
   [[nodiscard]] MemberSet select_server_members(size_t member_index) const;

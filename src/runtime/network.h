@@ -116,6 +116,8 @@ class Network {
   }
   virtual Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(const Address& address,
                                                                        DatagramHandler handler) = 0;
+  // Returns the numeric addresses that `address` stands for, or `address` itself if those are unknown.
+  virtual Task<std::vector<Address>> list_numeric_addresses(Address address) { co_return std::vector{address}; }
 
  private:
   virtual Task<Result<std::unique_ptr<Stream>>> open_connection(Address address, Duration timeout,

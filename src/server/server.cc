@@ -176,8 +176,8 @@ class StorageServer final : public Server {
                                            }});
     group_host_ =
         consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_, witness_.get_evidence());
-    directory_service_ =
-        directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, options_.join_addresses);
+    directory_service_ = directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, *store_,
+                                                            options_.join_addresses);
     directory_.emplace(runtime_, *endpoint_, options_.advertised_address);
     auction_.emplace(runtime_, *endpoint_, *membership_);
     context_.emplace(runtime_, *endpoint_, *membership_, *monitor_, *group_host_, *auction_, *directory_,

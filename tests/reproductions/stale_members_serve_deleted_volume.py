@@ -23,7 +23,8 @@ def main():
     stale_replicas = fleet.get_pool("p")["members"][:2]
     fleet.stop_processes(["g0"] if IS_CONTROL else ["g0", *stale_replicas])
     fleet.run_command("volume", "delete", "p/v", "--force", check=True)
-    fleet.run_command("volume", "create", "p/v", "--size", "1MiB", check=True)
+    creation = fleet.run_command("volume", "create", "p/v", "--size", "1MiB")
+    require_condition(creation.returncode == 0 or "recorded but not confirmed" in creation.stderr, creation.stderr)
     time.sleep(2)
     fleet.stop_processes(fleet.servers)
     fleet.start_servers(stale_replicas)

@@ -24,7 +24,10 @@ using proto::PoolHeader;
 constexpr size_t kMaxRegistrationBytes = 7 * kKiB;
 // Of all pools, if there is one pool per server.
 constexpr uint64_t kMaxRegisteredMemberCount = 16384;
+// A creation waits this long for all of its voters, and longer only for the second one.
 constexpr Duration kVoterTimeout = 3s;
+// Each silent candidate costs one failure detection.
+constexpr Duration kSecondVoterTimeout = 21s;
 constexpr int kMaxRegistrationAttemptCount = 3;
 constexpr double kMaxFleetRegistrationsPerSecond = 1000;
 // The comparison visits every member, and a repair causes thousands of changes a second.
@@ -43,11 +46,7 @@ constexpr size_t kTombstoneWindowSize = 64;
 Task<> Lifecycle::start_managing() {
   while (context_.needs_recovery()) co_await recover_state();
   if (is_in_phase(PoolHeader::CREATING)) {
-    co_await run_with_timeout(context_.server.runtime, kVoterTimeout, context_.group.wait_for_voters());
-    // If the only voter lost its disk, nobody could free the name and the grants.
-    const bool is_replicated =
-        context_.group.is_replicated() ||
-        (context_.state.get_target().copies() == 1 && context_.server.membership.list_known_servers().size() == 1);
+    const bool is_replicated = co_await wait_for_replication();
     Status status = absl::UnavailableError("no second server has joined the pool's group");
     if (is_replicated) status = co_await claim_name();
     for (int count = 1; is_replicated && count < kMaxRegistrationAttemptCount && absl::IsUnavailable(status); ++count) {
@@ -58,6 +57,20 @@ Task<> Lifecycle::start_managing() {
   }
   tasks_.spawn(maintain_registration());
   tasks_.spawn(run_phases());
+}
+
+// If the only voter lost its disk, nobody could free the name and the grants.
+Task<bool> Lifecycle::wait_for_replication() {
+  for (const TimePoint deadline = context_.get_time() + kSecondVoterTimeout; context_.get_time() < deadline;) {
+    const TimePoint retry_time = context_.get_time() + kVoterTimeout;
+    co_await run_with_timeout(context_.server.runtime, kVoterTimeout, context_.group.wait_for_voters());
+    if (context_.group.is_replicated() ||
+        (context_.state.get_target().copies() == 1 && context_.server.membership.list_known_servers().size() == 1)) {
+      co_return true;
+    }
+    co_await context_.changed.wait_until(retry_time);
+  }
+  co_return false;
 }
 
 Task<> Lifecycle::recover_state() {

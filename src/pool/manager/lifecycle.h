@@ -30,6 +30,7 @@ class Lifecycle {
   // A serialized PoolRef, and the version of the cluster record.
   using Registration = std::pair<std::string, uint64_t>;
 
+  Task<bool> wait_for_replication();
   Task<> recover_state();
   Task<> delay_recovery(std::string blocked_reason);
   Task<> run_phases();

@@ -57,9 +57,7 @@ class Manager {
   template <typename Request>
   ResponseTask<Request> handle_request(Request request) {
     if constexpr (requires { request.size_bytes(); }) co_await wait_for_capacity();
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&] { return make_command(context_.state, request); }));
-    // A catalog without a new volume gives no wrong answer, and a member stores the volume before its first write.
-    if constexpr (!std::is_same_v<Request, proto::CreateVolumeRequest>) co_await wait_for_member_catalogs();
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await change_catalog([&] { return make_command(context_.state, request); }));
     co_return typename Request::Response();
   }
 
@@ -90,11 +88,12 @@ class Manager {
   Task<> shift_grants();
   Task<> record_attachments();
   Task<> wait_for_capacity();
-  Task<> wait_for_member_catalogs();
   // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached.
   Task<Status> wait_until_detached(std::optional<std::string> volume_name);
   proto::PoolCommand make_slo_command();
   Task<Status> commit_change(PoolLog::CommandFactory make_command);
+  // As commit_change(), followed by confirm_catalog().
+  Task<Status> change_catalog(PoolLog::CommandFactory make_command);
   [[nodiscard]] std::vector<uint64_t> find_unknown_grants(const proto::MemberReport& report) const;
 
   ManagerContext context_;

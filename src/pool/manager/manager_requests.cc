@@ -3,10 +3,10 @@
 
 #include "base/name_list.h"
 #include "base/test_hooks.h"
+#include "pool/manager/change_confirmation.h"
 #include "pool/manager/manager.h"
 #include "pool/manager/metadata_admission.h"
 #include "pool/reconciler/shard_availability.h"
-#include "runtime/parallel.h"
 
 namespace fedpool::pool {
 namespace {
@@ -49,23 +49,6 @@ Task<> Manager::wait_for_capacity() {
   }
 }
 
-// Without a manager, gateways attach with the members' catalogs. Only a member that fails may lack a confirmed change.
-Task<> Manager::wait_for_member_catalogs() {
-  if (FEDPOOL_PLANTED_BUG("pool.write_before_layout")) co_return;
-  std::vector<proto::ServerRef> members;
-  for (const auto& [server_id, member] : context_.observations.members) {
-    if (!member.is_silent()) members.push_back(member.peer.server);
-  }
-  co_await run_in_parallel(context_.server.runtime, members.size(), members.size(), [&](size_t index) -> Task<> {
-    proto::GetLayoutPartRequest request;
-    request.set_pool_id(context_.state.get_header().pool_id());
-    request.set_server_id(members[index].server_id());
-    request.set_known_revision(UINT64_MAX);
-    request.set_awaited_revision(context_.state.get_snapshot().catalog_revision());
-    (co_await context_.server.endpoint.call(members[index].address(), request)).IgnoreError();
-  });
-}
-
 Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
   const ReplicatedState& state = context_.state;
   while (state.get_phase() == proto::PoolHeader::CREATING) co_await context_.changed.wait();
@@ -83,6 +66,15 @@ Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
     FEDPOOL_RETURN_IF_ERROR(check_metadata_space(context_, *command, request_report));
     return command;
   });
+}
+
+Task<Status> Manager::change_catalog(PoolLog::CommandFactory make_command) {
+  const Status status = co_await commit_change(std::move(make_command));
+  // A caller that repeats an unconfirmed change takes these refusals for its confirmation.
+  if (status.ok() || absl::IsAlreadyExists(status) || absl::IsNotFound(status)) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await confirm_catalog(context_));
+  }
+  co_return status;
 }
 
 ResponseTask<proto::AwaitCreationRequest> Manager::handle_request(proto::AwaitCreationRequest request) {
@@ -129,7 +121,13 @@ ResponseTask<proto::DeleteVolumeRequest> Manager::handle_request(proto::DeleteVo
   const uint32_t volume_id = volume != nullptr ? volume->volume_id() : 0;
   // The name may pass to another volume during the wait.
   if (!request.has_volume_id()) request.set_volume_id(volume_id);
-  if (!request.is_forced() && request.volume_id() == volume_id) {
+  if (request.is_forced()) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&] { return make_command(context_.state, request); }));
+    (co_await confirm_catalog(context_)).IgnoreError();
+    co_return proto::DeleteVolumeRequest::Response();
+  }
+  if (volume_id != 0 && request.volume_id() == volume_id) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await check_deletion_quorum(context_));
     FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(request.name()));
   }
   co_return co_await handle_request<proto::DeleteVolumeRequest>(std::move(request));
@@ -168,6 +166,8 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
   *response.mutable_target() = context_.state.get_target();
   for (auto& [server_id, member] : context_.observations.members) member.rejections.clear();
   for (ShardProgress& progress : context_.observations.shards) progress.replica_auctions = {};
+  // A request without an identifier only reads the target.
+  if (request.request_id() != 0) FEDPOOL_CO_RETURN_IF_ERROR(co_await confirm_catalog(context_));
   co_return response;
 }
 
@@ -197,6 +197,7 @@ ResponseTask<proto::IssueCredentialRequest> Manager::handle_request(proto::Issue
   proto::IssueCredentialRequest::Response response;
   *response.mutable_credential() =
       context_.state.get_header().credentials(*find_credential(context_.state, request.identity()));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await confirm_catalog(context_));
   co_return response;
 }
 

@@ -187,6 +187,14 @@ Result<std::unique_ptr<DatagramSocket>> SocketNetwork::bind_datagram_socket(cons
   return std::make_unique<UdpSocket>(loop_, resolver_, std::move(socket->descriptor), std::move(handler));
 }
 
+Task<std::vector<Address>> SocketNetwork::list_numeric_addresses(Address address) {
+  const Result<SocketAddresses> resolved = co_await resolver_.resolve(address);
+  if (!resolved.ok()) co_return std::vector{address};
+  std::vector<Address> addresses;
+  for (const SocketAddress& candidate : *resolved) addresses.push_back(candidate.to_string());
+  co_return addresses;
+}
+
 Task<Result<std::unique_ptr<Stream>>> SocketNetwork::open_connection(Address address, Duration timeout,
                                                                      SegmentSize segment_size) {
   auto stream = co_await run_with_timeout(loop_, timeout, connect_to_host(std::move(address), segment_size));

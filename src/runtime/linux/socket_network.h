@@ -15,6 +15,7 @@ class SocketNetwork final : public Network {
                                                         SegmentSize segment_size) override;
   Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(const Address& address,
                                                                DatagramHandler handler) override;
+  Task<std::vector<Address>> list_numeric_addresses(Address address) override;
 
  private:
   Task<Result<std::unique_ptr<Stream>>> connect_to_host(Address address, SegmentSize segment_size);

@@ -53,6 +53,23 @@ class LostDirectory : public testing::Test {
   std::vector<SimulatedServer*> paused_servers;
 };
 
+TEST_F(LostDirectory, ListsAPoolThatHasNoManagerToRegisterIt) {
+  remove_directory_voters();
+  pause_pool();
+  SimulatedServer* member = *std::ranges::find_if(paused_servers, [](const SimulatedServer* server) {
+    return !server->get_instance()->get_ledger().get_grants().empty();
+  });
+  member->resume();
+  cluster.advance_time(30s);
+  admin::AdminClient& admin = cluster.get_admin();
+  ASSERT_OK(cluster.run_task(admin.initialize_cluster()));
+  cluster.advance_time(30s);
+  const std::vector<proto::PoolStatus> pools = cluster.run_task(admin.list_pools()).value();
+  ASSERT_EQ(pools.size(), 1);
+  EXPECT_EQ(PoolId{pools[0].pool_id()}, pool_id);
+  EXPECT_EQ(cluster.run_task(admin.check_maintenance({.names = {member->get_name()}})).value().size(), 1);
+}
+
 TEST_F(LostDirectory, KeepsTheNameOfAPoolWhoseServersAreSilent) {
   remove_directory_voters();
   pause_pool();

@@ -27,7 +27,8 @@ class DirectoryTest : public consensus::HostFleetTest {
     };
     return std::make_shared<std::pair<rpc::Registration, std::unique_ptr<DirectoryService>>>(
         server.endpoint->serve<LayoutRequest>(get_layout),
-        start_directory_service(server.process, *server.endpoint, *server.membership, *server.host, join_addresses));
+        start_directory_service(server.process, *server.endpoint, *server.membership, *server.host, server.metadata,
+                                join_addresses));
   }
 
   Task<Result<InitResult>> start_init(std::vector<Address> addresses) {
@@ -115,11 +116,20 @@ TEST_F(PartitionedInit, CreatesAtMostOneCluster) {
 TEST_F(DirectoryTest, InitWaitsForTheFounderOfAnInterruptedOne) {
   proto::ReserveInitRequest request;
   request.set_attempt_id(1);
-  request.set_founder_address(servers[5].reference.address());
+  *request.mutable_founder() = servers[5].reference;
   for (const TestServer& server : servers) {
     ASSERT_OK(simulation.run_task(client_endpoint->call(server.reference.address(), request)));
   }
   servers[5].process.pause();
+  EXPECT_THAT(simulation.run_task(start_init(join_addresses)), has_error(StatusCode::kAborted, "server-5:1"));
+  for (TestServer& server : servers) {
+    if (&server != &servers[5]) server.crash_process();
+  }
+  for (TestServer& server : servers) {
+    if (&server != &servers[5]) start_server(server);
+  }
+  simulation.get_network().reset_connections(client_process);
+  simulation.advance_time(5s);
   EXPECT_THAT(simulation.run_task(start_init(join_addresses)), has_error(StatusCode::kAborted, "server-5:1"));
   servers[5].process.resume();
   EXPECT_OK(simulation.run_task(start_init(join_addresses)));

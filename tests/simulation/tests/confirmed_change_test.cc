@@ -1,0 +1,110 @@
+// Commands report success only for changes that every majority of a shard knows.
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using absl::StatusCode;
+
+// The pool has one shard, whose first two replicas are a minority of the voters.
+class ShardMajority : public testing::Test {
+ protected:
+  ShardMajority() {
+    EXPECT_OK(cluster_.write_block(pool_id_, 0, make_block(1)));
+    cluster_.advance_time(20s);
+    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+    for (const proto::ShardMember& replica : config.replicas()) {
+      replicas_.push_back(&cluster_.get_server(replica.server().name()));
+    }
+  }
+
+  Status resize_volume() { return cluster_.run_task(admin_.resize_volume("db", kDefaultVolumeName, kMiB)); }
+
+  LoadedCluster cluster_{{.rack_count = 8, .servers_per_rack = 1}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100, .volume_bytes = kMiB / 2});
+  admin::AdminClient& admin_ = cluster_.get_admin();
+  std::vector<SimulatedServer*> replicas_;
+};
+
+TEST_F(ShardMajority, BlocksDeletionsWhileItServesBehindAPartition) {
+  SimulatedGateway& gateway = cluster_.get_gateways().front();
+  cluster_.run_task(gateway.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
+  cluster_.get_network().isolate({&gateway.get_process(), &replicas_[0]->get_process(), &replicas_[1]->get_process()});
+  cluster_.get_network().reset_connections(gateway.get_process());
+  cluster_.advance_time(2min);
+  ASSERT_OK(cluster_.read_block(pool_id_, 0));
+  EXPECT_THAT(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName)),
+              has_error(StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
+  EXPECT_OK(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName, /*is_forced=*/true)));
+  EXPECT_OK(cluster_.run_task(admin_.delete_pool("db", /*is_forced=*/true)));
+}
+
+TEST_F(ShardMajority, MustStoreAChangeBeforeItIsConfirmed) {
+  ASSERT_OK(cluster_.run_task(admin_.issue_credential("db", "old")));
+  for (const int index : {0, 1}) replicas_[index]->crash();
+  const auto is_unconfirmed = has_error(StatusCode::kUnavailable, "recorded but not confirmed");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT(cluster_.run_task(admin_.create_volume("db", "new", kBlockBytes)), is_unconfirmed);
+    EXPECT_THAT(cluster_.run_task(admin_.resize_volume("db", kDefaultVolumeName, 768 * kKiB)), is_unconfirmed);
+    EXPECT_THAT(cluster_.run_task(admin_.issue_credential("db", "new")), is_unconfirmed);
+    EXPECT_THAT(cluster_.run_task(admin_.revoke_credential("db", "old")), is_unconfirmed);
+    EXPECT_THAT(set_target(cluster_, {.capacity_bytes = kMiB, .iops = 50}), is_unconfirmed);
+  }
+  replicas_[0]->start();
+  cluster_.advance_time(3s);
+  EXPECT_OK(cluster_.run_task(admin_.create_volume("db", "new", kBlockBytes)));
+}
+
+TEST_F(ShardMajority, IsNeededForAnAttachmentWithoutAManager) {
+  replicas_[0]->crash();
+  ASSERT_OK(resize_volume());
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (&server != replicas_[0]) server.crash();
+  }
+  replicas_[0]->start();
+  cluster_.advance_time(20s);
+  cluster_.refresh_join_addresses();
+  EXPECT_THAT(cluster_.run_task(cluster_.add_gateway().open_volume("db", kDefaultVolumeName)),
+              has_error(StatusCode::kUnavailable, "has no manager"));
+}
+
+TEST_F(ShardMajority, ServesANewGatewayAlthoughNoServerReachesAnother) {
+  ProcessList separated;
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    cluster_.get_network().partition({&server.get_process()}, separated);
+    separated.push_back(&server.get_process());
+  }
+  cluster_.advance_time(20s);
+  cluster_.add_gateway();
+  EXPECT_EQ(cluster_.read_block(pool_id_, 0, 1).value_or(Block()), make_block(1));
+}
+
+TEST(PoolCreation, WaitsForASecondVoterBeyondSeveralFailureDetections) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  std::optional<Status> status;
+  TaskScope tasks;
+  tasks.spawn([&]() -> Task<> {
+    status = (co_await cluster.get_admin().create_pool("db", PoolOptions().to_target())).status();
+  });
+  SimulatedServer* founder = nullptr;
+  const auto has_founder = [&] {
+    for (SimulatedServer& server : cluster.get_servers()) {
+      if (server.get_instance()->get_group_host().get_group_count() > 1) founder = &server;
+    }
+    return founder != nullptr;
+  };
+  ASSERT_TRUE(cluster.wait_until(has_founder, 5s, 0s));
+  std::vector<SimulatedServer*> others;
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (&server != founder) others.push_back(&server);
+  }
+  for (SimulatedServer* server : others) server->pause();
+  cluster.advance_time(7s);
+  for (SimulatedServer* server : others) server->resume();
+  EXPECT_TRUE(cluster.wait_until([&] { return status.has_value(); }, 1min));
+  EXPECT_OK(status.value_or(absl::DeadlineExceededError("the creation has not ended")));
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

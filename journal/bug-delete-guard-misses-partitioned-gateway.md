@@ -4,7 +4,9 @@
 - **How it showed:** in simulation, a gateway and two of three replicas were cut off. After 30 s their volume could be deleted without
   `--force`, while its client was reading.
 - **Cause:** the members relay attachments, but these reached no manager either.
-- **Fix:** while a majority of a shard is silent, `volume delete` needs `--force`. A gateway that reaches
+- **Fix:** while a majority of a shard is silent, no attachment expires, and `volume delete` needs `--force`. A gateway that reaches
   no server at all serves nothing, and cannot be told from a dead one.
 - **Cost:** one call to each member before a deletion.
+- **What remains:** `pool delete` misses a client that attaches only behind the partition. The manager has the same state if
+  those servers are down, and [must then delete the pool](bug-stale-layout-without-manager.md).
 - **Test:** `ShardMajority.BlocksDeletionsWhileItServesBehindAPartition`.

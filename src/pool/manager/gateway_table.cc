@@ -66,6 +66,16 @@ void GatewayTable::expire_sessions(TimePoint now) {
   std::erase_if(sessions_, [&](const auto& entry) { return now > entry.second.expiry_time; });
 }
 
+void GatewayTable::extend_attachments(TimePoint now, absl::FunctionRef<bool()> may_be_serving) {
+  const auto is_expired = [&](const Session& session) {
+    return now > session.expiry_time && !session.attachments.connection_counts().empty();
+  };
+  if (std::ranges::none_of(std::views::values(sessions_), is_expired) || !may_be_serving()) return;
+  for (Session& session : std::views::values(sessions_)) {
+    if (is_expired(session)) session.expiry_time = now + kAttachmentLifetime;
+  }
+}
+
 bool GatewayTable::has_attachments() const {
   return std::ranges::any_of(sessions_,
                              [](const auto& entry) { return !entry.second.attachments.connection_counts().empty(); });

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <bitset>
 #include <map>
 #include <optional>
@@ -36,6 +38,8 @@ class GatewayTable {
   // Forgets the attachments of each gateway that has had neither a report nor an open link for kAttachmentLifetime.
   // Call it every second while has_attachments().
   void expire_sessions(TimePoint now);
+  // Call before expire_sessions(). Gives the expired attachments another lifetime if `may_be_serving` returns true.
+  void extend_attachments(TimePoint now, absl::FunctionRef<bool()> may_be_serving);
   [[nodiscard]] bool has_attachments() const;
   // Returns sessions whose volumes differ from the `committed` ones, as many as fit in a small command.
   [[nodiscard]] SessionList list_changes(const SessionList& committed) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "pool/manager/change_confirmation.h"
 #include "pool/manager/manager.h"
 #include "pool/state/shard_plan.h"
 
@@ -167,6 +168,7 @@ Task<> Manager::record_attachments() {
     return command;
   };
   while (true) {
+    gateways_.extend_attachments(context_.get_time(), [this] { return has_silent_majority(context_); });
     gateways_.expire_sessions(context_.get_time());
     if (!make_command().gateway_sessions().empty()) {
       (co_await context_.log.commit_command(make_command)).IgnoreError();

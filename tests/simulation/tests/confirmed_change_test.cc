@@ -30,10 +30,12 @@ class ShardMajority : public testing::Test {
 TEST_F(ShardMajority, BlocksDeletionsWhileItServesBehindAPartition) {
   SimulatedGateway& gateway = cluster_.get_gateways().front();
   cluster_.run_task(gateway.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
+  cluster_.advance_time(1s);
   cluster_.get_network().isolate({&gateway.get_process(), &replicas_[0]->get_process(), &replicas_[1]->get_process()});
   cluster_.get_network().reset_connections(gateway.get_process());
   cluster_.advance_time(2min);
   ASSERT_OK(cluster_.read_block(pool_id_, 0));
+  EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db")), has_error(StatusCode::kFailedPrecondition, "is attached"));
   EXPECT_THAT(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName)),
               has_error(StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
   EXPECT_OK(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName, /*is_forced=*/true)));

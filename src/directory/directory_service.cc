@@ -347,8 +347,6 @@ class Service final : public DirectoryService {
   std::vector<Address> join_addresses_;
   uint64_t reserved_attempt_id_ = 0;
   TimePoint reservation_time_;
-  // By the directory that is to be replaced, and by attempt_id.
-  std::map<consensus::GroupId, std::map<uint64_t, Address>> founders_;
   bool is_creating_ = false;
   std::vector<rpc::Registration> registrations_;
 };

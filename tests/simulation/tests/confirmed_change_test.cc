@@ -1,5 +1,6 @@
 // Commands report success only for changes that every majority of a shard knows.
 
+#include "pool/member.pb.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -84,23 +85,19 @@ TEST_F(ShardMajority, ServesANewGatewayAlthoughNoServerReachesAnother) {
 
 TEST(PoolCreation, WaitsForASecondVoterBeyondSeveralFailureDetections) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  SimulatedServer& founder = cluster.get_servers()[0];
+  const std::array others = {&cluster.get_servers()[1], &cluster.get_servers()[2]};
+  proto::StartPoolRequest start;
+  start.mutable_request()->set_request_id(1);
+  start.mutable_request()->set_name("db");
+  *start.mutable_request()->mutable_target() = PoolOptions().to_target();
   std::optional<Status> status;
   TaskScope tasks;
   tasks.spawn([&]() -> Task<> {
-    status = (co_await cluster.get_admin().create_pool("db", PoolOptions().to_target())).status();
+    status = (co_await cluster.get_admin_endpoint().call(founder.get_options().listen_address, start, 30s)).status();
   });
-  SimulatedServer* founder = nullptr;
-  const auto has_founder = [&] {
-    for (SimulatedServer& server : cluster.get_servers()) {
-      if (server.get_instance()->get_group_host().get_group_count() > 1) founder = &server;
-    }
-    return founder != nullptr;
-  };
-  ASSERT_TRUE(cluster.wait_until(has_founder, 5s, 0s));
-  std::vector<SimulatedServer*> others;
-  for (SimulatedServer& server : cluster.get_servers()) {
-    if (&server != founder) others.push_back(&server);
-  }
+  const auto has_pool_group = [&] { return founder.get_instance()->get_group_host().get_group_count() > 1; };
+  ASSERT_TRUE(cluster.wait_until(has_pool_group, 5s, 0s));
   for (SimulatedServer* server : others) server->pause();
   cluster.advance_time(7s);
   for (SimulatedServer* server : others) server->resume();

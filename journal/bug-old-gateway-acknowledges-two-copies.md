@@ -8,5 +8,5 @@
 - **Fix:** members enforce both rules for a gateway that declares no name. They refuse its writes during a move to fewer
   replicas than copies, and its fences under a config in which a rebooted peer has polled them.
 - **Cost:** only for gateways of 0.3.0. A read that must first rewrite a block waits for the end of such a move. After
-  a reboot of a member, the shard waits for the manager's next config.
+  a reboot of a member, the shard waits for its resumption or the next config.
 - **Tests:** `UnnamedGateway.*`, `tests/reproductions/old_gateway_acknowledges_two_copies.py`.

@@ -6,6 +6,7 @@
 
 #include "base/task_scope.h"
 #include "replication/commit_state.h"
+#include "replication/epoch.h"
 #include "replication/epoch_record.h"
 #include "replication/quorum.h"
 #include "replication/replica_host.h"
@@ -83,12 +84,15 @@ class Member {
     return needs_recovery_ && is_active() && !context_.fences->has_writes_of(*quorum_->get_members()[*index_]);
   }
   [[nodiscard]] uint64_t get_resumption_token() const;
-  void renew_resumption_token() {
+  // `min_epoch` is the lowest epoch that the peer's resumption can start with.
+  void renew_resumption_token(uint64_t min_epoch) {
     ++token_renewal_count_;
-    token_config_number_ = config_number_;
+    peer_min_epoch_ = std::max(peer_min_epoch_, min_epoch);
   }
-  // Whether a rebooted peer may have resumed under the present config.
-  [[nodiscard]] bool has_resumed_peer() const { return token_renewal_count_ > 0 && has_config(token_config_number_); }
+  // Whether a rebooted peer has polled this member, which still grants the epochs from before that reboot.
+  [[nodiscard]] bool has_resuming_peer() const {
+    return std::max(min_epoch_, get_base_epoch(config_number_)) < peer_min_epoch_;
+  }
   // See StartSyncRequest.min_epoch.
   [[nodiscard]] uint64_t get_recovery_epoch() const { return is_unverified() ? min_epoch_ : 0; }
   ResumptionTokens& get_peer_tokens() { return peer_tokens_; }
@@ -231,7 +235,7 @@ class Member {
   Condition released_;
   Condition void_versions_added_{context_.runtime};
   uint64_t token_renewal_count_ = 0;
-  uint64_t token_config_number_ = 0;
+  uint64_t peer_min_epoch_ = 0;
   ResumptionTokens peer_tokens_;
   EpochRecord epoch_record_;
   TaskScope detached_writes_;

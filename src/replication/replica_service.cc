@@ -52,7 +52,7 @@ Task<Result<typename Request::Response>> serve_relay_request(Member& member, Req
     response = co_await kHandler(member, std::move(request), std::move(link));
   }
   if constexpr (requires { response->is_granted(); }) {
-    if (response.ok() && response->is_granted() && is_old_gateway && member.has_resumed_peer()) {
+    if (response.ok() && response->is_granted() && is_old_gateway && member.has_resuming_peer()) {
       co_return make_inactive_error(member.get_grant_id());
     }
   }

@@ -196,7 +196,10 @@ Task<Result<proto::ExchangeEpochRequest::Response>> serve_exchange_epoch(Member&
   }
   EpochRecord& record = member.get_epoch_record();
   if (record.load_epoch() == 0) co_return response;
-  member.renew_resumption_token();
+  const uint64_t base_epoch = get_base_epoch(member.get_config_number());
+  member.renew_resumption_token(request.min_epoch() > base_epoch
+                                    ? request.min_epoch()
+                                    : get_next_generation(std::max(base_epoch, record.load_epoch())));
   if (request.min_epoch() != 0 && !FEDPOOL_PLANTED_BUG("resume_in_old_generation")) {
     member.refuse_epochs_through(request.min_epoch());
     co_await record.cover_epoch(request.min_epoch());

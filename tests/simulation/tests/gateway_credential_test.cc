@@ -157,6 +157,27 @@ TEST_F(UnnamedGateway, CannotFenceUnderAConfigThatSpansAReboot) {
   EXPECT_TRUE(send_fence(latest).value().is_granted());
 }
 
+TEST_F(UnnamedGateway, FencesOnlyAboveTheFirstEpochOfAResumption) {
+  ASSERT_OK(send_fence(latest));
+  const Address address = latest.replicas(0).server().address();
+  proto::ExchangeEpochRequest request;
+  request.set_grant_id(latest.replicas(0).grant_id());
+  *request.mutable_config() = latest;
+  for (int reboot_count = 0; reboot_count < 2; ++reboot_count) {
+    request.clear_min_epoch();
+    ASSERT_OK(cluster.run_task(endpoint->call(address, request)));
+    EXPECT_THAT(send_fence(latest), has_error(absl::StatusCode::kUnavailable));
+    request.set_min_epoch(replication::get_next_generation(epoch));
+    ASSERT_OK(cluster.run_task(endpoint->call(address, request)));
+    const auto refusal = send_fence(latest).value();
+    EXPECT_FALSE(refusal.is_granted());
+    epoch = refusal.epoch();
+    const auto response = send_fence(latest);
+    ASSERT_OK(response);
+    EXPECT_TRUE(response->is_granted());
+  }
+}
+
 TEST_F(UnnamedGateway, MakesItsRevocationFail) {
   ASSERT_OK(cluster.run_task(cluster.get_admin().revoke_gateway("other")));
   ASSERT_OK(send_fence(latest));

@@ -238,6 +238,11 @@ uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity) {
   return bid.sellable_bytes() + (may_borrow_capacity ? bid.lendable_bytes() : 0);
 }
 
+bool has_capacity(const proto::Bid& bid, uint64_t byte_count) {
+  return bid.granted_bytes() + byte_count <= get_capacity_limit(bid, false) &&
+         bid.granted_bytes() + byte_count + bid.standby_bytes() <= get_capacity_limit(bid, true);
+}
+
 double get_repair_iops(const proto::Bid& bid) { return std::max(0.0, get_iops_limit(bid) - bid.granted_iops()); }
 
 double get_unsold_iops(const proto::Bid& bid) {
@@ -250,10 +255,10 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
   if (bid.free_grant_count() <= 0) return Rejection::kGrantCount;
   if (bid.is_metadata_full() || (bid.is_metadata_scarce() && !is_repair)) return Rejection::kMetadata;
   if (grant.is_standby()) return Rejection::kNone;
-  if (bid.granted_bytes() + grant.capacity_bytes() > get_capacity_limit(bid, is_repair && grant.may_borrow_capacity()))
+  if (is_repair ? bid.granted_bytes() + grant.capacity_bytes() > get_capacity_limit(bid, grant.may_borrow_capacity())
+                : !has_capacity(bid, grant.capacity_bytes())) {
     return Rejection::kCapacity;
-  if (!is_repair && bid.granted_bytes() + grant.capacity_bytes() + bid.standby_bytes() > get_capacity_limit(bid, true))
-    return Rejection::kCapacity;
+  }
 
   if (grant.iops() > (is_repair ? get_repair_iops(bid) : get_unsold_iops(bid)) + kIopsTolerance) {
     return Rejection::kIops;

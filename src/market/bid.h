@@ -30,6 +30,8 @@ void remove_grant(proto::Bid& bid, const proto::Grant& grant);
 double get_iops_limit(const proto::Bid& bid);
 // Returns the limit of the granted capacity.
 uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity);
+// Whether growth can still get `byte_count`, for which it takes neither the reserve nor the space of standby data.
+bool has_capacity(const proto::Bid& bid, uint64_t byte_count);
 // Returns the IOPS that a repair can still get.
 double get_repair_iops(const proto::Bid& bid);
 // Returns those that growth can.

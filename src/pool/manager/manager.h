@@ -5,6 +5,7 @@
 #include "base/task_scope.h"
 #include "base/throttle.h"
 #include "pool/manager/auction_runner.h"
+#include "pool/manager/capacity_admission.h"
 #include "pool/manager/gateway_table.h"
 #include "pool/manager/lifecycle.h"
 #include "pool/manager/manager_context.h"
@@ -35,7 +36,8 @@ class Manager {
     refresh_observations();
     return describe_outage_effect(context_.state, context_.observations, outage);
   }
-  void record_traffic(const proto::ReportTrafficRequest& report, const rpc::LinkPtr& link);
+  void record_traffic(const proto::ReportTrafficRequest& report,
+                                                       const rpc::LinkPtr& link);
 
   // The tasks below must run in this scope.
   TaskScope& get_scope() { return tasks_; }
@@ -56,8 +58,13 @@ class Manager {
   // For the requests that make_command() translates.
   template <typename Request>
   ResponseTask<Request> handle_request(Request request) {
-    if constexpr (requires { request.size_bytes(); }) co_await wait_for_capacity();
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&] { return make_command(context_.state, request); }));
+    PoolLog::CommandFactory make_change = [&] { return make_command(context_.state, request); };
+    if constexpr (requires { request.size_bytes(); }) {
+      co_await wait_for_capacity();
+      if (!co_await can_acquire_excess_bytes(context_, make_change().value_or(proto::PoolCommand())))
+        make_change = [&] { return make_command(context_.state, request, /*can_raise_grants=*/false); };
+    }
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change(make_change));
     // A catalog without a new volume gives no wrong answer, and a member stores the volume before its first write.
     if constexpr (!std::is_same_v<Request, proto::CreateVolumeRequest>) co_await wait_for_member_catalogs();
     co_return typename Request::Response();

@@ -78,6 +78,16 @@ Status check_free_space(const ReplicatedState& state, uint64_t added_bytes, uint
                   format_size(added_bytes), state.get_header().name(), format_size(held_bytes)));
 }
 
+// Returns, by shard_index, the allocated bytes once `volume` is created or has replaced its stored layout.
+std::vector<uint64_t> compute_allocated_bytes(const ReplicatedState& state, const proto::VolumeLayout& volume) {
+  std::vector<uint64_t> allocated_bytes = state.get_allocated_bytes();
+  std::vector<uint64_t> stored_bytes(allocated_bytes.size());
+  if (const auto* stored = state.find_volume(VolumeId{volume.volume_id()})) add_allocated_bytes(*stored, stored_bytes);
+  add_allocated_bytes(volume, allocated_bytes);
+  std::ranges::transform(allocated_bytes, stored_bytes, allocated_bytes.begin(), std::minus());
+  return allocated_bytes;
+}
+
 // Adds the grown volume to `command`, and raises the capacity of shards whose free space was less than a stripe.
 Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume, uint64_t size_bytes,
                         proto::PoolCommand& command) {
@@ -88,13 +98,10 @@ Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume
       state.get_header().has_previous_target() && std::reduce(free_bytes.begin(), free_bytes.end()) < added_bytes;
   if (may_exceed_plan) free_bytes = get_free_bytes(state, may_exceed_plan);
   FEDPOOL_RETURN_IF_ERROR(check_free_space(state, added_bytes, std::reduce(free_bytes.begin(), free_bytes.end())));
-  std::vector<uint64_t> previous_bytes(free_bytes.size());
-  add_allocated_bytes(volume, previous_bytes);
   grow_volume(volume, size_bytes, std::move(free_bytes));
-  std::vector<uint64_t> allocated_bytes = state.get_allocated_bytes();
-  add_allocated_bytes(volume, allocated_bytes);
+  std::vector<uint64_t> allocated_bytes = compute_allocated_bytes(state, volume);
   for (size_t index = 0; index < allocated_bytes.size(); ++index) {
-    const uint64_t required_bytes = allocated_bytes[index] -= previous_bytes[index];
+    const uint64_t required_bytes = allocated_bytes[index];
     if (required_bytes <= state.get_plan().capacity_bytes(index)) continue;
     if (!command.has_plan()) *command.mutable_plan() = state.get_plan();
     command.mutable_plan()->set_capacity_bytes(index, required_bytes);
@@ -112,6 +119,15 @@ Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume
   return absl::OkStatus();
 }
 
+// A raised capacity first completes the last stripes of the volumes, so that each volume can grow within the grants.
+std::vector<uint64_t> compute_reserved_bytes(const ReplicatedState& state, uint64_t capacity_bytes) {
+  std::vector<uint64_t> reserved_bytes = state.get_allocated_bytes();
+  if (capacity_bytes <= state.get_target().capacity_bytes()) return reserved_bytes;
+  for (const auto& volume : state.get_snapshot().volumes()) add_unused_stripe_bytes(volume, reserved_bytes);
+  const bool is_within_capacity = std::reduce(reserved_bytes.begin(), reserved_bytes.end()) <= capacity_bytes;
+  return is_within_capacity ? reserved_bytes : state.get_allocated_bytes();
+}
+
 Result<uint64_t> round_volume_size(uint64_t size_bytes) {
   if (size_bytes > 0 && size_bytes <= kMaxCapacityBytes) return round_up(size_bytes, kBlockBytes);
   return absl::InvalidArgumentError(fmt::format("--size must be above 0 and at most {}, but is {}",
@@ -119,6 +135,20 @@ Result<uint64_t> round_volume_size(uint64_t size_bytes) {
 }
 
 }  // namespace
+
+std::map<uint32_t, uint64_t> compute_excess_bytes(const ReplicatedState& state, const proto::PoolCommand& command) {
+  std::map<uint32_t, uint64_t> excess_bytes;
+  for (const proto::VolumeLayout& volume : command.volumes()) {
+    const std::vector<uint64_t> allocated_bytes = compute_allocated_bytes(state, volume);
+    for (const proto::ShardRecord& shard : state.get_shards()) {
+      const uint32_t index = shard.shard_index();
+      const uint64_t held_bytes = get_held_bytes(shard);
+      if (allocated_bytes[index] > std::max(held_bytes, state.get_allocated_bytes()[index]))
+        excess_bytes[index] = allocated_bytes[index] - held_bytes;
+    }
+  }
+  return excess_bytes;
+}
 
 proto::PoolTarget merge_target(proto::PoolTarget target, const proto::SetPoolTargetRequest& request) {
   if (request.has_capacity_bytes()) target.set_capacity_bytes(request.capacity_bytes());
@@ -147,7 +177,8 @@ Result<proto::PoolCommand> make_target_command(const ReplicatedState& state, con
   *header.mutable_target() = target;
   header.set_target_change_count(header.target_change_count() + 1);
   *command.mutable_plan() =
-      plan_shards(target.capacity_bytes(), ideal_shard_count, get_min_shard_bytes(state, state.get_allocated_bytes()));
+      plan_shards(target.capacity_bytes(), ideal_shard_count,
+                  get_min_shard_bytes(state, compute_reserved_bytes(state, target.capacity_bytes())));
   return command;
 }
 
@@ -214,7 +245,8 @@ proto::PoolCommand make_deletion_command(const ReplicatedState& state, const Sta
   return command;
 }
 
-Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::CreateVolumeRequest& request) {
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::CreateVolumeRequest& request,
+                                        bool can_raise_grants) {
   if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
   FEDPOOL_RETURN_IF_ERROR(validate_name(request.name()));
   const Result<uint64_t> size_bytes = round_volume_size(request.size_bytes());
@@ -237,11 +269,16 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
       state, "volume_created", fmt::format("created volume {} with {}", request.name(), format_size(*size_bytes)));
   command.mutable_header()->set_next_volume_id(header.next_volume_id() + 1);
   record_request(command, request.request_id());
-  FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, std::move(volume), *size_bytes, command));
-  return command;
+  // Stripes of one block always fit.
+  for (;; volume.set_stripe_blocks(volume.stripe_blocks() / 2)) {
+    proto::PoolCommand candidate = command;
+    FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, volume, *size_bytes, candidate));
+    if (can_raise_grants || compute_excess_bytes(state, candidate).empty()) return candidate;
+  }
 }
 
-Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request) {
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request,
+                                        bool can_raise_grants) {
   const proto::VolumeLayout* volume = find_requested_volume(state, request);
   if (volume == nullptr) return make_missing_volume_error(state, request.name());
   const Result<uint64_t> size_bytes = round_volume_size(request.size_bytes());
@@ -257,7 +294,11 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   add_event(command, "volume_resized",
             fmt::format("resized volume {} to {}", request.name(), format_size(*size_bytes)));
   FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, *volume, *size_bytes, command));
-  return command;
+  if (can_raise_grants || compute_excess_bytes(state, command).empty()) return command;
+  return absl::ResourceExhaustedError(
+      fmt::format("the volume's stripes of {} do not fit the free fragments of pool {}, whose servers are sold out; "
+                  "raise the pool's --capacity, or choose a smaller --size",
+                  format_size(volume->stripe_blocks() * kBlockBytes), state.get_header().name()));
 }
 
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request) {

@@ -4,6 +4,7 @@
 // request has already taken effect.
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "pool/pool.pb.h"
@@ -25,10 +26,17 @@ proto::PoolCommand make_deletion_command(const ReplicatedState& state, const Sta
 
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::SetPoolTargetRequest& request,
                                         const std::function<uint32_t(const proto::PoolTarget&)>& choose_shard_count);
-Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::CreateVolumeRequest& request);
-Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request);
+// If the free space is in fragments smaller than a stripe, these two plan more capacity for some shards than they hold.
+// Unless `can_raise_grants`, a new volume gets smaller stripes instead, and a resize fails with kResourceExhausted.
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::CreateVolumeRequest& request,
+                                        bool can_raise_grants = true);
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request,
+                                        bool can_raise_grants = true);
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request);
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::RevokeCredentialRequest& request);
+
+// Returns, by shard_index, how far the shards on which the volumes of `command` grow would exceed their grants.
+std::map<uint32_t, uint64_t> compute_excess_bytes(const ReplicatedState& state, const proto::PoolCommand& command);
 
 // Returns the index of the credential in the header.
 std::optional<int> find_credential(const ReplicatedState& state, std::string_view identity);

@@ -25,6 +25,14 @@ uint64_t count_stripes(const proto::VolumeLayout& volume) {
   return stripe_count;
 }
 
+uint32_t get_last_shard_index(const proto::VolumeLayout& volume) {
+  return list_shard_indices(*volume.segments().rbegin()).back();
+}
+
+uint64_t get_unused_stripe_bytes(const proto::VolumeLayout& volume) {
+  return round_up(volume.size_bytes(), volume.stripe_blocks() * kBlockBytes) - volume.size_bytes();
+}
+
 // Returns up to `max_count` shards that have `min_bytes` free, preferring those with the most. Sorted.
 std::vector<uint32_t> select_shards(const std::vector<uint64_t>& free_bytes, uint64_t min_bytes, uint64_t max_count) {
   std::vector<uint32_t> indices;
@@ -52,10 +60,7 @@ void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<u
   const auto take_bytes = [&](uint32_t index, uint64_t bytes) {
     free_bytes[index] -= std::min(free_bytes[index], bytes);
   };
-  if (!volume.segments().empty()) {
-    const uint64_t unused_bytes = round_up(volume.size_bytes(), stripe_bytes) - volume.size_bytes();
-    take_bytes(list_shard_indices(*volume.segments().rbegin()).back(), unused_bytes);
-  }
+  if (!volume.segments().empty()) take_bytes(get_last_shard_index(volume), get_unused_stripe_bytes(volume));
   uint64_t missing_count = divide_rounding_up(size_bytes, stripe_bytes) - count_stripes(volume);
   while (missing_count > 0) {
     std::vector<uint32_t> indices = select_shards(free_bytes, stripe_bytes, missing_count);
@@ -88,6 +93,10 @@ void add_allocated_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> 
       remaining_bytes -= bytes;
     }
   }
+}
+
+void add_unused_stripe_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> allocated_bytes) {
+  allocated_bytes[get_last_shard_index(volume)] += get_unused_stripe_bytes(volume);
 }
 
 uint64_t count_shard_blocks(const proto::VolumeLayout& volume, uint32_t shard_index) {

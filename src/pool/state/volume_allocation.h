@@ -21,6 +21,9 @@ void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<u
 // Adds the bytes that each shard stores for the volume once it is fully written.
 void add_allocated_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> allocated_bytes);
 
+// Adds the rest of the volume's last stripe, which any growth of the volume takes first.
+void add_unused_stripe_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> allocated_bytes);
+
 // Returns how many of the volume's blocks belong to the shard.
 uint64_t count_shard_blocks(const proto::VolumeLayout& volume, uint32_t shard_index);
 

@@ -62,12 +62,6 @@ class Catalog {
 
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
 
- private:
-  Status apply_command(proto::PoolCommand command) {
-    command.set_base_revision(state_.get_snapshot().revision());
-    return state_.apply_command(command);
-  }
-
   Status commit_change(const Result<proto::PoolCommand>& change) {
     FEDPOOL_RETURN_IF_ERROR(change.status());
     FEDPOOL_RETURN_IF_ERROR(apply_command(*change));
@@ -79,6 +73,12 @@ class Catalog {
       *shard.add_grants()->mutable_grant() = state_.make_required_grant(index);
     }
     return apply_command(command);
+  }
+
+ private:
+  Status apply_command(proto::PoolCommand command) {
+    command.set_base_revision(state_.get_snapshot().revision());
+    return state_.apply_command(command);
   }
 
   ReplicatedState state_;
@@ -146,6 +146,27 @@ TEST(VolumeAllocation, WholeCapacityStaysUsableAfterRandomChanges) {
       ASSERT_LE(sum_capacity(state.get_plan()), capacity_bytes + state.get_shards().size() * kMiB);
     }
   }
+}
+
+TEST(VolumeAllocation, LastStripeOnAFullShardGrowsOnlyWithItsGrant) {
+  Catalog catalog(8 * kMiB, 2);
+  ASSERT_OK(catalog.create_volume("small", kBlockBytes));
+  ASSERT_OK(catalog.create_volume("deleted", 64 * kKiB));
+  proto::CreateVolumeRequest creation;
+  creation.set_name("rest");
+  creation.set_size_bytes(8 * kMiB - catalog.get_state().get_volume_bytes());
+  ASSERT_OK(catalog.commit_change(make_command(catalog.get_state(), creation, /*can_raise_grants=*/false)));
+  EXPECT_EQ(sum_capacity(catalog.get_state().get_plan()), 8 * kMiB);
+  ASSERT_OK(catalog.delete_volume("deleted"));
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("small");
+  resize.set_size_bytes(64 * kKiB);
+  EXPECT_THAT(make_command(catalog.get_state(), resize, /*can_raise_grants=*/false),
+              has_error(StatusCode::kResourceExhausted, "--capacity"));
+  // Only new shards would get any of this capacity.
+  ASSERT_OK(catalog.set_capacity(24 * kMiB, 12));
+  resize.set_size_bytes(24 * kMiB - creation.size_bytes() - 64 * kKiB);
+  EXPECT_OK(make_command(catalog.get_state(), resize, /*can_raise_grants=*/false));
 }
 
 TEST(VolumeRequests, RefusalsNameTheCause) {

@@ -226,7 +226,7 @@ Task<CollectedLayout> collect_layout_and_reports(const ServerContext& server, pr
 Task<CollectedLayout> collect_complete_layout(const ServerContext& server, proto::PoolLayout layout,
                                               proto::PoolRoster roster, Duration call_timeout,
                                               membership::FleetPoll::SilenceListener handle_silence) {
-  LayoutCollector collector(server, call_timeout);
+  LayoutCollector collector(server, call_timeout, /*requests_reports=*/true);
   co_await collector.collect_parts(std::move(layout), std::move(roster));
   if (!FEDPOOL_PLANTED_BUG("pool.collect_only_from_roster")) co_await collector.search_fleet(std::move(handle_silence));
   collector.find_unlocated_shards();

@@ -18,7 +18,7 @@ struct CollectedLayout {
   std::set<std::string> silent_servers;             // Names of those that did not answer and are not removed.
   bool has_voter = false;                           // A server that answered has a replica of the pool's group.
   bool is_pool_deleted = false;                     // A server that answered has a tombstone of the pool.
-  std::map<ServerId, proto::MemberReport> reports;  // Only from collect_layout_and_reports().
+  std::map<ServerId, proto::MemberReport> reports;  // Not from collect_layout().
   std::vector<proto::ServerRef> removed_servers;    // Those that a roster or a config names.
   // Indices that a volume uses, and for which no part has a config. Not from collect_layout().
   std::set<uint32_t> unlocated_shards;

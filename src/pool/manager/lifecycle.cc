@@ -82,7 +82,7 @@ Task<> Lifecycle::recover_state() {
       co_await context_.server.directory.find_pool_by_id(state.get_pool_id(), /*was_registered=*/false);
   if (absl::IsUnavailable(registered.status())) co_return co_await delay_recovery(get_message(registered.status()));
   account_for_lost_configs(context_.server, state, registered, collected);
-  proto::PoolCommand command = make_recovery_command(state, collected.layout);
+  proto::PoolCommand command = make_recovery_command(state, collected.layout, collected.reports);
   google::protobuf::RepeatedPtrField<proto::ShardRecord> shards;
   shards.Swap(command.mutable_shards());
   // The shards may need several commands. The catalog is in the first, because after that one a successor prefers the

@@ -45,6 +45,21 @@ proto::ShardRecord make_shard_record(const proto::ShardConfig& config, const pro
   return shard;
 }
 
+// Returns the smallest capacity that a replica of the shard has reported.
+std::optional<uint64_t> find_held_bytes(const proto::ShardConfig& config,
+                                        const std::map<ServerId, proto::MemberReport>& reports) {
+  std::optional<uint64_t> held_bytes;
+  for (const proto::ShardMember& replica : config.replicas()) {
+    const auto report = reports.find(get_server_id(replica.server()));
+    if (report == reports.end()) continue;
+    for (const proto::GrantReport& entry : report->second.grants()) {
+      if (entry.grant().grant_id() == replica.grant_id())
+        held_bytes = std::min(held_bytes.value_or(UINT64_MAX), entry.grant().capacity_bytes());
+    }
+  }
+  return held_bytes;
+}
+
 proto::ShardPlan plan_collected_shards(const ReplicatedState& state, const proto::PoolLayout& collected) {
   const size_t collected_count = collected.shards().empty() ? 1 : collected.shards().rbegin()->shard_index() + 1;
   std::vector<uint64_t> min_bytes(std::max<size_t>(collected_count, state.get_shards().size()));
@@ -164,7 +179,8 @@ proto::PoolLayout make_trusted_layout(const ReplicatedState& state) {
   return layout;
 }
 
-proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected) {
+proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected,
+                                         const std::map<ServerId, proto::MemberReport>& reports) {
   proto::PoolCommand command;
   const uint64_t revision = state.get_snapshot().revision();
   command.set_skipped_revision_count(std::max(revision, collected.revision()) - revision + kSkippedRevisionCount);
@@ -173,6 +189,7 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   header.set_name(collected.name());
   header.set_next_volume_id(skip_volume_ids(collected.next_volume_id()));
   *header.mutable_target() = collected.target();
+  if (collected.has_previous_target()) *header.mutable_previous_target() = collected.previous_target();
   *header.mutable_credentials() = collected.credentials();
   // The end of the creation may be among the lost commits, and a failed creation would delete the data.
   if (header.phase() == proto::PoolHeader::CREATING) header.set_phase(proto::PoolHeader::ACTIVE);
@@ -182,9 +199,13 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   for (proto::ShardConfig config : collected.shards()) {
     const uint32_t index = config.shard_index();
     config.set_rebuild_revision(revision + command.skipped_revision_count() + 1);
-    *command.add_shards() = make_shard_record(
-        config, market::make_replica_grant(PoolId{header.pool_id()}, index, header.target(), plan.capacity_bytes(index),
-                                           plan.traffic_fractions(index)));
+    const uint64_t held_bytes = find_held_bytes(config, reports).value_or(plan.capacity_bytes(index));
+    // A previous target keeps this shard from shrinking before the others have grown.
+    if (held_bytes > plan.capacity_bytes(index) && !header.has_previous_target())
+      *header.mutable_previous_target() = header.target();
+    *command.add_shards() =
+        make_shard_record(config, market::make_replica_grant(PoolId{header.pool_id()}, index, header.target(),
+                                                             held_bytes, plan.traffic_fractions(index)));
   }
   add_event(command, "group_rebuilt",
             "rebuilt the pool's group, and merged the layout that the members store; changes that only "
@@ -232,7 +253,7 @@ Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part,
   FEDPOOL_COVER("pool.recreate_group");
   ReplicatedState state;
   account_for_lost_configs(server, state, registered, collected);
-  Status status = state.apply_command(make_recovery_command(state, collected.layout));
+  Status status = state.apply_command(make_recovery_command(state, collected.layout, collected.reports));
   if (status.ok()) {
     status = co_await server.group_host.create_group(
         get_group_id(pool_id), consensus::GroupKind::kPool, state.get_snapshot().SerializeAsString(),

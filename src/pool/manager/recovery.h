@@ -15,7 +15,8 @@ proto::PoolLayout make_trusted_layout(const ReplicatedState& state);
 
 // Returns the command that adopts whatever `collected` has that is newer than `state`, and raises every revision,
 // config number and volume identifier above those that the lost commits may have used.
-proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected);
+proto::PoolCommand make_recovery_command(const ReplicatedState& state, const proto::PoolLayout& collected,
+                                         const std::map<ServerId, proto::MemberReport>& reports = {});
 
 // Creates the pool's group anew on this server if the operator has removed half of its last known voters, every other
 // server answers, none has a replica, and this server has the lowest identifier among the members.

@@ -123,6 +123,13 @@ GrantAmounts ShardEditor::get_repair_amounts(const proto::GrantRecord& record) c
   if (record.has_unreduced_grant()) amounts = get_higher_amounts(amounts, get_amounts(record.unreduced_grant()));
   amounts = get_lower_amounts(amounts, context_.get_guaranteed_amounts(get_index()));
   amounts.capacity_bytes = std::max(amounts.capacity_bytes, context_.state.get_allocated_bytes()[get_index()]);
+  if (context_.state.get_header().has_previous_target()) {
+    // The shards may hold the guaranteed capacity in other proportions than the plan has.
+    const uint64_t guaranteed_bytes = context_.get_guaranteed_bytes();
+    amounts.capacity_bytes = std::max(
+        amounts.capacity_bytes,
+        scale_bytes(record.grant().capacity_bytes(), guaranteed_bytes, guaranteed_bytes + context_.surplus_bytes));
+  }
   return amounts;
 }
 

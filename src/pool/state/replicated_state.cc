@@ -172,6 +172,7 @@ proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& se
   catalog.set_name(get_header().name());
   catalog.set_revision(snapshot_.catalog_revision());
   *catalog.mutable_target() = get_target();
+  if (get_header().has_previous_target()) *catalog.mutable_previous_target() = get_header().previous_target();
   add_selected_volumes(catalog, snapshot_.volumes(), selection);
   catalog.set_next_volume_id(get_header().next_volume_id());
   *catalog.mutable_credentials() = get_header().credentials();

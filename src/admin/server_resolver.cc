@@ -8,6 +8,7 @@
 #include "consensus/leader_client.h"
 #include "directory/cluster_record.h"
 #include "membership/server_record.h"
+#include "replication/config_transitions.h"
 #include "runtime/paced_queries.h"
 
 namespace fedpool::admin {
@@ -29,10 +30,16 @@ ServerList list_refs(const Result<std::vector<proto::ServerRecord>>& records) {
   return servers;
 }
 
-bool has_replica(const proto::PoolLayout& layout, const proto::ServerRef& server) {
-  return std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& shard) {
-    return std::ranges::any_of(shard.replicas(),
-                               [&](const auto& replica) { return replica.server().server_id() == server.server_id(); });
+// Standbys and destinations count until the replicas have synchronized, which a manager requests when one falls silent.
+bool may_hold_writes(const proto::GetPoolLayoutRequest::Response& answer, const proto::ServerRef& server) {
+  const auto has_server = [&](const auto& members) {
+    return std::ranges::any_of(members,
+                               [&](const auto& member) { return member.server().server_id() == server.server_id(); });
+  };
+  return std::ranges::any_of(answer.layout().shards(), [&](const proto::ShardConfig& shard) {
+    const bool is_synchronized = answer.is_from_manager() && !replication::is_sync_pending(shard);
+    return has_server(shard.replicas()) ||
+           (!is_synchronized && (has_server(shard.standbys()) || has_server(shard.next_replicas())));
   });
 }
 
@@ -74,8 +81,13 @@ Task<Result<proto::GetDrainStatusRequest::Response>> ServerResolver::get_drain_s
   if (!status.ok() || !status->is_disk_stalled()) co_return status;
   status->set_is_drained(true);
   co_await run_in_parallel(runtime_, status->pools_size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
-    const auto layout = co_await directory_.fetch_current_layout(status->pools(index).pool_name());
-    if (layout.ok() ? has_replica(*layout, server) : !absl::IsNotFound(layout.status())) status->clear_is_drained();
+    const std::string& pool_name = status->pools(index).pool_name();
+    directory::LayoutQuery query;
+    query.set_requires_confirmation(true);
+    const auto layout = co_await directory_.wait_for_current_layout(
+        pool_name, directory::kLeaderTimeout, [&] { return directory_.find_layout(pool_name, query); },
+        [] { return true; });
+    if (layout.ok() ? may_hold_writes(*layout, server) : !absl::IsNotFound(layout.status())) status->clear_is_drained();
   });
   co_return status;
 }

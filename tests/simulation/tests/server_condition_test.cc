@@ -117,6 +117,27 @@ TEST(DiskCondition, StalledDiskWithTheOnlyCopyIsNotRemoved) {
               has_error(absl::StatusCode::kFailedPrecondition));
 }
 
+TEST(DiskCondition, StalledStandbyIsRemovedOnlyOnceTheReplicasHaveItsWrites) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 1s});
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  SimulatedServer& replica = cluster.get_server(config.replicas(0).server().name());
+  SimulatedServer& standby = cluster.get_server(config.standbys(0).server().name());
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = replica.get_rack()}, 1h)));
+  replica.crash();
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  cluster.advance_time(5s);
+  standby.get_device().set_stalled(true);
+  cluster.write_block(pool_id, 1, make_block(1)).IgnoreError();
+  cluster.advance_time(15s);
+  ASSERT_EQ(get_listed_state(cluster, standby), "stalled");
+  const auto remove_standby = [&] { return cluster.run_task(cluster.get_admin().remove_server(standby.get_name())); };
+  ASSERT_THAT(remove_standby(), has_error(absl::StatusCode::kFailedPrecondition, "not drained"));
+  replica.start();
+  cluster.advance_time(40s);
+  EXPECT_OK(remove_standby());
+}
+
 TEST(DiskCondition, SlowDiskIsListed) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1, .hardware = kSlowHardware});
   SimulatedServer& server = cluster.get_plain_member(cluster.create_loaded_pool(kLaxPool));

@@ -1,0 +1,12 @@
+# A stalled standby with writes counts as drained
+
+- **Found by:** an independent tester, by reading the code.
+- **How it showed:** in simulation, `server remove` removed a running standby that had the third copy of an acknowledged
+  write.
+- **Cause:** for a stalled disk, the guard looked only at the replicas of each shard.
+- **Fix:** a standby or a move's destination counts until the manager reports that the shard has synchronized.
+- **Failed attempts:** counting every standby would refuse for good where no other server can take its role. The config
+  alone is no proof: with two servers out, the pool had no manager, and its last config was still converged.
+- **Cost:** without a manager, such a server must be stopped before its removal. The guard still passes between the
+  stall and the moment at which the manager notices it.
+- **Test:** `DiskCondition.StalledStandbyIsRemovedOnlyOnceTheReplicasHaveItsWrites`.

@@ -112,7 +112,8 @@ class AdminClient {
   Task<Result<std::vector<std::string>>> check_maintenance(ServerSelection selection);
   // For `duration`, pools do not replace the replicas of these servers unless writes need that. 0 cancels it.
   // Unless `is_forced`, it withdraws a new window that a pool cannot afford together with a concurrent or recent one,
-  // which check_maintenance() may have missed.
+  // which check_maintenance() may have missed. A failed call restores the previous windows. The window of a call that
+  // is cancelled before its admission expires within 30 s.
   Task<Status> set_maintenance(ServerSelection selection, Duration duration, bool is_forced = false);
   // Declares that the server and its disk are permanently gone. Refuses a server that is running and not drained.
   Task<Status> remove_server(std::string server_name);
@@ -178,9 +179,6 @@ class AdminClient {
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   Task<Result<std::vector<std::string>>> list_outage_effects(const std::vector<proto::ServerRecord>& servers,
                                                              std::set<uint64_t> server_ids);
-  // Returns the IDs of those of `servers` that are in maintenance afterwards.
-  Task<Result<std::set<uint64_t>>> send_maintenance(const std::vector<proto::ServerRecord>& servers,
-                                                    proto::SetMaintenanceRequest request);
   Task<Result<uint32_t>> get_gateway_generation(std::string gateway_name, bool is_for_credential);
   // Calls every server. Raises `generation` to the highest one that any of them has.
   Task<Result<GatewayRevocation>> broadcast_gateway_generation(std::string gateway_name, uint32_t& generation);

@@ -4,13 +4,12 @@
 
 #include "admin/admin_client.h"
 #include "admin/fleet_summary.h"
+#include "admin/maintenance_sender.h"
 #include "base/name_list.h"
 #include "base/quantity.h"
 #include "base/server_ref.h"
-#include "membership/maintenance_schedule.h"
 #include "membership/server_record.h"
 #include "pool/status_relay.h"
-#include "rpc/hedged_call.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::admin {
@@ -21,18 +20,8 @@ using ServerRecords = std::vector<proto::ServerRecord>;
 constexpr size_t kRemovalWindowSize = 8;
 constexpr size_t kMaxListedNameCount = 8;
 constexpr Duration kMaxMaintenanceDuration = 24h;
-constexpr Duration kHedgeDelay = 200ms;
-
-std::vector<std::vector<Address>> list_live_addresses_by_rack(const ServerRecords& servers) {
-  std::map<std::string_view, size_t> index_by_rack;
-  std::vector<std::vector<Address>> racks;
-  for (const proto::ServerRecord& record : servers) {
-    if (!membership::is_alive(record) || record.offer().disk_condition() == proto::DISK_CONDITION_STALLED) continue;
-    const auto [entry, is_new] = index_by_rack.try_emplace(record.server().rack(), racks.size());
-    (is_new ? racks.emplace_back() : racks[entry->second]).push_back(record.server().address());
-  }
-  return racks;
-}
+// Of a window that is not admitted yet, and so the longest that one outlasts an interrupted command.
+constexpr Duration kProvisionalDuration = 30s;
 
 std::set<uint64_t> list_server_ids(const ServerRecords& servers) {
   std::set<uint64_t> server_ids;
@@ -52,17 +41,6 @@ std::vector<proto::RackSummary> summarize_other_servers(const ServerRecords& ser
   racks.reserve(records_by_rack.size());
   for (const auto& [rack, records] : records_by_rack) racks.push_back(membership::summarize_rack(rack, records));
   return racks;
-}
-
-proto::SetMaintenanceRequest make_maintenance_request(const std::string& rack, const ServerRecords& servers,
-                                                      Duration duration) {
-  proto::SetMaintenanceRequest request;
-  request.set_rack(rack);
-  request.set_duration_ms(duration / 1ms);
-  for (const proto::ServerRecord& record : servers) {
-    if (record.server().rack() != rack) request.add_server_ids(record.server().server_id());
-  }
-  return request;
 }
 
 }  // namespace
@@ -190,45 +168,31 @@ Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration du
   FEDPOOL_CO_RETURN_IF_ERROR(validate_maintenance_duration(duration));
   const Result<ServerRecords> servers = co_await fleet_.list_servers();
   if (!servers.ok()) co_return servers.status();
-  Result<ServerRecords> selected = admin::select_servers(*servers, selection);
+  const Result<ServerRecords> selected = admin::select_servers(*servers, selection);
   if (!selected.ok()) co_return selected.status();
-  const Result<std::set<uint64_t>> maintained_ids =
-      co_await send_maintenance(*servers, make_maintenance_request(selection.rack, *selected, duration));
-  if (!maintained_ids.ok() || is_forced || duration == 0s) co_return maintained_ids.status();
+  MaintenanceSender sender(runtime_, endpoint_, *servers, selection.rack, *selected);
+  const Status query_status = co_await sender.fetch_windows();
+  if (duration == 0s) co_return co_await sender.set_windows(duration);
+  FEDPOOL_CO_RETURN_IF_ERROR(query_status);
 
-  // Of two concurrent commands, at least one has seen the other's window by now.
-  const bool is_extension =
-      std::erase_if(*selected, [](const auto& record) { return record.maintenance_ms() > 0; }) > 0;
-  if (selected->empty() || std::ranges::includes(list_server_ids(*selected), *maintained_ids))
-    co_return absl::OkStatus();
-  const Result<std::vector<std::string>> effects = co_await list_outage_effects(*servers, *maintained_ids);
-  const Status refusal = effects.ok() ? refuse_harmful_maintenance(*effects) : effects.status();
-  if (refusal.ok()) co_return refusal;
-  FEDPOOL_CO_RETURN_IF_ERROR(
-      (co_await send_maintenance(*servers, make_maintenance_request(is_extension ? "" : selection.rack, *selected, 0s)))
-          .status());
-  co_return refusal;
-}
-
-Task<Result<std::set<uint64_t>>> AdminClient::send_maintenance(const ServerRecords& servers,
-                                                               proto::SetMaintenanceRequest request) {
-  // Every rack gets the request, because the one that is stopped next may not have gossiped it.
-  const std::vector<std::vector<Address>> racks = list_live_addresses_by_rack(servers);
-  std::set<uint64_t> server_ids;
-  FEDPOOL_CO_RETURN_IF_ERROR(
-      co_await run_until_failure(runtime_, racks.size(), racks.size(), [&](size_t index) -> Task<Status> {
-        const auto response = co_await rpc::call_any(runtime_, endpoint_, racks[index], request,
-                                                     {.delay = kHedgeDelay, .timeout = kServerTimeout});
-        FEDPOOL_CO_RETURN_IF_ERROR(response.status());
-        membership::MaintenanceSchedule schedule;
-        for (const proto::MaintenanceWindow& window : response->windows()) schedule.merge_window(window);
-        for (const proto::ServerRecord& record : servers) {
-          if (schedule.get_remaining_ms(record.server(), response->time()) > 0)
-            server_ids.insert(record.server().server_id());
-        }
-        co_return absl::OkStatus();
-      }));
-  co_return server_ids;
+  // Of two concurrent commands, at least one sees the other's window in the responses to its own.
+  std::set<uint64_t> admitted_ids = list_server_ids(sender.list_new_servers());
+  const auto check_admission = [&]() -> Task<Status> {
+    const std::set<uint64_t> maintained_ids = sender.list_maintained_ids();
+    if (is_forced || admitted_ids.empty() || std::ranges::includes(admitted_ids, maintained_ids))
+      co_return absl::OkStatus();
+    admitted_ids = maintained_ids;
+    const Result<std::vector<std::string>> effects = co_await list_outage_effects(*servers, maintained_ids);
+    co_return effects.ok() ? refuse_harmful_maintenance(*effects) : effects.status();
+  };
+  Status status;
+  if (!is_forced) status = co_await sender.set_new_windows(std::min(duration, kProvisionalDuration));
+  if (status.ok()) status = co_await check_admission();
+  if (status.ok()) status = co_await sender.set_windows(duration);
+  // Another command may have been admitted after the provisional window had expired.
+  if (status.ok()) status = co_await check_admission();
+  if (!status.ok()) co_await sender.restore_windows();
+  co_return status;
 }
 
 Task<Status> AdminClient::remove_server(std::string server_name) { return remove_servers({std::move(server_name)}); }

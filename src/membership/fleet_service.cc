@@ -106,8 +106,10 @@ auto FleetService::handle_request(SetMaintenanceRequest request) -> rpc::Respons
                                                      request.server_ids_size(), MaintenanceSchedule::kMaxWindowCount));
   }
   proto::MaintenanceWindow window;
-  window.set_start_time(std::max(view_.get_time(), view_.get_cluster().get_maintenance().get_latest_start_time() + 1));
-  if (request.duration_ms() > 0) window.set_end_time(view_.get_time() + request.duration_ms());
+  window.set_start_time(request.start_time() != 0
+                            ? request.start_time()
+                            : view_.get_cluster().get_maintenance().get_next_start_time(view_.get_time()));
+  if (request.duration_ms() > 0) window.set_end_time(window.start_time() + request.duration_ms());
   for (const uint64_t server_id : request.server_ids()) {
     window.set_server_id(server_id);
     view_.merge_maintenance(window);

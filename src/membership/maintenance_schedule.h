@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "membership/gossip.pb.h"
@@ -18,8 +19,8 @@ class MaintenanceSchedule {
   // Follows the later of the server's own window and that of its rack. Returns 0 outside a window.
   [[nodiscard]] uint64_t get_remaining_ms(const proto::ServerRef& server, uint64_t now) const;
   [[nodiscard]] std::vector<proto::MaintenanceWindow> list_open_windows(uint64_t now) const;
-  // A window with a later start_time wins over all present ones.
-  [[nodiscard]] uint64_t get_latest_start_time() const { return latest_start_time_; }
+  // A window with this start_time wins over all present ones.
+  [[nodiscard]] uint64_t get_next_start_time(uint64_t now) const { return std::max(now, latest_start_time_ + 1); }
   [[nodiscard]] uint32_t get_checksum() const { return checksum_; }
   void write_windows(proto::GossipState& state) const;
 

@@ -23,6 +23,7 @@ Description describe_request(const proto::SetDrainRequest& request) {
 Description describe_request(const proto::ConfirmDiskRequest& /*request*/) { return "server confirm"; }
 
 Description describe_request(const proto::SetMaintenanceRequest& request) {
+  if (request.rack().empty() && request.server_ids().empty()) return std::nullopt;
   return fmt::format("server maintenance rack={} ids={:016x} duration_ms={}", request.rack(),
                      fmt::join(request.server_ids(), ","), request.duration_ms());
 }

@@ -4,8 +4,8 @@
 - **How it showed:** `gateway revoke` succeeded, and every server kept accepting the gateway.
 - **Cause:** the answering servers' generation was below that of the credential.
 - **Fix:** if any server is silent, the command raises the generation again: past the next credential, and at least to
-  the Unix time in seconds, which covers longer unseen series. Cost: a second round of calls. Open: through a server
-  that has just missed a revocation, `gateway credential` prints the revoked credential, which the other servers refuse.
+  the Unix time in seconds, which covers longer unseen series. Cost: a second round of calls. `gateway credential`
+  had [a similar bug](bug-revoked-gateway-credential-issued.md).
 - **Second cause:** the script later failed once more, because no restarted server had the silent one in its listing. The
   second round now also runs if the name is already revoked.
 - **Tried and rejected:** using the time in every revocation, which changes the generations that

@@ -71,6 +71,10 @@ Task<Result<GatewayCredential>> AdminClient::issue_gateway_credential(std::strin
                                                                       rpc::ClusterSecret secret) {
   Result<uint32_t> generation = co_await get_gateway_generation(gateway_name, /*is_for_credential=*/true);
   if (!generation.ok()) co_return generation.status();
+  // The first server may have missed a revocation. The answers count even if a server of version 0.3.0 gives none.
+  uint32_t highest_generation = 0;
+  (co_await broadcast_gateway_generation(gateway_name, highest_generation)).IgnoreError();
+  *generation = std::max(*generation, highest_generation);
   while (membership::is_revoked_generation(*generation)) {
     FEDPOOL_CO_RETURN_IF_ERROR((co_await broadcast_gateway_generation(gateway_name, ++*generation)).status());
   }

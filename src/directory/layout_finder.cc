@@ -15,7 +15,6 @@ constexpr rpc::GatherOptions kQueryOptions = {.hedge_delay = rpc::kHedgeDelay,
                                               .timeout = rpc::kCallTimeout,
                                               .hedge_priority = rpc::Priority::kBackground};
 constexpr rpc::HedgeOptions kSearchOptions = {.delay = 5ms, .timeout = 1s, .priority = rpc::Priority::kBackground};
-constexpr size_t kSearchBatchSize = 512;
 constexpr size_t kMaxKnownMemberCount = 3;
 
 auto get_rank(const proto::GetPoolLayoutRequest::Response& response) {
@@ -65,11 +64,8 @@ Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool, LayoutQuery q
 Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, proto::PoolRef pool, LayoutQuery query,
                                               bool requires_majority) {
   FEDPOOL_COVER("directory.fleet_searched");
-  auto servers = (co_await fleet.list_servers()).value_or(std::vector<proto::ServerRecord>());
-  std::ranges::sort(servers, {}, [](const proto::ServerRecord& record) { return record.liveness(); });
-  // A search opens hundreds of connections at once, which the next one can use again.
-  Mutex::Guard lock;
-  if (servers.size() > kSearchBatchSize) lock = co_await search_mutex_.lock();
+  std::shared_ptr<HolderScan> scan = scan_.lock();
+  if (!scan || scan->is_complete()) scan_ = scan = std::make_shared<HolderScan>(runtime_, endpoint_, std::move(fleet));
   proto::GetPoolLayoutRequest request = query;
   request.set_pool_id(pool.pool_id());
   request.set_name(pool.name());
@@ -77,12 +73,10 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
   const auto is_usable = [&](const proto::GetPoolLayoutRequest::Response& response) {
     return response.is_from_manager() || may_have_name(pool.name(), response.layout().pool_id());
   };
-  for (size_t index = 0; index < servers.size();) {
-    std::vector<Address> batch;
-    // The voters are then probably only late, and the caller asks them again.
-    if (index > 0 && endpoint_.get_round_trip().is_overloaded()) break;
-    while (index < servers.size() && batch.size() < kSearchBatchSize)
-      batch.push_back(servers[index++].server().address());
+  for (size_t asked_count = 0;;) {
+    std::vector<Address> batch = co_await scan->find_candidates(pool.name(), asked_count);
+    if (batch.empty()) break;
+    asked_count += batch.size();
     auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions, is_usable);
     if (!response.ok() || !response->has_layout()) continue;
     cache_location(pool.name(), response->layout(), {});

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "directory/holder_scan.h"
 #include "membership/fleet_client.h"
 #include "pool/pool.pb.h"
-#include "runtime/mutex.h"
 
 namespace fedpool::directory {
 
@@ -57,7 +57,7 @@ class LayoutFinder {
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
-  Mutex search_mutex_{runtime_};
+  std::weak_ptr<HolderScan> scan_;  // Owned by the searches in progress.
   std::map<std::string, Location> locations_by_name_;
   std::set<uint64_t> former_pool_ids_;  // Servers that missed the deletion of these pools still answer for them.
 };

@@ -10,8 +10,8 @@ constexpr Duration kRecheckInterval = 5s;
 
 }  // namespace
 
-Task<Result<std::set<std::string>>> fetch_pool_names(rpc::Endpoint& endpoint, Address address) {
-  const auto status = co_await endpoint.call(address, proto::GetDrainStatusRequest());
+Task<Result<std::set<std::string>>> fetch_pool_names(rpc::Endpoint& endpoint, Address address, rpc::Priority priority) {
+  const auto status = co_await endpoint.call(address, proto::GetDrainStatusRequest(), rpc::kCallTimeout, priority);
   FEDPOOL_CO_RETURN_IF_ERROR(status.status());
   std::set<std::string> names;
   for (const proto::DrainingPool& pool : status->pools()) names.insert(pool.pool_name());

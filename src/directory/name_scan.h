@@ -9,7 +9,8 @@
 namespace fedpool::directory {
 
 // Returns the names of the pools of which the server at `address` holds a grant.
-Task<Result<std::set<std::string>>> fetch_pool_names(rpc::Endpoint& endpoint, Address address);
+Task<Result<std::set<std::string>>> fetch_pool_names(rpc::Endpoint& endpoint, Address address,
+                                                     rpc::Priority priority = rpc::Priority::kForeground);
 
 // A directory that was rebuilt or created anew lacks some pools until their managers register them again. This finds
 // their names on every server, so that no new pool takes one.

@@ -47,18 +47,33 @@ uint64_t compute_shortfall(const ClusterStatus& status, const std::vector<proto:
   return shortfall;
 }
 
+// Returns how much of a lost rack's metadata does not fit in `racks`. The other copies of a shard exclude their racks,
+// which may be those with the most space.
+uint64_t compute_metadata_shortfall(const std::vector<proto::RackSummary>& racks, uint64_t lost_bytes,
+                                    uint32_t max_copies) {
+  std::vector<uint64_t> amounts;
+  for (const proto::RackSummary& rack : racks) {
+    // Servers before version 0.4.1 report none.
+    if (get_usable_bytes(rack) > 0)
+      amounts.push_back(rack.used_metadata_bytes() > 0 ? rack.free_metadata_bytes() : lost_bytes);
+  }
+  if (max_copies == 0 || amounts.size() < max_copies) return 0;
+  std::ranges::sort(amounts, std::greater());
+  return lost_bytes - std::min(lost_bytes, std::reduce(amounts.begin() + max_copies - 1, amounts.end()));
+}
+
 // Assesses the loss of the rack that has the most of `resource`.
 RackLossAssessment assess_largest_rack(const ClusterStatus& status, const Resource& resource) {
   std::vector<proto::RackSummary> racks = status.racks;
   const auto largest = std::ranges::max_element(racks, {}, resource.get_usable);
   RackLossAssessment assessment{.rack = largest->rack()};
+  const uint64_t lost_metadata_bytes = largest->used_metadata_bytes();
   racks.erase(largest);
 
-  int64_t missing_rack_count = 0;
-  for (const proto::PoolStatus& pool : status.pools) {
-    missing_rack_count = std::max<int64_t>(missing_rack_count, pool.target().copies());
-  }
-  missing_rack_count -= std::ranges::count_if(racks, [](const auto& rack) { return get_usable_bytes(rack) > 0; });
+  uint32_t max_copies = 0;
+  for (const proto::PoolStatus& pool : status.pools) max_copies = std::max(max_copies, pool.target().copies());
+  const int64_t missing_rack_count =
+      max_copies - std::ranges::count_if(racks, [](const auto& rack) { return get_usable_bytes(rack) > 0; });
   if (missing_rack_count > 0) {
     assessment.shortfalls.push_back(fmt::format("{} rack{}", missing_rack_count, missing_rack_count > 1 ? "s" : ""));
   }
@@ -66,6 +81,9 @@ RackLossAssessment assess_largest_rack(const ClusterStatus& status, const Resour
   if (missing_bytes > 0) assessment.shortfalls.push_back(format_size(missing_bytes) + " of capacity");
   const uint64_t missing_iops = compute_shortfall(status, racks, kIops, kMaxGrantedFraction);
   if (missing_iops > 0) assessment.shortfalls.push_back(format_count(missing_iops) + " IOPS");
+  const uint64_t missing_metadata_bytes = compute_metadata_shortfall(racks, lost_metadata_bytes, max_copies);
+  if (missing_metadata_bytes > 0)
+    assessment.shortfalls.push_back(format_size(missing_metadata_bytes) + " of metadata space");
   return assessment;
 }
 

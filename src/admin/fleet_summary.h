@@ -47,7 +47,7 @@ inline uint64_t get_device_iops(const proto::PoolTarget& target) {
   return target.iops() * (100 - target.write_percent() + target.write_percent() * target.copies()) / 100;
 }
 
-// Estimates from the sums per rack; it does not consider latency targets.
+// Estimates from the sums per rack; latency targets do not matter, because a repair ignores them.
 RackLossAssessment assess_rack_loss(const ClusterStatus& status);
 
 // Returns the capacity that the racks lack for all copies of the pools, even if they are filled completely.

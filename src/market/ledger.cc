@@ -94,6 +94,14 @@ Ledger::Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Sha
   bid_.set_free_grant_count(std::min(kMaxGrantCount, metadata.get_metadata_capacity_bytes() / kMetadataBytesPerGrant));
 }
 
+std::pair<uint64_t, uint64_t> Ledger::get_metadata_usage() const {
+  const uint64_t used_bytes = std::max(metadata_.get_metadata_used_bytes(), grants_.size() * kMetadataBytesPerGrant);
+  const uint64_t free_bytes = std::min(metadata_.get_metadata_free_bytes(store::MetadataUse::kRepair),
+                                       std::max<int64_t>(0, bid_.free_grant_count()) * kMetadataBytesPerGrant);
+  const uint64_t unit_bytes = metadata_.get_metadata_space_bytes() / 16;
+  return {divide_rounding_up(used_bytes, unit_bytes) * unit_bytes, free_bytes / unit_bytes * unit_bytes};
+}
+
 Status Ledger::load() {
   is_draining_ = metadata_.get_metadata(kDrainingKey).has_value();
   for (const auto& [key, value] : metadata_.list_metadata(kStampPrefix)) {

@@ -81,6 +81,8 @@ class Ledger {
   [[nodiscard]] std::optional<proto::MovableGrant> describe_grant(proto::Grant grant) const;
   // The amounts of get_bid(), without its flags.
   [[nodiscard]] const proto::Bid& get_totals() const { return bid_; }
+  // Returns the used metadata space, and what repairs can still take. Both are coarse, so that they rarely change.
+  [[nodiscard]] std::pair<uint64_t, uint64_t> get_metadata_usage() const;
   [[nodiscard]] proto::Bid get_bid() const;
 
  private:

@@ -30,7 +30,17 @@ void add_to_summary(const proto::ServerOffer& offer, proto::RackSummary& summary
       offer.disk_condition() == proto::DISK_CONDITION_CLONED) {
     summary.set_closed_capacity_bytes(summary.closed_capacity_bytes() + offer.advertised_capacity_bytes());
     summary.set_closed_iops(summary.closed_iops() + offer.advertised_iops());
+  } else if (offer.used_metadata_bytes() > 0 && offer.free_metadata_bytes() == 0) {
+    const auto get_unsold = [](uint64_t advertised, uint64_t granted) {
+      return advertised - std::min(advertised, granted);
+    };
+    summary.set_closed_capacity_bytes(summary.closed_capacity_bytes() +
+                                      get_unsold(offer.advertised_capacity_bytes(), offer.granted_capacity_bytes()));
+    summary.set_closed_iops(summary.closed_iops() + get_unsold(offer.advertised_iops(), offer.granted_iops()));
+  } else {
+    summary.set_free_metadata_bytes(summary.free_metadata_bytes() + offer.free_metadata_bytes());
   }
+  summary.set_used_metadata_bytes(summary.used_metadata_bytes() + offer.used_metadata_bytes());
   summary.set_advertised_capacity_bytes(summary.advertised_capacity_bytes() + offer.advertised_capacity_bytes());
   summary.set_advertised_iops(summary.advertised_iops() + offer.advertised_iops());
   summary.set_granted_capacity_bytes(summary.granted_capacity_bytes() + offer.granted_capacity_bytes());

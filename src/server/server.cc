@@ -243,6 +243,9 @@ class StorageServer final : public Server {
     if (offer.disk_condition() == proto::DISK_CONDITION_CLONED)
       offer.set_clone_address(membership_->get_clone_address().substr(0, kMaxNameLength));
     offer.set_used_bytes(published_used_bytes_);
+    const auto [used_metadata_bytes, free_metadata_bytes] = ledger_->get_metadata_usage();
+    offer.set_used_metadata_bytes(used_metadata_bytes);
+    offer.set_free_metadata_bytes(free_metadata_bytes);
     const replication::ScrubProgress scrub = replica_host_->get_scrub_progress();
     offer.set_scrub_percent(scrub.percent);
     offer.set_scrub_completion_time_s(scrub.completion_time_s);

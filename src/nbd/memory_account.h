@@ -10,6 +10,7 @@ namespace fedpool::nbd {
 struct Usage {
   std::atomic<size_t> connection_count = 0;  // Of a pool, only its TLS connections.
   std::atomic<uint64_t> in_flight_bytes = 0;
+  std::atomic<uint64_t> request_bytes = 0;  // Only of a pool: in_flight_bytes without the unsent replies.
 };
 
 // One connection's part of the gateway's memory for unanswered requests and unsent replies.
@@ -23,9 +24,9 @@ class MemoryAccount {
   MemoryAccount& operator=(const MemoryAccount&) = delete;
   ~MemoryAccount();
 
-  void set_held_bytes(uint64_t byte_count);
+  void set_held_bytes(uint64_t request_bytes, uint64_t unsent_bytes);
   [[nodiscard]] bool can_add_bytes(uint64_t byte_count) const;
-  [[nodiscard]] uint64_t get_pool_bytes() const { return pool_.in_flight_bytes; }
+  [[nodiscard]] uint64_t get_pool_request_bytes() const { return pool_.request_bytes; }
   // Returns what the connection may hold regardless of the others: a power of two, and at least kBlockBytes.
   [[nodiscard]] uint64_t get_guaranteed_bytes() const;
 
@@ -35,6 +36,7 @@ class MemoryAccount {
   Usage& pool_;
   uint64_t held_bytes_ = 0;
   uint64_t charged_bytes_ = 0;  // Its part of both totals.
+  uint64_t charged_request_bytes_ = 0;
 };
 
 }  // namespace fedpool::nbd

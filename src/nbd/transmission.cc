@@ -162,7 +162,7 @@ Task<> Transmission::inspect_final_input(const Request& request, uint64_t unread
 }
 
 void Transmission::update_charge() {
-  memory_.set_held_bytes(request_bytes_ + request_count_ * kRequestStateBytes +
+  memory_.set_held_bytes(request_bytes_ + request_count_ * kRequestStateBytes,
                          channel_.get_stream().get_pending_write_bytes());
 }
 
@@ -173,7 +173,7 @@ void Transmission::add_request_bytes(const Request& request, int64_t byte_count)
 }
 
 bool Transmission::has_part_backlog() const {
-  return memory_.get_pool_bytes() >= kMaxPoolBacklogBytes &&
+  return memory_.get_pool_request_bytes() >= kMaxPoolBacklogBytes &&
          scheduler_.get_time() < head_change_time_ + kBacklogTimeout;
 }
 

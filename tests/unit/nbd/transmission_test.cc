@@ -299,5 +299,21 @@ TEST_F(TransmissionTest, BlockedSplitWritesDelayTheReadsBetweenThemOnlyOnce) {
   EXPECT_LT((simulation.get_time() - start_time) / 1ms, 3000);
 }
 
+TEST_F(TransmissionTest, UnreadRepliesDoNotSlowTheSplitWriteOfAnotherConnection) {
+  volume.write_latency = 100ms;
+  TestClient& writer = attach_client();
+  const auto measure_write_ms = [&] {
+    const TimePoint start_time = simulation.get_time();
+    EXPECT_EQ(writer.run_request(kCommandWrite, 0, 8 * kMiB), kSuccess);
+    return (simulation.get_time() - start_time) / 1ms;
+  };
+  const int64_t initial_ms = measure_write_ms();
+  TestClient& reader = attach_client();
+  reader.stream->set_reading(false);
+  for (int index = 0; index < 30; ++index) reader.send_request(kCommandRead, 0, kMiB);
+  simulation.advance_time(3s);
+  EXPECT_LT(measure_write_ms(), 2 * initial_ms);
+}
+
 }  // namespace
 }  // namespace fedpool::nbd

@@ -10,7 +10,7 @@ The replies drain, and the next proof takes one round trip.
 
 **Rejected.** Keeping the old proof if the blocks' versions are unchanged: zeroing an unwritten range leaves no version.
 
-**Cost.** Reads pause meanwhile. A client whose idle round trip exceeds 1 s can still starve beside a busy second
-gateway.
+**Cost.** Reads pause meanwhile. A client whose idle round trip exceeds 1 s needed a
+[further fix](bug-distant-tls-client-starves.md).
 
 **Test.** `ClosedConnectionTest.ReadsWaitWhileTheirRepliesDelayAProof`.

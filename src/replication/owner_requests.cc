@@ -245,7 +245,7 @@ Task<Result<proto::TurnRequest::Response>> serve_turn(Member& member, proto::Tur
     member.get_release_condition().notify_all();
     co_return response;
   }
-  state.turns.renew_entry(request.owner_id(), get_wait_deadline(member, request.lifetime_ms()));
+  state.turns.renew_entry(request.owner_id(), get_wait_deadline(member, request.lifetime_ms()), request.extends_turn());
   const TimePoint deadline = get_wait_deadline(member, request.wait_ms());
   do {
     response.set_has_turn(state.turns.has_turn(request.owner_id(), runtime.get_time()));

@@ -10,9 +10,11 @@ constexpr Duration kMaxTurnDuration = 2s;
 
 }  // namespace
 
-void TurnQueue::renew_entry(uint64_t owner_id, TimePoint expiry_time) {
+void TurnQueue::renew_entry(uint64_t owner_id, TimePoint expiry_time, bool extends_turn) {
   const auto entry = std::ranges::find(entries_, owner_id, &Entry::owner_id);
-  (entry != entries_.end() ? *entry : entries_.emplace_back(Entry{owner_id})).expiry_time = expiry_time;
+  Entry& renewed = entry != entries_.end() ? *entry : entries_.emplace_back(Entry{owner_id});
+  renewed.expiry_time = expiry_time;
+  if (extends_turn) renewed.turn_end_time = std::max(renewed.turn_end_time, expiry_time);
 }
 
 void TurnQueue::remove_entry(uint64_t owner_id) {

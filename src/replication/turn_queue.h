@@ -11,7 +11,8 @@ namespace fedpool::replication {
 class TurnQueue {
  public:
   // Appends the owner, or keeps its position. Its entry expires at `expiry_time` unless it is renewed.
-  void renew_entry(uint64_t owner_id, TimePoint expiry_time);
+  // With `extends_turn`, a turn that it has does not end before then.
+  void renew_entry(uint64_t owner_id, TimePoint expiry_time, bool extends_turn);
   void remove_entry(uint64_t owner_id);
   // Removes the expired entries, and the first one if its turn has lasted too long. An owner without an entry has the
   // turn only if the queue is empty.

@@ -30,11 +30,12 @@ EpochController::EpochController(ShardLocator& locator, VolumeId volume_id)
 
 EpochController::~EpochController() { state_.gateway.router.remove_owner(state_.owner_id); }
 
-Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoint deadline) {
+Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoint deadline, bool will_extend) {
   // An epoch serves the requests that waited for it even if another gateway waits too, so that both make progress.
   const uint64_t arrival_epoch_count = served_epoch_count_;
   while (!has_open_epoch() || (is_release_requested_ && served_epoch_count_ == arrival_epoch_count)) {
     const ScopedIncrement waiting(waiting_count_);
+    is_extension_expected_ |= will_extend;
     state_.changed.notify_all();
     if (!co_await epoch_opened_.wait_until(deadline)) {
       co_return absl::DeadlineExceededError(
@@ -44,6 +45,12 @@ Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoin
     if (absl::IsNotFound(last_failure_)) co_return last_failure_;
   }
   co_return Admission{ownership_, ScopedIncrement(active_count_, &requests_finished_)};
+}
+
+ScopedIncrement EpochController::extend_epoch() {
+  ScopedIncrement extension(extension_count_, &requests_finished_);
+  if (turn_renewal_.is_empty()) turn_renewal_.spawn(turn_.hold_while([this] { return extension_count_ > 0; }));
+  return extension;
 }
 
 Task<> EpochController::run_epochs() {
@@ -57,14 +64,14 @@ Task<> EpochController::run_epochs() {
       co_await state_.changed.wait();
       continue;
     }
-    if (conflict_count_ >= kMinConflictsForTurn && !co_await turn_.try_acquire()) {
+    if ((conflict_count_ >= kMinConflictsForTurn || is_extension_expected_) && !co_await turn_.try_acquire()) {
       if (ownership_) release_epoch();
       continue;
     }
     is_seal_cleanup_due_ = false;
     const RoutePtr route = state_.locator.get_route();
     if (co_await acquire_epoch()) {
-      turn_.release();
+      if (!std::exchange(is_extension_expected_, false)) turn_.release();
       failure_count_ = conflict_count_ = 0;
       takeover_timer_.reset();
       co_await serve_epoch();
@@ -146,6 +153,8 @@ Task<> EpochController::serve_epoch() {
   // After an interruption, this gateway completes its sent writes under another epoch before it hands over.
   const bool should_release = is_release_requested_ && !ownership_->has_ended();
   co_await wait_for_requests();
+  turn_renewal_.cancel_all();
+  turn_.release();
   if (should_release) {
     FEDPOOL_COVER("client.handover");
     conflict_count_ = kMinConflictsForTurn;
@@ -156,6 +165,7 @@ Task<> EpochController::serve_epoch() {
 }
 
 Task<> EpochController::wait_for_requests() {
+  while (extension_count_ > 0) co_await requests_finished_.wait();
   // Writes that wait for a write quorum must not keep new reads waiting; they continue under the next epoch.
   Timer timeout(state_.gateway.runtime, [this] { ownership_->end_epoch(); });
   timeout.start_after(kHandoverTimeout);

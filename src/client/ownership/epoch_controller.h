@@ -20,7 +20,10 @@ class EpochController {
   ~EpochController();
 
   // Fails with kDeadlineExceeded, or with kNotFound if the volume or the pool is deleted. Each call checks anew.
-  Task<Result<Admission>> admit_request(TimePoint deadline);
+  // With `will_extend`, the caller calls extend_epoch() after its admission.
+  Task<Result<Admission>> admit_request(TimePoint deadline, bool will_extend = false);
+  // Requires an admission. While the result exists, no timeout of this gateway or another ends the epoch.
+  [[nodiscard]] ScopedIncrement extend_epoch();
 
   Settlement& get_settlement() { return settlement_; }
 
@@ -42,16 +45,19 @@ class EpochController {
   uint64_t released_epoch_ = 0;
   bool is_serving_ = false;
   bool is_release_requested_ = false;
+  bool is_extension_expected_ = false;
   bool is_seal_cleanup_due_ = false;
   Duration seal_cleanup_delay_{};
   uint64_t served_epoch_count_ = 0;
   size_t waiting_count_ = 0;
   size_t active_count_ = 0;
+  size_t extension_count_ = 0;
   int failure_count_ = 0;
   int conflict_count_ = 0;  // The fences lost to other gateways since the last granted one.
   Status last_failure_;
   Condition epoch_opened_;
   Condition requests_finished_;
+  TaskScope turn_renewal_;
   TaskScope tasks_;
 };
 

@@ -11,7 +11,7 @@ constexpr Duration kEntryLifetime = 300ms;
 
 }  // namespace
 
-Task<bool> FenceTurn::try_acquire() {
+Task<bool> FenceTurn::try_acquire(bool extends_turn) {
   const RoutePtr route = state_.locator.get_route();
   rpc::Endpoint& endpoint = state_.gateway.endpoint;
   const Duration reply_timeout = endpoint.get_round_trip().extend_delay(kStallTime, rpc::kTimeoutRoundTripCount);
@@ -22,6 +22,7 @@ Task<bool> FenceTurn::try_acquire() {
   request_.set_grant_id(to_number(route->get_grant_id(index)));
   request_.set_volume_id(to_number(state_.volume_id));
   request_.set_owner_id(state_.owner_id);
+  request_.set_extends_turn(extends_turn);
   request_.set_wait_ms(kPollTime / 1ms);
   request_.set_lifetime_ms((kEntryLifetime + reply_timeout) / 1ms);
   const auto response = co_await endpoint.call(member_address_, request_, kPollTime + reply_timeout);
@@ -29,6 +30,16 @@ Task<bool> FenceTurn::try_acquire() {
   state_.highest_epoch = std::max(state_.highest_epoch, response->epoch());
   if (!response->has_turn()) FEDPOOL_COVER("client.turn_awaited");
   co_return response->has_turn();
+}
+
+Task<> FenceTurn::hold_while(std::function<bool()> is_needed) {
+  // The next gateway may force its fence at once, so a last round covers the request that has waited.
+  for (bool was_needed = true; was_needed;) {
+    was_needed = is_needed();
+    co_await try_acquire(/*extends_turn=*/true);
+    co_await sleep_for(state_.gateway.runtime, kPollTime);
+  }
+  release();
 }
 
 void FenceTurn::release() {

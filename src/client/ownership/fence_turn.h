@@ -11,7 +11,9 @@ class FenceTurn {
 
   // Enters the queue or renews the entry, and waits briefly. Returns whether the owner may fence now, which it also may
   // if the member does not answer.
-  Task<bool> try_acquire();
+  Task<bool> try_acquire(bool extends_turn = false);
+  // Renews the turn while `is_needed()`, so that no other gateway fences meanwhile, and then leaves the queue.
+  Task<> hold_while(std::function<bool()> is_needed);
   // Leaves the queue in the background. Does nothing without an entry.
   void release();
 

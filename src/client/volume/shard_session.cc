@@ -14,6 +14,8 @@ constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 50ms;
 // A write whose client's host is silent for this long stops delaying the next epoch and the other writes of its blocks.
 constexpr Duration kConfirmationTimeout = 1s;
+// Replaces it for a write whose proof has once come after the end of the epoch. Well below a request's timeout.
+constexpr Duration kExtendedConfirmationTimeout = 8s;
 // A write that cannot release its blocks then closes its connection, if another connection waits for them.
 constexpr Duration kMaxLockedSilence = 10s;
 
@@ -70,6 +72,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   SentWrite sent{.blocks = write.blocks, .data = write.data};
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
+  bool was_proof_late = false;
   while (true) {
     if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte).is_granted()) {
       co_await lock->wait_until(options.deadline);
@@ -78,14 +81,18 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
         co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
     }
     if (!is_write_quorum_reachable()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum(options.deadline));
-    Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
+    Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline, was_proof_late);
     if (!admission.ok()) co_return admission.status();
     may_be_stored |= attempt && attempt->may_be_stored();
     record_writer(origin, write.blocks);
     const uint64_t conflict_number = conflict_number_;
     const uint64_t fence_number = std::max(conflict_number, get_fence_number(*admission->ownership));
     if (!origin.is_confirmed(fence_number)) {
-      Status status = co_await origin.wait_for_confirmation(fence_number, gateway.fence_count, kConfirmationTimeout);
+      std::optional<ScopedIncrement> extension;
+      if (was_proof_late) extension.emplace(epochs_.extend_epoch());
+      Status status = co_await origin.wait_for_confirmation(
+          fence_number, gateway.fence_count, was_proof_late ? kExtendedConfirmationTimeout : kConfirmationTimeout);
+      extension.reset();
       if (absl::IsDeadlineExceeded(status)) {
         admission = status;
         // A later write must not pass one that may be stored, which would then take effect twice.
@@ -93,6 +100,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
         status = co_await wait_for_silent_origin(origin, fence_number, lock, options);
       }
       FEDPOOL_CO_RETURN_IF_ERROR(status);
+      was_proof_late |= !admission.ok();
       if (!admission.ok() || admission->ownership->has_ended()) continue;
     }
     if (origin.is_superseded(conflict_number)) co_return absl::AbortedError("the client has connected again");

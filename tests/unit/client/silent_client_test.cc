@@ -74,5 +74,55 @@ TEST_P(SilentClient, SentWriteIsAbortedOnlyIfAnotherConnectionWaitsForItsBlock) 
   EXPECT_EQ(status->code(), stays_open ? absl::StatusCode::kOk : absl::StatusCode::kAborted);
 }
 
+// A connection whose host answers each probe after `round_trip`.
+struct DistantOrigin final : RequestOrigin {
+  DistantOrigin(Scheduler& scheduler, Duration round_trip) : scheduler(scheduler), round_trip(round_trip) {}
+
+  [[nodiscard]] bool is_disconnected() const override { return false; }
+  [[nodiscard]] bool is_confirmed(uint64_t fence_number) const override { return fence_number <= confirmed_count; }
+  Task<Status> wait_for_confirmation(uint64_t fence_number, uint64_t fence_count,
+                                     std::optional<Duration> timeout) const override {
+    if (probed_count < fence_number) {
+      probed_count = fence_count;
+      probe_time = scheduler.get_time();
+    }
+    co_await sleep_until(scheduler, probe_time + std::min(round_trip, timeout.value_or(round_trip)));
+    if (scheduler.get_time() < probe_time + round_trip) co_return absl::DeadlineExceededError("no acknowledgment");
+    confirmed_count = probed_count;
+    co_return absl::OkStatus();
+  }
+
+  Scheduler& scheduler;
+  Duration round_trip;
+  mutable TimePoint probe_time;
+  mutable uint64_t probed_count = 0;
+  mutable uint64_t confirmed_count = 0;
+};
+
+// The parameter is the client's round trip in milliseconds.
+struct DistantClient : ShardFixture, testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(RoundTrips, DistantClient, testing::Values(1200, 3000, 7000));
+
+TEST_P(DistantClient, WritesBesideABusyGateway) {
+  const std::chrono::milliseconds round_trip(GetParam());
+  create_shard(3, 1);
+  Gateway& first = add_gateway();
+  Gateway& second = add_gateway();
+  TaskScope reader;
+  reader.spawn([&]() -> Task<> {
+    for (;; co_await sleep_for(second.process, 20ms)) {
+      const TimePoint start_time = simulation.get_time();
+      EXPECT_OK(co_await second.volume.read(0, kBlockBytes));
+      EXPECT_LT((simulation.get_time() - start_time) / 1ms, (round_trip + 500ms) / 1ms);
+    }
+  });
+  const DistantOrigin origin(first.process, round_trip);
+  for (int index = 0; index < 3; ++index) {
+    simulation.advance_time(1s);
+    ASSERT_OK(
+        simulation.run_task(first.volume.write(0, Buffer::allocate_zeroed(kBlockBytes), origin), 2 * round_trip + 1s));
+  }
+}
+
 }  // namespace
 }  // namespace fedpool::client

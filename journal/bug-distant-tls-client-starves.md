@@ -1,0 +1,14 @@
+# A TLS client with a round trip over 1 s starves beside a second gateway
+
+- **Found by:** the developer of [an earlier fix](bug-tls-write-starves-beside-reader.md), by reading the code.
+- **How it showed:** in simulation, a write with a round trip of 1.2 s did not complete while another gateway read the
+  shard.
+- **Cause:** a write needs a proof after each fence that its client is still connected, and the other gateway took the
+  shard after 1 s.
+- **Fix:** after a late proof, the write's gateway keeps renewing its turn while it waits for the next one, for up to 8
+  s. Other gateways do not fence without the turn. Only fairness depends on it, and it expires 300 ms after its holder
+  stops.
+- **Rejected:** a longer handover timeout would delay every takeover from a dead gateway.
+- **Cost:** other requests to that volume's shard wait for one round trip of the slow client, or 8 s if it falls silent
+  just then. Round trips above 8 s still starve, and above 2 s with servers of 0.4.0.
+- **Test:** `DistantClient`, with a modelled client connection.

@@ -21,6 +21,7 @@ The gateway now notices that its report timer was late, and counts its previous 
 processes, a stop of 20 s gave 1,725 late requests and 2 missed windows. During the stall, the manager sees a gateway that
 had traffic, is silent, and still has an open link. A killed gateway closes its link, and does not degrade the pool. A
 stall of an idle gateway, and the time in which a gateway is down, are not counted.
+A [later fix](bug-slo-evidence-gaps.md) counts that time, and the reports that a manager or the queue lost.
 
 ## Attachments
 

@@ -223,8 +223,8 @@ ResponseTask<proto::ReportTrafficRequest> PoolService::handle_report(proto::Repo
   relay_attachments(request, *link);
   const PoolVoter* voter = find_voter(PoolId{request.pool_id()});
   if (voter == nullptr) co_return make_no_voter_error();
-  if (Manager* manager = voter->get_manager()) manager->record_traffic(request, link);
   proto::ReportTrafficRequest::Response response;
+  if (Manager* manager = voter->get_manager()) response = manager->record_traffic(request, link);
   if (const auto leader = voter->get_group().get_leader()) response.set_manager_address(leader->address());
   response.set_layout_revision(voter->get_state().get_snapshot().layout_revision());
   co_return response;

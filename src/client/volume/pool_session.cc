@@ -183,7 +183,7 @@ void PoolSession::discard_unused_shards(const proto::PoolLayout& layout) {
 }
 
 // A voter that is not the manager discards the report and names the manager.
-Task<bool> PoolSession::send_report(proto::ReportTrafficRequest report) {
+Task<TrafficReporter::Receipt> PoolSession::send_report(proto::ReportTrafficRequest report) {
   report.set_pool_id(layout_.pool_id());
   report.set_gateway_id(context_.gateway.gateway_id);
   const Duration p99 = std::chrono::microseconds(layout_.target().p99_us());
@@ -210,13 +210,13 @@ Task<bool> PoolSession::send_report(proto::ReportTrafficRequest report) {
     }
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
-    if (manager_address_ == address) co_return true;
+    if (manager_address_ == address) co_return *response;
   }
   // A member relays the attachments, in case this gateway reaches no voter.
   if (const Address address = report.connection_counts().empty() ? "" : draw_member_address(); !address.empty()) {
     (co_await context_.gateway.endpoint.call(address, report, kReportTimeout)).IgnoreError();
   }
-  co_return false;
+  co_return std::nullopt;
 }
 
 Address PoolSession::draw_member_address() const {

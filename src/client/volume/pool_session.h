@@ -74,7 +74,7 @@ class PoolSession {
   Task<> refresh_layout();
   Task<> verify_maps();
   void discard_unused_shards(const proto::PoolLayout& layout);
-  Task<bool> send_report(proto::ReportTrafficRequest report);
+  Task<TrafficReporter::Receipt> send_report(proto::ReportTrafficRequest report);
   // Returns an empty address if no config is known.
   [[nodiscard]] Address draw_member_address() const;
 

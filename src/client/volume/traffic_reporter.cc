@@ -1,6 +1,7 @@
 #include "client/volume/traffic_reporter.h"
 
 #include <cmath>
+#include <ranges>
 
 #include "pool/manager/gateway_table.h"
 #include "pool/manager/traffic_monitor.h"
@@ -11,6 +12,23 @@ namespace {
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kMinReportInterval = 100ms;
 constexpr Duration kMinStall = 200ms;
+
+bool has_miss(const proto::ReportTrafficRequest& report) { return report.late_count() + report.error_count() > 0; }
+
+// Adds the fields from which a manager derives the SLO history, except for the interval.
+void add_report_counts(proto::ReportTrafficRequest& report, const proto::ReportTrafficRequest& added) {
+  report.set_read_count(report.read_count() + added.read_count());
+  report.set_write_count(report.write_count() + added.write_count());
+  report.set_within_budget_count(report.within_budget_count() + added.within_budget_count());
+  report.set_late_count(report.late_count() + added.late_count());
+  report.set_error_count(report.error_count() + added.error_count());
+  report.set_latency_sum_us(report.latency_sum_us() + added.latency_sum_us());
+  report.set_has_stalled(report.has_stalled() || added.has_stalled());
+  auto& latency_counts = *report.mutable_latency_counts();
+  latency_counts.Resize(std::max(latency_counts.size(), added.latency_counts_size()), 0);
+  for (int index = 0; index < added.latency_counts_size(); ++index)
+    latency_counts[index] += added.latency_counts(index);
+}
 
 }  // namespace
 
@@ -63,7 +81,7 @@ void TrafficReporter::request_prompt_report() {
 Task<> TrafficReporter::run_reports() {
   // An empty report follows the last one with requests, so that the manager can tell idleness from a stall.
   for (bool had_requests = false;;) {
-    const TimePoint idle_end_time = connection_counts_.empty()
+    const TimePoint idle_end_time = connection_counts_.empty() && undelivered_.empty() && unrecorded_.empty()
                                         ? TimePoint::max()
                                         : runtime_.get_time() + pool::kAttachmentReportInterval - kReportInterval;
     while (!had_requests && !is_report_urgent_ && meter_.is_empty() && blocking_grant_ids_.empty() &&
@@ -120,20 +138,49 @@ Task<> TrafficReporter::deliver_report(proto::ReportTrafficRequest report) {
   proto::ReportTrafficRequest request = report;
   for (const UndeliveredReport& earlier : included)
     (*request.add_undelivered_reports() = earlier.report).set_age_us((now - earlier.end_time) / 1us);
-  was_delivered_ = co_await send_report_(std::move(request));
+  const Receipt receipt = co_await send_report_(std::move(request));
+  was_delivered_ = receipt.has_value();
   finished_sequence_ = std::max(finished_sequence_, report.sequence());
   report_finished_.notify_all();
-  if (was_delivered_) {
-    delivered_sequence_ = std::max(delivered_sequence_, report.sequence());
-    if (!undelivered_.empty()) request_prompt_report();
-    co_return;
-  }
   report.clear_shard_units();
   report.clear_connection_counts();
   if (pool::has_requests(report)) included.push_back({report, now});
-  std::ranges::move(included, std::back_inserter(undelivered_));
-  while (undelivered_.size() > pool::kMaxUndeliveredReportCount) undelivered_.pop_front();
-  changed_.notify_all();
+  if (!receipt) {
+    add_undelivered_reports(std::move(included));
+    co_return changed_.notify_all();
+  }
+  delivered_sequence_ = std::max(delivered_sequence_, report.sequence());
+  // A manager of version 0.4.0 reports no term, and would count the recorded reports again.
+  if (std::exchange(term_, receipt->term()) < receipt->term()) add_undelivered_reports(std::exchange(unrecorded_, {}));
+  for (UndeliveredReport& received : included)
+    unrecorded_.emplace_back(std::move(received)).report.set_was_received(true);
+  const TimePoint recorded_time = now - std::chrono::microseconds(receipt->unrecorded_us());
+  std::erase_if(unrecorded_, [&](const UndeliveredReport& received) { return received.end_time <= recorded_time; });
+  // A manager without metadata space records nothing.
+  while (unrecorded_.size() > pool::kMaxUndeliveredReportCount) unrecorded_.pop_front();
+  if (!undelivered_.empty()) request_prompt_report();
+}
+
+void TrafficReporter::add_undelivered_reports(std::deque<UndeliveredReport> reports) {
+  for (UndeliveredReport& added : reports) {
+    const auto position = std::ranges::upper_bound(undelivered_, added.end_time, {}, &UndeliveredReport::end_time);
+    undelivered_.insert(position, std::move(added));
+  }
+  while (undelivered_.size() > pool::kMaxUndeliveredReportCount) {
+    // The counts of a merged report spread over its whole interval.
+    const auto get_merge_cost = [&](ptrdiff_t index) {
+      const UndeliveredReport& earlier = undelivered_[index - 1];
+      const UndeliveredReport& later = undelivered_[index];
+      return (later.end_time - earlier.get_start_time()) *
+             (has_miss(earlier.report) == has_miss(later.report) ? 1 : 16);
+    };
+    const auto later = undelivered_.begin() +
+                       std::ranges::min(std::views::iota(ptrdiff_t{1}, std::ssize(undelivered_)), {}, get_merge_cost);
+    const auto earlier = std::prev(later);
+    add_report_counts(later->report, earlier->report);
+    later->report.set_interval_us((later->end_time - earlier->get_start_time()) / 1us);
+    undelivered_.erase(earlier);
+  }
 }
 
 }  // namespace fedpool::client

@@ -17,8 +17,10 @@ namespace fedpool::client {
 // stalls.
 class TrafficReporter {
  public:
-  // Adds the fields that depend on the layout, and returns whether the manager has received the report.
-  using Sender = std::function<Task<bool>(proto::ReportTrafficRequest)>;
+  // The manager's response, or nullopt if the report may not have reached it.
+  using Receipt = std::optional<proto::ReportTrafficRequest::Response>;
+  // Adds the fields that depend on the layout.
+  using Sender = std::function<Task<Receipt>(proto::ReportTrafficRequest)>;
 
   TrafficReporter(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, Sender send_report);
 
@@ -36,6 +38,10 @@ class TrafficReporter {
   struct UndeliveredReport {
     proto::ReportTrafficRequest report;
     TimePoint end_time;
+
+    [[nodiscard]] TimePoint get_start_time() const {
+      return end_time - std::chrono::microseconds(report.interval_us());
+    }
   };
 
   Task<> run_reports();
@@ -43,6 +49,7 @@ class TrafficReporter {
   Task<TimePoint> wait_for_interval_end();
   proto::ReportTrafficRequest take_report(Duration interval, Duration stall);
   Task<> deliver_report(proto::ReportTrafficRequest report);
+  void add_undelivered_reports(std::deque<UndeliveredReport> reports);
   void request_prompt_report();
 
   Runtime& runtime_;
@@ -60,8 +67,10 @@ class TrafficReporter {
   std::set<GrantId> blocking_grant_ids_;
   std::map<VolumeId, uint32_t> connection_counts_;
   bool is_report_urgent_ = false;
-  bool was_delivered_ = true;  // The latest report that has an outcome.
-  std::deque<UndeliveredReport> undelivered_;
+  bool was_delivered_ = true;                  // The latest report that has an outcome.
+  std::deque<UndeliveredReport> undelivered_;  // Oldest first.
+  std::deque<UndeliveredReport> unrecorded_;   // Only in the memory of the manager of term_.
+  uint64_t term_ = 0;
   Condition changed_;
   Condition report_finished_{runtime_};
   TaskScope tasks_;

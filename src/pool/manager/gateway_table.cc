@@ -50,8 +50,11 @@ bool GatewayTable::update_attachments(TimePoint now, const proto::GatewaySession
     // A session without sequence numbers reports no detachment, so it must expire while its link is open.
     known.link = session.connection_counts().empty() || session.sequence() == 0 ? nullptr : link;
   }
+  // A relayed report shows that the gateway runs, and has no traffic figures.
+  if (!link && session.sequence() > known.attachments.sequence()) known.has_requests = false;
   known.attachments = session;
   known.report_time = now;
+  if (is_changed) known.attachment_time = now;
   known.expiry_time = now + kAttachmentLifetime;
   if (!has_attachments()) expire_sessions(now);
   return is_changed;
@@ -94,10 +97,13 @@ GatewayTable::SessionList GatewayTable::list_changes(const SessionList& committe
 }
 
 bool GatewayTable::Session::mark_received(uint64_t report_sequence) {
-  if (report_sequence > sequence) received <<= report_sequence - std::exchange(sequence, report_sequence);
-  const uint64_t index = sequence - report_sequence;
-  if (index >= received.size() || received[index]) return false;
-  received.set(index);
+  if (report_sequence > sequence) gaps[report_sequence] = std::exchange(sequence, report_sequence) + 1;
+  const auto gap = gaps.lower_bound(report_sequence);
+  if (gap == gaps.end() || report_sequence < gap->second) return false;
+  if (gap->second < report_sequence) gaps[report_sequence - 1] = gap->second;
+  gap->second = report_sequence + 1;
+  if (gap->first == report_sequence) gaps.erase(gap);
+  if (gaps.size() > 2 * kMaxUndeliveredReportCount) gaps.erase(gaps.begin());
   return true;
 }
 
@@ -137,6 +143,27 @@ std::vector<GatewayTable::Stall> GatewayTable::list_stalls(TimePoint now) const 
     if (session.link && !session.link->is_closed()) stalls.push_back({session.attachments.gateway_name(), silence});
   }
   return stalls;
+}
+
+std::vector<std::pair<TimePoint, TimePoint>> GatewayTable::take_outages(TimePoint now) {
+  std::vector<std::pair<TimePoint, TimePoint>> outages;
+  for (auto& [session_id, session] : sessions_) {
+    const auto& connection_counts = session.attachments.connection_counts();
+    if (!session.has_requests || connection_counts.empty() || now < session.report_time + kMinStallDuration ||
+        (session.link && !session.link->is_closed()))
+      continue;
+    TimePoint end_time = now;
+    for (const auto& [other_id, other] : sessions_) {
+      const auto is_shared = [&](const auto& entry) { return connection_counts.contains(entry.first); };
+      const auto& other_counts = other.attachments.connection_counts();
+      if (other.attachment_time > session.report_time &&
+          std::any_of(other_counts.begin(), other_counts.end(), is_shared))
+        end_time = std::min(end_time, other.attachment_time);
+    }
+    outages.emplace_back(std::max(session.report_time, std::exchange(session.outage_end_time, end_time)), end_time);
+    session.has_requests = end_time == now;
+  }
+  return outages;
 }
 
 }  // namespace fedpool::pool

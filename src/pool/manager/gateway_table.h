@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <map>
 #include <optional>
 
@@ -10,7 +9,7 @@
 namespace fedpool::pool {
 
 inline constexpr Duration kAttachmentReportInterval = 5s;
-// How many reports a gateway keeps for a manager that it cannot reach.
+// How many reports a gateway keeps for a manager that it cannot reach. It merges further ones.
 inline constexpr size_t kMaxUndeliveredReportCount = 1024;
 
 proto::GatewaySession make_gateway_session(const proto::ReportTrafficRequest& report, const rpc::Link& link);
@@ -47,6 +46,9 @@ class GatewayTable {
   [[nodiscard]] std::vector<proto::Attachment> list_attachments(TimePoint now, std::optional<VolumeId> volume_id) const;
   // Returns the gateways that fell silent under load, without closing their links.
   [[nodiscard]] std::vector<Stall> list_stalls(TimePoint now) const;
+  // Returns the start and the end of each further period in which a gateway that stopped under load has no successor
+  // for any of its volumes.
+  std::vector<std::pair<TimePoint, TimePoint>> take_outages(TimePoint now);
 
  private:
   struct Session {
@@ -54,10 +56,12 @@ class GatewayTable {
     // Held while there are attachments. A paused gateway keeps it open, and a dead one does not.
     rpc::LinkPtr link;
     TimePoint report_time;
+    TimePoint attachment_time;                     // Of the last change of its volumes.
+    TimePoint outage_end_time = TimePoint::min();  // Of the last result of take_outages().
     TimePoint expiry_time;
     bool has_requests = false;
     uint64_t sequence = 0;
-    std::bitset<2 * kMaxUndeliveredReportCount> received;  // Bit i is for the report sequence - i.
+    std::map<uint64_t, uint64_t> gaps;  // The first sequence of each range that is missing, by its last one.
 
     // Returns whether the report is new.
     bool mark_received(uint64_t report_sequence);

@@ -36,7 +36,7 @@ class Manager {
     refresh_observations();
     return describe_outage_effect(context_.state, context_.observations, outage);
   }
-  void record_traffic(const proto::ReportTrafficRequest& report,
+  proto::ReportTrafficRequest::Response record_traffic(const proto::ReportTrafficRequest& report,
                                                        const rpc::LinkPtr& link);
 
   // The tasks below must run in this scope.

@@ -110,9 +110,13 @@ proto::PoolCommand Manager::make_latency_command() const {
 
 proto::PoolCommand Manager::make_slo_command() {
   proto::PoolCommand command;
-  if (context_.needs_recovery() || !gateways_.list_stalls(context_.get_time()).empty()) return command;
-  proto::SloHistory windows =
-      slo_.take_windows(context_.server.runtime.get_wall_time().time_since_epoch() - kSloReportDelay);
+  const TimePoint now = context_.get_time();
+  const Duration unix_time = context_.server.runtime.get_wall_time().time_since_epoch();
+  for (const auto& [start_time, end_time] : gateways_.take_outages(now))
+    slo_.add_gateway_outage(unix_time - (now - start_time), unix_time - (now - end_time));
+  // The gateways first repeat the reports that the previous manager has not recorded.
+  if (context_.needs_recovery() || now < attachments_known_time_ || !gateways_.list_stalls(now).empty()) return command;
+  proto::SloHistory windows = slo_.take_windows(unix_time - kSloReportDelay);
   if (!windows.periods().empty()) *command.mutable_slo() = std::move(windows);
   return command;
 }
@@ -184,7 +188,8 @@ ResponseTask<proto::RelayAttachmentsRequest> Manager::handle_request(proto::Rela
   co_return proto::RelayAttachmentsRequest::Response();
 }
 
-void Manager::record_traffic(const proto::ReportTrafficRequest& report, const rpc::LinkPtr& link) {
+proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::ReportTrafficRequest& report,
+                                                              const rpc::LinkPtr& link) {
   const TimePoint now = context_.get_time();
   if (gateways_.update_attachments(now, make_gateway_session(report, *link), link)) attachments_changed_.notify_all();
   for (const proto::ReportTrafficRequest* added : gateways_.add_report(report)) {
@@ -200,6 +205,12 @@ void Manager::record_traffic(const proto::ReportTrafficRequest& report, const rp
     if (const std::optional<ServerId> holder = notify_grant_change(GrantId{grant_id}))
       context_.server.monitor.check_peer(*holder);
   }
+  const Duration unrecorded_time =
+      context_.server.runtime.get_wall_time().time_since_epoch() - get_end_time(context_.state.get_snapshot().slo());
+  proto::ReportTrafficRequest::Response response;
+  response.set_unrecorded_us(std::clamp<int64_t>(unrecorded_time / 1us, 0, kMaxReportAgeUs));
+  response.set_term(context_.log.get_stamp().term());
+  return response;
 }
 
 }  // namespace fedpool::pool

@@ -27,20 +27,19 @@ proto::SloTotals make_totals(const proto::ReportTrafficRequest& report) {
 
 }  // namespace
 
-SloRecorder::SloRecorder(const proto::SloHistory& recorded) {
-  if (!recorded.periods().empty())
-    first_open_index_ = std::chrono::seconds(recorded.periods().rbegin()->end_s()) / kSloWindow;
-}
+SloRecorder::SloRecorder(const proto::SloHistory& recorded)
+    : first_open_index_(get_end_time(recorded) / kSloWindow), first_own_index_(first_open_index_) {}
 
 void SloRecorder::add_report(const proto::ReportTrafficRequest& report, Duration end_time, uint32_t causes) {
   if (!has_requests(report)) return;
-  add_slo_totals(totals_, make_totals(report));
   const Duration interval = to_duration(report.interval_us());
   const Duration start_time = end_time - interval;
   for (int64_t index = start_time / kSloWindow; index * kSloWindow < end_time; ++index) {
+    if (report.was_received() && index < first_own_index_) continue;
     const Duration overlap = std::min(end_time, (index + 1) * kSloWindow) - std::max(start_time, index * kSloWindow);
     const double share = to_seconds(overlap) / to_seconds(interval);
     Window& window = windows_[std::max(index, first_open_index_)];
+    if (end_time <= (index + 1) * kSloWindow) add_slo_totals(window.totals, make_totals(report));
     window.request_count += share * static_cast<double>(report.within_budget_count());
     window.late_count += share * static_cast<double>(report.late_count());
     window.has_error |= report.error_count() > 0;
@@ -57,10 +56,18 @@ void SloRecorder::add_report(const proto::ReportTrafficRequest& report, Duration
   }
 }
 
+void SloRecorder::add_gateway_outage(Duration start_time, Duration end_time) {
+  for (int64_t index = start_time / kSloWindow; index * kSloWindow < end_time; ++index) {
+    Window& window = windows_[std::max(index, first_open_index_)];
+    window.has_error = true;
+    window.causes |= proto::MISS_CAUSE_GATEWAY_STALL;
+  }
+}
+
 proto::SloHistory SloRecorder::take_windows(Duration time) {
   proto::SloHistory history;
   for (; !windows_.empty() && windows_.begin()->first < time / kSloWindow; windows_.erase(windows_.begin())) {
-    const auto& [index, window] = *windows_.begin();
+    auto& [index, window] = *windows_.begin();
     first_open_index_ = index + 1;
     proto::SloPeriod& period = *history.add_periods();
     period.set_start_s(index * kSloWindow / 1s);
@@ -73,10 +80,10 @@ proto::SloHistory SloRecorder::take_windows(Duration time) {
     } else {
       period.set_met_count(1);
     }
-    totals_.set_met_count(totals_.met_count() + period.met_count());
-    totals_.set_missed_count(totals_.missed_count() + period.missed_count());
+    window.totals.set_met_count(period.met_count());
+    window.totals.set_missed_count(period.missed_count());
+    add_slo_totals(*history.mutable_totals(), window.totals);
   }
-  if (!history.periods().empty()) *history.mutable_totals() = std::exchange(totals_, {});
   return history;
 }
 

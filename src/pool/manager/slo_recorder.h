@@ -15,7 +15,9 @@ class SloRecorder {
 
   // The report's interval ended at `end_time`. `causes` applies if one of its windows is missed.
   void add_report(const proto::ReportTrafficRequest& report, Duration end_time, uint32_t causes);
-  // Returns the windows that ended by `time`, with the requests since the last nonempty result.
+  // Makes each window between the two times a missed one.
+  void add_gateway_outage(Duration start_time, Duration end_time);
+  // Returns the windows that ended by `time`, with the requests of the reports that ended in them.
   proto::SloHistory take_windows(Duration time);
 
  private:
@@ -24,11 +26,12 @@ class SloRecorder {
     double late_count = 0;
     bool has_error = false;
     uint32_t causes = 0;
+    proto::SloTotals totals;
   };
 
   std::map<int64_t, Window> windows_;  // By start time / kSloWindow.
-  int64_t first_open_index_ = 0;
-  proto::SloTotals totals_;
+  int64_t first_open_index_;
+  int64_t first_own_index_;  // Earlier managers have recorded the windows before it.
 };
 
 }  // namespace fedpool::pool

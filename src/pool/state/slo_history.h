@@ -12,6 +12,11 @@ inline constexpr int kMaxSloPeriodCount = 96;
 inline constexpr int kFirstLatencyExponent = 8;
 inline constexpr int kLatencyBucketCount = 17;
 
+// Returns the time since the Unix epoch at which the last period ends, or 0.
+inline Duration get_end_time(const proto::SloHistory& history) {
+  return std::chrono::seconds(history.periods().empty() ? 0 : history.periods().rbegin()->end_s());
+}
+
 void add_slo_totals(proto::SloTotals& totals, const proto::SloTotals& added);
 
 // Beyond kMaxSloPeriodCount, merges the adjacent periods that are shortest for their age. No window is dropped.

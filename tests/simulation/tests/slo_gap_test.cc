@@ -1,0 +1,76 @@
+// SLO evidence across the failures of those who collect it.
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+class SloGap : public testing::Test {
+ protected:
+  SloGap() { attach_volume(); }
+
+  void attach_volume() {
+    cluster_.run_task(gateway_.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
+  }
+
+  void read_every_second(int count) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_OK(cluster_.read_block(pool_id_, 0));
+      cluster_.advance_time(1s);
+    }
+  }
+
+  proto::SloTotals wait_for_totals() {
+    cluster_.advance_time(1min);
+    return cluster_.get_pool_status(pool_id_).slo();
+  }
+
+  LoadedCluster cluster_{{.rack_count = 6, .servers_per_rack = 1}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 50, .p99 = 2s});
+  SimulatedGateway& gateway_ = cluster_.get_gateways().front();
+};
+
+TEST_F(SloGap, EachRequestCountsOnceWhenManagersFail) {
+  int read_count = 0;
+  for (const int duration_s : {18, 21, 24, 27}) {
+    read_every_second(duration_s);
+    read_count += duration_s;
+    restart_server(*cluster_.find_manager(pool_id_));
+  }
+  EXPECT_EQ(wait_for_totals().read_count(), read_count);
+}
+
+TEST_F(SloGap, ReportsOutlastAnHourWithoutAManager) {
+  read_every_second(1);
+  cluster_.advance_time(20s);
+  std::vector<const SimulatedProcess*> others;
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    cluster_.get_network().partition({&server.get_process()}, others);
+    others.push_back(&server.get_process());
+  }
+  read_every_second(3600);
+  cluster_.get_network().heal_all();
+  const proto::SloTotals totals = wait_for_totals();
+  EXPECT_EQ(totals.read_count(), 3601);
+  EXPECT_NEAR(totals.met_count(), 362, 2);
+}
+
+TEST_F(SloGap, GatewayThatStopsUnderLoadMissesTheWindowsUntilItsVolumeIsAttachedAgain) {
+  read_every_second(20);
+  ASSERT_OK(cluster_.read_block(pool_id_, 0));
+  gateway_.crash();
+  cluster_.advance_time(15s);
+  gateway_.start();
+  attach_volume();
+  EXPECT_THAT(wait_for_totals().missed_count(), testing::AnyOf(2, 3));
+}
+
+TEST_F(SloGap, IdleGatewayThatStopsMissesNoWindow) {
+  read_every_second(20);
+  cluster_.advance_time(5s);
+  gateway_.crash();
+  EXPECT_EQ(wait_for_totals().missed_count(), 0);
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

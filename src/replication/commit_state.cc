@@ -2,14 +2,58 @@
 
 #include <algorithm>
 
+#include "replication/version_merge.h"
 #include "replication/version_ranges.h"
 #include "replication/wire.h"
 
 namespace fedpool::replication {
+namespace {
+
+// A state takes space in the metadata map. Once it has this many reported extents, each fence adds only a few.
+constexpr size_t kMaxReportedExtentCount = 256;
+constexpr size_t kMinExtentCountPerFence = 8;
+// Reads add no element to a longer list.
+constexpr size_t kMaxAbortedWritesCount = 256;
+
+bool aborts_every_block(const std::vector<AbortedWrites>& list, VersionedRange write) {
+  while (!write.blocks.empty()) {
+    const uint64_t block = write.blocks.begin;
+    const auto writes = std::ranges::find_if(
+        list, [&](const AbortedWrites& other) { return other.aborts_any_block({write.version, {block, block + 1}}); });
+    if (writes == list.end()) return false;
+    write.blocks.begin = find_extent(writes->reported, block).blocks.end;
+  }
+  return true;
+}
+
+}  // namespace
 
 Version CommitState::skip_void_versions(Version version) const {
   const VersionRange* seal = find_range(seals_, version);
   return seal != nullptr ? seal->after : version;
+}
+
+bool CommitState::aborts_any_block(VersionedRange write) const {
+  return std::ranges::any_of(aborted_writes_,
+                             [&](const AbortedWrites& writes) { return writes.aborts_any_block(write); });
+}
+
+std::vector<AbortedWrites> CommitState::find_bypassed_writes(const Extent& extent) const {
+  std::vector<AbortedWrites> bypassed;
+  if (aborted_writes_.size() >= kMaxAbortedWritesCount) return bypassed;
+  for (const AbortedWrites& writes : aborted_writes_) {
+    const auto is_bypassed = [&](const Extent& reported) {
+      return reported.version > extent.version && writes.versions.contains(reported.version) &&
+             !aborts_every_block(aborted_writes_, {reported.version, reported.blocks.intersect(extent.blocks)});
+    };
+    if (!writes.has_deferred_blocks || std::ranges::none_of(writes.reported, is_bypassed)) continue;
+    bypassed.push_back({{std::max(writes.versions.after, extent.version), writes.versions.through}});
+    for (const BlockRange others :
+         {BlockRange{0, extent.blocks.begin}, BlockRange{extent.blocks.end, kAllBlocks.end}}) {
+      if (!others.empty()) bypassed.back().reported.push_back({others, writes.versions.through});
+    }
+  }
+  return bypassed;
 }
 
 bool CommitState::may_have_incomplete(Version converged_through, VersionRange versions) const {
@@ -31,6 +75,14 @@ void CommitState::add_seal(VersionRange seal) {
   normalize_seals();
 }
 
+void CommitState::add_aborted_writes(AbortedWrites writes) {
+  size_t max_count = kMaxReportedExtentCount;
+  for (const AbortedWrites& other : aborted_writes_) max_count -= std::min(max_count, other.reported.size());
+  writes.limit_extent_count(std::max(max_count, kMinExtentCountPerFence));
+  aborted_writes_.push_back(std::move(writes));
+  normalize_seals();
+}
+
 void CommitState::drop_seals(Version floor) {
   seal_floor_ = std::max(seal_floor_, floor);
   normalize_seals();
@@ -43,6 +95,7 @@ void CommitState::merge(const proto::CommitState& other) {
   std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.complete_ranges())),
                     std::back_inserter(complete_ranges_));
   std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.seals())), std::back_inserter(seals_));
+  std::ranges::transform(other.aborted_writes(), std::back_inserter(aborted_writes_), AbortedWrites::from_message);
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
 }
 
@@ -54,6 +107,7 @@ proto::CommitState CommitState::to_message() const {
   *message.mutable_incomplete_through() = to_text(get_object_bytes(incomplete_through_));
   *message.mutable_complete_through() = to_text(get_object_bytes(complete_through_));
   *message.mutable_complete_ranges() = to_text(get_array_bytes(complete_ranges_));
+  for (const AbortedWrites& writes : aborted_writes_) *message.add_aborted_writes() = writes.to_message();
   return message;
 }
 
@@ -63,6 +117,8 @@ void CommitState::normalize_seals() {
   std::erase_if(complete_ranges_,
                 [&](VersionRange range) { return range.through <= complete_through_ || !is_void(range.through); });
   merge_ranges(complete_ranges_);
+  std::erase_if(aborted_writes_, [&](const AbortedWrites& writes) { return writes.versions.through <= seal_floor_; });
+  merge_aborted_writes(aborted_writes_);
 }
 
 }  // namespace fedpool::replication

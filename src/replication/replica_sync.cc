@@ -76,6 +76,8 @@ class SyncPass {
     const proto::ShardConfig& config = quorum.get_config();
     if (progress.move_start_number != config.move_start_number()) progress = {config.move_start_number()};
     FEDPOOL_CO_RETURN_IF_ERROR(co_await verify_stored_blocks(member_, leaving, progress.cursor));
+    // The writes of earlier configs may have had no BlockWrite::is_only_copy.
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_context().metadata.confirm_commits());
     co_return member_.has_config(config.number()) ? absl::OkStatus() : absl::AbortedError("the config changed");
   }
 
@@ -120,6 +122,7 @@ class SyncPass {
       // A void version of this replica may lie beyond the last block of every source.
       const uint64_t local_end_block = sources_.is_replica_leaving() ? get_sync_end_block(member_, volume_id) : 0;
       FEDPOOL_CO_RETURN_IF_ERROR(co_await volume.sync_range({0, std::max(end_block, local_end_block)}));
+      if (volume.get_postponed_status().ok()) FEDPOOL_CO_RETURN_IF_ERROR(co_await volume.sync_prior_versions());
       postponed_status.Update(volume.get_postponed_status());
     }
     co_return postponed_status;

@@ -1,5 +1,6 @@
 #include "replication/suspect_blocks.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "replication/wire.h"
@@ -8,6 +9,8 @@ namespace fedpool::replication {
 namespace {
 
 constexpr size_t kMaxBlockCount = 65536;
+// A record with this many blocks stands for any number of further ones.
+constexpr size_t kMaxPersistedCount = 256;
 
 struct StoredBlockId {
   VolumeId volume_id;
@@ -22,11 +25,15 @@ SuspectBlocks::SuspectBlocks(store::MetadataStore& metadata, GrantId grant_id)
   for (const StoredBlockId& stored : decode_array<std::vector<StoredBlockId>>(to_bytes(value))) {
     blocks_.emplace(stored.volume_id, stored.block);
   }
+  if (value.size() >= kMaxPersistedCount * sizeof(StoredBlockId)) scan_cursor_.emplace();
 }
 
 bool SuspectBlocks::add_blocks(VolumeId volume_id, BlockRange blocks) {
   const size_t previous_count = blocks_.size();
-  if (previous_count >= kMaxBlockCount) return false;
+  if (previous_count >= kMaxBlockCount) {
+    scan_cursor_.emplace();
+    return false;
+  }
   for (uint64_t block = blocks.begin; block < blocks.end; ++block) blocks_.emplace(volume_id, block);
   if (blocks_.size() == previous_count) return false;
   repair_result_.searched_grant_ids.clear();
@@ -35,13 +42,26 @@ bool SuspectBlocks::add_blocks(VolumeId volume_id, BlockRange blocks) {
 
 Task<Status> SuspectBlocks::persist_blocks() {
   std::vector<StoredBlockId> stored;
-  for (auto entry = blocks_.begin(); entry != blocks_.end() && stored.size() < kMaxPersistedCount; ++entry) {
-    stored.push_back({entry->first, static_cast<uint32_t>(entry->second)});
+  for (const std::set<BlockId>* blocks : {&pending_markers_, &blocks_}) {
+    for (auto entry = blocks->begin(); entry != blocks->end() && stored.size() < kMaxPersistedCount; ++entry) {
+      stored.push_back({entry->first, static_cast<uint32_t>(entry->second)});
+    }
   }
+  if (scan_cursor_) stored.resize(kMaxPersistedCount);
   store::MetadataChange change{key_};
   if (!stored.empty()) change.value = to_text(get_array_bytes(stored));
   if (metadata_.get_metadata(key_) == change.value) co_return absl::OkStatus();
   co_return co_await metadata_.commit_metadata({std::move(change)});
+}
+
+Task<Status> SuspectBlocks::add_lost_block(BlockId block, Task<Status> write) {
+  pending_markers_.insert(block);
+  const absl::Cleanup add_block = [&] {
+    pending_markers_.erase(block);
+    add_blocks(block.first, {block.second, block.second + 1});
+  };
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await persist_blocks());
+  co_return co_await write;
 }
 
 Task<Status> SuspectBlocks::delete_blocks() {
@@ -56,9 +76,10 @@ void SuspectBlocks::set_repair_result(RepairResult result) {
 }
 
 void SuspectBlocks::fill_status(ReplicaStatus& status) const {
-  status.corrupt_block_count = blocks_.size();
+  status.corrupt_block_count = std::max<size_t>(blocks_.size(), scan_cursor_ ? 1 : 0);
   status.corrupt_ranges = repair_result_.ranges;
   status.searched_grant_ids = repair_result_.searched_grant_ids;
+  status.retained_grant_ids = scan_cursor_ ? status.searched_grant_ids : repair_result_.retained_grant_ids;
 }
 
 }  // namespace fedpool::replication

@@ -51,15 +51,39 @@ class DeviceStore final : public Store {
   Task<Status> write_blocks(BlockWrite write) override {
     if (Status status = validate_write(write); !status.ok()) return return_status(std::move(status));
     WriteRecord record{write.object_id, write.blocks, write.version, write.watermark, write.is_repair};
+    record.is_reversible = write.is_reversible && !write.is_repair;
     for (size_t index = 0; index < write.data.size() / kBlockBytes; ++index) {
       const ByteSpan block = ByteSpan(write.data).subspan(to_byte_count(index), kBlockBytes);
       record.checksums.push_back(keyed_checksum_.compute_checksum(block, write.checksums[index]));
     }
-    return pipeline_.submit_change(std::move(record), std::move(write.data));
+    return pipeline_.submit_change(std::move(record), std::move(write.data), write.is_only_copy);
   }
 
   Task<Status> discard_blocks(ObjectId object_id, Version through) override {
-    return pipeline_.submit_change(DiscardRecord{object_id, kAllBlocks, through});
+    Status status = co_await pipeline_.submit_change(DiscardRecord{object_id, kAllBlocks, through});
+    if (through != kMaxVersion) release_versions(object_id, {.through = through});
+    co_return status;
+  }
+
+  [[nodiscard]] std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const override {
+    return state_->index.get_object(object_id).undo_log.list_reversible_writes();
+  }
+
+  Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks, WriteFilter filter) override {
+    return index_reader_.read_prior_extents({object_id, blocks}, std::move(filter));
+  }
+
+  Task<Result<BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks, WriteFilter filter) override {
+    return pipeline_.get_block_reader().read_blocks(object_id, blocks, BlockReader::ChecksumType::kCrc32c,
+                                                    std::move(filter));
+  }
+
+  void set_aborted_version_finder(AbortedVersionFinder finder) override {
+    pipeline_.set_aborted_version_finder(std::move(finder));
+  }
+
+  void release_versions(ObjectId object_id, VersionRange versions) override {
+    pipeline_.defer_release({object_id, versions});
   }
 
   Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) override {
@@ -115,6 +139,10 @@ class DeviceStore final : public Store {
 
   Task<Status> commit_metadata_for(MetadataUse use, std::vector<MetadataChange> changes) override {
     return pipeline_.submit_change(MetadataRecord{std::move(changes), use});
+  }
+
+  Task<Status> confirm_commits() override {
+    return pipeline_.submit_change(MetadataRecord{}, {}, /*needs_confirmation=*/true);
   }
 
   [[nodiscard]] std::optional<std::string> get_metadata(std::string_view key) const override {

@@ -48,6 +48,7 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
   report.set_copied_bytes(status.copied_bytes);
   report.set_corrupt_block_count(status.corrupt_block_count);
   for (const GrantId grant_id : status.searched_grant_ids) report.add_searched_grant_ids(to_number(grant_id));
+  for (const GrantId grant_id : status.retained_grant_ids) report.add_retained_grant_ids(to_number(grant_id));
   for (const replication::CorruptRange& range : status.corrupt_ranges) *report.add_corrupt_ranges() = to_message(range);
   if (status.hidden_range) *report.mutable_hidden_range() = to_message(*status.hidden_range);
 }
@@ -97,6 +98,8 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
   is_applying_update_ = true;
   blocked_reason_ = update.blocked_reason();
   provisional_ = update.provisional();
+  salvage_grant_ids_.clear();
+  for (const uint64_t grant_id : update.salvage_grant_ids()) salvage_grant_ids_.insert(GrantId{grant_id});
   proto::LayoutPart& changes = *update.mutable_changes();
   const bool has_base = update.base_catalog_revision() == 0 || update.base_catalog_revision() == catalog_revision_;
   if (has_base && update.omits_unchanged_volumes()) {

@@ -4,6 +4,7 @@
 
 #include "base/disk_evidence.h"
 #include "pool/reconciler/repair_deadline.h"
+#include "pool/reconciler/salvage_rules.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::pool {
@@ -64,6 +65,21 @@ void MemberSession::set_blocked_reason(std::string reason) {
   request_report();
 }
 
+void MemberSession::update_salvage_grants() {
+  if (!view_.is_draining) return;
+  std::vector<uint64_t> grant_ids;
+  for (const auto& [shard_index, is_replica] : get_shards()) {
+    const proto::ShardRecord& shard = context_.state.get_shards()[shard_index];
+    for (const proto::GrantRecord& record : shard.grants()) {
+      if (record.server().server_id() == view_.peer.server.server_id() &&
+          is_searched_salvage_source(shard, context_.observations, record)) {
+        grant_ids.push_back(record.grant().grant_id());
+      }
+    }
+  }
+  if (std::exchange(salvage_grant_ids_, grant_ids) != grant_ids) request_report();
+}
+
 void MemberSession::set_provisional(const proto::Resources& provisional) {
   if (provisional.capacity_bytes() == provisional_.capacity_bytes() && provisional.iops() == provisional_.iops())
     return;
@@ -83,6 +99,7 @@ void MemberSession::queue_ledger_steps(LedgerSteps steps) {
 }
 
 void MemberSession::start_ledger_steps() {
+  update_salvage_grants();
   if (!queued_steps_ || !view_.is_reachable()) return discard_queued_steps();
   set_busy(true);
   is_abandoned_ |= queued_steps_->is_abandoned;
@@ -226,6 +243,7 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   request.set_server_id(view_.peer.server.server_id());
   request.set_manager_address(context_.server.get_local_server().address());
   request.set_blocked_reason(blocked_reason_);
+  request.mutable_salvage_grant_ids()->Assign(salvage_grant_ids_.begin(), salvage_grant_ids_.end());
   *request.mutable_provisional() = provisional_;
   request.set_is_abandoned(is_abandoned_);
   request.set_known_report_sequence(delivery.report_sequence);

@@ -67,8 +67,8 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
   if (!state.index.get_garbage().empty()) commit_timer_.post();
 }
 
-Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
-  const auto completion = std::make_shared<Change::Completion>(Condition(scheduler_));
+Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data, bool needs_confirmation) {
+  const auto completion = std::make_shared<Change::Completion>(Condition(scheduler_), Status(), needs_confirmation);
   const bool is_maintenance = std::holds_alternative<FlushRecord>(record) ||
                               std::holds_alternative<ReclaimRecord>(record) ||
                               std::holds_alternative<PageMoveRecord>(record);
@@ -79,13 +79,32 @@ Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data) {
   co_return std::move(completion->status);
 }
 
+void CommitPipeline::defer_release(const ReleaseRecord& record) {
+  if (state_.index.get_object(record.object_id).undo_log.get_entries(record.versions).empty()) return;
+  deferred_releases_.push_back(record);
+  commit_timer_.post();
+}
+
+bool CommitPipeline::release_largest_undo_logs(size_t max_count) {
+  if (!deferred_releases_.empty()) return true;
+  if (find_aborted_version_) deferred_releases_ = state_.index.plan_releases(max_count, find_aborted_version_);
+  if (deferred_releases_.empty()) {
+    deferred_releases_ = state_.index.plan_releases(max_count, [](ObjectId) { return Version{}; });
+  }
+  if (!deferred_releases_.empty()) FEDPOOL_COVER("store.undo_log_released_for_space");
+  return !deferred_releases_.empty();
+}
+
 // All changes of the queues happen here, so a device may complete a write before it first suspends.
 void CommitPipeline::advance_commits() {
   for (; failure_.ok() && !commits_.empty() && commits_.front().pending_write_count == 0; commits_.pop_front()) {
     complete_commit(commits_.front());
   }
+  finish_confirmed_changes();
   if (!failure_.ok()) return fail_changes();
   reclaimer_.free_reusable_blocks();
+  // A commit has then just completed, so this stays within kMaxCommitsInFlight.
+  if (awaited_number_ > slot_confirming_number_) write_commit(commits_.emplace_back());
   while (can_start_commit()) {
     Commit& commit = commits_.emplace_back();
     commit.changes.reserve(std::min(waiting_changes_.size(), kMaxCommitBlocks));
@@ -176,7 +195,13 @@ bool CommitPipeline::admit_change(Commit& commit) {
   const uint64_t max_bulk_blocks = get_cache().get_home_count() > 0 ? kMaxTransferBlocks : kMaxBulkCommitBlocks;
   const uint64_t max_block_count = growth->data_blocks >= kMinBulkWriteBlocks ? max_bulk_blocks : kMaxCommitBlocks;
   if (commit.growth.data_blocks > 0 && block_count > max_block_count) return false;
-  if (!prepare_blocks(block_count)) return false;
+  if (!prepare_blocks(block_count)) {
+    const bool expects_free_blocks = commits_.size() > 1 || !commit.changes.empty() ||
+                                     reclaimer_.has_deferred_frees() || !state_.index.get_garbage().empty() ||
+                                     get_cache().get_home_count() > 0;
+    if (!expects_free_blocks) release_largest_undo_logs(1);
+    return false;
+  }
 
   add_change(commit, waiting_changes_.take_first(), *growth);
   return commit.changes.size() < kMaxCommitChanges && count_extents_in_flight() < kMaxExtentsInFlight;
@@ -191,6 +216,10 @@ bool CommitPipeline::has_journal_space(uint64_t record_bytes) {
 bool CommitPipeline::handle_refusal(const Commit& commit, const Status& status) {
   if (absl::IsOutOfRange(status) && (maintenance_.shrink_index() || reclaimer_.has_deferred_frees())) return false;
   if (commits_.size() > 1 || !commit.changes.empty()) return false;
+  if (absl::IsOutOfRange(status)) {
+    if (waiting_changes_.make_first_irreversible()) return true;
+    if (release_largest_undo_logs(kMaxCommitChanges)) return false;
+  }
   waiting_changes_.reject_first(absl::ResourceExhaustedError(status.message()));
   return true;
 }
@@ -271,12 +300,22 @@ void CommitPipeline::add_relocations(Commit& commit) {
   if (is_index_full) drop_cached_blocks();
 }
 
+void CommitPipeline::add_releases(Commit& commit) {
+  for (size_t count = 0; count < kMaxCommitChanges && !deferred_releases_.empty(); ++count) {
+    if (!has_journal_space(get_max_encoded_bytes(deferred_releases_.back()))) return;
+    add_change(commit, {deferred_releases_.back()}, {});
+    deferred_releases_.pop_back();
+  }
+}
+
 void CommitPipeline::write_commit(Commit& commit) {
   const CommitEncoder::Options options{.are_overwrites_temporary = get_cache().get_home_count() > 0,
                                        .is_defragmenting = write_back_.is_defragmenting(),
                                        .may_pack = scheduler_.get_time() < confirmation_deadline_};
   add_relocations(commit);
+  add_releases(commit);
   commit.layout = encoder_.encode_commit(commit.changes, options, writes_);
+  if (commit.layout.uses_tail_slot()) slot_confirming_number_ = *commit.layout.confirmed_number;
   resolver_.attach_changes(commit.changes);
   commit.layout.needs_confirmation |= !commit.page_writes.empty();
   std::ranges::move(commit.page_writes, std::back_inserter(writes_));
@@ -286,7 +325,8 @@ void CommitPipeline::write_commit(Commit& commit) {
 }
 
 bool CommitPipeline::needs_confirmation() {
-  return reclaimer_.needs_confirmation() || write_back_.get_cache().get_relocation_count() > 0;
+  return reclaimer_.needs_confirmation() || write_back_.get_cache().get_relocation_count() > 0 ||
+         (!deferred_releases_.empty() && has_journal_space(get_max_encoded_bytes(deferred_releases_.back())));
 }
 
 void CommitPipeline::maybe_write_confirmation() {
@@ -309,10 +349,17 @@ void CommitPipeline::complete_commit(Commit& commit) {
   if (position_mirror_ != nullptr) *position_mirror_ = layout.mark.end_position;
   reclaimer_.complete_commit(number,
                              FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : layout.confirmed_number);
-  if (layout.needs_confirmation) reclaimer_.request_confirmation();
+  if (layout.needs_confirmation) {
+    reclaimer_.request_confirmation();
+    last_tearable_number_ = number;
+  }
+  if (layout.uses_tail_slot()) slot_confirmed_number_ = *layout.confirmed_number;
   for (Change& change : commit.changes) {
     if (failure_.ok()) apply_change(change, number);
-    change.finish(failure_);
+    if (!change.completion) continue;
+    applied_changes_.push_back(
+        {change.completion->needs_confirmation ? last_tearable_number_ : 0, std::move(change.completion)});
+    awaited_number_ = std::max(awaited_number_, applied_changes_.back().commit_number);
   }
   resolver_.remove_pending(commit.changes.size());
   if (defragmenter_ && commit.growth.data_blocks > commit.relocated_block_count) {
@@ -325,14 +372,24 @@ void CommitPipeline::complete_commit(Commit& commit) {
   confirmation_deadline_ = scheduler_.get_time() + kConfirmationDelay;
 }
 
+void CommitPipeline::finish_confirmed_changes() {
+  for (; !applied_changes_.empty(); applied_changes_.pop_front()) {
+    const auto& [commit_number, completion] = applied_changes_.front();
+    if (failure_.ok() && commit_number > slot_confirmed_number_) return;
+    completion->status = failure_;
+    completion->finished.notify_all();
+  }
+}
+
 void CommitPipeline::apply_change(Change& change, uint64_t commit_number) {
   if (!state_.apply_record(change.record, freed_runs_) || state_.index.take_block_conflict()) {
     return fail_permanently(absl::DataLossError("the block index is corrupt: a page disagrees with the checkpoint"));
   }
   reader_.handle_freed_runs(freed_runs_);
   if (!change.data.empty() && options_.uses_write_back) {
-    write_back_.handle_write(std::get<WriteRecord>(change.record), change.data, commit_number, freed_runs_);
+    write_back_.handle_write(std::get<WriteRecord>(change.record), change.data);
   }
+  write_back_.get_cache().reserve_homes(commit_number, freed_runs_);
   reclaimer_.defer_frees(freed_runs_);
 }
 

@@ -25,7 +25,11 @@ class CommitPipeline {
                  StoreState& state, StoreOptions options);
 
   // `data` belongs to a WriteRecord, whose runs are still empty. Cancellation does not withdraw the change.
-  Task<Status> submit_change(JournalRecord record, Buffer data = {});
+  // With `needs_confirmation`, returns only once no damage to one block can make a recovery drop the change as torn.
+  Task<Status> submit_change(JournalRecord record, Buffer data = {}, bool needs_confirmation = false);
+  // Adds `record` to a later commit, at the latest to the next confirmation.
+  void defer_release(const ReleaseRecord& record);
+  void set_aborted_version_finder(AbortedVersionFinder finder) { find_aborted_version_ = std::move(finder); }
   [[nodiscard]] uint64_t get_max_record_bytes() const { return journal_.get_capacity_bytes(); }
   void mirror_position(uint64_t* mirror) { position_mirror_ = mirror; }
 
@@ -42,6 +46,10 @@ class CommitPipeline {
     CommitLayout layout;
     size_t pending_write_count = 0;
   };
+  struct AppliedChange {
+    uint64_t commit_number;  // A tail slot must confirm this commit.
+    std::shared_ptr<Change::Completion> completion;
+  };
 
   const WriteBackCache& get_cache() { return write_back_.get_cache(); }
   void advance_commits();
@@ -50,6 +58,8 @@ class CommitPipeline {
   [[nodiscard]] Growth sum_pending_growth() const;
   [[nodiscard]] uint64_t count_extents_in_flight() const;
   void drop_cached_blocks();
+  // For a change that has no other way to obtain space. Returns whether a release is waiting.
+  bool release_largest_undo_logs(size_t max_count);
   // Returns whether `block_count` blocks are available now.
   bool prepare_blocks(uint64_t block_count);
   // Moves the first waiting change, or a prefix of it, to `commit`. Returns whether another may follow.
@@ -64,11 +74,13 @@ class CommitPipeline {
   bool has_journal_space(uint64_t record_bytes);
   void add_change(Commit& commit, Change change, const Growth& growth);
   void add_relocations(Commit& commit);
+  void add_releases(Commit& commit);
   void write_commit(Commit& commit);
   bool needs_confirmation();
   void maybe_write_confirmation();
   Task<> run_write(Commit& commit, DeviceWrite write);
   void complete_commit(Commit& commit);
+  void finish_confirmed_changes();
   void apply_change(Change& change, uint64_t commit_number);
   void handle_background_result(const Status& status);
   void fail_permanently(const Status& cause);
@@ -89,8 +101,16 @@ class CommitPipeline {
   ChangeQueue waiting_changes_{state_.index, resolver_, loader_};
   // These never wait for the other changes, which may wait for them.
   std::deque<Change> maintenance_changes_;
+  std::vector<ReleaseRecord> deferred_releases_;
+  AbortedVersionFinder find_aborted_version_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;
+  std::deque<AppliedChange> applied_changes_;  // They finish in order.
+  uint64_t awaited_number_ = 0;                // Their highest commit_number.
+  uint64_t last_tearable_number_ = 0;          // The latest completed commit with CommitLayout::needs_confirmation.
+  // The latest commits that a started and a completed write of a tail slot confirm. An inline tail has only one copy.
+  uint64_t slot_confirming_number_ = 0;
+  uint64_t slot_confirmed_number_ = 0;
   BlockAddress durable_inline_tail_ = kNoAddress;
   Status failure_;
   uint64_t* position_mirror_ = nullptr;

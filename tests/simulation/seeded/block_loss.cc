@@ -14,9 +14,17 @@ void drain_to_new_server(RunContext& context, const SimulatedServer& server) {
   SimulatedCluster& cluster = context.cluster;
   cluster.add_server(server.get_rack());
   const Status status = cluster.run_task(cluster.get_admin().set_drain(server.get_name(), true));
+  const auto is_replica = [&](const auto& entry) {
+    const proto::Grant& grant = entry.second;
+    if (grant.is_standby()) return false;
+    const auto shard = context.control_plane.find_shard(entry.first);
+    if (!shard) return true;
+    const proto::ShardConfig& config =
+        context.control_plane.get_latest_config(shard->first, shard->second).get_config();
+    return std::ranges::count(config.salvage_sources(), grant.grant_id(), &proto::ShardMember::grant_id) == 0;
+  };
   const auto has_no_replica = [&] {
-    return server.is_serving() && std::ranges::all_of(server.get_instance()->get_ledger().get_grants(),
-                                                      [](const auto& entry) { return entry.second.is_standby(); });
+    return server.is_serving() && std::ranges::none_of(server.get_instance()->get_ledger().get_grants(), is_replica);
   };
   const bool is_drained = cluster.wait_until(has_no_replica, kDrainTimeout, 100ms);
   if (!is_drained) log_cluster_state(context);

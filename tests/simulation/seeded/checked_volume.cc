@@ -45,21 +45,6 @@ int64_t find_overwrite_time(const std::vector<HistoryOperation>& history, const 
   return time;
 }
 
-// Lets each failed write take effect until a later write of its block is acknowledged, which is still linearizable.
-// Requires operations of one block each.
-void allow_late_writes(std::vector<HistoryOperation>& history) {
-  for (HistoryOperation& write : history) {
-    if (write.kind != Kind::kIndeterminateWrite) continue;
-    const int64_t failure_time = std::exchange(write.end_time, kNoEndTime);
-    for (const HistoryOperation& other : history) {
-      if (other.kind == Kind::kWrite && other.start_time > failure_time &&
-          other.first_sector / kSectorsPerBlock == write.first_sector / kSectorsPerBlock) {
-        write.end_time = std::min(write.end_time, other.end_time);
-      }
-    }
-  }
-}
-
 bool has_sector_value(const StoredWrite& write, uint64_t block, uint64_t sector_in_block, uint64_t value) {
   if (!write.blocks.overlaps({block, block + 1})) return false;
   if (write.sector_values.empty()) return value == 0;
@@ -100,57 +85,10 @@ std::vector<uint64_t> CheckedVolume::list_first_blocks_of_shards() const {
   return blocks;
 }
 
-std::vector<const SimulatedServer*> CheckedVolume::list_holders_of_void_writes(uint64_t block) const {
-  int64_t last_success_time = 0;
-  for (const HistoryOperation& operation : history_) {
-    for (const uint64_t sector : list_first_sectors(operation)) {
-      if (operation.kind != Kind::kIndeterminateWrite &&
-          map_block(sector / kSectorsPerBlock).shard_index == map_block(block).shard_index) {
-        last_success_time = operation.end_time;
-      }
-    }
-  }
-  std::vector<const SimulatedServer*> servers;
-  for (const HistoryOperation& write : started_writes_) {
-    if (write.kind != Kind::kIndeterminateWrite || write.end_time > last_success_time) continue;
-    for (const uint64_t sector : list_first_sectors(write)) {
-      if (sector / kSectorsPerBlock != block) continue;
-      for (const auto& [name, version] : find_holders(write, sector, TimePoint::max()).version_by_server) {
-        const SimulatedServer& server = context_.cluster.get_server(std::string(name));
-        if (version == find_highest_version(server, block)) servers.push_back(&server);
-      }
-    }
-  }
-  return servers;
-}
-
-Version CheckedVolume::find_highest_version(const SimulatedServer& server, uint64_t block) const {
-  const auto [shard_index, blocks] = map_block(block);
-  Version version;
-  for (const auto& [object_id, copies] : context_.durability.get_copies(server.get_name())) {
-    if (object_id.volume_id != VolumeId{layout_.volume_id()} ||
-        context_.control_plane.find_shard(object_id.grant_id) != std::pair(pool_id_, shard_index)) {
-      continue;
-    }
-    for (const StoredCopy& copy : copies) {
-      if (copy.blocks.overlaps(blocks)) version = std::max(version, copy.version);
-    }
-  }
-  return version;
-}
-
 void CheckedVolume::check_history() {
   if (check_linearizability(history_).ok()) return;
-  if (context_.scenario.overlap != FaultOverlap::kNone) {
-    split_history_by_block();
-    if (std::ranges::any_of(context_.cluster.get_servers(), [&](const SimulatedServer& server) {
-          return server.get_last_power_loss_time() != TimePoint::min() ||
-                 context_.durability.is_disk_damaged(server.get_name());
-        })) {
-      allow_late_writes(history_);
-    }
-  }
   if (context_.scenario.overlap == FaultOverlap::kAny) {
+    split_history_by_block();
     for (const auto& [server, image_time, time] : context_.rollbacks) {
       if (server->get_last_power_loss_time() >= image_time) forget_rolled_back_reads(time, *server);
     }

@@ -263,6 +263,7 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
       replace_amounts(std::move(demand.shard.grant),
                       get_higher_amounts(editor.get_required_amounts(),
                                          editor.get_context().get_guaranteed_amounts(editor.get_index())));
+  demand.shard.grant.set_capacity_bytes(std::max(demand.shard.grant.capacity_bytes(), editor.get_min_replica_bytes()));
   demand.shard.grant.set_backfill_bytes(observations.estimate_used_bytes(shard));
 
   const Vacancy& first = vacancies.front();

@@ -120,18 +120,19 @@ proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) 
   return is_late ? proto::MOVE_CAUSE_LATE : proto::MOVE_CAUSE_NONE;
 }
 
+uint64_t ShardEditor::get_min_replica_bytes() const {
+  const uint64_t allocated_bytes = context_.state.get_allocated_bytes()[get_index()];
+  if (!context_.state.get_header().has_previous_target()) return allocated_bytes;
+  const uint64_t guaranteed_bytes = context_.get_guaranteed_bytes();
+  return std::max(allocated_bytes, scale_bytes(get_held_bytes(context_.state.get_shards()[get_index()]),
+                                               guaranteed_bytes, guaranteed_bytes + context_.surplus_bytes));
+}
+
 GrantAmounts ShardEditor::get_repair_amounts(const proto::GrantRecord& record) const {
   GrantAmounts amounts = get_amounts(record.grant());
   if (record.has_unreduced_grant()) amounts = get_higher_amounts(amounts, get_amounts(record.unreduced_grant()));
   amounts = get_lower_amounts(amounts, context_.get_guaranteed_amounts(get_index()));
-  amounts.capacity_bytes = std::max(amounts.capacity_bytes, context_.state.get_allocated_bytes()[get_index()]);
-  if (context_.state.get_header().has_previous_target()) {
-    // The shards may hold the guaranteed capacity in other proportions than the plan has.
-    const uint64_t guaranteed_bytes = context_.get_guaranteed_bytes();
-    amounts.capacity_bytes = std::max(
-        amounts.capacity_bytes,
-        scale_bytes(record.grant().capacity_bytes(), guaranteed_bytes, guaranteed_bytes + context_.surplus_bytes));
-  }
+  amounts.capacity_bytes = std::max(amounts.capacity_bytes, get_min_replica_bytes());
   return amounts;
 }
 

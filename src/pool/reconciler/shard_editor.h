@@ -70,6 +70,9 @@ class ShardEditor {
   [[nodiscard]] GrantAmounts get_repair_amounts(const proto::GrantRecord& record) const;
   // Returns the same for the replica itself, which may have given reads away.
   [[nodiscard]] GrantAmounts get_own_repair_amounts(const proto::GrantRecord& record) const;
+  // Returns the capacity that a new replica needs for the volumes, and for the shard's part of the guaranteed capacity.
+  // While a target is unmet, the shards may hold that in other proportions than the plan has.
+  [[nodiscard]] uint64_t get_min_replica_bytes() const;
   // Returns the members, with their present addresses and incarnations.
   [[nodiscard]] replication::MemberList make_members(const RecordList& records) const;
 

@@ -26,7 +26,11 @@ class ShardRecovery : public testing::Test {
     if (!config.standbys().empty()) standby_ = get_server(config.standbys(0));
   }
 
-  proto::ShardConfig get_config() { return cluster_->get_pool_layout(pool_id_).shards(0); }
+  // Empty while no running voter has applied a config.
+  proto::ShardConfig get_config() {
+    const proto::PoolLayout layout = cluster_->get_pool_layout(pool_id_);
+    return layout.shards().empty() ? proto::ShardConfig() : layout.shards(0);
+  }
   SimulatedServer* get_server(const proto::ShardMember& member) {
     return &cluster_->get_server(member.server().name());
   }

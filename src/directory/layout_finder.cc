@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "replication/quorum.h"
 #include "rpc/gathered_call.h"
 #include "rpc/hedged_call.h"
 
@@ -14,8 +15,8 @@ constexpr rpc::GatherOptions kQueryOptions = {.hedge_delay = rpc::kHedgeDelay,
                                               .grace_period = 50ms,
                                               .timeout = rpc::kCallTimeout,
                                               .hedge_priority = rpc::Priority::kBackground};
+constexpr rpc::GatherOptions kMemberQueryOptions = {.grace_period = 500ms, .timeout = 1s};
 constexpr rpc::HedgeOptions kSearchOptions = {.delay = 5ms, .timeout = 1s, .priority = rpc::Priority::kBackground};
-constexpr size_t kSearchBatchSize = 512;
 constexpr size_t kMaxKnownMemberCount = 3;
 
 auto get_rank(const proto::GetPoolLayoutRequest::Response& response) {
@@ -62,14 +63,30 @@ Task<LayoutAnswer> LayoutFinder::query_voters(proto::PoolRef pool, LayoutQuery q
   return query_servers(pool.name(), std::move(location), query);
 }
 
+Task<LayoutAnswer> LayoutFinder::query_shard_members(proto::GetPoolLayoutRequest::Response answer, LayoutQuery query) {
+  if (!replication::validate_config(answer.sample_config()).ok()) co_return answer;
+  const replication::ShardQuorum quorum(answer.sample_config());
+  std::set<Address> silent_addresses;
+  for (const proto::ShardMember* member : quorum.get_members()) silent_addresses.insert(member->server().address());
+  query.set_pool_id(answer.layout().pool_id());
+  auto result = co_await rpc::gather_responses(runtime_, endpoint_, {silent_addresses.begin(), silent_addresses.end()},
+                                               query, kMemberQueryOptions,
+                                               [](const auto& response) { return !response.lacks_majority(); });
+  LayoutAnswer merged = std::move(answer);
+  for (auto& [address, response] : result.responses) {
+    silent_addresses.erase(address);
+    merged = merge_answers(std::move(merged), std::move(response));
+  }
+  const auto has_answered = [&](const auto& member) { return !silent_addresses.contains(member.server().address()); };
+  if (quorum.is_majority(quorum.select_members(has_answered))) merged->clear_lacks_majority();
+  co_return merged;
+}
+
 Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, proto::PoolRef pool, LayoutQuery query,
                                               bool requires_majority) {
   FEDPOOL_COVER("directory.fleet_searched");
-  auto servers = (co_await fleet.list_servers()).value_or(std::vector<proto::ServerRecord>());
-  std::ranges::sort(servers, {}, [](const proto::ServerRecord& record) { return record.liveness(); });
-  // A search opens hundreds of connections at once, which the next one can use again.
-  Mutex::Guard lock;
-  if (servers.size() > kSearchBatchSize) lock = co_await search_mutex_.lock();
+  std::shared_ptr<HolderScan> scan = scan_.lock();
+  if (!scan || scan->is_complete()) scan_ = scan = std::make_shared<HolderScan>(runtime_, endpoint_, std::move(fleet));
   proto::GetPoolLayoutRequest request = query;
   request.set_pool_id(pool.pool_id());
   request.set_name(pool.name());
@@ -77,12 +94,10 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
   const auto is_usable = [&](const proto::GetPoolLayoutRequest::Response& response) {
     return response.is_from_manager() || may_have_name(pool.name(), response.layout().pool_id());
   };
-  for (size_t index = 0; index < servers.size();) {
-    std::vector<Address> batch;
-    // The voters are then probably only late, and the caller asks them again.
-    if (index > 0 && endpoint_.get_round_trip().is_overloaded()) break;
-    while (index < servers.size() && batch.size() < kSearchBatchSize)
-      batch.push_back(servers[index++].server().address());
+  for (size_t asked_count = 0;;) {
+    std::vector<Address> batch = co_await scan->find_candidates(pool.name(), asked_count);
+    if (batch.empty()) break;
+    asked_count += batch.size();
     auto response = co_await rpc::call_any(runtime_, endpoint_, std::move(batch), request, kSearchOptions, is_usable);
     if (!response.ok() || !response->has_layout()) continue;
     cache_location(pool.name(), response->layout(), {});

@@ -178,8 +178,8 @@ class StorageServer final : public Server {
                                            }});
     group_host_ =
         consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_, witness_.get_evidence());
-    directory_service_ =
-        directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, options_.join_addresses);
+    directory_service_ = directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, *store_,
+                                                            options_.join_addresses);
     directory_.emplace(runtime_, *endpoint_, options_.advertised_address);
     auction_.emplace(runtime_, *endpoint_, *membership_);
     context_.emplace(runtime_, *endpoint_, *membership_, *monitor_, *group_host_, *auction_, *directory_,
@@ -245,6 +245,9 @@ class StorageServer final : public Server {
     if (offer.disk_condition() == proto::DISK_CONDITION_CLONED)
       offer.set_clone_address(membership_->get_clone_address().substr(0, kMaxNameLength));
     offer.set_used_bytes(published_used_bytes_);
+    const auto [used_metadata_bytes, free_metadata_bytes] = ledger_->get_metadata_usage();
+    offer.set_used_metadata_bytes(used_metadata_bytes);
+    offer.set_free_metadata_bytes(free_metadata_bytes);
     const replication::ScrubProgress scrub = replica_host_->get_scrub_progress();
     offer.set_scrub_percent(scrub.percent);
     offer.set_scrub_completion_time_s(scrub.completion_time_s);

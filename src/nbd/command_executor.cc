@@ -140,13 +140,17 @@ Task<bool> CommandExecutor::execute_part(SplitRequest& whole, uint64_t offset, u
     }
   }
   if (absl::IsAborted(status)) co_return finish_request(whole.request, status);
+  if (!status.ok()) failure_time_ = scheduler_.get_time();
   whole.status.Update(status);
   whole.unfinished_bytes -= length;
   co_return whole.unfinished_bytes > 0 || finish_request(whole.request, whole.status);
 }
 
 bool CommandExecutor::finish_request(const Request& request, const Status& status) {
-  if (!status.ok()) log_failure(request, status);
+  if (!status.ok()) {
+    failure_time_ = scheduler_.get_time();
+    log_failure(request, status);
+  }
   if (absl::IsAborted(status)) return false;
   send_completion(request, status.ok() ? kSuccess : absl::IsResourceExhausted(status) ? kErrorNoSpace : kErrorIo);
   return true;

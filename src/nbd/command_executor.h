@@ -29,6 +29,8 @@ class CommandExecutor {
   [[nodiscard]] bool can_split(const Request& request) const;
   // The last part to finish completes the reply. Returns as execute_request().
   Task<bool> execute_part(SplitRequest& whole, uint64_t offset, uint64_t length, Buffer payload);
+  // When a request or a part last failed.
+  [[nodiscard]] TimePoint get_failure_time() const { return failure_time_; }
   // Sends a reply without data.
   void send_completion(const Request& request, ErrorCode error);
   // Calls Stream::send_probe() with the bytes that all replies start with. No reply may be partly written.
@@ -49,6 +51,7 @@ class CommandExecutor {
   const client::RequestOrigin& origin_;
   bool requires_chunk_ = false;  // A probe may have begun the next reply as a structured one.
   FirstExtentFinder first_extent_finder_{*attachment_.volume};
+  TimePoint failure_time_ = TimePoint::min();
   Throttle failure_log_{10s};
 };
 

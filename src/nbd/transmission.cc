@@ -173,8 +173,10 @@ void Transmission::add_request_bytes(const Request& request, int64_t byte_count)
 }
 
 bool Transmission::has_part_backlog() const {
-  return memory_.get_pool_request_bytes() >= kMaxPoolBacklogBytes &&
-         scheduler_.get_time() < head_change_time_ + kBacklogTimeout;
+  const TimePoint now = scheduler_.get_time();
+  // Requests that time out one after another are no progress.
+  return memory_.get_pool_request_bytes() >= kMaxPoolBacklogBytes && now < head_change_time_ + kBacklogTimeout &&
+         now >= executor_.get_failure_time() + kBacklogTimeout;
 }
 
 bool Transmission::can_admit(const Request& request, uint64_t byte_count) {

@@ -315,5 +315,19 @@ TEST_F(TransmissionTest, UnreadRepliesDoNotSlowTheSplitWriteOfAnotherConnection)
   EXPECT_LT(measure_write_ms(), 2 * initial_ms);
 }
 
+TEST_F(TransmissionTest, FailingSplitWritesDelayNoRead) {
+  volume.write_latency = 25s;
+  volume.error = absl::DeadlineExceededError("no quorum");
+  TestClient& client = attach_client();
+  for (int index = 0; index < 30; ++index) {
+    client.send_request(kCommandWrite, 0, 4 * kMiB);
+    simulation.advance_time(1s);
+  }
+  client.input.clear();
+  client.send_request(kCommandRead, 0, kBlockBytes);
+  const std::string cookie = encode_value(Big64(client.last_cookie));
+  EXPECT_TRUE(simulation.wait_until([&] { return client.input.find(cookie) != std::string::npos; }, 3s));
+}
+
 }  // namespace
 }  // namespace fedpool::nbd

@@ -5,6 +5,7 @@
 namespace fedpool::client {
 namespace {
 
+// Only the first entry of an origin may exceed this, up to as many again.
 constexpr size_t kMaxEntryCount = 64;
 
 }  // namespace
@@ -17,9 +18,17 @@ bool RecentWriters::record_write(const RequestOrigin& origin, BlockRange blocks)
   if (entries_.size() < (has_several_origins_ ? kMaxEntryCount : 1)) {
     entries_.push_back({&origin, blocks});
   } else {
-    Entry& last = entries_.back();
-    last.blocks = {std::min(last.blocks.begin, blocks.begin), std::max(last.blocks.end, blocks.end)};
-    if (last.origin != &origin) last.origin = nullptr;
+    const auto get_distance = [&](const Entry& entry) {
+      const uint64_t end = std::min(entry.blocks.end, blocks.end);
+      return std::pair(entry.origin != &origin, std::max({entry.blocks.begin, blocks.begin, end}) - end);
+    };
+    Entry& nearest = *std::ranges::min_element(entries_, {}, get_distance);
+    if (nearest.origin != &origin && entries_.size() < 2 * kMaxEntryCount) {
+      entries_.push_back({&origin, blocks});
+    } else {
+      nearest.blocks = {std::min(nearest.blocks.begin, blocks.begin), std::max(nearest.blocks.end, blocks.end)};
+      if (nearest.origin != &origin) nearest.origin = nullptr;
+    }
   }
   return has_conflict;
 }

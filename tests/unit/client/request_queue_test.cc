@@ -76,6 +76,16 @@ TEST(RecentWriters, MissesNoConflict) {
   }
 }
 
+TEST(RecentWriters, FindsNoConflictBetweenSeparateRegions) {
+  std::array<ClosingOrigin, 2> origins;
+  Random random(1);
+  RecentWriters writers;
+  for (uint64_t index = 0; index < 1000; ++index) {
+    const uint64_t block = index % 2 * 5000 + random.draw_below(5000);
+    ASSERT_FALSE(writers.record_write(origins[index % 2], {block, block + 1}));
+  }
+}
+
 using RequestQueue = ShardFixture;
 
 TEST_F(RequestQueue, WritesWithoutAQuorumDelayNoReadAndFailTogether) {

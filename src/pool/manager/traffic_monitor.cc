@@ -17,6 +17,8 @@ constexpr double kIgnoredLateCount = 20;
 // With few requests, the margin exceeds their number. A gateway reports a waiting request every 5 s.
 constexpr Duration kMinPeriodDistance = 4s;
 constexpr uint32_t kRecurringPeriodCount = 4;
+// A serial client that fails this slowly fails too rarely for that count.
+constexpr uint64_t kMinTimeoutUs = kLatencyWindow / kRecurringPeriodCount / 1us;
 // The total variation distance up to which two distributions count as similar.
 constexpr double kMaxDistributionDistance = 0.2;
 
@@ -30,7 +32,9 @@ bool TrafficSummary::has_missed_p99() const {
   return static_cast<double>(late_count) > permitted_count + margin;
 }
 
-bool TrafficSummary::has_recurring_errors() const { return error_period_count >= kRecurringPeriodCount; }
+bool TrafficSummary::has_recurring_errors() const {
+  return has_unresolved_timeout || error_period_count >= kRecurringPeriodCount;
+}
 
 bool TrafficMonitor::set_target_p99(TimePoint now, uint64_t p99_us) {
   const uint64_t previous_us = std::exchange(target_p99_us_, p99_us);
@@ -58,6 +62,11 @@ void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest
   if (now > raise_time_ + kRateLifetime || report.max_latency_us() > target_p99_us_)
     counts.late_count += report.late_count();
   counts.error_count += report.error_count();
+  if (report.read_count() + report.write_count() > report.error_count()) {
+    timeout_time_.reset();
+  } else if (report.error_count() > 0 && report.latency_sum_us() / report.error_count() >= kMinTimeoutUs) {
+    timeout_time_ = now;
+  }
 
   shard_units_.resize(shard_count);
   for (const auto& [shard_index, units] : report.shard_units()) {
@@ -89,6 +98,7 @@ TrafficMonitor::Sample TrafficMonitor::sum_counts(TimePoint start_time,
 
 TrafficSummary TrafficMonitor::get_summary(TimePoint now) const {
   TrafficSummary summary = sum_counts(now - kLatencyWindow, [](const TrafficSummary&) { return false; }).traffic;
+  summary.has_unresolved_timeout = timeout_time_ && now <= *timeout_time_ + kLatencyWindow;
   for (const auto& [gateway_id, sample] : rates_by_gateway_) {
     if (now > sample.time + kRateLifetime) continue;
     summary.iops += sample.traffic.iops;

@@ -30,6 +30,7 @@ struct TrafficSummary {
   // Of the seconds in which most requests were late, or one failed, the number that no single stall explains.
   uint32_t late_period_count = 0;
   uint32_t error_period_count = 0;
+  bool has_unresolved_timeout = false;  // No request has succeeded since one timed out.
 
   // Whether more than 1% of the requests were late, by a margin or for a time that chance does not explain.
   [[nodiscard]] bool has_missed_p99() const;
@@ -61,6 +62,7 @@ class TrafficMonitor {
                                   absl::FunctionRef<bool(const TrafficSummary&)> is_complete) const;
 
   uint64_t target_p99_us_ = 0;
+  std::optional<TimePoint> timeout_time_;  // Reset by a successful request.
   TimePoint raise_time_ = TimePoint::min();
   std::map<uint64_t, Sample> rates_by_gateway_;
   std::deque<Sample> counts_by_second_;

@@ -69,5 +69,19 @@ TEST(TrafficMonitor, FewRequestsMissTheP99IfTheyStayLate) {
   EXPECT_EQ(monitor.get_miss_end_time(), kStart + kLatencyWindow);
 }
 
+TEST(TrafficMonitor, TimeoutCountsAsRecurringUntilARequestSucceeds) {
+  TrafficMonitor monitor;
+  proto::ReportTrafficRequest report;
+  report.set_write_count(1);
+  report.set_error_count(1);
+  report.set_latency_sum_us(25s / 1us);
+  monitor.add_report(kStart, report, 1);
+  EXPECT_TRUE(monitor.get_summary(kStart + 26s).has_recurring_errors());
+  EXPECT_FALSE(monitor.get_summary(kStart + 31s).has_recurring_errors());
+  report.clear_error_count();
+  monitor.add_report(kStart + 27s, report, 1);
+  EXPECT_FALSE(monitor.get_summary(kStart + 27s).has_recurring_errors());
+}
+
 }  // namespace
 }  // namespace fedpool::pool

@@ -63,8 +63,8 @@ GrantAmounts reserve_retained_amounts(const ShardEditor& editor) {
   context.surplus_bytes -= released_bytes;
   amounts.capacity_bytes = held_bytes - released_bytes;
   // Volumes may use the retained capacity, so it keeps its share of the IOPS.
-  const double fraction =
-      static_cast<double>(amounts.capacity_bytes) / static_cast<double>(context.get_guaranteed_bytes());
+  const double fraction = static_cast<double>(amounts.capacity_bytes) /
+                          static_cast<double>(std::max(context.held_bytes, context.get_guaranteed_bytes()));
   if (const double planned_fraction = context.get_carried_fraction(editor.get_index()); planned_fraction > 0) {
     const double factor = std::max(1.0, std::min(1.0, fraction) / planned_fraction);
     amounts.iops *= factor;
@@ -102,9 +102,17 @@ void resize_grant(ShardEditor& editor, const proto::GrantRecord& record, const G
     get_ledger_steps(editor, record).repair_awards.push_back(replace_amounts(record.grant(), retained));
   } else if (!covers_amounts(held, goals.requested) && is_award_due(editor.get_observations(), record)) {
     const GrantAmounts repair_amounts = editor.get_own_repair_amounts(record);
-    const bool is_for_repair = !covers_amounts(held, repair_amounts);
+    bool is_for_repair = !covers_amounts(held, repair_amounts);
     const GrantAmounts& growth_amounts = covers_amounts(held, goals.required) ? goals.requested : goals.required;
-    const GrantAmounts raised = get_higher_amounts(held, is_for_repair ? repair_amounts : growth_amounts);
+    GrantAmounts raised = get_higher_amounts(held, is_for_repair ? repair_amounts : growth_amounts);
+    // The other shards release their IOPS only as this one gains capacity.
+    if (editor.get_state().get_header().has_previous_target() &&
+        editor.get_observations().find_rejection(record) != nullptr &&
+        held.capacity_bytes < growth_amounts.capacity_bytes) {
+      is_for_repair = held.capacity_bytes < repair_amounts.capacity_bytes;
+      raised = held;
+      raised.capacity_bytes = (is_for_repair ? repair_amounts : growth_amounts).capacity_bytes;
+    }
     LedgerSteps& steps = get_ledger_steps(editor, record);
     (is_for_repair ? steps.repair_awards : steps.growth_awards).push_back(replace_amounts(record.grant(), raised));
   }

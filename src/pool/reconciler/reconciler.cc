@@ -29,7 +29,7 @@ ReconcileContext make_context(const ReplicatedState& state, const Observations& 
   }
   context.placed_bytes = std::min(context.placed_bytes, state.get_target().capacity_bytes());
   if (state.get_header().has_previous_target()) {
-    uint64_t held_bytes = 0;
+    uint64_t& held_bytes = context.held_bytes;
     for (const proto::ShardRecord& shard : state.get_shards()) held_bytes += get_held_bytes(shard);
     context.surplus_bytes = held_bytes - std::min(held_bytes, round_up(context.get_guaranteed_bytes(), kBlockBytes));
   }

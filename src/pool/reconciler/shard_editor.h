@@ -18,6 +18,7 @@ struct ReconcileContext {
   uint64_t placed_bytes = 0;  // The planned capacity of the shards that have a config, at most the target's.
   // While the target is not met: the capacity that the shards hold beyond get_guaranteed_bytes(), and may release.
   uint64_t surplus_bytes = 0;
+  uint64_t held_bytes = 0;  // By all shards, while there is a previous target.
   Steps steps;
 
   // Returns the shard's fraction of the traffic. Until the new shards of a grown pool are placed, the others carry

@@ -10,3 +10,4 @@
   now keeps the latter.
 - **Cost:** one more target in the catalog while a target is unmet.
 - **Test:** `RebuildWithUnmetTarget`. Only its case with a surviving voter fails without the fix.
+  `RecoveryCommand.KeepsThePreviousTargetInARecreatedGroup` covers the other.

@@ -34,5 +34,13 @@ TEST(RecoveryCommand, HasOnlyTheVolumesThatMustChange) {
   EXPECT_EQ(state.get_volume_bytes(), 5 * kBlockBytes);
 }
 
+TEST(RecoveryCommand, KeepsThePreviousTargetInARecreatedGroup) {
+  proto::PoolLayout layout = make_layout({{1, 1}});
+  layout.mutable_previous_target()->set_capacity_bytes(kMiB / 2);
+  ReplicatedState state;
+  ASSERT_OK(state.apply_command(make_recovery_command(state, layout)));
+  EXPECT_EQ(state.make_layout().previous_target().capacity_bytes(), kMiB / 2);
+}
+
 }  // namespace
 }  // namespace fedpool::pool

@@ -142,6 +142,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Writes to servers that were removed while they ran are lost](bug-removed-server-still-serves.md)
 - [A renamed rack leaves a server that is down for ever](bug-renamed-rack-reports-down-server.md)
 - [A server cannot restart once the names of its join hosts are deleted](bug-restart-needs-retired-join-names.md)
+- [Retained versions of committed writes stalled a repair](bug-retained-versions-stall-repair.md)
 - [One change of a target is applied twice](bug-retried-pool-set-applies-twice.md)
 - [A group kept five voters for 30 s after a rack had returned](bug-returned-rack-lacks-voters.md)
 - [A revocation was ignored after a long partition](bug-revocation-ignored-after-partition.md)

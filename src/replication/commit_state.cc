@@ -38,6 +38,14 @@ bool CommitState::aborts_any_block(VersionedRange write) const {
                              [&](const AbortedWrites& writes) { return writes.aborts_any_block(write); });
 }
 
+bool CommitState::aborts_all_blocks(VersionedRange write) const { return aborts_every_block(aborted_writes_, write); }
+
+bool CommitState::may_be_deferred(Version version) const {
+  return std::ranges::any_of(aborted_writes_, [&](const AbortedWrites& writes) {
+    return writes.has_deferred_blocks && writes.versions.contains(version);
+  });
+}
+
 bool CommitState::is_rewrite_after_abort(Version version, VersionedRange write) const {
   return std::ranges::any_of(aborted_writes_, [&](const AbortedWrites& writes) {
     return write.version.epoch < version.epoch && version.epoch == writes.last_rewrite.epoch &&

@@ -34,6 +34,9 @@ class CommitState {
   }
   // An aborted block of a write was never acknowledged or read.
   [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
+  [[nodiscard]] bool aborts_all_blocks(VersionedRange write) const;
+  // Whether a read may still abort `version`.
+  [[nodiscard]] bool may_be_deferred(Version version) const;
   // Whether `version` is a rewrite by a settlement that has aborted all of `write`. If it is still the version of those
   // blocks, no read can have returned `write` under its own version, and no tenant has overwritten it.
   [[nodiscard]] bool is_rewrite_after_abort(Version version, VersionedRange write) const;

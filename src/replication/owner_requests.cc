@@ -53,6 +53,19 @@ void apply_watermark(const Member& member, VolumeState& state, const RequestHead
   }
 }
 
+// Requires that the member knows every seal below `watermark`.
+void release_settled_writes(Member& member, VolumeId volume_id, Version watermark) {
+  const VolumeView view = member.get_view(volume_id);
+  Version after;
+  for (const VersionedRange write : view.list_uncommitted_writes()) {
+    if (write.version > watermark) break;
+    if (!view.commit_state.aborts_any_block(write) && !view.commit_state.may_be_deferred(write.version)) continue;
+    view.store.release_versions(view.object_id, {after, {write.version.epoch, write.version.sequence - 1}});
+    after = write.version;
+  }
+  view.store.release_versions(view.object_id, {after, watermark});
+}
+
 shaper::IoClass get_io_class(const RequestHeader& header) {
   return (header.flags & RequestHeader::kAboveBudget) != 0 ? shaper::IoClass::kAboveBudget
                                                            : shaper::IoClass::kWithinBudget;
@@ -301,6 +314,7 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   FEDPOOL_CO_RETURN_IF_ERROR(co_await member.persist_seals(volume_id));
   // A sync may have started to store a version that is void from now on; it must be visible to the owner's first read.
   co_await member.wait_for_writes();
+  release_settled_writes(member, volume_id, decode_object<Version>(to_bytes(request.commit_state().watermark())));
   // Finds a new seal empty while few writes follow it, so that later fences need not search for its versions.
   (co_await read_tail(member, volume_id, 0)).IgnoreError();
   co_return proto::SealRequest::Response();

@@ -34,7 +34,13 @@ VolumeSync::VolumeSync(Member& member, const SyncSources& sources, VolumeId volu
       view_(member.get_view(volume_id, first_skipped)),
       commit_state_(member.get_volume_state(volume_id).commit_state),
       peers_(member.get_context().endpoint, sources.quorum, sources.unverified, first_skipped),
-      copier_(member, sources, volume_id, first_skipped) {}
+      copier_(member, sources, volume_id, first_skipped) {
+  if (first_skipped != kMaxVersion || !commit_state_.has_aborted_writes()) return;
+  // sync_range() looks below these.
+  for (const VersionedRange write : view_.list_uncommitted_writes()) {
+    if (commit_state_.aborts_all_blocks(write)) synced_writes_.insert(write);
+  }
+}
 
 Task<Status> VolumeSync::sync_range(BlockRange blocks) {
   if (blocks.size() <= kRegionBlocks) {
@@ -56,16 +62,17 @@ Task<Status> VolumeSync::sync_range(BlockRange blocks) {
 Task<Status> VolumeSync::sync_prior_versions() {
   if (FEDPOOL_PLANTED_BUG("skip_prior_versions")) co_return absl::OkStatus();
   std::vector<VersionedRange> writes = view_.list_uncommitted_writes();
+  std::erase_if(writes, [&](VersionedRange write) { return synced_writes_.contains(write); });
   // The copies may be reversible too. Each is lower than the write for which it was made.
-  for (std::set<VersionedRange> synced_writes; !writes.empty();) {
+  while (!writes.empty()) {
     FEDPOOL_CO_RETURN_IF_ERROR(
         co_await run_until_failure(member_.get_context().runtime, writes.size(), kMaxConcurrentPriorSyncs,
                                    [&](size_t index) { return sync_below_write(writes[index]); }));
-    synced_writes.insert(writes.begin(), writes.end());
+    synced_writes_.insert(writes.begin(), writes.end());
     const Version highest_version = writes.back().version;
     writes = view_.list_uncommitted_writes();
     std::erase_if(writes, [&](VersionedRange write) {
-      return write.version >= highest_version || synced_writes.contains(write);
+      return write.version >= highest_version || synced_writes_.contains(write);
     });
   }
   co_return absl::OkStatus();

@@ -43,6 +43,7 @@ class VolumeSync {
   VolumeId volume_id_;
   VolumeView view_;
   const CommitState& commit_state_;
+  std::set<VersionedRange> synced_writes_;  // The replica has what the sources have below these.
   PeerMembers peers_;
   ExtentCopier copier_;
   Status postponed_status_;

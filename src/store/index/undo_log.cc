@@ -17,18 +17,18 @@ void visit_leaves(const UndoEntry& entry, BlockRange blocks, absl::FunctionRef<v
   }
 }
 
+Version get_version(const RetainedBlock& block) { return block.extent.version; }
+
+// Both require `retained` to be sorted by version.
 bool has_version(std::span<const RetainedBlock> retained, Version version, Kind kind) {
-  return std::ranges::any_of(
-      retained, [&](const RetainedBlock& block) { return block.extent.version == version && block.kind == kind; });
+  return std::ranges::count(std::ranges::equal_range(retained, version, {}, get_version), kind, &RetainedBlock::kind) >
+         0;
 }
 
 // Returns an erasure if `retained` has no lower version. Of equal versions, the last may be a repair.
 StoredExtent find_predecessor(std::span<const RetainedBlock> retained, const StoredExtent& block) {
-  StoredExtent predecessor{block.blocks};
-  for (const auto& [extent, kind] : retained) {
-    if (predecessor.version <= extent.version && extent.version < block.version) predecessor = extent;
-  }
-  return predecessor;
+  const auto next = std::ranges::lower_bound(retained, block.version, {}, get_version);
+  return next == retained.begin() ? StoredExtent{block.blocks} : std::prev(next)->extent;
 }
 
 }  // namespace
@@ -87,7 +87,8 @@ StoredExtentList UndoLog::skip_writes(BlockRange blocks, const StoredExtentList&
     if (!entry.blocks.overlaps(blocks)) continue;
     const auto add_blocks = [&](const StoredExtent& extent) {
       for (uint64_t index = extent.blocks.begin; index < extent.blocks.end; ++index) {
-        retained_by_block[index - blocks.begin].push_back({extent.clip_to({index, index + 1}), entry.kind});
+        auto& retained = retained_by_block[index - blocks.begin];
+        retained.insert(std::ranges::upper_bound(retained, extent.version, {}, get_version), {extent.clip_to({index, index + 1}), entry.kind});
       }
       return true;
     };

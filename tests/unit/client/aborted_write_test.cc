@@ -186,6 +186,19 @@ TEST_F(AbortedWrite, HandoversUnderASealDoNotAccumulateRetainedVersions) {
   EXPECT_LE(count_reversible_writes(1), 3);
 }
 
+TEST_F(AbortedWrite, TakeoversUnderASealReleaseAllButTheAbortedWrite) {
+  store_aborted_write(3);
+  stop_server(3);
+  for (size_t index = 0; index < 20; ++index) {
+    Gateway& writer = add_gateway();
+    ASSERT_OK(write_blocks(writer, kProbeBlock, 2));
+    writer.process.crash(simulation::CrashKind::kKill);
+  }
+  EXPECT_LE(count_reversible_writes(0), 4);
+  stop_server(2);
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
+}
+
 TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
   store_aborted_write(2);
   commit_config(replication::begin_move(config, make_members({0})));

@@ -179,6 +179,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A crash made a replica serve freed data as an acknowledged write](bug-stale-block-after-crash.md)
 - [Commands answer from a lagging voter during an election](bug-stale-directory-in-election.md)
 - [An attachment without a manager missed a confirmed change](bug-stale-layout-without-manager.md)
+- [A seal that never reached a majority aborted a value that was read](bug-stale-seal-aborts-read-value.md)
 - [A stalled disk and a deep write queue made reads fail](bug-stalled-disk-blocks-reads.md)
 - [With a stalled disk, writes to several volumes fail late](bug-stalled-writes-time-out-per-volume.md)
 - [Space with standby data is sold](bug-standby-data-takes-granted-space.md)

@@ -103,6 +103,13 @@ void CommitState::drop_seals(Version floor) {
   normalize_seals();
 }
 
+void CommitState::discard_unconfirmed_seals() {
+  for (VersionRange& seal : seals_) seal.through = std::min(seal.through, watermark_);
+  std::erase_if(aborted_writes_, [&](const AbortedWrites& writes) { return writes.versions.after >= watermark_; });
+  for (AbortedWrites& writes : aborted_writes_) writes.versions.through = std::min(writes.versions.through, watermark_);
+  normalize_seals();
+}
+
 void CommitState::merge(const proto::CommitState& other) {
   advance_watermark(decode_object<Version>(to_bytes(other.watermark())));
   mark_incomplete(decode_object<Version>(to_bytes(other.incomplete_through())));

@@ -59,6 +59,8 @@ class CommitState {
   void add_aborted_writes(AbortedWrites writes);
   // Requires that a majority has overwritten every void version up to `floor` that any member holds.
   void drop_seals(Version floor);
+  // Removes the seals and aborted writes above the watermark, which may not be on a majority.
+  void discard_unconfirmed_seals();
 
   void merge(const proto::CommitState& other);
   [[nodiscard]] proto::CommitState to_message() const;

@@ -88,7 +88,8 @@ StoredExtentList UndoLog::skip_writes(BlockRange blocks, const StoredExtentList&
     const auto add_blocks = [&](const StoredExtent& extent) {
       for (uint64_t index = extent.blocks.begin; index < extent.blocks.end; ++index) {
         auto& retained = retained_by_block[index - blocks.begin];
-        retained.insert(std::ranges::upper_bound(retained, extent.version, {}, get_version), {extent.clip_to({index, index + 1}), entry.kind});
+        retained.insert(std::ranges::upper_bound(retained, extent.version, {}, get_version),
+                        {extent.clip_to({index, index + 1}), entry.kind});
       }
       return true;
     };

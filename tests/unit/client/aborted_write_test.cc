@@ -199,6 +199,37 @@ TEST_F(AbortedWrite, TakeoversUnderASealReleaseAllButTheAbortedWrite) {
   EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
 }
 
+TEST_F(AbortedWrite, SealOfAMinorityDoesNotAbortAValueThatIsReadLater) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  ASSERT_OK(write_blocks(writer, kBlock, 1));
+  ASSERT_EQ(read_block(writer, kBlock), 1);
+  write_only_to_first_server(writer, 2);
+  // Only server 2 has space for the seal, and returns it in the second fence.
+  for (const size_t index : {1, 3}) {
+    store::Store& store = *servers[index].instance->store;
+    const std::string filler(store.get_metadata_free_bytes(store::MetadataUse::kPlacement), 'x');
+    ASSERT_OK(simulation.run_task(store.commit_metadata({{"filler", filler}})));
+  }
+  Gateway& sealer = add_gateway();
+  cut_links(sealer, {0});
+  start_write(sealer, kProbeBlock, 3);
+  ASSERT_TRUE(simulation.wait_until([&] { return sealer.context.fence_count == 2; }, 10s));
+  sealer.process.pause();
+  stop_server(2);
+  commit_config(replication::begin_move(config, make_members({0, 1, 4})));
+  while (!config.next_replicas().empty()) ASSERT_NO_FATAL_FAILURE(converge_shard());
+
+  simulation.get_network().reset_connections(writer.process);
+  simulation.get_network().reset_connections(sealer.process);
+  simulation.get_network().heal_all();
+  simulation.advance_time(1s);
+  Gateway& reader = add_gateway();
+  ASSERT_EQ(read_block(reader, kBlock), 2);
+  sealer.process.resume();
+  for (int round = 0; round < 8; ++round) EXPECT_EQ(read_block(sealer, kBlock), 2);
+}
+
 TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
   store_aborted_write(2);
   commit_config(replication::begin_move(config, make_members({0})));

@@ -34,6 +34,9 @@ class CommitState {
   }
   // An aborted block of a write was never acknowledged or read.
   [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
+  [[nodiscard]] bool aborts_all_blocks(VersionedRange write) const;
+  // Whether a read may still abort `version`.
+  [[nodiscard]] bool may_be_deferred(Version version) const;
   // Whether `version` is a rewrite by a settlement that has aborted all of `write`. If it is still the version of those
   // blocks, no read can have returned `write` under its own version, and no tenant has overwritten it.
   [[nodiscard]] bool is_rewrite_after_abort(Version version, VersionedRange write) const;
@@ -56,6 +59,8 @@ class CommitState {
   void add_aborted_writes(AbortedWrites writes);
   // Requires that a majority has overwritten every void version up to `floor` that any member holds.
   void drop_seals(Version floor);
+  // Removes the seals and aborted writes above the watermark, which may not be on a majority.
+  void discard_unconfirmed_seals();
 
   void merge(const proto::CommitState& other);
   [[nodiscard]] proto::CommitState to_message() const;

@@ -183,8 +183,10 @@ Lifecycle::Registration Lifecycle::make_registration() const {
 
 Task<Status> Lifecycle::register_pool(bool was_registered) {
   Registration registration = make_registration();
+  proto::PoolRef pool = make_pool_ref();
+  pool.set_state_revision(context_.state.get_snapshot().revision());
   const Status status = co_await context_.server.directory.register_pool(
-      make_pool_ref(), context_.log.get_stamp().term(), was_registered);
+      std::move(pool), context_.log.get_stamp().term(), was_registered);
   registered_ = status.ok() ? std::move(registration) : Registration();
   co_return status;
 }

@@ -147,10 +147,14 @@ void account_for_lost_configs(const ServerContext& server, const ReplicatedState
       *collected.layout.add_shards() = shard.config();
     }
   }
-  const uint32_t copies = collected.layout.target().copies();
-  const bool has_registered_target = registered.ok() && registered->has_target();
-  mark_outdated_configs(server, has_registered_target ? std::min(copies, registered->target().copies()) : copies,
-                        collected);
+  uint32_t copies = collected.layout.target().copies();
+  if (registered.ok() && registered->has_target()) {
+    // `state` then has every config that was committed under the registered target, unless that still applies.
+    const bool is_outdated =
+        registered->state_revision() != 0 && registered->state_revision() < state.get_snapshot().revision();
+    copies = std::min(copies, (is_outdated ? state.get_target() : registered->target()).copies());
+  }
+  mark_outdated_configs(server, copies, collected);
   add_lost_shards(server, collected);
 }
 

@@ -76,6 +76,21 @@ TEST(LostConfig, SurvivorsOfAPartitionDoNotServeEarlierData) {
   EXPECT_FALSE(is_stale);
 }
 
+TEST(LostConfig, DirectoryThatHasMissedARaisedCopyCountCausesNoLoss) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  PoolOptions options{.capacity_bytes = kMiB, .iops = 100, .copy_count = 2};
+  const PoolId pool_id = cluster.create_pool(options);
+  ASSERT_OK(edit_directory_entry(cluster, [](proto::PoolRef& entry) { entry.add_members("other"); }));
+  options.copy_count = 3;
+  ASSERT_OK(set_target(cluster, options));
+  cluster.advance_time(20s);
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  const ServerSet lost_names{"server-1", "server-2"};
+  for (const std::string& name : lost_names) cluster.get_server(name).crash();
+  remove_and_rebuild(cluster, pool_id, lost_names);
+  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(1));
+}
+
 TEST(LostConfig, DirectoryRevealsALoweredCopyCount) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 12});
   PoolOptions options{.capacity_bytes = kMiB, .iops = 100};

@@ -25,7 +25,9 @@ class Impact:
     # The servers that the remaining gateways cannot use.
     servers: Sequence[Server] = ()
     gateways: Sequence[Gateway] = ()
-    # False if the remaining servers may be unreachable or recovering too, so that only safety is promised.
+    # Further servers that may be no copy for those gateways, although a manager can use them.
+    impaired_servers: Sequence[Server] = ()
+    # False if only the reads of a majority of the copies are promised, and neither writes nor a standby's vote.
     is_exact: bool = True
 
 
@@ -117,13 +119,20 @@ class Faults:
                 self._sleep_up_to(0.3)
             self._sleep_up_to(0.5)
         with self._partition_hosts(self._fleet.gateways, servers):
-            yield Impact(is_exact=False)
+            yield Impact(impaired_servers=servers, is_exact=False)
 
     @contextmanager
     def cut_random_links(self) -> Iterator[Impact]:
         links = [(source.host, destination.host) for source, destination in itertools.permutations(self._hosts, 2)]
-        with self._fleet.network.drop_packets(self._random.sample(links, len(links) // 6)):
-            yield Impact(is_exact=False)
+        cut_links = self._random.sample(links, len(links) // 6)
+
+        def list_cut_servers(gateway: Gateway) -> list[Server]:
+            hosts = {host for link in cut_links if gateway.host in link for host in link}
+            return [server for server in self._servers if server.host in hosts]
+
+        best_gateway, *other_gateways = sorted(self._fleet.gateways, key=lambda gateway: len(list_cut_servers(gateway)))
+        with self._fleet.network.drop_packets(cut_links):
+            yield Impact([], other_gateways, list_cut_servers(best_gateway), is_exact=False)
 
     # Disks.
 
@@ -148,7 +157,7 @@ class Faults:
         self._sleep_up_to(4)
         with self._isolate_servers([peer for peer in self._draw_racks(1) if peer is not server]) as impact:
             self._actions.restart_old(server)
-            yield Impact(impact.servers, is_exact=False)
+            yield Impact(impact.servers, impaired_servers=[server], is_exact=False)
 
     @contextmanager
     def destroy_all_but_one_copy(self) -> Iterator[Impact]:
@@ -271,7 +280,7 @@ class Faults:
                 self._sleep_up_to(1)
                 with self._fail_servers(self._random.sample(self._servers, self._random.randint(1, 3))):
                     self._sleep_up_to(2)
-        yield Impact(is_exact=False)
+        yield Impact()
 
     def _sleep_up_to(self, duration_s: float) -> None:
         time.sleep(self._random.uniform(0, duration_s))

@@ -72,14 +72,14 @@ class RecordedVolume:
             assert not RecordingClient(uris[0], "scan", output).read_volume()
 
     def check_impact(self, impact: Impact) -> None:
-        failed_racks = {server.rack_index for server in impact.servers}
+        failed_racks = {server.rack_index for server in [*impact.servers, *impact.impaired_servers]}
         usable_racks = {server.rack_index for server in self._fleet.servers.values() if server not in impact.servers}
         has_enough_racks = len(usable_racks) >= self._copy_count
         start_time = time.monotonic_ns()
-        voter_count = self._copy_count + (self._copy_count % 2 == 0)
-        is_readable = impact.is_exact and 2 * len(failed_racks) < voter_count
+        voter_count = self._copy_count + (impact.is_exact and self._copy_count % 2 == 0)
+        is_readable = 2 * len(failed_racks) < voter_count
         if is_readable:
-            self._probe_gateways(impact, expects_writes=has_enough_racks)
+            self._probe_gateways(impact, expects_writes=has_enough_racks and impact.is_exact)
         if usable_racks and not has_enough_racks:
             states = {"degraded"} if is_readable else {"degraded", "unavailable"}
             self._wait_for_state(impact, states if 2 * len(usable_racks) > voter_count else {"unavailable"})

@@ -14,7 +14,7 @@ No protocol can serve it: the bytes are only on A. The promise is about a majori
 corruption enabled it, and it excused a marker beside an intact copy of another version.
 
 **Replacement** (seed 300029079 at 59372c7). After a failed read, the checker reads the block from every reachable store. A marker
-counts as no copy only if its version was on a corrupted disk, and no reachable store has that version or a later one intact.
+counts as no copy only if a corrupted store has failed to read that block, and no reachable store has that version or a later one intact.
 
 ## The state was compared with one volume
 

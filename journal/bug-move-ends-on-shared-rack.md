@@ -15,8 +15,5 @@ leaving replica had restarted in such a rack 12 ms earlier.
 rejected as a global exemption. A narrower credit, for a server that moved to the rack of another replica, was an exemption
 too and is removed: with the fix, 3,000 seeds of `declarations` pass this check without it.
 
-**Left.** The checker counts racks when a copy is deleted, not when its release is committed. It can therefore blame the
-product for a rack change between the two.
-
 **Test.** `ConfigTransitions.MoveReleasesNoReplicaWhileNextReplicasShareARack`.
 Other changes have altered the schedule of seed 190, which now passes without this fix too. The cause is inferred from its log.

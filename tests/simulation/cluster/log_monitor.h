@@ -23,6 +23,9 @@ class LogMonitor {
 
   // Returns every group that has committed an entry.
   [[nodiscard]] std::vector<consensus::GroupId> list_groups() const;
+  [[nodiscard]] const proto::RaftConfig& get_committed_config(consensus::GroupId group_id) const {
+    return logs_.at(group_id).rbegin()->second.config;
+  }
   // Oldest first.
   [[nodiscard]] const std::vector<SoleVoterImage>& get_sole_voter_images() const { return sole_voter_images_; }
 

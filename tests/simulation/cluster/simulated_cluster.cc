@@ -2,6 +2,7 @@
 
 #include <regex>
 
+#include "base/server_ref.h"
 #include "directory/cluster_record.h"
 #include "replication/config_transitions.h"
 #include "runtime/parallel.h"
@@ -120,7 +121,11 @@ Status SimulatedCluster::remove_all_identities(const std::string& server_name) {
   const Status status = run_task(admin_->remove_server(server_name));
   const std::string message = get_message(status);
   const std::regex id_pattern(R"(([0-9a-f]{16}) \(rack)");
-  const std::vector<std::string> ids(std::sregex_token_iterator(message.begin(), message.end(), id_pattern, 1), {});
+  std::vector<std::string> ids(std::sregex_token_iterator(message.begin(), message.end(), id_pattern, 1), {});
+  for (const SimulatedServer& server : servers_) {
+    if (server.is_serving() && server.get_name() != server_name)
+      std::erase(ids, format_server_id(server.get_instance()->get_ref()));
+  }
   return ids.empty() ? status : run_task(admin_->remove_servers(ids));
 }
 

@@ -74,7 +74,8 @@ class SimulatedCluster {
   std::vector<SimulatedServer*> list_rack_servers(std::string_view rack);
   PartitionId isolate_rack(std::string_view rack);
 
-  // Runs `server remove` with the name and, if that is refused as ambiguous, with each ID that the refusal lists.
+  // Runs `server remove` with the name and, if that is refused as ambiguous, with each listed ID of no other running
+  // server.
   Status remove_all_identities(const std::string& server_name);
 
   // Runs `cluster init` again, after the removal of every voter of the directory.

@@ -267,6 +267,12 @@ OperatorStep find_permitted_operator_step(RunContext& context) {
   for (const auto& [pool_id, pool] : context.pools) {
     for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
       if (fleet.may_hide_write(config)) step = std::max(step, OperatorStep::kConfirmation);
+      // A corrupt disk was replaced while servers were destroyed.
+      if (context.damaged_server != nullptr &&
+          context.erased_server_names.contains(context.damaged_server->get_name()) &&
+          !context.removed_server_names.empty() && !fleet.has_majority(list_voters(config))) {
+        step = std::max(step, OperatorStep::kRemoval);
+      }
       if (fleet.may_have_lost_write(config)) return OperatorStep::kLossAcceptance;
     }
   }

@@ -49,19 +49,25 @@ Task<> read_stored_copies(const RunContext& context, const SimulatedServer& serv
   for (const GrantId grant_id : store.list_grants()) {
     if (context.control_plane.find_shard(grant_id) != std::pair(address.pool_id, address.shard_index)) continue;
     const store::ObjectId object_id{grant_id, address.volume_id};
-    BlockCopy& copy = copies.emplace_back(&server);
     const Result<store::BlockData> data = co_await store.read_blocks(object_id, blocks);
-    if (!data.ok()) continue;
+    if (!data.ok()) {
+      const replication::ShardQuorum& placement =
+          context.control_plane.get_latest_config(address.pool_id, address.shard_index);
+      if (absl::IsDataLoss(data.status()) && placement.find_member(grant_id)) copies.emplace_back(&server);
+      continue;
+    }
+    BlockCopy& copy = copies.emplace_back(&server);
     copy.state = replication::check_for_lost_blocks(object_id, blocks, *data).ok() ? kIntact : kMarker;
     if (!data->extents.empty()) copy.version = data->extents.front().version;
   }
 }
 
-bool was_on_corrupted_disk(const RunContext& context, const CopyCountMonitor::BlockAddress& address, Version version) {
+bool was_version_corrupted(const RunContext& context, const CopyCountMonitor::BlockAddress& address, Version version) {
   return std::ranges::any_of(context.corrupted_server_names, [&](const std::string& name) {
     return std::ranges::any_of(context.durability.get_writes(name), [&](const StoredWrite& write) {
       return write.version == version && write.object_id.volume_id == address.volume_id &&
              write.blocks.overlaps({address.block, address.block + 1}) &&
+             context.durability.was_block_corrupt(name, write.object_id, address.block) &&
              context.control_plane.find_shard(write.object_id.grant_id) ==
                  std::pair(address.pool_id, address.shard_index);
     });
@@ -89,7 +95,7 @@ std::vector<const SimulatedServer*> list_servers_with_lost_block(RunContext& con
       FEDPOOL_COVER("exception.corrupt_block");
       servers.push_back(copy.server);
     } else if (copy.state == kMarker && std::ranges::none_of(copies, can_replace) &&
-               was_on_corrupted_disk(context, address, copy.version)) {
+               was_version_corrupted(context, address, copy.version)) {
       FEDPOOL_COVER("exception.lost_block_marker");
       servers.push_back(copy.server);
     }

@@ -41,6 +41,15 @@ std::string describe_members(const MemberField& members) {
   return text;
 }
 
+std::set<GrantId> list_grant_ids(const proto::ShardConfig& config) {
+  std::set<GrantId> grant_ids;
+  for (const MemberField* members :
+       {&config.replicas(), &config.next_replicas(), &config.standbys(), &config.salvage_sources()}) {
+    for (const proto::ShardMember& member : *members) grant_ids.insert(GrantId{member.grant_id()});
+  }
+  return grant_ids;
+}
+
 }  // namespace
 
 size_t get_copy_count(const proto::ShardConfig& config) {
@@ -142,6 +151,20 @@ void ControlPlaneMonitor::record_layout(proto::PoolLayout layout) {
   if (layout.revision() > newest.revision()) newest = std::move(layout);
 }
 
+const std::string& ControlPlaneMonitor::get_rack_at_release(const SimulatedServer& server, GrantId grant_id) const {
+  const auto entry = racks_at_release_.find({grant_id, &server});
+  return entry == racks_at_release_.end() ? server.get_rack() : entry->second;
+}
+
+void ControlPlaneMonitor::record_releases(const proto::ShardConfig& previous, const proto::ShardConfig& config) {
+  const std::set<GrantId> retained_ids = list_grant_ids(config);
+  for (const GrantId grant_id : list_grant_ids(previous)) {
+    if (retained_ids.contains(grant_id)) continue;
+    for (const SimulatedServer& server : cluster_.get_servers())
+      racks_at_release_[{grant_id, &server}] = server.get_rack();
+  }
+}
+
 void ControlPlaneMonitor::record_config(const proto::ShardConfig& config) {
   const auto [position, is_new] =
       configs_.try_emplace({PoolId{config.pool_id()}, config.shard_index(), config.number()}, config);
@@ -151,6 +174,9 @@ void ControlPlaneMonitor::record_config(const proto::ShardConfig& config) {
                   "replicas share a rack: {}", describe_config(config));
     for (const proto::ShardMember* member : position->second.get_members()) {
       shard_by_grant_[GrantId{member->grant_id()}] = {PoolId{config.pool_id()}, config.shard_index()};
+    }
+    if (position != configs_.lower_bound({PoolId{config.pool_id()}, config.shard_index(), 0})) {
+      record_releases(std::prev(position)->second.get_config(), config);
     }
     config_committed_.notify_all();
   } else {

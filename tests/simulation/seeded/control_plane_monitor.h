@@ -41,6 +41,8 @@ class ControlPlaneMonitor {
   [[nodiscard]] size_t get_min_copy_count(PoolId pool_id, uint32_t shard_index, uint64_t first_number) const;
   // Returns the pool and the shard index of a grant that has been in a config.
   [[nodiscard]] std::optional<std::pair<PoolId, uint32_t>> find_shard(GrantId grant_id) const;
+  // Returns the rack that `server` had at the commit that released `grant_id`, or else its present one.
+  [[nodiscard]] const std::string& get_rack_at_release(const SimulatedServer& server, GrantId grant_id) const;
   // Notified when a new config is committed.
   Condition& get_config_condition() { return config_committed_; }
 
@@ -55,6 +57,7 @@ class ControlPlaneMonitor {
   void check_leadership(const consensus::Group& group, const SimulatedServer& server);
   [[nodiscard]] bool has_distinct_racks(const google::protobuf::RepeatedPtrField<proto::ShardMember>& members) const;
   void record_layout(proto::PoolLayout layout);
+  void record_releases(const proto::ShardConfig& previous, const proto::ShardConfig& config);
   void record_config(const proto::ShardConfig& config);
 
   SimulatedCluster& cluster_;
@@ -65,6 +68,7 @@ class ControlPlaneMonitor {
   std::map<std::tuple<PoolId, uint32_t, uint64_t>, replication::ShardQuorum> configs_;
   std::map<std::pair<consensus::GroupId, uint64_t>, const SimulatedServer*> leader_by_term_;
   std::map<GrantId, std::pair<PoolId, uint32_t>> shard_by_grant_;
+  std::map<std::pair<GrantId, const SimulatedServer*>, std::string> racks_at_release_;
   Condition config_committed_;
 };
 

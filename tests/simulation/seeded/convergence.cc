@@ -176,7 +176,7 @@ void log_cluster_state(RunContext& context) {
   }
   for (const SimulatedServer* server : context.list_servers()) {
     if (!server->is_serving()) continue;
-    for (const GroupId group_id : list_groups(context)) {
+    for (const GroupId group_id : context.cluster.get_log_monitor().list_groups()) {
       const consensus::Group* group = server->find_group(group_id);
       if (group == nullptr) continue;
       std::string voters;

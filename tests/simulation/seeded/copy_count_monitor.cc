@@ -33,7 +33,8 @@ void CopyCountMonitor::check_discard(const std::string& server_name, store::Obje
   }
   for (const auto& [address, version] : discarded_versions) {
     FEDPOOL_COVER("workload.discard_checked");
-    std::set<std::string_view> racks = list_racks(address, version, [](const SimulatedServer&) { return true; });
+    const auto is_any_server = [](const SimulatedServer&) { return true; };
+    std::set<std::string_view> racks = list_racks(address, version, is_any_server);
     if (racks.contains(cluster_.get_server(server_name).get_rack())) continue;
     for (const LostCopies& lost : durability_.get_lost_copies()) {
       if (has_copy(lost.copies, address, version)) racks.insert(lost.rack);
@@ -41,11 +42,11 @@ void CopyCountMonitor::check_discard(const std::string& server_name, store::Obje
     const size_t copy_count = std::max(
         requirements_.at(pool_id).get_count(),
         control_plane_.get_min_copy_count(pool_id, shard_index, replication::get_config_number(version.epoch)));
-    FEDPOOL_CHECK(racks.size() >= copy_count,
-                  "discarded copy: {} leaves version {:x}.{} of block={} in {} of {} racks: grant_id={:016x} {}",
-                  server_name, version.epoch, version.sequence, address.block, racks.size(), copy_count,
-                  to_number(grant_id),
-                  describe_config(control_plane_.get_latest_config(pool_id, shard_index).get_config()));
+    FEDPOOL_CHECK(
+        racks.size() >= copy_count || list_racks(address, version, is_any_server, grant_id).size() >= copy_count,
+        "discarded copy: {} leaves version {:x}.{} of block={} in {} of {} racks: grant_id={:016x} {}", server_name,
+        version.epoch, version.sequence, address.block, racks.size(), copy_count, to_number(grant_id),
+        describe_config(control_plane_.get_latest_config(pool_id, shard_index).get_config()));
   }
 }
 
@@ -93,11 +94,11 @@ bool CopyCountMonitor::has_copy(const StoredCopies& copies, const BlockAddress& 
 }
 
 std::set<std::string_view> CopyCountMonitor::list_racks(const BlockAddress& address, Version version,
-                                                        ServerPredicate is_included) const {
+                                                        ServerPredicate is_included, GrantId released_id) const {
   std::set<std::string_view> racks;
   for (const SimulatedServer& server : cluster_.get_servers()) {
     if (is_included(server) && has_copy(durability_.get_copies(server.get_name()), address, version)) {
-      racks.insert(server.get_rack());
+      racks.insert(control_plane_.get_rack_at_release(server, released_id));
     }
   }
   return racks;

@@ -8,7 +8,8 @@ namespace fedpool::simulation {
 
 // Checks that no discard (of a hedge, a handed-off write or a released grant) leaves an acknowledged write in fewer
 // racks than its pool requires. A later version counts as a copy. So does one that a fault has destroyed, until the
-// cluster has recovered: the discarding server cannot know of that fault.
+// cluster has recovered: the discarding server cannot know of that fault. For a released grant, the racks at the commit
+// of its release suffice.
 class CopyCountMonitor {
  public:
   struct BlockAddress {
@@ -42,7 +43,7 @@ class CopyCountMonitor {
                      const std::vector<StoredCopy>& copies) const;
   [[nodiscard]] bool has_copy(const StoredCopies& copies, const BlockAddress& address, Version version) const;
   [[nodiscard]] std::set<std::string_view> list_racks(const BlockAddress& address, Version version,
-                                                      ServerPredicate is_included) const;
+                                                      ServerPredicate is_included, GrantId released_id = {}) const;
 
   SimulatedCluster& cluster_;
   const ControlPlaneMonitor& control_plane_;

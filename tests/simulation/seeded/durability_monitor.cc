@@ -64,11 +64,11 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   }
 
   Task<Result<store::BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) override {
-    return check_read(store_.read_blocks(object_id, blocks));
+    return check_read(object_id, blocks, store_.read_blocks(object_id, blocks));
   }
   Task<Result<store::BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks,
                                                    store::WriteFilter filter) override {
-    return check_read(store_.read_prior_blocks(object_id, blocks, std::move(filter)));
+    return check_read(object_id, blocks, store_.read_prior_blocks(object_id, blocks, std::move(filter)));
   }
 
   Task<Status> discard_blocks(ObjectId object_id, Version through) override {
@@ -111,10 +111,12 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   uint64_t get_used_bytes(GrantId grant_id) const override { return store_.get_used_bytes(grant_id); }
 
  private:
-  Task<Result<store::BlockData>> check_read(Task<Result<store::BlockData>> read) {
+  Task<Result<store::BlockData>> check_read(ObjectId object_id, BlockRange blocks,
+                                            Task<Result<store::BlockData>> read) {
     Result<store::BlockData> data = co_await read;
     FEDPOOL_CHECK(disk_.is_corrupt || !absl::IsDataLoss(data.status()), "corrupt block: on the intact disk of {}: {}",
                   disk_.server_name, get_message(data.status()));
+    if (absl::IsDataLoss(data.status()) && blocks.size() == 1) disk_.corrupt_blocks.emplace(object_id, blocks.begin);
     co_return data;
   }
 

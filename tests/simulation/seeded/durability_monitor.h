@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "server/server.h"
 #include "simulation/runtime/simulation.h"
@@ -53,6 +54,11 @@ class DurabilityMonitor {
   void record_rack_change(const std::string& server_name, const std::string& rack);
 
   [[nodiscard]] bool is_disk_damaged(const std::string& server_name) const { return disks_.at(server_name).is_damaged; }
+  // Whether an injected corruption has made a read of only this block fail.
+  [[nodiscard]] bool was_block_corrupt(const std::string& server_name, store::ObjectId object_id,
+                                       uint64_t block) const {
+    return disks_.at(server_name).corrupt_blocks.contains({object_id, block});
+  }
   // In the order of completion.
   [[nodiscard]] const std::vector<StoredWrite>& get_writes(const std::string& server_name) const {
     return disks_.at(server_name).writes;
@@ -75,6 +81,7 @@ class DurabilityMonitor {
     std::vector<StoredWrite> writes;
     std::map<store::ObjectId, Version> discarded_versions;
     StoredCopies copies;
+    std::set<std::pair<store::ObjectId, uint64_t>> corrupt_blocks;
     bool is_damaged = false;
     bool is_corrupt = false;
     size_t replaced_write_count = 0;  // The first `writes` went to earlier images.

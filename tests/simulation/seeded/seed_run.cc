@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "consensus/raft_config.h"
 #include "simulation/seeded/availability.h"
 #include "simulation/seeded/block_loss.h"
 #include "simulation/seeded/convergence.h"
@@ -132,11 +133,21 @@ class SeedRun {
     wait_for_final_state();
   }
 
-  void run_permitted_operator_step() {
-    const auto has_directory = [&](const auto* server) {
-      return server->find_group(cluster_.get_directory_group_id());
+  // Whether the scenario has destroyed or erased the disk of every voter.
+  bool is_directory_destroyed() {
+    const auto is_destroyed = [&](const proto::ServerRef& voter) {
+      const SimulatedServer& server = context_.control_plane.get_server(voter);
+      return context_.removed_server_names.contains(server.get_name()) ||
+             (context_.erased_server_names.contains(server.get_name()) && server.is_serving() &&
+              server.get_instance()->get_ref().server_id() != voter.server_id());
     };
-    if (!context_.removed_server_names.empty() && std::ranges::none_of(context_.list_servers(), has_directory)) {
+    const auto voters =
+        consensus::list_voters(cluster_.get_log_monitor().get_committed_config(cluster_.get_directory_group_id()));
+    return !voters.empty() && std::ranges::all_of(voters, is_destroyed);
+  }
+
+  void run_permitted_operator_step() {
+    if (is_directory_destroyed()) {
       FEDPOOL_COVER("exception.directory_recreated");
       cluster_.refresh_join_addresses();
       const Status status = cluster_.recreate_directory();

@@ -4,7 +4,10 @@
 - **Cause:** a member persists 256 suspect blocks. After a restart it would have repaired those and released the salvage
   source of the others.
 - **Fix:** a full record stands for any number of further blocks. The member then keeps its salvage sources, and reads all its
-  blocks once it has repaired the known ones. A suspect block is now also persisted before its marker, because a crash between
+  blocks. A suspect block is now also persisted before its marker, because a crash between
   the two released the source.
 - **Cost:** one read of the replica after such a restart.
 - **Test:** `LostBlock.RepairEndsWithMoreLostBlocksThanAMemberPersists`.
+- **Open:** a move still waits if the corrupt version is unsettled (`tests/reproductions/move_waits_for_unsettled_block.py`).
+  The absent member may show that it was never acknowledged. A marker would have to record that, and the repair would need the
+  disk state of each salvage source before it accepts an older version. This was not built.

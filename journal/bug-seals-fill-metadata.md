@@ -9,7 +9,7 @@ serves reads without it. The refusal comes before the merge: a seal that stayed 
 synchronization. A synchronization may use seven eighths. A stored seal omits its zero fields.
 
 **Left.** A returning server needs the seals of all its shards, and each peer has only some of them. If they exceed its space,
-it does not catch up until the volumes are attached again (`returning_server_lacks_seal_space.py`). On disks of 4 GiB, 48,000
+its replicas [now move](bug-returning-server-lacks-seal-space.md). On disks of 4 GiB, 48,000
 seals passed; 46,000 beside 12,000 other volumes failed in one of two runs with a reboot.
 
 **Cost.** None while there is space.

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/status.h"
 #include "base/task.h"
 #include "base/types.pb.h"
@@ -82,6 +83,10 @@ class Group {
   [[nodiscard]] virtual std::vector<proto::ServerRef> list_unconfirmed_voters() const = 0;
   // On the leader: the least free space for MetadataUse::kPlacement among the responsive voters, as last reported.
   [[nodiscard]] virtual uint64_t get_free_bytes() const = 0;
+  // On the leader: those of them with less than `min_free_bytes`.
+  [[nodiscard]] virtual std::vector<proto::ServerRef> list_full_voters(uint64_t min_free_bytes) const = 0;
+  // On the leader: these servers lose their votes, and get none until the next call or leadership.
+  virtual void set_evicted_voters(std::set<ServerId> server_ids) = 0;
   // On the leader: the largest command that the free metadata space of a majority allows.
   [[nodiscard]] virtual uint64_t get_max_command_bytes() const = 0;
   // Whether the committed config has more than one voter.

@@ -112,6 +112,23 @@ uint64_t GroupReplica::get_free_bytes() const {
   return free_bytes;
 }
 
+std::vector<proto::ServerRef> GroupReplica::list_full_voters(uint64_t min_free_bytes) const {
+  std::vector<proto::ServerRef> voters = get_voters();
+  std::erase_if(voters, [&](const proto::ServerRef& voter) {
+    if (voter.server_id() == context_.monitor.get_local_state().server.server_id())
+      return get_local_free_bytes() >= min_free_bytes;
+    const auto entry = free_bytes_by_voter_.find(get_server_id(voter));
+    return entry == free_bytes_by_voter_.end() || !peers_.is_responsive(entry->first) ||
+           entry->second >= min_free_bytes;
+  });
+  return voters;
+}
+
+void GroupReplica::set_evicted_voters(std::set<ServerId> server_ids) {
+  if (maintainer_) maintainer_->set_evicted_servers(std::move(server_ids));
+  iteration_timer_.post();
+}
+
 // An entry that a majority cannot store would block the group for good.
 uint64_t GroupReplica::get_max_command_bytes() const {
   const uint64_t majority_bytes = get_majority_value(node_.get_log().get_config(), [&](ServerId server_id) {

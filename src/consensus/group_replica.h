@@ -85,6 +85,8 @@ class GroupReplica final : public Group {
     return node_.list_unconfirmed_voters();
   }
   [[nodiscard]] uint64_t get_free_bytes() const override;
+  [[nodiscard]] std::vector<proto::ServerRef> list_full_voters(uint64_t min_free_bytes) const override;
+  void set_evicted_voters(std::set<ServerId> server_ids) override;
   [[nodiscard]] uint64_t get_max_command_bytes() const override;
   [[nodiscard]] bool is_replicated() const override;
 

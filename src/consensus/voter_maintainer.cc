@@ -285,6 +285,11 @@ bool VoterMaintainer::is_available(ServerId server_id) const {
 }
 
 bool VoterMaintainer::is_leaving(ServerId server_id) const {
+  // Fault tolerance comes first.
+  if (evicted_ids_.contains(server_id) && includes_all_voters(node_.get_log().get_config(), [&](ServerId voter_id) {
+        return node_.is_follower_healthy(voter_id);
+      }))
+    return true;
   const health::PeerState* state = peers_.find_state(server_id);
   return state != nullptr &&
          ((state->is_draining && !state->has_undrained_grants) || state->is_removed || state->is_replaced);

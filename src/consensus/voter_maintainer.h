@@ -25,6 +25,10 @@ class VoterMaintainer {
       : node_(node), peers_(peers), membership_(membership), tie_breaker_(random() | 1) {}
 
   void set_preferred_servers(std::vector<proto::ServerRef> servers);
+  void set_evicted_servers(std::set<ServerId> server_ids) {
+    evicted_ids_ = std::move(server_ids);
+    request_review();
+  }
   // Makes the next advance_time() review the voters.
   void request_review() { review_time_ = TimePoint::min(); }
 
@@ -56,6 +60,7 @@ class VoterMaintainer {
   std::map<ServerId, TimePoint> unhealthy_since_;
   std::map<ServerId, TimePoint> excluded_until_;
   std::map<ServerId, proto::ServerRef> silent_servers_;  // A subset of excluded_until_.
+  std::set<ServerId> evicted_ids_;
   TimePoint request_time_;
   TimePoint review_time_ = TimePoint::min();
   bool is_settled_ = false;

@@ -19,7 +19,6 @@ constexpr std::string_view kDrainingKey = "market/draining";
 
 // Held back for standby writes, failover reads, repair and metadata.
 constexpr double kIopsReserve = 0.05;
-constexpr uint64_t kIndexBytesPerBlock = 24;
 // Includes the grant's part of its pool's layout and log.
 constexpr uint64_t kMetadataBytesPerGrant = 1024;
 constexpr uint64_t kMaxGrantCount = 16384;
@@ -79,8 +78,7 @@ Ledger::Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Sha
       shaper_(shaper),
       incarnation_(options.incarnation),
       mutex_(scheduler) {
-  const uint64_t block_count =
-      std::min(options.capacity_bytes / kBlockBytes, options.index_memory_bytes / kIndexBytesPerBlock);
+  const uint64_t block_count = options.capacity_bytes / kBlockBytes;
   // A tenant may spend every unit on a request of kIoUnitBytes.
   const double device_iops = std::min(options.profile.iops, options.profile.bandwidth_bytes_per_second / kIoUnitBytes);
   *bid_.mutable_server() = std::move(options.server);

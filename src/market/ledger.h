@@ -19,8 +19,6 @@ struct LedgerOptions {
   Incarnation incarnation{};
   uint64_t capacity_bytes = 0;  // BlockStore::get_capacity_bytes().
   DeviceProfile profile;
-  // Limits the capacity for sale to what a fully fragmented index of this size can address.
-  uint64_t index_memory_bytes = UINT64_MAX;
 };
 
 // Every hook is optional.

@@ -233,20 +233,17 @@ Task<Status> visit_data_ranges(Member& member, SuspectBlocks::BlockId& cursor,
   co_return absl::OkStatus();
 }
 
-// Reads on from the scan cursor until the member has suspect blocks again.
-Task<> scan_for_suspect_blocks(Member& member) {
+// Reads on from the scan cursor until `deadline`.
+Task<> scan_for_suspect_blocks(Member& member, TimePoint deadline) {
   SuspectBlocks& suspects = member.get_suspect_blocks();
   const auto read_range = [&](VolumeId volume_id, BlockRange blocks) -> Task<Status> {
-    if (!suspects.get_blocks().empty()) co_return absl::AbortedError("the member has suspect blocks");
+    if (suspects.is_full() || member.get_context().runtime.get_time() >= deadline)
+      co_return absl::AbortedError("the scan is postponed");
     const Status status = (co_await member.read_blocks(shaper::IoClass::kRepair, volume_id, blocks)).status();
     co_return absl::IsDataLoss(status) ? absl::OkStatus() : status;
   };
   const Status status = co_await visit_data_ranges(member, *suspects.get_scan_cursor(), read_range);
-  if (status.ok()) {
-    suspects.get_scan_cursor().reset();
-  } else if (suspects.get_blocks().empty()) {
-    co_await sleep_for(member.get_context().runtime, kRetryDelay);
-  }
+  if (status.ok()) suspects.get_scan_cursor().reset();
 }
 
 }  // namespace
@@ -262,11 +259,17 @@ Task<> run_corruption_repair(Member& member) {
   SuspectBlocks& suspects = member.get_suspect_blocks();
   while (true) {
     while (suspects.get_blocks().empty() && !suspects.get_scan_cursor()) co_await member.get_change_condition().wait();
-    if (suspects.get_blocks().empty()) co_await scan_for_suspect_blocks(member);
+    Runtime& runtime = member.get_context().runtime;
+    const TimePoint scan_deadline = runtime.get_time() + kRetryDelay;
+    if (suspects.get_scan_cursor()) co_await scan_for_suspect_blocks(member, scan_deadline);
     suspects.set_repair_result(co_await repair_suspect_blocks(member));
     member.notify_change();
     (co_await suspects.persist_blocks()).IgnoreError();  // The next attempt persists them again.
-    if (!suspects.get_blocks().empty()) co_await sleep_for(member.get_context().runtime, kRetryDelay);
+    if (suspects.get_scan_cursor()) {
+      co_await sleep_until(runtime, scan_deadline);
+    } else if (!suspects.get_blocks().empty()) {
+      co_await sleep_for(runtime, kRetryDelay);
+    }
   }
 }
 

@@ -173,6 +173,7 @@ std::vector<VolumeId> Member::list_volumes_with_void_versions() const {
 }
 
 void Member::mark_synced() {
+  status_.lacks_seal_space = false;
   status_.hidden_range.reset();
   (has_learners(get_config()) ? status_.learned_number : status_.synced_number) = get_config().number();
   mark_recovered();
@@ -304,7 +305,11 @@ Task<Status> Member::persist_seals(VolumeId volume_id) {
   const bool is_needed = !message.seals().empty() || commit_state.get_incomplete_through() > converged_through;
   if (is_needed) change.value = message.SerializeAsString();
   if (context_.metadata.get_metadata(change.key) == change.value) co_return absl::OkStatus();
-  co_return co_await context_.metadata.commit_metadata_for(store::MetadataUse::kReplica, {std::move(change)});
+  Status status = co_await context_.metadata.commit_metadata_for(store::MetadataUse::kReplica, {std::move(change)});
+  const bool blocks_sync =
+      absl::IsResourceExhausted(status) && !is_standby() && status_.synced_number != config_number_;
+  if (blocks_sync && !std::exchange(status_.lacks_seal_space, true)) notify_change();
+  co_return status;
 }
 
 bool Member::has_seal_space() const {

@@ -30,8 +30,9 @@ struct ReplicaStatus {
   uint64_t synced_number = 0;  // The latest config under which this replica has synchronized. 0 on a standby.
   // Replaces it where a manager of version 0.3.0 must not complete a move: with learners, or with corrupt blocks.
   uint64_t learned_number = 0;
-  bool is_current = false;  // Counts in read quorums.
-  bool needs_sync = false;  // Asks for renew_config(): a standby has writes to hand off or space to free.
+  bool is_current = false;        // Counts in read quorums.
+  bool needs_sync = false;        // Asks for renew_config(): a standby has writes to hand off or space to free.
+  bool lacks_seal_space = false;  // The metadata map has refused a seal since the last synchronization.
   uint64_t used_bytes = 0;
   uint64_t copied_bytes = 0;                 // Fetched from peers since the process started.
   uint64_t corrupt_block_count = 0;          // Detected and not yet repaired.

@@ -16,7 +16,7 @@ Task<bool> discard_handed_off_blocks(Member& member, VolumeId volume_id) {
   if (extents.ok() && extents->empty()) co_return false;
   FEDPOOL_COVER("replication.standby_hand_off");
   // Only a failed device makes this fail, and that stops the server.
-  (co_await store.discard_blocks(object_id, handed_off)).IgnoreError();
+  (co_await discard_standby_blocks(member, volume_id, handed_off)).IgnoreError();
   co_return true;
 }
 
@@ -34,6 +34,15 @@ Task<bool> reclaim_space(Member& member) {
 }
 
 }  // namespace
+
+Task<Status> discard_standby_blocks(Member& member, VolumeId volume_id, Version through) {
+  store::BlockStore& store = member.get_context().store;
+  const store::ObjectId object_id = member.get_object_id(volume_id);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await store.discard_blocks(object_id, through));
+  if (store.get_summary(object_id).version_bound != Version{} || member.is_any_write_running(member.get_write_count()))
+    co_return absl::OkStatus();
+  co_return co_await store.discard_blocks(object_id, kMaxVersion);
+}
 
 Task<> run_space_reclaim(Member& member) {
   for (uint64_t handled_count = member.get_change_count();;) {

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "replication/config_transitions.h"
+#include "replication/space_reclaim.h"
 #include "replication/sync_requests.h"
 #include "replication/wire.h"
 
@@ -49,8 +50,7 @@ Task<bool> discard_replicated_writes(Member& member, std::shared_ptr<const Shard
   } while (extents->size() == kMaxListedExtents);
   if (rest == kAllBlocks) co_return true;
   FEDPOOL_COVER("replication.hedges_discarded");
-  store::BlockStore& store = member.get_context().store;
-  co_return (co_await store.discard_blocks(member.get_object_id(volume_id), versions.through)).ok();
+  co_return (co_await discard_standby_blocks(member, volume_id, versions.through)).ok();
 }
 
 bool needs_hand_off(const Member& member) {

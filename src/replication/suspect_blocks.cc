@@ -28,9 +28,11 @@ SuspectBlocks::SuspectBlocks(store::MetadataStore& metadata, GrantId grant_id)
   if (value.size() >= kMaxPersistedCount * sizeof(StoredBlockId)) scan_cursor_.emplace();
 }
 
+bool SuspectBlocks::is_full() const { return blocks_.size() >= kMaxBlockCount; }
+
 bool SuspectBlocks::add_blocks(VolumeId volume_id, BlockRange blocks) {
   const size_t previous_count = blocks_.size();
-  if (previous_count >= kMaxBlockCount) {
+  if (is_full()) {
     scan_cursor_.emplace();
     return false;
   }
@@ -78,6 +80,8 @@ void SuspectBlocks::set_repair_result(RepairResult result) {
 void SuspectBlocks::fill_status(ReplicaStatus& status) const {
   status.corrupt_block_count = std::max<size_t>(blocks_.size(), scan_cursor_ ? 1 : 0);
   status.corrupt_ranges = repair_result_.ranges;
+  // The scan may still find blocks that a peer can repair.
+  if (scan_cursor_ && !is_full()) return;
   status.searched_grant_ids = repair_result_.searched_grant_ids;
   status.retained_grant_ids = scan_cursor_ ? status.searched_grant_ids : repair_result_.retained_grant_ids;
 }

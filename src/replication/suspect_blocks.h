@@ -18,6 +18,8 @@ class SuspectBlocks {
   [[nodiscard]] const std::set<BlockId>& get_blocks() const { return blocks_; }
   // Set while blocks from there on may be missing, because they exceeded the limit on memory or on persisted blocks.
   std::optional<BlockId>& get_scan_cursor() { return scan_cursor_; }
+  // Whether the blocks have reached the limit on memory.
+  [[nodiscard]] bool is_full() const;
   // Returns whether any block is new.
   bool add_blocks(VolumeId volume_id, BlockRange blocks);
   void remove_block(BlockId block) { blocks_.erase(block); }

@@ -157,8 +157,7 @@ class StorageServer final : public Server {
                     market::LedgerOptions{.server = ref_,
                                           .incarnation = incarnation_,
                                           .capacity_bytes = store_->get_capacity_bytes(),
-                                          .profile = options_.profile,
-                                          .index_memory_bytes = options_.index_memory_bytes});
+                                          .profile = options_.profile});
     return absl::OkStatus();
   }
 

@@ -34,13 +34,12 @@ struct ServerOptions {
   Address advertised_address;  // Empty: listen_address.
   std::vector<Address> join_addresses;
   rpc::ClusterSecret secret;
-  DeviceProfile profile;                     // The declared performance of the device.
-  uint64_t memory_limit_bytes = 0;           // See store::StoreOptions.
-  bool encrypts_local_links = false;         // See rpc::EndpointOptions.
-  bool uses_unix_links = false;              // See rpc::EndpointOptions.
-  uint64_t index_memory_bytes = UINT64_MAX;  // See market::LedgerOptions.
-  std::string device_path;                   // A copy of the disk at another path has no evidence from the original.
-  uint32_t host_id = 0;                      // See proto::ServerRef.
+  DeviceProfile profile;              // The declared performance of the device.
+  uint64_t memory_limit_bytes = 0;    // See store::StoreOptions.
+  bool encrypts_local_links = false;  // See rpc::EndpointOptions.
+  bool uses_unix_links = false;       // See rpc::EndpointOptions.
+  std::string device_path;            // A copy of the disk at another path has no evidence from the original.
+  uint32_t host_id = 0;               // See proto::ServerRef.
   // Called at most once, from the event loop, after a device write or sync has failed or if another server has the
   // name. The caller must then destroy the server, and may do so inside the callback.
   std::function<void(const Status&)> handle_fatal_error;

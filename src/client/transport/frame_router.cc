@@ -56,6 +56,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
   if (request_id == DelayProber::kRequestId) return delay_prober_.handle_reply(*link);
   if (const auto channel = link_index_.find(link.get()); channel != link_index_.end()) {
     channel->second->record_reply();
+    if (request_id == 0) channel->second->record_ping_reply();
     const uint64_t latency_ns = std::min<uint64_t>(reply->header.expected_latency_ns, Duration(1h).count());
     if (request_id != 0) channel->second->set_expected_latency(Duration(latency_ns));
     if ((request_id & ReplyReceiver::kTimedFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {

@@ -47,7 +47,12 @@ void PeerChannel::record_reply() {
   next_ping_time_ = std::min(next_ping_time_, scheduler_.get_time() + kAnsweredPingInterval);
 }
 
+void PeerChannel::record_ping_reply() {
+  if (!ping_times_.empty()) ping_times_.pop_front();
+}
+
 void PeerChannel::record_close() {
+  ping_times_.clear();
   link_index_.erase(link_.get());
   is_ping_unanswered_ = false;
   has_failed_ = true;
@@ -61,6 +66,11 @@ bool PeerChannel::is_unresponsive(Duration timeout, TimePoint now) {
 }
 
 bool PeerChannel::is_blocked() const {
+  // Hedges complete the requests that a congested link has queued, so nothing else limits its queue. Fences share it.
+  if (!ping_times_.empty() && scheduler_.get_time() - ping_times_.front() >=
+                                  endpoint_.get_round_trip().extend_delay(kBlockedSilence, rpc::kHedgeRoundTripCount)) {
+    return true;
+  }
   return get_silence(scheduler_.get_time()) >=
              endpoint_.get_round_trip().extend_delay(kBlockedSilence, rpc::kTimeoutRoundTripCount) ||
          (link_ && link_->get_pending_write_bytes() >= kBlockedBytes);
@@ -82,7 +92,9 @@ void PeerChannel::maybe_ping() {
   // A second ping on the same link cannot be answered sooner, and in an overload their number grows with the latency.
   if (is_ping_unanswered_ && unanswered_since_) return;
   is_ping_unanswered_ = true;
-  replication::send_request(start_request(), {.type = replication::FrameType::kPing});
+  rpc::Link& link = start_request();
+  if (!link.is_closed()) ping_times_.push_back(scheduler_.get_time());
+  replication::send_request(link, {.type = replication::FrameType::kPing});
 }
 
 Duration PeerChannel::get_silence(TimePoint now) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <optional>
 
 #include "base/throttle.h"
@@ -31,6 +32,7 @@ class PeerChannel {
   // failed. It is opened on first use, and closes when it is idle.
   rpc::LinkPtr get_backup_link();
   void record_reply();
+  void record_ping_reply();
   void record_close();
   void set_expected_latency(Duration latency) {
     expected_latency_ = latency;
@@ -69,6 +71,7 @@ class PeerChannel {
   Duration expected_latency_{};
   TimePoint report_time_;
   RecentLatencies latencies_;
+  std::deque<TimePoint> ping_times_;  // Of the unanswered pings, which a server answers in order.
 };
 
 }  // namespace fedpool::client

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "pool/manager/manager.h"
+#include "pool/manager/metadata_admission.h"
 
 namespace fedpool::pool {
 namespace {
@@ -120,6 +121,7 @@ void Manager::refresh_observations() {
     std::erase_if(*expiry_times, [&](const auto& entry) { return now > entry.second; });
   }
   if (fleet_check_throttle_.try_acquire(now)) refresh_fleet_size();
+  review_evicted_servers(context_);
 }
 
 // A further server ends the backoff of all auctions.

@@ -18,6 +18,8 @@ constexpr Duration kMoveRequestLifetime = 3s;
 // A gateway reports the end of an attachment at once, so its report may be on the way.
 constexpr Duration kDetachmentTimeout = 1s;
 constexpr Duration kDetachmentPollInterval = 20ms;
+constexpr Duration kEvictionTimeout = 4s;
+constexpr Duration kEvictionPollInterval = 100ms;
 constexpr size_t kMaxListedNameCount = 8;
 
 // Covers as many further shards as fit in one command, and adds them to `accepted_shards`.
@@ -54,7 +56,8 @@ Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
   while (state.get_phase() == proto::PoolHeader::CREATING) co_await context_.changed.wait();
   // A refusal is not committed, and so must not come from the outdated state of a deposed manager.
   FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.group.confirm_leadership());
-  co_return co_await context_.log.commit_command([&]() -> Result<proto::PoolCommand> {
+  bool awaits_eviction = false;
+  const auto make_checked_command = [&]() -> Result<proto::PoolCommand> {
     if (state.get_phase() == proto::PoolHeader::DELETING) {
       return absl::NotFoundError("pool " + state.get_header().name() + " is deleted");
     }
@@ -63,9 +66,17 @@ Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
     if (!command.ok()) return command;
     // A retry should see the space that another pool has freed since the last report.
     const auto request_report = [this](ServerId server_id) { sessions_.at(server_id).request_report(); };
-    FEDPOOL_RETURN_IF_ERROR(check_metadata_space(context_, *command, request_report));
+    const Status status = check_metadata_space(context_, *command, request_report);
+    awaits_eviction = !status.ok() && !context_.observations.evicted_servers.empty();
+    FEDPOOL_RETURN_IF_ERROR(status);
     return command;
-  });
+  };
+  const TimePoint deadline = context_.get_time() + kEvictionTimeout;
+  while (true) {
+    Status status = co_await context_.log.commit_command(make_checked_command);
+    if (!std::exchange(awaits_eviction, false) || context_.get_time() >= deadline) co_return status;
+    co_await sleep_for(context_.server.runtime, kEvictionPollInterval);
+  }
 }
 
 Task<Status> Manager::change_catalog(PoolLog::CommandFactory make_command) {

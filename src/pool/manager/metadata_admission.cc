@@ -3,10 +3,13 @@
 #include <fmt/core.h>
 
 #include "base/quantity.h"
+#include "consensus/voter_maintainer.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
+
+constexpr Duration kEvictionDuration = 10min;
 
 uint64_t compute_catalog_growth(const ReplicatedState& state, const proto::PoolCommand& command) {
   uint64_t old_bytes = 0;
@@ -22,9 +25,61 @@ uint64_t compute_catalog_growth(const ReplicatedState& state, const proto::PoolC
   return new_bytes - std::min(new_bytes, old_bytes);
 }
 
+using ServerRacks = std::map<ServerId, std::string>;
+
+// Whether `full_servers` are exceptions, and the other servers span enough racks for the copies and the votes.
+bool can_leave_servers(const ManagerContext& context, const ServerRacks& full_servers) {
+  size_t other_count = 0;
+  size_t rack_count = 0;
+  for (const proto::RackSummary& rack : context.server.membership.get_rack_summaries()) {
+    const size_t full_count = std::ranges::count(full_servers, rack.rack(), &ServerRacks::value_type::second);
+    if (rack.up_count() <= full_count) continue;
+    other_count += rack.up_count() - full_count;
+    ++rack_count;
+  }
+  const size_t vote_count =
+      std::max<size_t>(consensus::kMinFaultTolerantVoterCount, context.state.get_target().copies() / 2 * 2 + 1);
+  return other_count >= std::max(vote_count, full_servers.size() + 1) &&
+         rack_count >= std::min(vote_count, context.observations.rack_count);
+}
+
+bool has_absent_member(const Observations& observations) {
+  return std::ranges::any_of(observations.members,
+                             [](const auto& entry) { return entry.second.is_silent() || entry.second.is_draining; });
+}
+
+void set_evicted_servers(ManagerContext& context, const std::set<ServerId>& server_ids) {
+  if (std::exchange(context.observations.evicted_servers, server_ids) == server_ids) return;
+  context.group.set_evicted_voters(server_ids);
+  for (ShardProgress& shard : context.observations.shards) shard.standby_auctions = {};
+  context.notify_pool_change();
+}
+
+void evict_servers(ManagerContext& context, ServerRacks full_servers) {
+  for (const ServerId server_id : context.observations.evicted_servers) {
+    if (const auto record = context.server.membership.find_server(server_id))
+      full_servers.emplace(server_id, record->server().rack());
+  }
+  std::set<ServerId> server_ids;
+  if (can_leave_servers(context, full_servers) && !has_absent_member(context.observations)) {
+    for (const auto& [server_id, rack] : full_servers) server_ids.insert(server_id);
+  }
+  context.observations.eviction_end_time = context.get_time() + kEvictionDuration;
+  set_evicted_servers(context, server_ids);
+}
+
 }  // namespace
 
-Status check_metadata_space(const ManagerContext& context, const proto::PoolCommand& command,
+void review_evicted_servers(ManagerContext& context) {
+  Observations& observations = context.observations;
+  if (observations.evicted_servers.empty()) return;
+  if (!observations.shard_index.get_moving_shards().empty())
+    observations.eviction_end_time = context.get_time() + kEvictionDuration;
+  if (context.get_time() >= observations.eviction_end_time || has_absent_member(observations))
+    set_evicted_servers(context, {});
+}
+
+Status check_metadata_space(ManagerContext& context, const proto::PoolCommand& command,
                             absl::FunctionRef<void(ServerId)> handle_shortage) {
   const uint64_t added_bytes = compute_catalog_growth(context.state, command);
   const auto make_error = [&](const std::string& server_name, uint64_t free_bytes) {
@@ -34,15 +89,22 @@ Status check_metadata_space(const ManagerContext& context, const proto::PoolComm
                     format_size(added_bytes), context.state.get_header().name(), server_name, format_size(free_bytes)));
   };
   Status status;
+  ServerRacks full_servers;
   for (const auto& [server_id, member] : context.observations.members) {
     if (member.is_silent() || member.free_metadata_bytes >= added_bytes) continue;
     status.Update(make_error(member.peer.server.name(), member.free_metadata_bytes));
+    full_servers.emplace(server_id, member.peer.server.rack());
     handle_shortage(server_id);
   }
   if (const uint64_t free_bytes = context.group.get_free_bytes(); free_bytes < added_bytes) {
     status.Update(make_error("a voter", free_bytes));
   }
-  return status;
+  if (status.ok()) return status;
+  for (const proto::ServerRef& voter : context.group.list_full_voters(added_bytes))
+    full_servers.emplace(get_server_id(voter), voter.rack());
+  evict_servers(context, std::move(full_servers));
+  if (context.observations.evicted_servers.empty()) return status;
+  return absl::ResourceExhaustedError(get_message(status) + ", or retry once the pool has moved off that server");
 }
 
 }  // namespace fedpool::pool

@@ -8,7 +8,11 @@ namespace fedpool::pool {
 
 // Every voter and member stores the volumes and the credentials. Fails with kResourceExhausted if `command` adds more
 // to them than one of these servers has reported as free, and calls `handle_shortage` with each such member.
-Status check_metadata_space(const ManagerContext& context, const proto::PoolCommand& command,
+// If the pool can do without those servers, it starts to leave them, and Observations::evicted_servers is not empty.
+Status check_metadata_space(ManagerContext& context, const proto::PoolCommand& command,
                             absl::FunctionRef<void(ServerId)> handle_shortage);
+
+// Ends that after some minutes, or as soon as the pool may need the servers because a member is silent or draining.
+void review_evicted_servers(ManagerContext& context);
 
 }  // namespace fedpool::pool

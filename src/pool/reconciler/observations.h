@@ -104,6 +104,9 @@ struct Observations {
   // Until when a gateway's report counts that the grant blocks a write quorum.
   std::map<GrantId, TimePoint> blocking_grants;
   LateServerTracker late_servers;
+  // The pool leaves and avoids these servers until eviction_end_time; see check_metadata_space().
+  std::set<ServerId> evicted_servers;
+  TimePoint eviction_end_time;
 
   // After a power loss of the whole cluster, the servers do not all start at once.
   [[nodiscard]] TimePoint get_startup_end_time() const { return restart_time + fleet_size.scale_period(20s); }

@@ -105,7 +105,7 @@ market::Purpose get_purpose(proto::MoveCause cause) {
       cause == proto::MOVE_CAUSE_REDUCED_REPAIR) {
     return market::Purpose::kDrain;
   }
-  if (cause == proto::MOVE_CAUSE_EVICTION) return market::Purpose::kEviction;
+  if (cause == proto::MOVE_CAUSE_EVICTION || cause == proto::MOVE_CAUSE_METADATA) return market::Purpose::kEviction;
   if (cause == proto::MOVE_CAUSE_RESIZE) return market::Purpose::kResize;
   return cause == proto::MOVE_CAUSE_REBALANCE ? market::Purpose::kRebalance : market::Purpose::kGrowth;
 }

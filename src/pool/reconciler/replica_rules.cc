@@ -230,8 +230,9 @@ std::vector<Vacancy> find_vacancies_in_move(const ShardEditor& editor) {
   }
   if (is_repair(editor.get_shard().move_cause())) return vacancies;
   for (const proto::GrantRecord* replica : list_new_replicas(editor.get_shard())) {
-    if (editor.find_evacuation(*replica) == proto::MOVE_CAUSE_DRAIN)
-      vacancies.push_back(make_vacancy(proto::MOVE_CAUSE_DRAIN, *replica));
+    const proto::MoveCause cause = editor.find_evacuation(*replica);
+    if (cause == proto::MOVE_CAUSE_DRAIN || cause == proto::MOVE_CAUSE_METADATA)
+      vacancies.push_back(make_vacancy(cause, *replica));
   }
   return vacancies;
 }

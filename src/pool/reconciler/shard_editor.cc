@@ -115,6 +115,11 @@ proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) 
   const MemberView& member = context_.observations.get_member(record);
   if (member.is_draining) return proto::MOVE_CAUSE_DRAIN;
   if (is_rack_duplicate(get_shard(), record)) return proto::MOVE_CAUSE_SHARED_RACK;
+  const proto::GrantReport* report = get_observations().find_report(record);
+  if (get_observations().evicted_servers.contains(get_server_id(record.server())) ||
+      (report != nullptr && report->lacks_seal_space())) {
+    return proto::MOVE_CAUSE_METADATA;
+  }
   if (member.is_slow) return proto::MOVE_CAUSE_SLOW;
   const bool is_late = get_observations().late_servers.is_late(get_server_id(record.server()), get_observations().now);
   return is_late ? proto::MOVE_CAUSE_LATE : proto::MOVE_CAUSE_NONE;

@@ -57,7 +57,8 @@ bool must_leave(const ShardEditor& editor, const proto::GrantRecord& standby, co
   const MemberView& member = editor.get_observations().get_member(standby);
   return member.is_gone() || !standby.grant().is_standby() ||
          list_standbys(editor.get_shard()).size() == kMaxStandbyCount || has_rack(selected, standby.server()) ||
-         ((member.is_draining || has_server(list_final_replicas(editor.get_shard()), standby.server())) &&
+         ((member.is_draining || editor.find_evacuation(standby) == proto::MOVE_CAUSE_METADATA ||
+           has_server(list_final_replicas(editor.get_shard()), standby.server())) &&
           editor.get_progress().standby_auctions.failure_count > 0);
 }
 

@@ -128,6 +128,8 @@ std::string_view describe_cause(proto::MoveCause cause) {
       return "the disk is slower than advertised";
     case proto::MOVE_CAUSE_LATE:
       return "the server keeps answering the gateways late";
+    case proto::MOVE_CAUSE_METADATA:
+      return "the server is short of metadata space";
     case proto::MOVE_CAUSE_RESIZE:
       return "the server cannot meet the new target";
     case proto::MOVE_CAUSE_REDUCED_REPAIR:

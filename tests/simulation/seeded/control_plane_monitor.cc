@@ -20,15 +20,13 @@ void check_ledger(SimulatedServer& server, const proto::Bid& first_bid) {
     if (!grant.may_borrow_capacity()) sold_bytes += grant.capacity_bytes();
     granted_iops += grant.iops();
   }
-  // A restart with less index memory lowers the capacity for sale, but not the advertised one.
-  const uint64_t retained_bytes = server.get_options().index_memory_bytes == UINT64_MAX ? 0 : first_bid.granted_bytes();
-  const uint64_t limit_bytes = std::min(std::max(retained_bytes, market::get_capacity_limit(first_bid, true)),
-                                        server.get_instance()->get_store().get_capacity_bytes());
+  const uint64_t limit_bytes =
+      std::min(market::get_capacity_limit(first_bid, true), server.get_instance()->get_store().get_capacity_bytes());
   const double limit_iops = std::min(market::get_iops_limit(first_bid), server.get_options().profile.iops);
   FEDPOOL_CHECK(granted_bytes <= limit_bytes && granted_iops <= limit_iops + kRoundingTolerance,
                 "overcommit: {} has granted {} of {} bytes and {} of {} IOPS", server.get_name(), granted_bytes,
                 limit_bytes, granted_iops, limit_iops);
-  FEDPOOL_CHECK(sold_bytes <= std::max(retained_bytes, first_bid.sellable_bytes()),
+  FEDPOOL_CHECK(sold_bytes <= first_bid.sellable_bytes(),
                 "overcommit: {} has granted {} of {} bytes without may_borrow_capacity", server.get_name(), sold_bytes,
                 first_bid.sellable_bytes());
 }

@@ -54,9 +54,9 @@ void lower_resources(RunContext& context, SimulatedServer& server) {
   server::ServerOptions& options = server.get_options();
   options.profile.iops = original.iops / draw_value(context.random, {1, 2, 20, 50});
   options.profile.bandwidth_bytes_per_second = original.bandwidth_bytes_per_second / draw_value(context.random, {1, 2});
-  if (context.random.draw_bool(0.3)) options.index_memory_bytes = draw_value(context.random, {1, 16}) * kKiB;
-  log_info("{} declares iops={} index_memory_bytes={}", server.get_name(), options.profile.iops,
-           options.index_memory_bytes);
+  if (context.random.draw_bool(0.3)) options.memory_limit_bytes = draw_value(context.random, {1, 16}) * kKiB;
+  log_info("{} declares iops={} memory_limit_bytes={}", server.get_name(), options.profile.iops,
+           options.memory_limit_bytes);
   restart_server(server);
 }
 
@@ -67,7 +67,7 @@ void restore_declaration(RunContext& context, SimulatedServer& server) {
   move_to_rack(context, server, entry.mapped().rack);
   server.get_options().name = entry.mapped().name;
   server.get_options().profile = entry.mapped().profile;
-  server.get_options().index_memory_bytes = entry.mapped().index_memory_bytes;
+  server.get_options().memory_limit_bytes = entry.mapped().memory_limit_bytes;
   restart_server(server);
 }
 

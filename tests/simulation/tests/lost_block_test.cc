@@ -87,6 +87,7 @@ TEST_F(LostBlock, DrainedServerRepairsTheBlockWhenItsSectorRecovers) {
   expect_lost_block();
 
   // A server that has only the marker is released.
+  ASSERT_EQ(server->get_instance()->get_ledger().get_grants().size(), 1);
   const uint32_t shard_index = server->get_instance()->get_ledger().get_grants().begin()->second.shard_index();
   SimulatedServer& successor = cluster.get_server(
       cluster.get_pool_layout(pool_id).shards(static_cast<int>(shard_index)).replicas(0).server().name());
@@ -99,6 +100,40 @@ TEST_F(LostBlock, DrainedServerRepairsTheBlockWhenItsSectorRecovers) {
   cluster.advance_time(10s);
   EXPECT_EQ(cluster.read_block(pool_id, kBlockIndex).value_or(Block()), make_block(2));
   EXPECT_TRUE(server->get_instance()->get_ledger().get_grants().empty());
+}
+
+TEST(LostBlocks, OneThatStaysLostDoesNotStopTheSalvageAfterARestart) {
+  constexpr uint64_t kBlockCount = 20000;
+  constexpr uint64_t kFirstIndex = kBlockCount - 400;
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1, .hardware = {.device_bytes = 16 * kGiB}});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 80 * kMiB, .iops = 100, .p99 = 60s, .copy_count = 1});
+  const auto get_replica = [&]() -> SimulatedServer& {
+    return cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name());
+  };
+  // These blocks delay the scrub.
+  ASSERT_OK(cluster.run_task(cluster.get_gateways().front().write(
+      "db", "disk", 0, Buffer::copy_from(Block(kFirstIndex * kBlockBytes, Block::value_type{7})))));
+  for (uint64_t index = kFirstIndex; index < kBlockCount; ++index)
+    ASSERT_OK(cluster.write_block(pool_id, index, make_block(index == kFirstIndex ? 1 : 2)));
+  cluster.advance_time(5s);
+  SimulatedServer& source = get_replica();
+  const DiskImage image = source.get_device().get_image();
+  std::vector<uint64_t> offsets;
+  Block block(kBlockBytes);
+  for (const uint64_t index : image.list_nonzero_blocks()) {
+    image.read_bytes(index * kBlockBytes, block);
+    if (block == make_block(2)) offsets.push_back(index * kBlockBytes);
+    if (block == make_block(1) || block == make_block(2)) source.get_device().corrupt_bytes(index * kBlockBytes, 1);
+  }
+  ASSERT_OK(set_drain(cluster, source));
+  ASSERT_TRUE(cluster.wait_until([&] { return &get_replica() != &source; }, 5min, 1s));
+  restart_server(get_replica());
+  DiskImage recovered = source.get_device().get_image();
+  for (const uint64_t offset : offsets) recovered.write_bytes(offset, make_block(2));
+  source.get_device().restore_image(recovered);
+  cluster.advance_time(20s);
+  source.crash();
+  EXPECT_EQ(cluster.read_block(pool_id, kBlockCount - 1).value_or(Block()), make_block(2));
 }
 
 TEST_F(LostBlock, RepairEndsWithMoreLostBlocksThanAMemberPersists) {

@@ -138,6 +138,57 @@ TEST(MetadataSpace, SealsLeaveRoomForOtherPoolsAndRepairs) {
   EXPECT_TRUE(cluster.wait_until(is_repaired, 7min, 1s));
 }
 
+TEST(MetadataSpace, PoolLeavesAFullServerForANewVolume) {
+  for (const std::string rack : {"rack-0", "further-rack"}) {
+    LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .hardware = {.device_bytes = 128 * kMiB}});
+    SimulatedServer* full_server = &cluster.add_server(rack);
+    cluster.advance_time(5s);
+    const PoolId pool_id = cluster.create_pool({.capacity_bytes = 8 * kMiB, .iops = 10, .volume_bytes = kMiB});
+    cluster.advance_time(40s);
+    if (rack == "rack-0") full_server = list_voters(cluster, pool_id).front();
+    store::Store& store = full_server->get_instance()->get_store();
+    fill_metadata(cluster, store, store.get_metadata_space_bytes() * 4 / 5);
+    cluster.advance_time(50s);
+    EXPECT_OK(create_volumes(cluster, "db", 3, kMiB)) << rack;
+    EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 30s)) << rack;
+  }
+}
+
+TEST(MetadataSpace, ReplicaWithoutSpaceForItsSealsMoves) {
+  LoadedCluster cluster({.rack_count = 5, .servers_per_rack = 1, .hardware = {.device_bytes = 128 * kMiB}});
+  const PoolId pool_id = cluster.create_pool(kSmallPool);
+  SimulatedServer& server = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name());
+  store::Store& store = server.get_instance()->get_store();
+  fill_metadata(cluster, store, store.get_metadata_space_bytes() * 9 / 10);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = server.get_rack()}, 5min)));
+  server.crash();
+  cluster.advance_time(5s);
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  // A fence that reaches every member would drop the seal.
+  SimulatedProcess& gateway = cluster.get_gateways().front().get_process();
+  gateway.pause();
+  server.start();
+  cluster.advance_time(5s);
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min));
+  EXPECT_GT(cluster.get_pool_status(pool_id).counters().completed_move_count(), 0);
+  gateway.resume();
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(1));
+}
+
+TEST(MetadataSpace, StandbyKeepsNoEmptyObject) {
+  LoadedCluster cluster(kSmallCluster);
+  const PoolId pool_id = cluster.create_pool(kSmallPool);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  SimulatedServer& server = cluster.get_server(config.replicas(0).server().name());
+  const store::Store& store = cluster.get_server(config.standbys(0).server().name()).get_instance()->get_store();
+  const auto is_empty = [&] { return store.list_volumes(GrantId{config.standbys(0).grant_id()}).empty(); };
+  server.crash();
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  ASSERT_FALSE(is_empty());
+  server.start();
+  EXPECT_TRUE(cluster.wait_until(is_empty, 1min));
+}
+
 TEST(MetadataSpace, RecoversFromMapsThatVersion040HasFilled) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool();

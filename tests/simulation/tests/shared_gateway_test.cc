@@ -100,6 +100,22 @@ TEST(WidePool, SilentRackWithTheManagerCostsOnlyAHedge) {
   EXPECT_LT(longest_latency / 1ms, 20);
 }
 
+TEST(SharedGateway, HedgedWritesDoNotAccumulateOnASlowLink) {
+  SharedLink link(200e3);
+  SimulatedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  cluster.get_network().get_conditions().window_bytes = 16 * kKiB;
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB});
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  cluster.get_server(config.replicas(0).server().name()).get_process().set_link(&link);
+  for (int index = 0; index < 3000; ++index) {
+    ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+    cluster.advance_time(2ms);
+  }
+  cluster.get_server(config.replicas(1).server().name()).crash();
+  EXPECT_OK(cluster.write_block(pool_id, 0, make_block(2)));
+}
+
 TEST(SharedGateway, LargeRequestsDelayNoOtherPoolOnASaturatedLink) {
   SharedLink link(125e6);
   SimulatedCluster cluster;

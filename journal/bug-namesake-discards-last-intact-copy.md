@@ -5,7 +5,7 @@
 - **Cause:** any running server with its name passed for its successor, and a replaced server was no salvage source.
 - **Fix:** only `server remove` ends a salvage source. A namesake at another address is a successor only in the same
   rack. Cost: a server that returns with an empty disk in another rack and at another address is repaired after the
-  grace period. Open: a namesake in the same rack still shortens the grace period, and counts as the one lost disk that
-  a Raft group tolerates. Telling it from a successor needs a record of when each identity took its name.
+  grace period. Open: a namesake in the same rack still shortens the grace period (for Raft groups, see
+  [bug-namesake-forks-group.md](bug-namesake-forks-group.md)). Telling it from a successor needs a record of when each identity took its name.
 - **Tests:** `LostBlock.StatusNamesASilentReplicaWhoseNameAnotherServerHas`,
   `tests/reproductions/namesake_discards_last_intact_copy.py`.

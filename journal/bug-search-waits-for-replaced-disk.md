@@ -9,4 +9,4 @@ and a new address. The directory never had a leader again, and the log asked for
 
 **Cost.** None.
 
-**Test.** `ThreeServers.ElectsAfterAPowerLossWithAnEmptyDiskAtANewAddress`.
+**Test.** None: that group [now waits for a removal](bug-namesake-forks-group.md).

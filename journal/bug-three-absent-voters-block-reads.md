@@ -40,3 +40,7 @@ on each member, and a config allows about 60 of them. Earlier gateways get no be
 
 **Tests.** `Resumption.Replica*` and `ResumptionOfNonVoter.*`, and two with the planted bugs `count_copy_in_former_rack` and
 `pool.resume_without_voters`.
+
+**A later design, rejected on paper.** Accept half of the shard as a witness quorum, and give each half its own offset within a level.
+Let the present half be B (rebooted), C and C's standby. Earlier, A may have resumed several times with B and the standby in B's rack, and
+B's old disk hides that. A write that B, C and the standby in A's rack acknowledge later then has an epoch below A's seals, which void it.

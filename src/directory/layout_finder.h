@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "directory/holder_scan.h"
 #include "membership/fleet_client.h"
 #include "pool/pool.pb.h"
-#include "runtime/mutex.h"
 
 namespace fedpool::directory {
 
@@ -32,6 +32,8 @@ class LayoutFinder {
   // Asks some members of that layout, and the voters for which their racks report a new address.
   Task<LayoutAnswer> query_located_servers(membership::FleetClient fleet, std::string pool_name, LayoutQuery query);
   Task<LayoutAnswer> query_voters(proto::PoolRef pool, LayoutQuery query);
+  // Merges the answers of one shard's members into `answer`. This client may reach a majority although no server does.
+  Task<LayoutAnswer> query_shard_members(proto::GetPoolLayoutRequest::Response answer, LayoutQuery query);
   // Asks every server until one knows the pool. pool.pool_id() may be 0. Only its manager can then introduce a pool for
   // which may_have_name() is false.
   Task<LayoutAnswer> search_fleet(membership::FleetClient fleet, proto::PoolRef pool, LayoutQuery query,
@@ -57,7 +59,7 @@ class LayoutFinder {
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
-  Mutex search_mutex_{runtime_};
+  std::weak_ptr<HolderScan> scan_;  // Owned by the searches in progress.
   std::map<std::string, Location> locations_by_name_;
   std::set<uint64_t> former_pool_ids_;  // Servers that missed the deletion of these pools still answer for them.
 };

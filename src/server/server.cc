@@ -79,11 +79,13 @@ class StorageServer final : public Server {
     is_first_start_ = store_->list_metadata("").empty();
     // A start that cannot listen must not enter the history. This also waits for the exit of a predecessor.
     FEDPOOL_CO_RETURN_IF_ERROR(runtime_.get_network().listen(options_.listen_address, [](auto&&...) {}).status());
-    co_await witness_.start(runtime_, *store_, options_.device_path, options_.advertised_address, incarnation_);
+    co_await witness_.start(runtime_, *store_, options_.device_path, options_.advertised_address, options_.host_id,
+                            incarnation_);
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
     ref_.set_rack(options_.rack);
     ref_.set_address(options_.advertised_address);
+    ref_.set_host_id(options_.host_id);
     // There is no suspension point from here on, so no peer sees a server with only some of its methods.
     FEDPOOL_CO_RETURN_IF_ERROR(start_data_plane());
     co_return start_control_plane();
@@ -176,8 +178,8 @@ class StorageServer final : public Server {
                                            }});
     group_host_ =
         consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_, witness_.get_evidence());
-    directory_service_ =
-        directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, options_.join_addresses);
+    directory_service_ = directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, *store_,
+                                                            options_.join_addresses);
     directory_.emplace(runtime_, *endpoint_, options_.advertised_address);
     auction_.emplace(runtime_, *endpoint_, *membership_);
     context_.emplace(runtime_, *endpoint_, *membership_, *monitor_, *group_host_, *auction_, *directory_,
@@ -243,6 +245,9 @@ class StorageServer final : public Server {
     if (offer.disk_condition() == proto::DISK_CONDITION_CLONED)
       offer.set_clone_address(membership_->get_clone_address().substr(0, kMaxNameLength));
     offer.set_used_bytes(published_used_bytes_);
+    const auto [used_metadata_bytes, free_metadata_bytes] = ledger_->get_metadata_usage();
+    offer.set_used_metadata_bytes(used_metadata_bytes);
+    offer.set_free_metadata_bytes(free_metadata_bytes);
     const replication::ScrubProgress scrub = replica_host_->get_scrub_progress();
     offer.set_scrub_percent(scrub.percent);
     offer.set_scrub_completion_time_s(scrub.completion_time_s);

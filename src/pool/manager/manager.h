@@ -5,6 +5,7 @@
 #include "base/task_scope.h"
 #include "base/throttle.h"
 #include "pool/manager/auction_runner.h"
+#include "pool/manager/capacity_admission.h"
 #include "pool/manager/gateway_table.h"
 #include "pool/manager/lifecycle.h"
 #include "pool/manager/manager_context.h"
@@ -35,7 +36,8 @@ class Manager {
     refresh_observations();
     return describe_outage_effect(context_.state, context_.observations, outage);
   }
-  void record_traffic(const proto::ReportTrafficRequest& report, const rpc::LinkPtr& link);
+  proto::ReportTrafficRequest::Response record_traffic(const proto::ReportTrafficRequest& report,
+                                                       const rpc::LinkPtr& link);
 
   // The tasks below must run in this scope.
   TaskScope& get_scope() { return tasks_; }
@@ -56,10 +58,13 @@ class Manager {
   // For the requests that make_command() translates.
   template <typename Request>
   ResponseTask<Request> handle_request(Request request) {
-    if constexpr (requires { request.size_bytes(); }) co_await wait_for_capacity();
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&] { return make_command(context_.state, request); }));
-    // A catalog without a new volume gives no wrong answer, and a member stores the volume before its first write.
-    if constexpr (!std::is_same_v<Request, proto::CreateVolumeRequest>) co_await wait_for_member_catalogs();
+    PoolLog::CommandFactory make_change = [&] { return make_command(context_.state, request); };
+    if constexpr (requires { request.size_bytes(); }) {
+      co_await wait_for_capacity();
+      if (!co_await can_acquire_excess_bytes(context_, make_change().value_or(proto::PoolCommand())))
+        make_change = [&] { return make_command(context_.state, request, /*can_raise_grants=*/false); };
+    }
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await change_catalog(make_change));
     co_return typename Request::Response();
   }
 
@@ -90,11 +95,12 @@ class Manager {
   Task<> shift_grants();
   Task<> record_attachments();
   Task<> wait_for_capacity();
-  Task<> wait_for_member_catalogs();
   // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached.
   Task<Status> wait_until_detached(std::optional<std::string> volume_name);
   proto::PoolCommand make_slo_command();
   Task<Status> commit_change(PoolLog::CommandFactory make_command);
+  // As commit_change(), followed by confirm_catalog().
+  Task<Status> change_catalog(PoolLog::CommandFactory make_command);
   [[nodiscard]] std::vector<uint64_t> find_unknown_grants(const proto::MemberReport& report) const;
 
   ManagerContext context_;

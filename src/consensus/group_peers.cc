@@ -44,7 +44,8 @@ bool GroupPeers::is_responsive(ServerId server_id) const {
 bool GroupPeers::is_replaced(ServerId server_id) const {
   const health::PeerState* state = find_state(server_id);
   if (state == nullptr || !state->is_replaced) return false;
-  // A namesake at another address may be a new server, while the disk of `server_id` is intact.
+  if (disk_evidence_.is_confirmed()) return true;
+  // A namesake at another address may be a new server, so the local disk may be the faulty one.
   const std::optional<proto::ServerRecord> namesake = membership_.find_server_by_name(state->server.name());
   return namesake && get_server_id(namesake->server()) != server_id &&
          namesake->server().address() == state->server.address();

@@ -13,8 +13,9 @@ namespace fedpool::consensus {
 // The servers that one replica watches.
 class GroupPeers final : public PeerView {
  public:
-  GroupPeers(health::PeerMonitor& monitor, const membership::Membership& membership, std::function<void()> listener)
-      : monitor_(monitor), membership_(membership), listener_(std::move(listener)) {}
+  GroupPeers(health::PeerMonitor& monitor, const membership::Membership& membership,
+             const proto::DiskEvidence& disk_evidence, std::function<void()> listener)
+      : monitor_(monitor), membership_(membership), disk_evidence_(disk_evidence), listener_(std::move(listener)) {}
 
   void set_watched_servers(const std::vector<proto::ServerRef>& servers);
   // On the first follower outside its rack, makes the watch of `leader_id` urgent on behalf of all `voters`.
@@ -31,6 +32,7 @@ class GroupPeers final : public PeerView {
  private:
   health::PeerMonitor& monitor_;
   const membership::Membership& membership_;
+  const proto::DiskEvidence& disk_evidence_;
   std::function<void()> listener_;
   std::map<ServerId, std::unique_ptr<health::PeerWatch>> watches_;
 };

@@ -35,7 +35,7 @@ GroupReplica::GroupReplica(const HostContext& context, ReplicaOwner& owner, Grou
       group_id_(group_id),
       factory_(factory),
       iteration_timer_(context.runtime, [this] { run_iteration(); }),
-      peers_(context.monitor, context.membership,
+      peers_(context.monitor, context.membership, context.disk_evidence,
              [this] {
                if (maintainer_) maintainer_->request_review();
                node_.probe_leader();

@@ -142,6 +142,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Writes to servers that were removed while they ran are lost](bug-removed-server-still-serves.md)
 - [A renamed rack leaves a server that is down for ever](bug-renamed-rack-reports-down-server.md)
 - [A server cannot restart once the names of its join hosts are deleted](bug-restart-needs-retired-join-names.md)
+- [Retained versions of committed writes stalled a repair](bug-retained-versions-stall-repair.md)
 - [One change of a target is applied twice](bug-retried-pool-set-applies-twice.md)
 - [A group kept five voters for 30 s after a rack had returned](bug-returned-rack-lacks-voters.md)
 - [A revocation was ignored after a long partition](bug-revocation-ignored-after-partition.md)
@@ -178,6 +179,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A crash made a replica serve freed data as an acknowledged write](bug-stale-block-after-crash.md)
 - [Commands answer from a lagging voter during an election](bug-stale-directory-in-election.md)
 - [An attachment without a manager missed a confirmed change](bug-stale-layout-without-manager.md)
+- [A seal that never reached a majority aborted a value that was read](bug-stale-seal-aborts-read-value.md)
 - [A stalled disk and a deep write queue made reads fail](bug-stalled-disk-blocks-reads.md)
 - [With a stalled disk, writes to several volumes fail late](bug-stalled-writes-time-out-per-volume.md)
 - [Space with standby data is sold](bug-standby-data-takes-granted-space.md)

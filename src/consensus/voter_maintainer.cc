@@ -154,6 +154,13 @@ ServerList VoterMaintainer::choose_voters(TimePoint now) {
   }
   voters = select_voters(failed_voters, std::move(voters));
   limit_largest_rack(voters);
+  // The same holds if a dropped server had taken the position of the second failed voter.
+  if (std::ranges::any_of(failed_voters,
+                          [&](const auto& voter) { return contains_server(voters, get_server_id(voter)); })) {
+    ServerList refilled_voters = select_voters(failed_voters, voters);
+    limit_largest_rack(refilled_voters);
+    if (refilled_voters.size() == kVoterCount) voters = std::move(refilled_voters);
+  }
   retain_draining_voters(voters);
   add_draining_server(voters);
   size_t healthy_count = 0;

@@ -45,9 +45,12 @@ Task<> Lifecycle::start_managing() {
   if (is_in_phase(PoolHeader::CREATING)) {
     co_await run_with_timeout(context_.server.runtime, kVoterTimeout, context_.group.wait_for_voters());
     // If the only voter lost its disk, nobody could free the name and the grants.
+    // A server that has just restarted may know the directory's voters, and no other server yet.
+    const membership::Membership& membership = context_.server.membership;
+    const bool is_only_server =
+        membership.list_known_servers().size() == 1 && membership.get_cluster_record().directory_voters_size() <= 1;
     const bool is_replicated =
-        context_.group.is_replicated() ||
-        (context_.state.get_target().copies() == 1 && context_.server.membership.list_known_servers().size() == 1);
+        context_.group.is_replicated() || (context_.state.get_target().copies() == 1 && is_only_server);
     Status status = absl::UnavailableError("no second server has joined the pool's group");
     if (is_replicated) status = co_await claim_name();
     for (int count = 1; is_replicated && count < kMaxRegistrationAttemptCount && absl::IsUnavailable(status); ++count) {

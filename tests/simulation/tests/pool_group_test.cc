@@ -1,5 +1,6 @@
 // Pools whose voters lag, lack metadata space, or differ from those that the directory lists.
 
+#include "pool/member.pb.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -124,6 +125,45 @@ TEST(OrphanedGroup, IsDiscardedWithoutAQuorumOnceItsPoolIsDeleted) {
   };
   ASSERT_EQ(std::ranges::count_if(voters, has_group), 3);
   EXPECT_TRUE(cluster.wait_until([&] { return std::ranges::none_of(voters, has_group); }, 3min));
+}
+
+TEST(FailedVoter, IsNotDroppedFromSixWhileAnotherStays) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2});
+  const PoolId pool_id = cluster.create_pool();
+  cluster.add_server("rack-2");
+  cluster.advance_time(5s);
+  for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->crash(CrashKind::kPowerLoss);
+  cluster.advance_time(20s);
+  for (SimulatedServer& server : cluster.get_servers()) {
+    server.crash(CrashKind::kPowerLoss);
+    if (server.get_rack() != "rack-2") server.start();
+  }
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 1min));
+}
+
+TEST(SoleVoter, CreatesNoPoolWithAnEmptyViewOfALargerCluster) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2});
+  SimulatedServer& server = cluster.add_server("rack-0");
+  server.crash();
+  server.get_options().join_addresses.clear();
+  server.start();
+  ASSERT_TRUE(cluster.wait_until([&] { return server.is_serving(); }, 5s));
+  ProcessList others;
+  for (const SimulatedServer& other : cluster.get_servers()) {
+    if (&other != &server) others.push_back(&other.get_process());
+  }
+  cluster.get_network().partition({&server.get_process()}, others);
+  ASSERT_OK(server.get_instance()->get_membership().publish_cluster_record(
+      cluster.get_servers().front().get_instance()->get_membership().get_cluster_record()));
+  cluster.get_simulation().schedule_callback(10s, [&] { cluster.get_network().heal_all(); });
+  proto::StartPoolRequest start;
+  proto::CreatePoolRequest& request = *start.mutable_request();
+  request.set_name("db");
+  request.set_request_id(7);
+  *request.mutable_target() = PoolOptions{.capacity_bytes = kMiB, .copy_count = 1}.to_target();
+  const auto response =
+      cluster.run_task(cluster.get_admin_endpoint().call(server.get_options().listen_address, start, 2min));
+  EXPECT_THAT(get_message(response.status()), testing::HasSubstr("no second server"));
 }
 
 }  // namespace

@@ -178,6 +178,14 @@ TEST_F(AbortedWrite, LongTrimLeavesEveryBlock) {
   for (uint64_t block = kBlock; block <= kBlockCount; block += 93) ASSERT_EQ(read_block(reader, block), 2);
 }
 
+TEST_F(AbortedWrite, HandoversUnderASealDoNotAccumulateRetainedVersions) {
+  store_aborted_write(3);
+  stop_server(0);
+  const std::array writers{&add_gateway(), &add_gateway()};
+  for (size_t index = 0; index < 40; ++index) ASSERT_OK(write_blocks(*writers.at(index % 2), kProbeBlock, 2));
+  EXPECT_LE(count_reversible_writes(1), 3);
+}
+
 TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
   store_aborted_write(2);
   commit_config(replication::begin_move(config, make_members({0})));
@@ -195,6 +203,25 @@ TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
   ASSERT_EQ(store.get_used_bytes(), store.get_capacity_bytes());
   for (uint32_t index = 0; index < 100; ++index) ASSERT_OK(write_filler(index, {1, 2}));
   EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
+}
+
+class DeposedWriter : public ShardFixture, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(OtherGatewayWrites, DeposedWriter, testing::Bool());
+
+TEST_P(DeposedWriter, SendsItsWriteAgainUnlessTheOtherGatewayHasWrittenTheBlock) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  ASSERT_OK(write_blocks(writer, 0, 1));
+  servers[2].process.pause();
+  const simulation::PartitionId partition = cut_links(writer, {0, 1, 2, 3});
+  start_write(writer, 0, 2);
+  Gateway& other = add_gateway();
+  ASSERT_EQ(read_block(other, 0), 1);
+  if (GetParam()) ASSERT_OK(write_blocks(other, 0, 3));
+  simulation.get_network().heal(partition);
+  ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
+  EXPECT_EQ(writer.started_write_status->ok(), !GetParam());
+  EXPECT_EQ(read_block(other, 0), GetParam() ? 3 : 2);
 }
 
 TEST_F(AbortedWrite, MembersReleaseTheirVersionsOnceTheSealsAreDropped) {

@@ -155,7 +155,7 @@ TEST(SoleVoter, CreatesNoPoolWithAnEmptyViewOfALargerCluster) {
   cluster.get_network().partition({&server.get_process()}, others);
   ASSERT_OK(server.get_instance()->get_membership().publish_cluster_record(
       cluster.get_servers().front().get_instance()->get_membership().get_cluster_record()));
-  cluster.get_simulation().schedule_callback(1min, [&] { cluster.get_network().heal_all(); });
+  cluster.get_simulation().schedule_callback(22s, [&] { cluster.get_network().heal_all(); });
   proto::StartPoolRequest start;
   proto::CreatePoolRequest& request = *start.mutable_request();
   request.set_name("db");

@@ -64,8 +64,11 @@ Task<bool> Lifecycle::wait_for_replication() {
   for (const TimePoint deadline = context_.get_time() + kSecondVoterTimeout; context_.get_time() < deadline;) {
     const TimePoint retry_time = context_.get_time() + kVoterTimeout;
     co_await run_with_timeout(context_.server.runtime, kVoterTimeout, context_.group.wait_for_voters());
-    if (context_.group.is_replicated() ||
-        (context_.state.get_target().copies() == 1 && context_.server.membership.list_known_servers().size() == 1)) {
+    // A server that has just restarted may know the directory's voters, and no other server yet.
+    const membership::Membership& membership = context_.server.membership;
+    const bool is_only_server =
+        membership.list_known_servers().size() == 1 && membership.get_cluster_record().directory_voters_size() <= 1;
+    if (context_.group.is_replicated() || (context_.state.get_target().copies() == 1 && is_only_server)) {
       co_return true;
     }
     co_await context_.changed.wait_until(retry_time);

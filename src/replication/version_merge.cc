@@ -107,7 +107,8 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
     const Version later_version = absent.any() ? commit_state.skip_void_versions(version) : reported_version;
     const bool can_decide_later =
         can_ignore_void_versions(block, later_version, reports.get_members() | absent, later_current);
-    return can_decide_later ? VoidVerdict::kUndecided : VoidVerdict::kAccept;
+    return can_decide_later && !FEDPOOL_PLANTED_BUG("accept_void_version") ? VoidVerdict::kUndecided
+                                                                           : VoidVerdict::kAccept;
   };
   return merge_versions(blocks, reports, [&](Version version) { return commit_state.is_void(version); }, judge_void);
 }

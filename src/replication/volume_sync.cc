@@ -190,7 +190,8 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
     const bool is_only_on_leaving_members = remaining.any() && (remaining & ~extent.void_holders).none() &&
                                             (extent.is_undecided || !commit_state_.is_void(extent.version));
     const bool is_missing = find_extent(*local_extents, extent.blocks.begin).version < extent.version;
-    if (((is_missing && extent.is_undecided) || is_only_on_leaving_members) && can_wait) {
+    if (((is_missing && extent.is_undecided) || is_only_on_leaving_members) && can_wait &&
+        !FEDPOOL_PLANTED_BUG("copy_undecided_version")) {
       member_.report_hidden_blocks(volume_id_, extent.blocks);
       postponed_status_ = absl::UnavailableError(
           fmt::format("a failed write hides block {} of volume_id={}", extent.blocks.begin, to_number(volume_id_)));

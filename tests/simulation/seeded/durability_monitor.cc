@@ -48,6 +48,7 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
         store_(store) {}
 
   Task<Status> write_blocks(store::BlockWrite write) override {
+    if (are_writes_irreversible) write.is_reversible = false;
     StoredWrite record{write.object_id, write.blocks, write.version};
     for (uint64_t sector = 0; codec_.get_offset(sector) < write.data.size(); ++sector) {
       record.sector_values.push_back(SectorCodec::peek_value(write.data.data() + codec_.get_offset(sector)));

@@ -128,6 +128,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--find-planted-bugs", bugs_to_find,
                  "Require that each of these bugs violates safety in one of the seeds")
       ->check(CLI::IsMember(test_hooks::get_planted_bugs()));
+  app.add_flag("--irreversible-writes", fedpool::simulation::are_writes_irreversible,
+               "Retain no overwritten version; some seeds then show a known issue");
   app.add_option("--violation", violation, "With --find-planted-bugs: require a failure with this text instead");
   app.add_option("--expected-failure", expected_failures,
                  "A seed that shows a known issue, and the text of its failure");

@@ -78,7 +78,10 @@ TEST_F(FailedWrite, MoveWaitsWhileEveryNextReplicaHasTheVoidVersion) {
   EXPECT_EQ(read_block(gateway, 1), 1);
 }
 
-TEST_F(FailedWrite, StaysVoidOnAMajorityAfterALaterWriteWithoutAQuorum) {
+class VoidVersion : public ShardFixture, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsIrreversible, VoidVersion, testing::Bool());
+
+TEST_P(VoidVersion, StaysVoidOnAMajorityAfterALaterWriteWithoutAQuorum) {
   create_shard(3, 0);
   // The settlement of block 5 reaches no write quorum.
   Gateway& first = add_gateway();
@@ -95,7 +98,7 @@ TEST_F(FailedWrite, StaysVoidOnAMajorityAfterALaterWriteWithoutAQuorum) {
   start_write(writer, 1, 2);
   simulation.advance_time(5ms);
   writer.process.pause();
-  make_writes_irreversible(0);
+  if (GetParam()) make_writes_irreversible(0);
   // So does that of block 0.
   Gateway& reader = add_gateway();
   const simulation::PartitionId partition = cut_links(reader, {0});

@@ -159,10 +159,13 @@ TEST_F(Takeover, FenceWithTheEpochOfAnotherGatewayDoesNotWaitForASilentMember) {
   EXPECT_LT(simulation.get_time() - start_time, 100ms);
 }
 
-TEST_F(Takeover, AbandonedWriteDoesNotAppearWhileHealthyMembersAreBrieflySilent) {
+class AbandonedWrite : public Takeover, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsIrreversible, AbandonedWrite, testing::Bool());
+
+TEST_P(AbandonedWrite, DoesNotAppearWhileHealthyMembersAreBrieflySilent) {
   hide_abandoned_write().process.crash(simulation::CrashKind::kKill);
   servers[2].process.resume();
-  make_writes_irreversible(2);
+  if (GetParam()) make_writes_irreversible(2);
   Gateway& third = add_gateway();
   cut_links(third, {0, 3});
   // The fence takes the first second.

@@ -30,3 +30,6 @@ members kept overwritten versions. That removes one path and leaves the one abov
 A [wait for `pool accept-loss`](bug-rebuild-trusts-outdated-replica.md#a-fix-that-was-built-and-withdrawn) made the script pass. The brief
 does not require the read in history 3, but the fault model of 0.4.0 does: it tolerates the loss of fewer racks than copies after
 `server remove`. With that promise as the premise, the three histories are a proof.
+
+A second review accepted the proof for a gateway that has crashed. Members now keep overwritten versions, so the script's case can be
+fixed, and stays open.

@@ -18,3 +18,5 @@
 - **Cost:** none.
 - **Tests:** `LostQuorum.RebuiltGroupAdoptsWhatItsOnlySurvivorMissed`, `RebuildFromOneRack`,
   `RecreatedGroup.FindsAReplicaThatNoRosterNames`.
+- **Review:** that argument holds only with fewer than `copies` racks reachable, and a revocation should fail even then. Neither
+  narrower rule was built.

@@ -29,3 +29,6 @@ That leaves undoing the removal when W returns, before the loss is accepted. It 
 which the rebuild of a group relies: R may have formed quorums without W's votes.
 
 `tests/reproductions/removed_servers_acknowledge_writes.py` shows history 3.
+
+A second review accepted this for stale reads, and for the loss after `pool accept-loss`. It does not cover the script, in which the
+partition heals first: the intact disks could be sources without rejoining. That was not built, so the bug stays open.

@@ -17,3 +17,6 @@ histories, each with `gateway revoke host-7`:
    elsewhere, and the write must succeed, because a rolling upgrade fails no request.
 
 A rotation of the cluster secret cuts off every gateway of 0.3.0.
+
+An independent review rejected this as a proof: the command may fail in history 2. It could do so in every cluster that has run
+0.3.0, until the next rotation. That was not built.

@@ -1,7 +1,8 @@
 # A client that reconnects with `POOL/VOLUME` overwrites a recreated volume
 
 - **Found by:** an independent tester.
-- **Outcome:** open: `tests/reproductions/short_export_name_reused.py`. `POOL/VOLUME/ID` is safe.
+- **Outcome:** no fix is possible; a second independent review accepted the proof below. It shows in
+  `tests/reproductions/short_export_name_reused.py`. `POOL/VOLUME/ID` is safe.
 
 A client is attached to `db/disk` and loses its connection. The volume is deleted and created again.
 

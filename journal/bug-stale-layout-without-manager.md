@@ -32,3 +32,5 @@ there is no manager, an attachment fails, where only its requests did.
 
 **Test.** `ColdStart.MinorityOfVotersRefusesCredentialThatWasRevokedJustBefore`, `ShardMajority`.
 `tests/reproductions/stale_members_serve_deleted_volume.py` shows what remains.
+
+An independent review rejected the argument for the rest: those deletions could take effect, and exit 1 as unconfirmed.

@@ -15,7 +15,9 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Block status requests exceeded the memory limit](bug-block-status-exceeds-memory-limit.md)
 - [Block status requests stalled other pools](bug-block-status-stalls-other-pools.md)
 - [A blocked drain gave up its rack's votes](bug-blocked-rack-drain-drops-voters.md)
+- [A cancelled maintenance window refused the next one](bug-cancelled-maintenance-refuses-next.md)
 - [A volume that is created during a move overfills the old server](bug-cancelled-move-overfills-server.md)
+- [The simulator excused more than was proven](bug-checker-exemptions-without-proof.md)
 - [Two checks misjudged blocks without a reachable copy](bug-checker-misjudges-lost-blocks.md)
 - [A clone and its original were in disjoint majorities](bug-cloned-disk-stale-read.md)
 - [A closed connection overwrote a write of an open one](bug-closed-connection-overtakes-open-one.md)
@@ -34,31 +36,41 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [An unreachable pool shows 0 B and idle](bug-dashboard-unknown-values.md)
 - [The delete guard forgets attachments](bug-delete-guard-after-manager-change.md)
 - [The delete guard misses a new attachment](bug-delete-guard-misses-new-attachment.md)
+- [A volume in use through a gateway of 0.3.0 was deleted without `--force`](bug-delete-guard-misses-old-gateway.md)
+- [The delete guard forgets a gateway that serves behind a partition](bug-delete-guard-misses-partitioned-gateway.md)
 - [The key of a deleted pool opened a later pool of its name](bug-deleted-pool-key-opens-new-pool.md)
 - [A member keeps a deleted pool's grant after a loss of the directory](bug-deleted-pool-leaks-after-directory-loss.md)
 - [A deleted pool returns with a long-absent server](bug-deleted-pool-returns.md)
 - [A deleted pool is created again after a loss of the directory](bug-deleted-pool-revives-after-directory-loss.md)
 - [A gateway drops the present pool for a deleted one](bug-deleted-pool-serves-attachment.md)
 - [A slow reader lost its replies after DISC](bug-disc-cuts-off-slow-reader.md)
+- [A disk copy that took its address on another host lost writes](bug-disk-copy-on-renamed-host.md)
+- [A TLS client with a round trip over 1 s starves beside a second gateway](bug-distant-tls-client-starves.md)
 - [A namesake hides a server that is down](bug-down-server-hidden-by-namesake.md)
 - [A drain that lacked a third voter named no cause](bug-drain-blocked-by-voters-names-nothing.md)
+- [A drain discarded a sector that recovered later](bug-drain-discards-recovering-sector.md)
 - [A drain during a rack outage ended a group's quorum](bug-drain-in-rack-outage-loses-quorum.md)
 - [A drain moves replicas to servers in maintenance](bug-drain-moves-data-into-maintenance.md)
 - [Late mounts ended a group's quorum](bug-empty-mounts-end-voter-quorum.md)
+- [A pool was created with a single voter](bug-empty-view-creates-sole-voter.md)
 - [An expired maintenance window returns](bug-expired-maintenance-returns-after-restart.md)
 - [A failed growth of a local fleet is saved](bug-failed-cluster-up-keeps-flags.md)
+- [A failed, interrupted or cancelled maintenance leaves its window](bug-failed-maintenance-leaves-window.md)
 - [Failed starts erased the evidence of an intact disk](bug-failed-starts-defeat-confirmation.md)
 - [A restart trusted cached writes that had never reached the disk](bug-failed-sync-trusted-after-restart.md)
+- [A group of three racks shrank to five voters during a power loss](bug-failed-voter-dropped.md)
 - [A failed write hid a block, or took effect late](bug-failed-write-hides-block.md)
 - [Failed writes returned after a cancelled reduction of the copy count](bug-failed-write-returns-after-cancelled-reduction.md)
 - [A failed write replaced an acknowledged one after restarts](bug-failed-write-returns-after-restart.md)
 - [A failed write returned although an absent member had the previous contents](bug-failed-write-returns-with-two-copies.md)
 - [A source with read errors slowed a drain twentyfold](bug-failing-source-blocks-repair.md)
+- [A gateway's search of a large fleet outlasts its requests](bug-fleet-search-too-slow.md)
 - [A server overwrote foreign data on a device that once had a store](bug-foreign-data-over-old-store.md)
 - [A full metadata map hid a rollback](bug-full-metadata-hides-rollback.md)
 - [One refused write made a shard with a full replica unreadable](bug-full-replica-blocks-reads.md)
 - [A full standby made a two-copy shard unreadable](bug-full-standby-blocks-reads.md)
 - [A full standby made a volume's last acknowledged write unreadable](bug-full-standby-hides-last-write.md)
+- [A pool whose volumes fill it cannot reach much higher IOPS (open)](bug-full-volume-blocks-raised-iops.md)
 - [A gateway can forge a shard config](bug-gateway-forges-shard-config.md)
 - [A revocation misses a credential that only silent servers know](bug-gateway-revoke-misses-newer-credential.md)
 - [A subtable of [gateway] is ignored](bug-gateway-subtable-ignored.md)
@@ -66,8 +78,11 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A flood of handshakes kept clients from attaching](bug-handshake-flood-blocks-attachments.md)
 - [A gateway stops attaching after its first servers are retired](bug-handshake-thread-after-turnover.md)
 - [Headroom counts drained servers](bug-headroom-counts-unusable-capacity.md)
+- [Headroom ignores metadata space](bug-headroom-ignores-metadata-space.md)
 - [Headroom is reported with racks that are too unequal](bug-headroom-with-unequal-racks.md)
 - [A pool is healthy while a replica is in a crash loop](bug-healthy-during-crash-loop.md)
+- [A pool was healthy while every large write failed](bug-healthy-while-large-requests-fail.md)
+- [A pool stayed healthy while every request failed](bug-healthy-while-requests-fail.md)
 - [A pool is healthy with a copy on a move's stopped destination](bug-healthy-with-write-on-dead-destination.md)
 - [A pool stayed healthy with a copy on a dead standby](bug-healthy-with-write-on-dead-standby.md)
 - [A pool with an unreadable block was only degraded](bug-hidden-block-reported-as-degraded.md)
@@ -77,8 +92,10 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [One HTTP request aborts the gateway](bug-http-trailer-aborts-gateway.md)
 - [An unused gateway thread knows only the join addresses](bug-idle-thread-join-address.md)
 - [The block index filled at half of the sold capacity](bug-index-full-with-few-volumes.md)
+- [`cluster init` counts a silent server twice](bug-init-counts-silent-server-twice.md)
 - [`cluster init` refuses a healthy fleet whose join lists use host names and differ by rack](bug-init-refuses-per-rack-join-names.md)
 - [Intermittent read errors made a drain replace intact blocks with lost block markers](bug-intermittent-reads-lose-drained-data.md)
+- [A killed TLS client's write took effect after later reads](bug-killed-tls-client-late-write.md)
 - [The writes of a killed TLS client went on and replaced acknowledged ones](bug-killed-tls-client-stale-write.md)
 - [The 10 s after NBD_CMD_DISC restarted when a waiting connection began](bug-late-write-after-disconnect.md)
 - [The latency alert fired for large requests](bug-latency-alert-fires-for-large-requests.md)
@@ -87,13 +104,17 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A gateway keeps a volume map that a rebuild has lost](bug-lost-resize-splits-volume-map.md)
 - [A dry run accepts an invalid maintenance duration](bug-maintenance-dry-run-accepts-invalid-duration.md)
 - [Maintenance is admitted although writes will fail](bug-maintenance-ignores-standby-space.md)
+- [`server maintenance` vouches for every pool while the directory lacks one](bug-maintenance-misses-unregistered-pool.md)
 - [A manager without a quorum advised `server remove`](bug-manager-without-quorum-hides-remedy.md)
 - [A power loss soon after the first start lost the measured disk figures](bug-measured-profile-lost-in-power-loss.md)
 - [A server with a measured disk never attracts a replica](bug-measured-server-attracts-nothing.md)
 - [A move ended on two racks and released the copy in a third](bug-move-ends-on-shared-rack.md)
 - [A move starts to a server that has changed its rack](bug-move-to-relabeled-destination.md)
+- [A move waited for an absent member beyond 256 lost blocks](bug-move-waits-for-lost-blocks.md)
+- [`moved_bytes` omitted what a replaced destination had copied](bug-moved-bytes-omit-replaced-destination.md)
 - [Disks that moved and moved back were declared old](bug-moved-disk-declared-old.md)
 - [A namesake makes a stopped server count as gone](bug-namesake-discards-last-intact-copy.md)
+- [A namesake let one old disk fork a group](bug-namesake-forks-group.md)
 - [A new pool takes the name of an existing one after a loss of the directory](bug-new-pool-takes-name-after-directory-loss.md)
 - [A server that joins through an empty server attracts nothing](bug-new-server-attracts-nothing.md)
 - [An old disk counted as intact after its copy had resumed](bug-old-disk-after-resumption.md)
@@ -102,10 +123,12 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A manager of version 0.3.0 deletes an attached volume](bug-old-manager-deletes-attached-volume.md)
 - [A manager of version 0.3.0 released the last intact copy of a block](bug-old-manager-discards-last-intact-copy.md)
 - [A backup of a confirmed voter forked its group](bug-old-voter-forks-group.md)
+- [An outdated directory entry made a rebuild report a loss](bug-outdated-directory-reports-loss.md)
 - [An overlapping start hid an old disk](bug-overlapping-start-hides-old-disk.md)
 - [After a partition, a gateway stored its queued writes over acknowledged ones](bug-partitioned-gateway-stale-write.md)
 - [Two `cluster init` commands create two clusters after a partition during the start](bug-partitioned-inits-create-two-clusters.md)
 - [A resumed gateway replayed the writes of a closed TLS connection](bug-paused-gateway-stale-write.md)
+- [A paused client slows the large requests of its pool's other connections](bug-paused-reader-slows-large-writes.md)
 - [A TLS client that read late degraded its pool](bug-paused-tls-client-degrades-pool.md)
 - [A paused TLS client was disconnected](bug-paused-tls-client-disconnected.md)
 - [With many small pools, one failure filled the metadata maps](bug-pools-fill-metadata.md)
@@ -113,6 +136,8 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A rack's drain skips a silent namesake](bug-rack-drain-skips-namesake.md)
 - [A rack's drain skips a silent server](bug-rack-drain-skips-silent-server.md)
 - [A clean stop of the manager's rack starts repairs after 5 s](bug-rack-restart-moves-within-grace.md)
+- [A raised capacity that did not fit released most of the IOPS](bug-raised-capacity-releases-iops.md)
+- [A capacity raise waits for IOPS that the pool itself holds (open)](bug-raised-capacity-waits-for-own-iops.md)
 - [A raised copy count that does not fit releases IOPS](bug-raised-copies-release-iops.md)
 - [Raising only the IOPS in a full cluster degraded the pool for good](bug-raised-iops-deadlocks-grants.md)
 - [After a raise of the p99, the status claims latencies that never occurred](bug-raised-p99-reports-false-latency.md)
@@ -121,16 +146,21 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A value that was read disappears after the removal of its holders](bug-read-value-disappears-after-removal.md)
 - [A gateway that only read closed the writer's connection](bug-reading-gateway-closes-writer.md)
 - [Writes without a quorum stalled reads](bug-reads-wait-behind-blocked-writes.md)
-- [Reads wait 2 s for each large write that has no quorum](bug-reads-wait-behind-split-writes.md)
+- [Reads waited behind large writes once the first ones had timed out](bug-reads-wait-behind-expiring-writes.md)
+- [Reads waited 2 s for each large write that had no quorum](bug-reads-wait-behind-split-writes.md)
 - [Writes to a stalled disk delayed reads](bug-reads-wait-behind-stalled-writes.md)
-- [A reboot without a manager ends the reads of a gateway of 0.3.0 (open)](bug-reboot-blocks-old-gateway-reads.md)
+- [A reboot without a manager ended the reads of a gateway of 0.3.0](bug-reboot-blocks-old-gateway-reads.md)
 - [A rebooted member never resumed while requests succeeded without it](bug-rebooted-member-never-resumes.md)
+- [Two of four replicas were not repaired after a reboot](bug-rebooted-standby-blocks-repair.md)
 - [A rebuild loses confirmed changes](bug-rebuild-loses-confirmed-changes.md)
 - [A rebuilt group places a lost shard anew](bug-rebuild-places-lost-shard-anew.md)
+- [A group's rebuild releases capacity under an unmet target](bug-rebuild-releases-held-capacity.md)
 - [A rebuilt group trusts an outdated replica](bug-rebuild-trusts-outdated-replica.md)
 - [A rebuilt group waited for a disk that the pool had already replaced](bug-rebuild-waits-for-replaced-disk.md)
 - [Reconnections overtook each other](bug-reconnect-order.md)
 - [The status advises an overwrite of a recoverable block](bug-recoverable-block-reported-lost.md)
+- [A server that once had an old disk could not rebuild a group](bug-recovered-old-disk-blocks-rebuild.md)
+- [A rebuild waited for the earlier disk of a removed server](bug-removal-misses-replaced-disk.md)
 - [`server remove NAME` removes a restarting namesake](bug-remove-by-shared-name-hits-namesake.md)
 - [Removing a clone's name removes the original](bug-remove-clone-removes-original.md)
 - [Removing a drained clone removes the original](bug-remove-drained-clone-removes-original.md)
@@ -141,21 +171,27 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [The status advises a removal that has been done](bug-removed-pool-advises-removal.md)
 - [Writes to servers that were removed while they ran are lost](bug-removed-server-still-serves.md)
 - [A renamed rack leaves a server that is down for ever](bug-renamed-rack-reports-down-server.md)
+- [IOPS that were raised in a full cluster were never met](bug-replan-strands-raised-iops.md)
 - [A server cannot restart once the names of its join hosts are deleted](bug-restart-needs-retired-join-names.md)
+- [Retained IOPS blocked a capacity raise that fitted](bug-retained-iops-block-raised-capacity.md)
 - [Retained versions of committed writes stalled a repair](bug-retained-versions-stall-repair.md)
 - [One change of a target is applied twice](bug-retried-pool-set-applies-twice.md)
 - [A group kept five voters for 30 s after a rack had returned](bug-returned-rack-lacks-voters.md)
 - [A revocation was ignored after a long partition](bug-revocation-ignored-after-partition.md)
 - [`gateway revoke` keeps failing after the last gateway of 0.3.0 has stopped](bug-revoke-fails-after-old-gateway-stops.md)
 - [`gateway revoke` misses an idle gateway of 0.3.0 (open)](bug-revoke-misses-idle-old-gateway.md)
+- [`gateway revoke` missed a gateway of 0.3.0 beside an idle newer one](bug-revoke-misses-old-gateway-beside-idle-one.md)
 - [`gateway revoke` reports success, and a gateway of 0.3.0 keeps writing](bug-revoke-misses-old-gateway.md)
 - [A new connection outlived its revocation](bug-revoked-credential-keeps-new-connection.md)
+- [A server that missed a revocation issues the revoked gateway credential](bug-revoked-gateway-credential-issued.md)
 - [A revoked gateway keeps its HTTP API](bug-revoked-gateway-keeps-http-links.md)
 - [A rotation starts beside a server of 0.3.0](bug-rotation-accepted-beside-old-servers.md)
 - [Step 2 of a rotation fails calls in progress](bug-rotation-fails-http-requests.md)
+- [A rotation ended a gateway's HTTP tokens one step early](bug-rotation-invalidates-gateway-token-early.md)
 - [A rotation ignores a rack that only the caller cannot reach](bug-rotation-skips-unreachable-racks.md)
 - [A rotation strands a gateway thread on the old secret](bug-rotation-strands-gateway-thread.md)
 - [A paused server never adopts a rotated secret](bug-rotation-strands-paused-server.md)
+- [Scenarios and benchmarks were relaxed after failures](bug-scenario-limits-relaxed.md)
 - [Seals took the metadata space of repairs and of other pools](bug-seals-block-repair.md)
 - [Reads with one server down filled the metadata maps with seals](bug-seals-fill-metadata.md)
 - [A search waited for a replaced disk at its former address](bug-search-waits-for-replaced-disk.md)
@@ -167,8 +203,10 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [SIGTERM dropped a large request in progress](bug-sigterm-drops-large-request.md)
 - [SIGTERM lost replies that were already in the kernel](bug-sigterm-reset-discards-replies.md)
 - [Reads waited for the grace period of a move's destination](bug-silent-destination-blocks-reads.md)
+- [One unrelated silent server blocks a group's rebuild](bug-silent-server-blocks-rebuild.md)
 - [A dead standby adds a seal every minute](bug-silent-standby-grows-seals.md)
 - [A link outage of 20 s closed a TLS connection if a server restarted](bug-silent-tls-client-closed-in-restart.md)
+- [SLO evidence omits failed managers, long outages and stopped gateways](bug-slo-evidence-gaps.md)
 - [`pool slo` ignored requests that their client abandoned](bug-slo-ignores-abandoned-requests.md)
 - [`pool slo` ignored failed block status requests](bug-slo-ignores-failed-block-status.md)
 - [A bad sector with slow errors blocked a drain](bug-slow-bad-sector-blocks-drain.md)
@@ -181,7 +219,8 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [An attachment without a manager missed a confirmed change](bug-stale-layout-without-manager.md)
 - [A seal that never reached a majority aborted a value that was read](bug-stale-seal-aborts-read-value.md)
 - [A stalled disk and a deep write queue made reads fail](bug-stalled-disk-blocks-reads.md)
-- [With a stalled disk, writes to several volumes fail late](bug-stalled-writes-time-out-per-volume.md)
+- [A stalled standby with writes counts as drained](bug-stalled-standby-counts-as-drained.md)
+- [With a stalled disk, writes to several volumes failed late](bug-stalled-writes-time-out-per-volume.md)
 - [Space with standby data is sold](bug-standby-data-takes-granted-space.md)
 - [A survivor forgot a convergence, and the pool needed an operator](bug-survivor-forgets-convergence.md)
 - [A takeover from a paused gateway took 1 s per shard](bug-takeover-timeout-per-shard.md)
@@ -189,10 +228,14 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Without a voter quorum, one restart made a majority unreadable](bug-three-absent-voters-block-reads.md)
 - [A TLS client gave up early in a cold start](bug-tls-cold-start.md)
 - [A second TLS connection cancelled the first one's write before DISC](bug-tls-disc-write-dropped.md)
+- [With the documented TLS options, QEMU hung after the gateway's host lost power](bug-tls-guest-hangs-after-gateway-power-loss.md)
 - [Unix connections used up the limit of TLS connections](bug-tls-limit-counts-unix-connections.md)
 - [Over TLS, each large write to an unavailable shard delays reads by 2 s](bug-tls-reads-wait-behind-takeovers.md)
 - [A TLS client's write starved while another gateway read the shard](bug-tls-write-starves-beside-reader.md)
 - [One large write over TLS 1.2 closed its connection](bug-tls12-large-write-closes-connection.md)
+- [Over TLS 1.2, a large overwrite of another connection's blocks closed the connection](bug-tls12-overwrite-closes-connection.md)
+- [After an outage, a large write over TLS 1.2 closed its connection](bug-tls12-write-closes-after-outage.md)
+- [A large TLS 1.2 write closed its connection beside a writer of other blocks](bug-tls12-write-closes-beside-disjoint-writer.md)
 - [An unquoted rack name changes](bug-toml-float-changes-rack-name.md)
 - [An unquoted `rack = 1_10` becomes `110`](bug-toml-integer-changes-rack-name.md)
 - [Small trims of unwritten ranges stored tombstones](bug-trim-of-unwritten-range.md)
@@ -206,6 +249,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Two unreadable superblocks stopped a move for good](bug-unreadable-superblocks-stop-move.md)
 - [An upgrade refused intact disks of 0.3.0](bug-upgrade-refuses-full-disk.md)
 - [An upgraded survivor never served under a manager of 0.3.0](bug-upgraded-survivor-never-recovers.md)
+- [Volumes within a pool's capacity exceed a shard's grant](bug-volume-exceeds-shard-grant.md)
 - [A volume identifier is reused after a rebuild](bug-volume-id-reused-after-rebuild.md)
 - [`volume show` omits an idle gateway](bug-volume-show-omits-idle-gateway.md)
 - [Volumes within the limits filled the metadata maps](bug-volumes-fill-metadata.md)

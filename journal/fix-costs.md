@@ -19,3 +19,17 @@ The fixes were not timed separately. Those on the I/O path are the [keyed checks
 [copy of small payloads](bug-queued-writes-exceed-memory-limit.md). Single runs on an overloaded host suggest larger costs in two
 cases that these jobs lack: 20% to 35% for writes on four connections to one volume, and a quarter of the former rate for
 [small trims of written data](bug-trim-of-unwritten-range.md).
+
+## With the undo log
+
+The same comparison at 9d3a593, which [retains overwritten versions](bug-failed-write-hides-block.md):
+
+| Job | 0.4.0 | With the fixes | Change |
+|---|---|---|---|
+| Random 4 KiB writes, kIOPS | 169 (162-181) | 151 (135-182) | -11% |
+| Random 4 KiB reads, kIOPS | 281 (274-310) | 268 (263-315) | -5% |
+| 4 KiB writes at depth 1, mean µs | 122 (114-125) | 137 (116-144) | +12% |
+| Sequential writes, MiB/s | 2,008 (1,859-2,164) | 1,738 (1,457-2,121) | -13% |
+| Sequential reads, MiB/s | 4,212 (3,576-4,554) | 3,898 (3,539-3,935) | -7% |
+
+All ranges overlap. The jobs use three copies, so they lack the [second write of a sole replica](bug-damaged-last-commit-rolls-back.md).

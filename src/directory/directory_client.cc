@@ -233,7 +233,7 @@ class DirectoryClient::Implementation {
   }
 
   // Adds an entry for each further pool of which a live server holds a grant. It may have only a name.
-  Task<std::vector<proto::PoolRef>> add_unlisted_pools(std::vector<proto::PoolRef> pools) {
+  Task<std::vector<proto::PoolRef>> add_unlisted_pools(std::vector<proto::PoolRef> pools, bool has_leader) {
     constexpr size_t kWindowSize = 64;
     auto servers = (co_await make_fleet_client().list_servers()).value_or(std::vector<proto::ServerRecord>());
     std::erase_if(servers, std::not_fn(membership::is_alive));
@@ -252,6 +252,13 @@ class DirectoryClient::Implementation {
       query.mutable_selection()->set_omits_shards(true);
       const LayoutResult answer = co_await endpoint_.call(holders[index].second, query);
       if (absl::IsNotFound(answer.status())) co_return;
+      if (answer.ok() && has_leader) {
+        // The holder may have missed the deletion.
+        proto::FindPoolRequest request;
+        request.set_pool_id(answer->layout().pool_id());
+        const auto entry = co_await call_leader(request, rpc::kCallTimeout);
+        if (entry.ok() && entry->is_deleted()) co_return;
+      }
       proto::PoolRef& pool = pools.emplace_back();
       pool.set_name(query.name());
       if (!answer.ok()) co_return;
@@ -377,9 +384,11 @@ Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accep
   std::vector<proto::PoolRef> pools;
   proto::ListDirectoryRequest request;
   bool is_complete = true;
+  bool has_leader = false;
   while (true) {
     auto result = co_await implementation_->run_query(request, kLeaderTimeout, is_usable, accepts_partial_list);
     auto& page = result.response;
+    has_leader = result.is_current;
     is_complete &= (result.is_current || !accepts_partial_list) && page.ok() && !page->may_lack_pools();
     if (!page.ok() && accepts_partial_list) break;
     FEDPOOL_CO_RETURN_IF_ERROR(page.status());
@@ -388,7 +397,7 @@ Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accep
     request.set_after_name(pools.back().name());
   }
   if (is_complete) co_return pools;
-  co_return co_await implementation_->add_unlisted_pools(std::move(pools));
+  co_return co_await implementation_->add_unlisted_pools(std::move(pools), has_leader);
 }
 
 Task<Result<std::vector<std::string>>> DirectoryClient::list_pool_names() {

@@ -54,7 +54,13 @@ bool GatewayTable::update_attachments(TimePoint now, const proto::GatewaySession
   if (!link && session.sequence() > known.attachments.sequence()) known.has_requests = false;
   known.attachments = session;
   known.report_time = now;
-  if (is_changed) known.attachment_time = now;
+  const auto is_shared = [&](const auto& entry) { return session.connection_counts().contains(entry.first); };
+  for (auto& [other_id, other] : sessions_) {
+    const auto& counts = other.attachments.connection_counts();
+    if (other.replacement_time > now && std::any_of(counts.begin(), counts.end(), is_shared))
+      other.replacement_time = now;
+  }
+  known.replacement_time = TimePoint::max();
   known.expiry_time = now + kAttachmentLifetime;
   if (!has_attachments()) expire_sessions(now);
   return is_changed;
@@ -162,14 +168,7 @@ std::vector<std::pair<TimePoint, TimePoint>> GatewayTable::take_outages(TimePoin
     if (!session.has_requests || connection_counts.empty() || now < session.report_time + kMinStallDuration ||
         (session.link && !session.link->is_closed()))
       continue;
-    TimePoint end_time = now;
-    for (const auto& [other_id, other] : sessions_) {
-      const auto is_shared = [&](const auto& entry) { return connection_counts.contains(entry.first); };
-      const auto& other_counts = other.attachments.connection_counts();
-      if (other.attachment_time > session.report_time &&
-          std::any_of(other_counts.begin(), other_counts.end(), is_shared))
-        end_time = std::min(end_time, other.attachment_time);
-    }
+    const TimePoint end_time = std::min(now, session.replacement_time);
     outages.emplace_back(std::max(session.report_time, std::exchange(session.outage_end_time, end_time)), end_time);
     session.has_requests = end_time == now;
   }

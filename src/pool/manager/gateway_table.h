@@ -60,7 +60,8 @@ class GatewayTable {
     // Held while there are attachments. A paused gateway keeps it open, and a dead one does not.
     rpc::LinkPtr link;
     TimePoint report_time;
-    TimePoint attachment_time;                     // Of the last change of its volumes.
+    // When another session first reported one of its volumes after report_time.
+    TimePoint replacement_time = TimePoint::max();
     TimePoint outage_end_time = TimePoint::min();  // Of the last result of take_outages().
     TimePoint expiry_time;
     bool has_requests = false;

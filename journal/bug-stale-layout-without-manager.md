@@ -34,3 +34,6 @@ there is no manager, an attachment fails, where only its requests did.
 `tests/reproductions/stale_members_serve_deleted_volume.py` shows what remains.
 
 An independent review rejected the argument for the rest: those deletions could take effect, and exit 1 as unconfirmed.
+
+An independent tester showed a further cost: `volume list`, `volume show` and `credential list` fail with two of three racks down. We
+kept that, because the remaining rack may have missed a confirmed change.

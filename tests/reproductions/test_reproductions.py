@@ -41,7 +41,9 @@ def test_promise_holds(name: str, binary: Path, get_release_binary: Callable[[st
     script = DIRECTORY / f"{name}.py"
     if "/dev/fuse" in script.read_text() and not Path("/dev/fuse").exists():
         pytest.skip("the script needs /dev/fuse")
-    binaries = [binary, get_release_binary("0.3.0")] if "OLD_BINARY" in script.read_text() else [binary]
+    source = script.read_text()
+    old_version = "0.4.0" if "OLD_BINARY (0.4.0)" in source else "0.3.0"
+    binaries = [binary, get_release_binary(old_version)] if "OLD_BINARY" in source else [binary]
     command = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
     command += ["timeout", "--foreground", "--kill-after=20", str(TIMEOUT_S), sys.executable, script, *binaries]
     environment = dict(os.environ, PYTHONPATH=str(DIRECTORY / "support"))

@@ -207,6 +207,23 @@ class ReachableFleet {
   std::vector<const SimulatedServer*> damaged_servers_;
 };
 
+// Whether the scenario has erased one voter of the shard and destroyed others, so that the rest are no majority.
+bool does_erased_disk_block_repair(const RunContext& context, const proto::ShardConfig& config) {
+  const MemberField voters = list_voters(config);
+  int destroyed_count = 0;
+  int erased_count = 0;
+  for (const proto::ShardMember& voter : voters) {
+    const SimulatedServer& server = context.control_plane.get_server(voter.server());
+    if (context.removed_server_names.contains(server.get_name())) {
+      ++destroyed_count;
+    } else if (context.erased_server_names.contains(server.get_name()) && server.is_serving() &&
+               server.get_instance()->get_ref().server_id() != voter.server().server_id()) {
+      ++erased_count;
+    }
+  }
+  return destroyed_count > 0 && erased_count > 0 && 2 * (destroyed_count + erased_count) >= voters.size();
+}
+
 }  // namespace
 
 bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id, uint32_t shard_index,
@@ -267,12 +284,7 @@ OperatorStep find_permitted_operator_step(RunContext& context) {
   for (const auto& [pool_id, pool] : context.pools) {
     for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
       if (fleet.may_hide_write(config)) step = std::max(step, OperatorStep::kConfirmation);
-      // A corrupt disk was replaced while servers were destroyed.
-      if (context.damaged_server != nullptr &&
-          context.erased_server_names.contains(context.damaged_server->get_name()) &&
-          !context.removed_server_names.empty() && !fleet.has_majority(list_voters(config))) {
-        step = std::max(step, OperatorStep::kRemoval);
-      }
+      if (does_erased_disk_block_repair(context, config)) step = std::max(step, OperatorStep::kRemoval);
       if (fleet.may_have_lost_write(config)) return OperatorStep::kLossAcceptance;
     }
   }

@@ -18,7 +18,7 @@ void drain_to_new_server(RunContext& context, const SimulatedServer& server) {
     const proto::Grant& grant = entry.second;
     if (grant.is_standby()) return false;
     const auto shard = context.control_plane.find_shard(entry.first);
-    if (!shard) return true;
+    if (!shard || !context.durability.had_corrupt_block(server.get_name(), entry.first)) return true;
     const proto::ShardConfig& config =
         context.control_plane.get_latest_config(shard->first, shard->second).get_config();
     return std::ranges::count(config.salvage_sources(), grant.grant_id(), &proto::ShardMember::grant_id) == 0;
@@ -26,7 +26,18 @@ void drain_to_new_server(RunContext& context, const SimulatedServer& server) {
   const auto has_no_replica = [&] {
     return server.is_serving() && std::ranges::none_of(server.get_instance()->get_ledger().get_grants(), is_replica);
   };
-  const bool is_drained = cluster.wait_until(has_no_replica, kDrainTimeout, 100ms);
+  const TimePoint deadline = context.simulation.get_time() + kDrainTimeout;
+  bool is_drained = cluster.wait_until(has_no_replica, kDrainTimeout, 100ms);
+  // A grant that stays for the salvage of a corrupt block must not block the drain.
+  while (is_drained && server.is_serving() &&
+         !std::ranges::all_of(server.get_instance()->get_ledger().get_grants(),
+                              [](const auto& entry) { return entry.second.is_standby(); })) {
+    const auto drain = cluster.run_task(
+        cluster.get_admin_endpoint().call(server.get_instance()->get_ref().address(), proto::GetDrainStatusRequest()));
+    if (drain.ok() && drain->is_drained()) break;
+    cluster.advance_time(1s);
+    is_drained = context.simulation.get_time() < deadline;
+  }
   if (!is_drained) log_cluster_state(context);
   FEDPOOL_CHECK(is_drained, "liveness: unfinished drain with a lost block: {}: {}", server.get_name(),
                 status.ToString());

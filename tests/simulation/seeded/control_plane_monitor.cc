@@ -159,10 +159,17 @@ const std::string& ControlPlaneMonitor::get_rack_at_release(const SimulatedServe
 void ControlPlaneMonitor::record_releases(const proto::ShardConfig& previous, const proto::ShardConfig& config) {
   const std::set<GrantId> retained_ids = list_grant_ids(config);
   for (const GrantId grant_id : list_grant_ids(previous)) {
-    if (retained_ids.contains(grant_id)) continue;
+    if (!retained_ids.contains(grant_id)) left_numbers_[grant_id] = config.number();
+  }
+  std::erase_if(left_numbers_, [&](const auto& entry) {
+    const auto [grant_id, left_number] = entry;
+    if (find_shard(grant_id) != std::pair(PoolId{config.pool_id()}, config.shard_index())) return false;
+    const bool is_immediate = left_number == config.number() && !config.has_dropped_member();
+    if (!is_immediate && config.converged_number() < left_number) return false;
     for (const SimulatedServer& server : cluster_.get_servers())
       racks_at_release_[{grant_id, &server}] = server.get_rack();
-  }
+    return true;
+  });
 }
 
 void ControlPlaneMonitor::record_config(const proto::ShardConfig& config) {

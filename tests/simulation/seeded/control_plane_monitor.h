@@ -69,6 +69,8 @@ class ControlPlaneMonitor {
   std::map<std::pair<consensus::GroupId, uint64_t>, const SimulatedServer*> leader_by_term_;
   std::map<GrantId, std::pair<PoolId, uint32_t>> shard_by_grant_;
   std::map<std::pair<GrantId, const SimulatedServer*>, std::string> racks_at_release_;
+  // The number of the first config without each grant that is not released yet.
+  std::map<GrantId, uint64_t> left_numbers_;
   Condition config_committed_;
 };
 

@@ -62,6 +62,10 @@ class DurabilityMonitor {
                                        uint64_t block) const {
     return disks_.at(server_name).corrupt_blocks.contains({object_id, block});
   }
+  [[nodiscard]] bool had_corrupt_block(const std::string& server_name, GrantId grant_id) const {
+    return std::ranges::any_of(disks_.at(server_name).corrupt_blocks,
+                               [&](const auto& entry) { return entry.first.grant_id == grant_id; });
+  }
   // In the order of completion.
   [[nodiscard]] const std::vector<StoredWrite>& get_writes(const std::string& server_name) const {
     return disks_.at(server_name).writes;

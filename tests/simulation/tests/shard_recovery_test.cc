@@ -201,7 +201,8 @@ TEST_F(ShardRecovery, RepairResumesOnTheDestinationOfItsCancelledMove) {
   for (const SimulatedServer* server : cluster_->list_rack_servers(destination->get_rack())) {
     if (server != destination) ASSERT_OK(set_drain(*cluster_, *server));
   }
-  ASSERT_TRUE(cluster_->wait_until([&] { return get_config().next_replicas().empty(); }, 60s));
+  ASSERT_TRUE(cluster_->wait_until(
+      [&] { return get_config().replicas_size() > 0 && get_config().next_replicas().empty(); }, 60s));
   destination->start();
   ASSERT_OK(cluster_->wait_until_settled());
   EXPECT_EQ(get_config().replicas().rbegin()->grant_id(), grant_id);

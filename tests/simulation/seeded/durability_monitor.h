@@ -9,6 +9,9 @@
 
 namespace fedpool::simulation {
 
+// Makes every server store its writes as one of version 0.4.0, or one without free blocks, does.
+inline bool are_writes_irreversible = false;
+
 // A write that a store has reported as durable.
 struct StoredWrite {
   store::ObjectId object_id;
@@ -58,6 +61,10 @@ class DurabilityMonitor {
   [[nodiscard]] bool was_block_corrupt(const std::string& server_name, store::ObjectId object_id,
                                        uint64_t block) const {
     return disks_.at(server_name).corrupt_blocks.contains({object_id, block});
+  }
+  [[nodiscard]] bool had_corrupt_block(const std::string& server_name, GrantId grant_id) const {
+    return std::ranges::any_of(disks_.at(server_name).corrupt_blocks,
+                               [&](const auto& entry) { return entry.first.grant_id == grant_id; });
   }
   // In the order of completion.
   [[nodiscard]] const std::vector<StoredWrite>& get_writes(const std::string& server_name) const {

@@ -304,12 +304,14 @@ TEST_F(ThreeServers, ManagerThatCannotCommitStepsDownAndTheStatusAdvisesAConfirm
   EXPECT_EQ(read_value(), 1);
 }
 
-TEST_F(ThreeServers, ElectsAfterAPowerLossWithAnEmptyDiskAtANewAddress) {
+TEST_F(ThreeServers, NamesakeAtANewAddressReplacesAVoterOnlyAfterItsRemoval) {
   for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
   SimulatedServer& erased = cluster_.get_servers().back();
   erased.get_device().restore_image({});
   erased.get_options().listen_address = erased.get_name() + ":7001";
   for (SimulatedServer& server : cluster_.get_servers()) server.start();
+  EXPECT_FALSE(has_manager_after(40s));
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_server(erased.get_name())));
   EXPECT_TRUE(has_manager_after(40s));
   EXPECT_EQ(read_value(), 1);
 }

@@ -4,6 +4,7 @@ import ctypes
 import socket
 
 from disk_copy_at_same_address import TwoHostFleet, main, mount_private_shared_memory
+
 from replication_support import require_condition, run_main
 
 CLONE_NEWUTS = 0x4000000

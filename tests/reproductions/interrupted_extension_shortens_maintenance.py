@@ -1,7 +1,7 @@
 """An interrupted extension must not shorten a maintenance window. Usage: SCRIPT BINARY OLD_BINARY.
 
-The servers run OLD_BINARY (0.4.0), and the commands BINARY, as at the start of a rolling upgrade. A stopped server has a
-window of 1 h. The command that extends it is slowed by a paused server, and gets SIGINT once a server has logged its
+The servers run OLD_BINARY (0.4.0), and the commands BINARY, as at the start of a rolling upgrade. A stopped server has
+a window of 1 h. Its extension is slowed by a paused server, and gets SIGINT once a server has logged its
 first change. The server must still be in maintenance 40 s later. CONTROL=1 omits the signal.
 """
 

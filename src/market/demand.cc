@@ -10,14 +10,12 @@ proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const prot
                                 uint64_t capacity_bytes, double traffic_fraction) {
   const double shard_iops = static_cast<double>(target.iops()) * traffic_fraction;
   const double write_iops = shard_iops * target.write_percent() / 100;
-  // See store::BlockWrite::is_only_copy.
-  const double device_write_iops = target.copies() == 1 ? 2 * write_iops : write_iops;
   proto::Grant grant;
   grant.set_pool_id(to_number(pool_id));
   grant.set_shard_index(shard_index);
   grant.set_capacity_bytes(capacity_bytes);
-  grant.set_iops(round_iops_up(device_write_iops + (shard_iops - write_iops) / target.copies()));
-  grant.set_write_iops(std::min(grant.iops(), round_iops_up(device_write_iops)));
+  grant.set_iops(round_iops_up(write_iops + (shard_iops - write_iops) / target.copies()));
+  grant.set_write_iops(std::min(grant.iops(), round_iops_up(write_iops)));
   grant.set_p99_us(target.p99_us());
   return grant;
 }

@@ -17,8 +17,7 @@ void expect_exact_grants(LoadedCluster& cluster, const PoolOptions& options) {
     }
   }
   EXPECT_EQ(granted_bytes, options.capacity_bytes * options.copy_count);
-  const double device_write_count = options.copy_count == 1 ? 2 : options.copy_count;
-  EXPECT_NEAR(granted_iops, options.iops * (100.0 + (device_write_count - 1) * options.write_percent) / 100, 1);
+  EXPECT_NEAR(granted_iops, options.iops * (100.0 + (options.copy_count - 1) * options.write_percent) / 100, 1);
 }
 
 TEST(TargetChange, EveryFieldGoesUpAndDownOnline) {

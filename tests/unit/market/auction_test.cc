@@ -24,8 +24,7 @@ class AuctionTest : public testing::Test {
   }
 
   static ShardDemand make_demand(uint64_t capacity_bytes, uint64_t iops, uint32_t copies, Duration p99 = 1s) {
-    // The grant of an only copy would have twice `iops`.
-    return {.grant = make_replica_grant(PoolId{1}, 0, make_target(capacity_bytes, iops, p99, std::max(copies, 2U), 100),
+    return {.grant = make_replica_grant(PoolId{1}, 0, make_target(capacity_bytes, iops, p99, copies, 100),
                                         capacity_bytes, 1),
             .replica_count = copies};
   }

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "market/demand.h"
 #include "simulation/runtime/device.h"
 #include "simulation/runtime/memory_metadata_store.h"
 #include "simulation/runtime/status_matchers.h"
@@ -75,16 +74,6 @@ class LedgerTest : public testing::Test {
   std::optional<Ledger> ledger;
   TaskScope tasks;
 };
-
-TEST(ReplicaGrant, CoversTheSecondWriteOfAnOnlyCopy) {
-  proto::PoolTarget target;
-  target.set_iops(100);
-  target.set_write_percent(50);
-  target.set_copies(1);
-  const proto::Grant grant = make_replica_grant(PoolId{1}, 0, target, kMiB, 1);
-  EXPECT_EQ(grant.iops(), 150);
-  EXPECT_EQ(grant.write_iops(), 100);
-}
 
 TEST_F(LedgerTest, AdmitsOnlyWhatFitsAndNamesTheResource) {
   EXPECT_THAT(get_rejections(make_award(

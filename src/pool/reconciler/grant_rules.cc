@@ -90,8 +90,10 @@ AmountGoals adjust_goals(const ShardEditor& editor, const proto::GrantRecord& re
   const proto::GrantRecord* receiver = find_read_share_receiver(editor);
   const int32_t next_count =
       share_count + (receiver != nullptr && get_grant_id(*receiver) == get_grant_id(record) ? 1 : 0);
-  return {add_read_shares(goals.required, share_count), add_read_shares(goals.requested, next_count),
-          add_read_shares(goals.limit, next_count)};
+  // A limit with more write IOPS has smaller read shares.
+  const GrantAmounts requested = add_read_shares(goals.requested, next_count);
+  return {add_read_shares(goals.required, share_count), requested,
+          get_higher_amounts(requested, add_read_shares(goals.limit, next_count))};
 }
 
 // Shrinks first, because a ledger rejects a resize as a whole if one dimension does not fit.

@@ -333,5 +333,30 @@ TEST_F(Reconciler, MovedBytesIncludeThoseOfAReplacedDestination) {
   EXPECT_EQ(state_.get_snapshot().counters().moved_bytes(), 1100);
 }
 
+TEST_F(Reconciler, RetainedWriteIopsDoNotShrinkAReadShare) {
+  proto::PoolCommand command;
+  proto::PoolHeader& header = *command.mutable_header() = state_.get_header();
+  header.mutable_target()->set_capacity_bytes(kTiB);
+  header.mutable_target()->set_iops(600);
+  header.mutable_target()->set_write_percent(50);
+  *header.mutable_previous_target() = header.target();
+  header.mutable_previous_target()->set_iops(300);
+  header.mutable_previous_target()->set_write_percent(100);
+  (*command.mutable_plan() = state_.get_plan()).set_traffic_fractions(0, 0.9);
+  apply_command(command);
+
+  command.Clear();
+  const GrantAmounts required = get_amounts(state_.make_required_grant(0));
+  for (proto::GrantRecord& record : *(*command.add_shards() = state_.get_shards()[0]).mutable_grants()) {
+    proto::Grant& grant = *record.mutable_grant();
+    if (grant.is_standby()) continue;
+    grant.set_read_share_count(static_cast<int32_t>(grant.grant_id()) - 2);
+    grant = replace_amounts(grant, add_read_shares(required, grant.read_share_count()));
+    *get_report(grant.grant_id()).mutable_grant() = grant;
+  }
+  apply_command(command);
+  EXPECT_FALSE(run_pass().ledger_steps.contains(ServerId{3}));
+}
+
 }  // namespace
 }  // namespace fedpool::pool

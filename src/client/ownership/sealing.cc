@@ -14,12 +14,15 @@ namespace {
 using replication::CommitState;
 
 // Whether a majority has at least the version of `extent` in each of its blocks.
-bool has_majority(const ShardRoute& route, const FenceResult& fence, const Extent& extent) {
+bool has_majority(const ShardRoute& route, const FenceResult& fence, const CommitState& sealed, const Extent& extent) {
   MemberSet holders = fence.granted;
   for (const size_t index : MemberIndices(fence.granted)) {
     for (uint64_t block = extent.blocks.begin; block < extent.blocks.end && holders[index];) {
       const Extent stored = replication::find_extent(fence.tails[index], block);
-      holders[index] = stored.version >= extent.version;
+      // A member skips an aborted write, and may lack the version below it.
+      holders[index] = stored.version == extent.version ||
+                       (stored.version > extent.version &&
+                        !sealed.aborts_any_block({stored.version, stored.blocks.intersect(extent.blocks)}));
       block = stored.blocks.end;
     }
   }
@@ -70,17 +73,20 @@ void abort_minority_writes(CommitState& sealed, const Ownership& ownership, cons
 // Every member has reported its tail, so the other versions can stay valid.
 void seal_minority_versions(CommitState& sealed, const Ownership& ownership, const FenceResult& fence,
                             const SealPlan& plan, const std::vector<BlockRange>& ranges) {
+  CommitState with_aborts = sealed;
+  abort_minority_writes(with_aborts, ownership, fence, plan);
   std::set<Version> versions;
   for (const ExtentList& tail : fence.tails) {
     for (const Extent& extent : tail) {
       const auto range = std::ranges::upper_bound(ranges, extent.blocks.begin, {}, &BlockRange::end);
       if (range != ranges.end() && range->overlaps(extent.blocks) && !sealed.is_settled(extent.version) &&
-          !ownership.get_state().is_committed(extent.version) && !has_majority(ownership.get_route(), fence, extent)) {
+          !ownership.get_state().is_committed(extent.version) &&
+          !has_majority(ownership.get_route(), fence, with_aborts, extent)) {
         versions.insert(extent.version);
       }
     }
   }
-  if (!versions.empty()) abort_minority_writes(sealed, ownership, fence, plan);
+  if (!versions.empty()) sealed = std::move(with_aborts);
   for (const Version version : versions) sealed.add_seal({{version.epoch, version.sequence - 1}, version});
 }
 

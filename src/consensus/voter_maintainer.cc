@@ -199,7 +199,8 @@ ServerList VoterMaintainer::list_retained_voters(TimePoint now, ServerList& fail
 void VoterMaintainer::retain_draining_voters(ServerList& voters) const {
   for (const proto::ServerRef& voter : node_.get_log().get_config().voters()) {
     const health::PeerState* state = peers_.find_state(get_server_id(voter));
-    if (voters.size() < kMinFaultTolerantVoterCount && state != nullptr && state->is_draining && !state->is_removed &&
+    if (voters.size() < kMinFaultTolerantVoterCount && state != nullptr &&
+        (state->is_draining || evicted_ids_.contains(get_server_id(voter))) && !state->is_removed &&
         !state->is_replaced && !contains_server(voters, get_server_id(voter))) {
       voters.push_back(voter);
     }

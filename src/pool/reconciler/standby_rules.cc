@@ -55,10 +55,12 @@ bool needs_standby(const ShardEditor& editor, const RecordList& selected, const 
 // Whether `standby` has to leave even though the shard is short of standbys.
 bool must_leave(const ShardEditor& editor, const proto::GrantRecord& standby, const RecordList& selected) {
   const MemberView& member = editor.get_observations().get_member(standby);
+  // With an even number of copies, a standby has the deciding vote.
+  const bool is_evicted =
+      editor.find_evacuation(standby) == proto::MOVE_CAUSE_METADATA && editor.get_config().copies() % 2 == 1;
   return member.is_gone() || !standby.grant().is_standby() ||
          list_standbys(editor.get_shard()).size() == kMaxStandbyCount || has_rack(selected, standby.server()) ||
-         ((member.is_draining || editor.find_evacuation(standby) == proto::MOVE_CAUSE_METADATA ||
-           has_server(list_final_replicas(editor.get_shard()), standby.server())) &&
+         ((member.is_draining || is_evicted || has_server(list_final_replicas(editor.get_shard()), standby.server())) &&
           editor.get_progress().standby_auctions.failure_count > 0);
 }
 

@@ -7,6 +7,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A cancelled HTTP change has no audit line](bug-abandoned-http-change-not-audited.md)
 - [Cancelled HTTP changes use up the connection limit](bug-abandoned-http-changes-block-api.md)
 - [An abandoned trim stopped its shard for 32 s](bug-abandoned-trim-blocks-shard.md)
+- [An aborted write counted toward the majority of a lower version](bug-aborted-write-counts-toward-majority.md)
 - [Repeated attachments starved a TLS client's writes](bug-attachments-starve-tls-write.md)
 - [The audit log omits refusals and gateway credentials](bug-audit-log-omissions.md)
 - [The audit log omits requests that get 413 or 431](bug-audit-log-omits-oversized-request.md)
@@ -40,6 +41,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [The delete guard forgets a gateway that serves behind a partition](bug-delete-guard-misses-partitioned-gateway.md)
 - [The key of a deleted pool opened a later pool of its name](bug-deleted-pool-key-opens-new-pool.md)
 - [A member keeps a deleted pool's grant after a loss of the directory](bug-deleted-pool-leaks-after-directory-loss.md)
+- [A deleted pool was listed after a loss of the directory](bug-deleted-pool-listed-after-directory-loss.md)
 - [A deleted pool returns with a long-absent server](bug-deleted-pool-returns.md)
 - [A deleted pool is created again after a loss of the directory](bug-deleted-pool-revives-after-directory-loss.md)
 - [A gateway drops the present pool for a deleted one](bug-deleted-pool-serves-attachment.md)
@@ -52,6 +54,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A drain during a rack outage ended a group's quorum](bug-drain-in-rack-outage-loses-quorum.md)
 - [A drain moves replicas to servers in maintenance](bug-drain-moves-data-into-maintenance.md)
 - [Late mounts ended a group's quorum](bug-empty-mounts-end-voter-quorum.md)
+- [Empty standbys filled the block index](bug-empty-standbys-fill-index.md)
 - [A pool was created with a single voter](bug-empty-view-creates-sole-voter.md)
 - [An expired maintenance window returns](bug-expired-maintenance-returns-after-restart.md)
 - [A failed growth of a local fleet is saved](bug-failed-cluster-up-keeps-flags.md)
@@ -75,6 +78,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A revocation misses a credential that only silent servers know](bug-gateway-revoke-misses-newer-credential.md)
 - [A subtable of [gateway] is ignored](bug-gateway-subtable-ignored.md)
 - [Two gateways deposed each other without end](bug-gateways-livelock-in-settlement.md)
+- [A grant shrank and grew again without end](bug-grant-shrinks-and-grows-forever.md)
 - [A flood of handshakes kept clients from attaching](bug-handshake-flood-blocks-attachments.md)
 - [A gateway stops attaching after its first servers are retired](bug-handshake-thread-after-turnover.md)
 - [Headroom counts drained servers](bug-headroom-counts-unusable-capacity.md)
@@ -95,6 +99,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [`cluster init` counts a silent server twice](bug-init-counts-silent-server-twice.md)
 - [`cluster init` refuses a healthy fleet whose join lists use host names and differ by rack](bug-init-refuses-per-rack-join-names.md)
 - [Intermittent read errors made a drain replace intact blocks with lost block markers](bug-intermittent-reads-lose-drained-data.md)
+- [An interrupted extension shortened a maintenance window on servers of 0.4.0](bug-interrupted-extension-shortens-maintenance.md)
 - [A killed TLS client's write took effect after later reads](bug-killed-tls-client-late-write.md)
 - [The writes of a killed TLS client went on and replaced acknowledged ones](bug-killed-tls-client-stale-write.md)
 - [The 10 s after NBD_CMD_DISC restarted when a waiting connection began](bug-late-write-after-disconnect.md)
@@ -123,7 +128,9 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A manager of version 0.3.0 deletes an attached volume](bug-old-manager-deletes-attached-volume.md)
 - [A manager of version 0.3.0 released the last intact copy of a block](bug-old-manager-discards-last-intact-copy.md)
 - [A backup of a confirmed voter forked its group](bug-old-voter-forks-group.md)
+- [A pool with one copy misses the IOPS that it was granted (open)](bug-one-copy-pool-misses-iops.md)
 - [An outdated directory entry made a rebuild report a loss](bug-outdated-directory-reports-loss.md)
+- [The overcommit check excused a restart with less index memory](bug-overcommit-check-exemptions.md)
 - [An overlapping start hid an old disk](bug-overlapping-start-hides-old-disk.md)
 - [After a partition, a gateway stored its queued writes over acknowledged ones](bug-partitioned-gateway-stale-write.md)
 - [Two `cluster init` commands create two clusters after a partition during the start](bug-partitioned-inits-create-two-clusters.md)
@@ -151,6 +158,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Writes to a stalled disk delayed reads](bug-reads-wait-behind-stalled-writes.md)
 - [A reboot without a manager ended the reads of a gateway of 0.3.0](bug-reboot-blocks-old-gateway-reads.md)
 - [A rebooted member never resumed while requests succeeded without it](bug-rebooted-member-never-resumes.md)
+- [Rebooted replicas do not resume during a move (open)](bug-rebooted-replicas-wait-in-move.md)
 - [Two of four replicas were not repaired after a reboot](bug-rebooted-standby-blocks-repair.md)
 - [A rebuild loses confirmed changes](bug-rebuild-loses-confirmed-changes.md)
 - [A rebuilt group places a lost shard anew](bug-rebuild-places-lost-shard-anew.md)
@@ -172,11 +180,13 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Writes to servers that were removed while they ran are lost](bug-removed-server-still-serves.md)
 - [A renamed rack leaves a server that is down for ever](bug-renamed-rack-reports-down-server.md)
 - [IOPS that were raised in a full cluster were never met](bug-replan-strands-raised-iops.md)
+- [After a restart, one lost block stopped the salvage of others](bug-restart-forgets-recoverable-blocks.md)
 - [A server cannot restart once the names of its join hosts are deleted](bug-restart-needs-retired-join-names.md)
 - [Retained IOPS blocked a capacity raise that fitted](bug-retained-iops-block-raised-capacity.md)
 - [Retained versions of committed writes stalled a repair](bug-retained-versions-stall-repair.md)
 - [One change of a target is applied twice](bug-retried-pool-set-applies-twice.md)
 - [A group kept five voters for 30 s after a rack had returned](bug-returned-rack-lacks-voters.md)
+- [A returning server had no space for its seals, and never caught up](bug-returning-server-lacks-seal-space.md)
 - [A revocation was ignored after a long partition](bug-revocation-ignored-after-partition.md)
 - [`gateway revoke` keeps failing after the last gateway of 0.3.0 has stopped](bug-revoke-fails-after-old-gateway-stops.md)
 - [`gateway revoke` misses an idle gateway of 0.3.0 (open)](bug-revoke-misses-idle-old-gateway.md)
@@ -191,6 +201,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A rotation ignores a rack that only the caller cannot reach](bug-rotation-skips-unreachable-racks.md)
 - [A rotation strands a gateway thread on the old secret](bug-rotation-strands-gateway-thread.md)
 - [A paused server never adopts a rotated secret](bug-rotation-strands-paused-server.md)
+- [Writes failed on a saturated link with every server up](bug-saturated-link-fails-writes.md)
 - [Scenarios and benchmarks were relaxed after failures](bug-scenario-limits-relaxed.md)
 - [Seals took the metadata space of repairs and of other pools](bug-seals-block-repair.md)
 - [Reads with one server down filled the metadata maps with seals](bug-seals-fill-metadata.md)
@@ -209,8 +220,10 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [SLO evidence omits failed managers, long outages and stopped gateways](bug-slo-evidence-gaps.md)
 - [`pool slo` ignored requests that their client abandoned](bug-slo-ignores-abandoned-requests.md)
 - [`pool slo` ignored failed block status requests](bug-slo-ignores-failed-block-status.md)
+- [`pool slo` counted misses after a stopped gateway's volume was served again](bug-slo-misses-after-gateway-restart.md)
 - [A bad sector with slow errors blocked a drain](bug-slow-bad-sector-blocks-drain.md)
-- [A small server that joins stops volume creation in unrelated pools (open)](bug-small-server-blocks-volumes.md)
+- [More than one object per 64 KiB fills the block index (open)](bug-small-objects-fill-index.md)
+- [A small server that joins stopped volume creation in unrelated pools](bug-small-server-blocks-volumes.md)
 - [A wide pool with many grown volumes could not replace a voter](bug-snapshot-too-large-for-new-voter.md)
 - [A voter that knows no other server leads alone after 2 s](bug-sole-voter-forks-after-search.md)
 - [A group with one voter loses commits with an old disk](bug-sole-voter-loses-commits.md)
@@ -249,6 +262,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Two unreadable superblocks stopped a move for good](bug-unreadable-superblocks-stop-move.md)
 - [An upgrade refused intact disks of 0.3.0](bug-upgrade-refuses-full-disk.md)
 - [An upgraded survivor never served under a manager of 0.3.0](bug-upgraded-survivor-never-recovers.md)
+- [`volume create` dropped a standby and a voter without a replacement](bug-volume-creation-drops-standby-vote.md)
 - [Volumes within a pool's capacity exceed a shard's grant](bug-volume-exceeds-shard-grant.md)
 - [A volume identifier is reused after a rebuild](bug-volume-id-reused-after-rebuild.md)
 - [`volume show` omits an idle gateway](bug-volume-show-omits-idle-gateway.md)

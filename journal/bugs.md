@@ -222,6 +222,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [`pool slo` ignored failed block status requests](bug-slo-ignores-failed-block-status.md)
 - [`pool slo` counted misses after a stopped gateway's volume was served again](bug-slo-misses-after-gateway-restart.md)
 - [A bad sector with slow errors blocked a drain](bug-slow-bad-sector-blocks-drain.md)
+- [Writes fail on a slow link to a replica without a standby (open)](bug-slow-link-amplifies-writes.md)
 - [More than one object per 64 KiB fills the block index (open)](bug-small-objects-fill-index.md)
 - [A small server that joins stopped volume creation in unrelated pools](bug-small-server-blocks-volumes.md)
 - [A wide pool with many grown volumes could not replace a voter](bug-snapshot-too-large-for-new-voter.md)

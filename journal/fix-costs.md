@@ -33,3 +33,6 @@ The same comparison at 9d3a593, which [retains overwritten versions](bug-failed-
 | Sequential reads, MiB/s | 4,212 (3,576-4,554) | 3,898 (3,539-3,935) | -7% |
 
 All ranges overlap. The jobs use three copies, so they lack the [second write of a sole replica](bug-damaged-last-commit-rolls-back.md).
+
+Three more runs each at c4b7725 gave -9% for random writes, +1% for random reads, -2% in IOPS at depth 1, -5% for sequential writes
+and -14% for sequential reads.

@@ -1,5 +1,7 @@
 // Volumes whose sizes are no multiples of a stripe, up to the capacity of their pool.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -62,6 +64,11 @@ TEST_F(FragmentedPool, RefusesOnlyAResizeThatExceedsAGrantOnSoldOutServers) {
   EXPECT_THAT(resize_volume(2 * kVolumeBytes), has_error(absl::StatusCode::kResourceExhausted, "sold out"));
   EXPECT_OK(resize_volume(2 * kVolumeBytes - kMiB));
   EXPECT_TRUE(is_healthy());
+}
+
+TEST_F(FragmentedPool, KnownIssueSoldOutServersRefuseAResizeWithinTheCapacity) {
+  sell_free_capacity();
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(resize_volume(2 * kVolumeBytes)), "sold out");
 }
 
 }  // namespace

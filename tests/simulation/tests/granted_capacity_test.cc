@@ -1,5 +1,7 @@
 // A pool can use what it was granted, whatever other pools and its own unmet targets do.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -73,6 +75,38 @@ void sell_all_capacity(LoadedCluster& cluster) {
     while (cluster.run_task(cluster.get_admin().create_pool(fmt::format("f{}", pool_count), filler.to_target())).ok())
       ++pool_count;
   }
+}
+
+void sell_all_iops(LoadedCluster& cluster) {
+  int pool_count = 0;
+  for (uint64_t iops = 65536; iops >= 16; iops /= 2) {
+    const PoolOptions filler{.capacity_bytes = 4 * kMiB, .iops = iops, .p99 = 500ms};
+    while (cluster.run_task(cluster.get_admin().create_pool(fmt::format("i{}", pool_count), filler.to_target())).ok())
+      ++pool_count;
+  }
+}
+
+// Raises the capacity of a pool once all IOPS are sold, and creates a volume in the added capacity.
+Status raise_capacity_without_free_iops(size_t servers_per_rack, uint64_t old_bytes, uint64_t new_bytes) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = servers_per_rack, .hardware = {.device_bytes = kGiB}});
+  PoolOptions options{.capacity_bytes = old_bytes, .iops = 500, .p99 = 500ms, .volume_bytes = 4 * kMiB};
+  const PoolId pool_id = cluster.create_pool(options);
+  sell_all_iops(cluster);
+  options.capacity_bytes = new_bytes;
+  FEDPOOL_RETURN_IF_ERROR(set_target(cluster, options));
+  cluster.advance_time(1min);
+  if (!cluster.is_pool_converged(pool_id)) return absl::ResourceExhaustedError("the pool stays degraded");
+  return cluster.run_task(cluster.get_admin().create_volume("db", "large", new_bytes - old_bytes)).status();
+}
+
+TEST(RaisedCapacity, IsMetIfAllIopsAreSold) {
+  EXPECT_OK(raise_capacity_without_free_iops(1, 128 * kMiB, 500 * kMiB));
+  EXPECT_OK(raise_capacity_without_free_iops(2, 128 * kMiB, 500 * kMiB));
+}
+
+TEST(KnownIssue, CapacityOfOtherServersNeedsFreeIops) {
+  const Status status = raise_capacity_without_free_iops(2, 8 * kMiB, 1200 * kMiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "stays degraded");
 }
 
 TEST(RaisedIops, StayGrantedIfAHigherCapacityDoesNotFit) {
@@ -201,6 +235,24 @@ TEST_F(StandbyData, InBorrowedSpaceIsReportedWhenWritesFail) {
   fill_volume(cluster_, "db").IgnoreError();  // The standbys may become full.
   ASSERT_FALSE(fill_volume(cluster_, "other").ok());
   EXPECT_TRUE(wait_for_state(cluster_, other_id, proto::POOL_STATE_DEGRADED, "writes may fail", 5s));
+}
+
+TEST_F(StandbyData, KnownIssueBorrowedSpaceFailsTheWritesOfAnotherPool) {
+  create_largest_pool();
+  fill_volume(cluster_, "db").IgnoreError();
+  const Status status = fill_volume(cluster_, "other");
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "RESOURCE_EXHAUSTED");
+}
+
+// The rack has no space for the third copies, so this cannot be fixed. See journal/bug-full-standbys-block-writes.md.
+TEST(KnownIssue, FullStandbysBlockWrites) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .hardware = {.device_bytes = 64 * kMiB}});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 80 * kMiB, .iops = 5000, .p99 = 500ms});
+  cluster.get_servers().back().crash();
+  const Status status = fill_volume(cluster, "db");
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "");
+  EXPECT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_DEGRADED);
+  EXPECT_OK(cluster.read_block(pool_id, 0));
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 // Clusters whose volumes, pools or seals need more than the metadata maps hold.
 
+#include <gtest/gtest-spi.h>
+
 #include "consensus/raft.pb.h"
 #include "pool/state.pb.h"
 #include "simulation/tests/pool_test_support.h"
@@ -227,6 +229,20 @@ TEST(MetadataSpace, DISABLED_WidestPoolReplacesAVoter) {
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = 5700 * kGiB, .volume_bytes = 0});
   ASSERT_GE(cluster.get_pool_status(pool_id).shard_count(), 4000);
   expect_voter_replacement(cluster, pool_id, 1024, 4);
+}
+
+TEST(KnownIssue, ServerWithoutMetadataSpaceRejectsARepair) {
+  LoadedCluster cluster(kSmallCluster);
+  const PoolId pool_id = cluster.create_pool(kSmallPool);
+  for (SimulatedServer& server : cluster.get_servers()) {
+    store::Store& store = server.get_instance()->get_store();
+    fill_metadata(
+        cluster, store,
+        store.get_metadata_used_bytes() + store.get_metadata_free_bytes(store::MetadataUse::kRepair) + 4 * kKiB);
+  }
+  cluster.get_plain_member(pool_id).crash();
+  cluster.advance_time(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1s)), "metadata");
 }
 
 }  // namespace

@@ -1,9 +1,16 @@
 // A new pool gets resources that the placement of other pools has stranded.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
 namespace {
+
+void configure_server(size_t index, server::ServerOptions& /*options*/, ServerHardware& hardware) {
+  hardware.device_bytes = (index < 3 ? 512 : 128) * kMiB;
+  hardware.profile.iops = index < 3 ? 1000 : 2000;
+}
 
 // Three large servers have sold their IOPS before three small, fast ones arrive.
 class StrandedFleet : public testing::Test {
@@ -19,12 +26,7 @@ class StrandedFleet : public testing::Test {
 
   uint64_t count_moves() { return cluster_.get_counters(dense_id_).started_move_count(); }
 
-  LoadedCluster cluster_{{.rack_count = 3,
-                          .servers_per_rack = 1,
-                          .configure_server = [](size_t index, server::ServerOptions&, ServerHardware& hardware) {
-                            hardware.device_bytes = (index < 3 ? 512 : 128) * kMiB;
-                            hardware.profile.iops = index < 3 ? 1000 : 2000;
-                          }}};
+  LoadedCluster cluster_{{.rack_count = 3, .servers_per_rack = 1, .configure_server = configure_server}};
   PoolId dense_id_ = cluster_.create_loaded_pool({.capacity_bytes = 64 * kMiB, .iops = 1350, .p99 = 1s});
   PoolOptions sparse_{.name = "archive", .capacity_bytes = 400 * kMiB, .iops = 600, .p99 = 1s};
 };
@@ -42,6 +44,21 @@ TEST_F(StrandedFleet, DryRunAndTargetThatCannotFitMoveNothing) {
   EXPECT_THAT(request_pool(sparse_), has_error(absl::StatusCode::kResourceExhausted, "do not fit"));
   cluster_.advance_time(1s);
   EXPECT_EQ(count_moves(), 0);
+}
+
+// Creates the pools in the given order on three large, slow servers and three small, fast ones.
+Status create_pools(const std::vector<PoolOptions>& pools) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .configure_server = configure_server});
+  for (const PoolOptions& pool : pools)
+    FEDPOOL_RETURN_IF_ERROR(cluster.run_task(cluster.get_admin().create_pool(pool.name, pool.to_target())).status());
+  return absl::OkStatus();
+}
+
+TEST(KnownIssue, OrderOfCreationDecidesWhetherPoolsFit) {
+  const PoolOptions dense{.name = "dense", .capacity_bytes = 60 * kMiB, .iops = 2500, .p99 = 1s};
+  const PoolOptions sparse{.name = "sparse", .capacity_bytes = 480 * kMiB, .iops = 1600, .p99 = 1s};
+  ASSERT_OK(create_pools({dense, sparse}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(create_pools({sparse, dense})), "do not fit");
 }
 
 }  // namespace

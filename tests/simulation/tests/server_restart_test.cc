@@ -1,3 +1,4 @@
+#include "pool/member.pb.h"
 #include "runtime/parallel.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -30,6 +31,36 @@ TEST(ServerRestart, NewManagerKeepsTheGracePeriodOfACleanStop) {
     server->crash();
   }
   cluster.advance_time(7500ms);
+  EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0);
+}
+
+TEST(ServerRestart, PendingReportDoesNotDelayTheAnnouncement) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 3});
+  const PoolId pool_id = cluster.create_pool();
+  cluster.advance_time(5s);
+  SimulatedServer& member = cluster.get_plain_member(pool_id);
+  cluster.get_network().isolate({&cluster.find_manager(pool_id)->get_process()});
+  ASSERT_OK(member.get_instance()->confirm_disk());  // Schedules a report.
+  cluster.advance_time(50ms);
+  cluster.run_task(member.get_instance()->prepare_shutdown());
+  member.crash();
+  cluster.advance_time(2s);
+  cluster.get_network().heal_all();
+  cluster.advance_time(10s);
+  EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0);
+}
+
+// The member's last report may have gone to the previous manager.
+TEST(ServerRestart, AnnouncementAfterTheElectionKeepsTheGracePeriod) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 3});
+  const PoolId pool_id = cluster.create_loaded_pool();
+  SimulatedServer& member = cluster.get_plain_member(pool_id);
+  proto::AnnounceStopRequest request;
+  request.set_server_id(member.get_instance()->get_ref().server_id());
+  const Address manager_address = cluster.find_manager(pool_id)->get_instance()->get_ref().address();
+  ASSERT_OK(cluster.run_task(cluster.get_admin_endpoint().call(manager_address, request)));
+  member.crash();
+  cluster.advance_time(12s);
   EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0);
 }
 

@@ -1,5 +1,7 @@
 // SLO evidence across the failures of those who collect it.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -70,6 +72,25 @@ TEST_F(SloGap, IdleGatewayThatStopsMissesNoWindow) {
   cluster_.advance_time(5s);
   gateway_.crash();
   EXPECT_EQ(wait_for_totals().missed_count(), 0);
+}
+
+TEST_F(SloGap, KnownIssueStoppedGatewayCountsForOnlyThirtySeconds) {
+  read_every_second(20);
+  ASSERT_OK(cluster_.read_block(pool_id_, 0));
+  gateway_.crash();
+  cluster_.advance_time(100s);
+  gateway_.start();
+  attach_volume();
+  const uint64_t missed_count = wait_for_totals().missed_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(missed_count, 10), "missed_count");
+}
+
+TEST_F(SloGap, KnownIssueReportsAreLostWithTheGatewayAndTheManager) {
+  read_every_second(21);
+  gateway_.crash();
+  restart_server(*cluster_.find_manager(pool_id_));
+  const uint64_t read_count = wait_for_totals().read_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(read_count, 20), "read_count");
 }
 
 }  // namespace

@@ -343,11 +343,14 @@ class Planner {
 
   void record_shortage_cause(size_t missing_count) {
     std::map<Rejection, size_t> server_counts;
+    bool needs_faster_servers = true;
     for (const Bidder& bidder : bidders_) {
-      if (may_hold_replica(bidder)) ++server_counts[bidder.rejection];
+      if (!may_hold_replica(bidder)) continue;
+      ++server_counts[bidder.rejection];
+      needs_faster_servers &= shard_->grant.iops() > get_iops_limit(bidder.bid);
     }
     if (server_counts.empty()) return shortfall_.set_rack_shortage(replicas_.size() + missing_count, replicas_.size());
-    shortfall_.set_rejections(server_counts);
+    shortfall_.set_rejections(server_counts, needs_faster_servers);
   }
 
   const PlacementRequest& request_;

@@ -21,9 +21,10 @@ void Shortfall::set_rack_shortage(size_t copy_count, size_t rack_count) {
       copy_count, rack_count);
 }
 
-void Shortfall::set_rejections(const std::map<Rejection, size_t>& server_counts) {
+void Shortfall::set_rejections(const std::map<Rejection, size_t>& server_counts, bool needs_faster_servers) {
   std::vector<std::string> causes;
-  std::string remedy = "add servers";
+  std::string remedy =
+      needs_faster_servers ? "one replica needs more IOPS than any of them has, so add faster servers" : "add servers";
   for (const auto& [rejection, count] : server_counts) {
     causes.push_back(fmt::format("{} {} {}", count, count == 1 ? "is" : "are", describe_rejection(rejection)));
     if (rejection == Rejection::kCapacity) remedy += " or lower --capacity";

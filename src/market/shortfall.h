@@ -15,7 +15,7 @@ class Shortfall {
   [[nodiscard]] bool has_cause() const { return !cause_.empty(); }
   void set_rack_shortage(size_t copy_count, size_t rack_count);
   // `server_counts` has the servers in permitted racks, by the reason for which they cannot admit the replica.
-  void set_rejections(const std::map<Rejection, size_t>& server_counts);
+  void set_rejections(const std::map<Rejection, size_t>& server_counts, bool needs_faster_servers);
 
   // Returns Placement::shortfall.
   [[nodiscard]] std::string format_message() const;

@@ -18,6 +18,7 @@ namespace {
 using CreationResult = Result<proto::CreatePoolRequest::Response>;
 
 constexpr Duration kCreationTimeout = 28s;
+constexpr int kMaxPlanCount = 3;
 constexpr uint64_t kMinKnownServerPercent = 99;
 constexpr size_t kDelegateSampleSize = 64;  // More than gossip holds of one among many racks.
 
@@ -130,7 +131,8 @@ ResponseTask<proto::CreatePoolRequest> create_pool(const ServerContext& server, 
   }
 }
 
-ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, proto::StartPoolRequest start) {
+ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, proto::StartPoolRequest start,
+                                                 int attempt_count) {
   const proto::CreatePoolRequest& request = start.request();
   FEDPOOL_CO_RETURN_IF_ERROR(validate_target(request.target()));
   ReplicatedState state = make_initial_state(server, request);
@@ -164,6 +166,10 @@ ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, pr
       {.is_provisional = request.target().copies() > 1}));
   CreationResult result =
       co_await wait_for_creation(server, state.get_pool_id(), {server.get_local_server()}, request.request_id());
+  // Bids reserve nothing. If other pools have taken the planned room, only a new plan can move replicas for more.
+  if (absl::IsResourceExhausted(result.status()) && attempt_count < kMaxPlanCount) {
+    co_return co_await start_pool(server, start, attempt_count + 1);
+  }
   FEDPOOL_CO_RETURN_IF_ERROR(result.status());
   *response.mutable_response() = *std::move(result);
   co_return response;

@@ -10,6 +10,7 @@ ResponseTask<proto::CreatePoolRequest> create_pool(const ServerContext& server, 
 
 // Plans the placement, creates the pool's group on this server with that plan as its intents, and waits for the
 // outcome.
-ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, proto::StartPoolRequest start);
+ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, proto::StartPoolRequest start,
+                                                 int attempt_count = 1);
 
 }  // namespace fedpool::pool

@@ -255,5 +255,19 @@ TEST(KnownIssue, FullStandbysBlockWrites) {
   EXPECT_OK(cluster.read_block(pool_id, 0));
 }
 
+TEST(RaisedIops, OfAFullShardAreReportedToNeedFasterServers) {
+  LoadedCluster cluster({.rack_count = 3,
+                         .servers_per_rack = 3,
+                         .configure_server = [](size_t, server::ServerOptions&, ServerHardware& hardware) {
+                           hardware.device_bytes = kGiB;
+                           hardware.profile.iops = 5000;
+                         }});
+  PoolOptions options{.capacity_bytes = 16 * kMiB, .iops = 100, .p99 = 500ms};
+  const PoolId pool_id = cluster.create_pool(options);
+  options.iops = 10'000;
+  ASSERT_OK(set_target(cluster, options));
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "add faster servers or lower --iops", 30s));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

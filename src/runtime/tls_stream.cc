@@ -13,6 +13,7 @@
 #include "runtime/batching_stream.h"
 #include "runtime/condition.h"
 #include "runtime/runtime.h"
+#include "runtime/tls_empty_record.h"
 #include "runtime/tls_identity.h"
 
 namespace fedpool {
@@ -21,9 +22,11 @@ namespace {
 constexpr size_t kMaxRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 // Reading from the transport pauses while this much input cannot be processed.
 constexpr size_t kMaxBufferedInputBytes = 128 * kKiB;
-// Padding lets a TLS 1.3 record of one byte provide this many probes. A TLS 1.2 record provides 22 or 30.
+// Padding lets a TLS 1.3 record of one byte provide this many probes.
 constexpr size_t kPaddedProbeRecordBytes = 8 * kKiB;
 constexpr size_t kUnpaddedProbeRecordCount = 2;
+// TLS 1.2 sends empty records instead, of 21 or 29 probes each. OpenSSL accepts this many in a row, and GnuTLS 200.
+constexpr size_t kEmptyRecordsPerByte = 32;
 
 std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
@@ -104,8 +107,14 @@ class TlsStream final : public Stream, private StreamHandler {
   // Each of `next_bytes` gets its own record, of which each probe sends one byte. The first record is sent whole,
   // because libnbd stops sending if its socket becomes readable between two replies and yields no plaintext.
   bool send_probe(ByteSpan next_bytes) override {
-    if (probe_.unsent_ciphertext.empty() && probe_.plaintext_bytes < next_bytes.size()) {
+    const bool has_next_byte = probe_.plaintext_bytes < next_bytes.size();
+    if (probe_.unsent_ciphertext.empty() && SSL_version(session_.get()) == TLS1_2_VERSION &&
+        probe_.plaintext_bytes >= kUnpaddedProbeRecordCount &&
+        (probe_.empty_record_count < kEmptyRecordsPerByte || !has_next_byte)) {
+      capture_empty_record();
+    } else if (probe_.unsent_ciphertext.empty() && has_next_byte) {
       const size_t index = probe_.plaintext_bytes++;
+      probe_.empty_record_count = 0;
       probe_.is_capturing = index > 0;
       SSL_set_block_padding(session_.get(), index < kUnpaddedProbeRecordCount ? 0 : kPaddedProbeRecordBytes);
       encrypt_record(next_bytes.subspan(index, 1));
@@ -140,7 +149,9 @@ class TlsStream final : public Stream, private StreamHandler {
   struct ProbeState {
     size_t plaintext_bytes = 0;
     std::string unsent_ciphertext;
-    bool is_capturing = false;  // OpenSSL's output goes to unsent_ciphertext.
+    bool is_capturing = false;      // OpenSSL's output goes to unsent_ciphertext.
+    size_t empty_record_count = 0;  // Since the last of plaintext_bytes.
+    uint64_t sequence_number = 0;   // Of the last TLS 1.2 record. After the handshake, OpenSSL writes one at a time.
   };
 
   static SSL_CTX* create_context() {
@@ -185,6 +196,7 @@ class TlsStream final : public Stream, private StreamHandler {
 
   static int write_ciphertext(BIO* bio, const char* data, size_t size, size_t* byte_count) {
     TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+    ++stream.probe_.sequence_number;
     if (stream.probe_.is_capturing) {
       stream.probe_.unsent_ciphertext.append(data, size);
     } else {
@@ -248,6 +260,7 @@ class TlsStream final : public Stream, private StreamHandler {
       if (error != SSL_ERROR_WANT_READ) co_return co_await fail_handshake(take_openssl_error());
       FEDPOOL_CO_RETURN_IF_ERROR(co_await read_handshake_record());
     }
+    probe_.sequence_number = 0;
     // A TLS 1.3 server may ignore the key and present a certificate, which proves nothing here.
     if (SSL_is_server(session_.get()) == 0 && SSL_session_reused(session_.get()) == 0) {
       co_return absl::UnauthenticatedError("TLS handshake failed: the server did not use the pre-shared key");
@@ -370,6 +383,19 @@ class TlsStream final : public Stream, private StreamHandler {
     if (SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0) {
       plaintext_output_.clear();
       handle_close(absl::UnavailableError("cannot encrypt a TLS record: " + take_openssl_error()));
+    }
+  }
+
+  void capture_empty_record() {
+    static constexpr std::array<uint8_t, 1> kPlaceholder{};
+    probe_.is_capturing = true;
+    encrypt_record(kPlaceholder);
+    probe_.is_capturing = false;
+    ++probe_.empty_record_count;
+    probe_.unsent_ciphertext =
+        make_empty_record(*session_, probe_.sequence_number, kPlaceholder, probe_.unsent_ciphertext).value_or("");
+    if (probe_.unsent_ciphertext.empty()) {
+      handle_close(absl::UnavailableError("cannot encrypt an empty TLS record: " + take_openssl_error()));
     }
   }
 

@@ -11,21 +11,18 @@ import random
 import socket
 import subprocess
 
-from clients_support import IS_CONTROL, connect_unix, exit_with_result, issue_credential, start_gateway
+from clients_support import (
+    IS_CONTROL,
+    connect_unix,
+    exit_with_result,
+    issue_credential,
+    limit_request_rate,
+    start_gateway,
+)
 from loopback_fleet import MIB, Fleet, log_message, send_requests
 
 ROUND_COUNT = 5
 QUEUE_DEPTH = 16
-
-
-def limit_request_rate(port):
-    for command in (
-        "ip link set lo mtu 1500",
-        "tc qdisc add dev lo root handle 1: htb",
-        "tc class add dev lo parent 1: classid 1:1 htb rate 50mbit quantum 65536",
-        f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1",
-    ):
-        subprocess.run(command.split(), check=True)
 
 
 def run_test():

@@ -3,6 +3,7 @@
 import os
 import socket
 import struct
+import subprocess
 import sys
 import traceback
 
@@ -33,6 +34,16 @@ def issue_credential(fleet, pool):
     with open(key_path, "a") as key_file:
         key_file.write(fleet.run_command("credential", "issue", f"{pool}/host", check=True).stdout)
     return key_path
+
+
+def limit_request_rate(port):
+    for command in (
+        "ip link set lo mtu 1500",
+        "tc qdisc add dev lo root handle 1: htb",
+        "tc class add dev lo parent 1: classid 1:1 htb rate 50mbit quantum 65536",
+        f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1",
+    ):
+        subprocess.run(command.split(), check=True)
 
 
 def connect_tls(port, export_name, key_path, host="127.0.0.1"):

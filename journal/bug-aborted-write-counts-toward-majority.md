@@ -7,5 +7,5 @@
   writes](bug-failed-write-hides-block.md), that member can fall below it again.
 - **Fix:** a higher version that is aborted counts as no copy.
 - **Tests:** `tests/reproductions/aborted_write_counts_toward_majority.py`.
-- **Open:** one of those reads now fails, as it did before members retained versions
-  (`tests/reproductions/full_replicas_hide_deferred_block.py`). The set-up of both scripts fails in about a third of the runs.
+- **Follow-up:** one of those reads [then failed](bug-full-replicas-hide-deferred-block.md).
+- **Open:** The set-up of both scripts fails in about a third of the runs.

@@ -17,4 +17,5 @@
 - **Open:** that answer. It matters only if each server with a newer log is stopped, has a namesake and is no voter in the
   candidate's config. A namesake also still counts as proof that a confirmed voter or a shard member at a new address is no
   clone. None of these has been reproduced.
-- **Tests:** `ThreeServers.NamesakeAtANewAddressReplacesAVoterOnlyAfterItsRemoval`, `tests/reproductions/namesake_forks_group.py`.
+- **Tests:** `ThreeServers.NamesakeAtANewAddressReplacesAVoterOnlyAfterItsRemoval`,
+  `ThreeServers.ConfirmedVotersAtNewAddressesDoNotWaitForAReplacedDisk`, `tests/reproductions/namesake_forks_group.py`.

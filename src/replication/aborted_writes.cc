@@ -74,12 +74,15 @@ void AbortedWrites::limit_extent_count(size_t max_count) {
 
 void merge_aborted_writes(std::vector<AbortedWrites>& list) {
   std::ranges::sort(list, {}, &AbortedWrites::versions);
+  ptrdiff_t ended_count = 0;  // These first elements end below all further ones.
   for (AbortedWrites& writes : std::exchange(list, {})) {
-    const auto earlier = std::find_if(list.rbegin(), list.rend(), [&](const AbortedWrites& other) {
+    while (ended_count < std::ssize(list) && list[ended_count].versions.through < writes.versions.after) ++ended_count;
+    const auto search_end = list.rend() - ended_count;
+    const auto earlier = std::find_if(list.rbegin(), search_end, [&](const AbortedWrites& other) {
       return writes.versions.after <= other.versions.through &&
              (writes.reported.empty() || writes.reported == other.reported);
     });
-    if (earlier == list.rend()) {
+    if (earlier == search_end) {
       list.push_back(std::move(writes));
     } else {
       earlier->has_deferred_blocks |= writes.has_deferred_blocks;

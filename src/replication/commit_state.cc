@@ -46,6 +46,16 @@ bool CommitState::may_be_deferred(Version version) const {
   });
 }
 
+bool CommitState::is_awaiting_read(VersionedRange write) const {
+  // Each rewrite that fails adds an element, so half of the list remains for find_bypassed_writes().
+  return aborted_writes_.size() < kMaxAbortedWritesCount / 2 && may_be_deferred(write.version) &&
+         !aborts_any_block(write);
+}
+
+size_t CommitState::count_seal_records() const {
+  return seals_.size() + aborted_writes_.size() - std::min(aborted_writes_.size(), kMaxAbortedWritesCount);
+}
+
 bool CommitState::is_rewrite_after_abort(Version version, VersionedRange write) const {
   return std::ranges::any_of(aborted_writes_, [&](const AbortedWrites& writes) {
     return write.version.epoch < version.epoch && version.epoch == writes.last_rewrite.epoch &&

@@ -37,12 +37,16 @@ class CommitState {
   [[nodiscard]] bool aborts_all_blocks(VersionedRange write) const;
   // Whether a read may still abort `version`.
   [[nodiscard]] bool may_be_deferred(Version version) const;
+  // Whether `write` may be deferred, and no read has returned a lower version of any of its blocks.
+  [[nodiscard]] bool is_awaiting_read(VersionedRange write) const;
   // Whether `version` is a rewrite by a settlement that has aborted all of `write`. If it is still the version of those
   // blocks, no read can have returned `write` under its own version, and no tenant has overwritten it.
   [[nodiscard]] bool is_rewrite_after_abort(Version version, VersionedRange write) const;
   // Returns what aborts the deferred versions above `extent`, the result of a read. Empty if they are aborted already.
   [[nodiscard]] std::vector<AbortedWrites> find_bypassed_writes(const Extent& extent) const;
   [[nodiscard]] bool has_aborted_writes() const { return !aborted_writes_.empty(); }
+  // Adjacent seals merge, but their aborted writes may not. Those that reads add do not raise the result.
+  [[nodiscard]] size_t count_seal_records() const;
 
   // No settled version above this one lacks a write quorum, and no void one above it was left without a rewrite.
   [[nodiscard]] Version get_incomplete_through() const { return incomplete_through_; }

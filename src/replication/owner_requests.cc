@@ -306,7 +306,7 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   CommitState sealed = commit_state;
   sealed.merge(request.commit_state());
   // A refused seal must not stay in memory, because every later synchronization would have to store it.
-  if (sealed.get_seals().size() > commit_state.get_seals().size() && !member.has_seal_space()) {
+  if (sealed.count_seal_records() > commit_state.count_seal_records() && !member.has_seal_space()) {
     FEDPOOL_COVER("replication.seal_refused");
     co_return absl::ResourceExhaustedError("the metadata map has no space for another seal");
   }

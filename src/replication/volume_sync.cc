@@ -27,6 +27,12 @@ VersionReports VolumeSync::Comparison::make_reports() const {
   return reports;
 }
 
+VersionReports VolumeSync::Comparison::make_reports(size_t own_index, const ExtentList& local_extents) const {
+  VersionReports reports = make_reports();
+  for (const size_t index : MemberIndices(MemberSet(equal).set(own_index))) reports.add_report(index, local_extents);
+  return reports;
+}
+
 VolumeSync::VolumeSync(Member& member, const SyncSources& sources, VolumeId volume_id, Version first_skipped)
     : member_(member),
       sources_(sources),
@@ -85,6 +91,7 @@ Task<Status> VolumeSync::sync_below_write(VersionedRange write) {
        rest.begin += kRegionBlocks) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await prior.sync_range(rest.intersect({0, rest.begin + kRegionBlocks})));
   }
+  postponed_status_.Update(prior.postponed_status_);
   co_return absl::OkStatus();
 }
 
@@ -173,10 +180,7 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
   // Read last, so that it includes the tenant writes that the sources had already stored.
   const Result<ExtentList> local_extents = co_await member_.read_extents(volume_id_, blocks, {}, view_.first_skipped);
   if (!local_extents.ok()) co_return local_extents.status();
-  VersionReports reports = comparison->make_reports();
-  for (const size_t index : MemberIndices(MemberSet(comparison->equal).set(sources_.own_index))) {
-    reports.add_report(index, *local_extents);
-  }
+  const VersionReports reports = comparison->make_reports(sources_.own_index, *local_extents);
   // A restarted replica must not wait, because its other blocks would be unreadable too.
   const bool can_wait =
       (sources_.current[sources_.own_index] || !sources_.quorum->get_replicas()[sources_.own_index]) &&
@@ -243,12 +247,28 @@ bool VolumeSync::can_mark_lost(const Extent& extent) const {
   return omitted.none() || ((omitted & ~leaving).none() && is_final);
 }
 
+// Whether the write that the view skips, or the latest one, has replaced `block` and can no longer be aborted.
+Task<bool> VolumeSync::is_overwritten_on_majority(BlockRange block) {
+  if (view_.first_skipped == kMaxVersion) co_return false;
+  for (const Version first_skipped : {get_next_version(view_.first_skipped), kMaxVersion}) {
+    VolumeSync later(member_, sources_, volume_id_, first_skipped);
+    const Result<Comparison> comparison = co_await later.compare_range(block, sources_.members);
+    const Result<ExtentList> local_extents = co_await member_.read_extents(volume_id_, block, {}, first_skipped);
+    if (!comparison.ok() || !local_extents.ok()) break;
+    const MergedExtent extent =
+        merge_highest_versions(block, comparison->make_reports(sources_.own_index, *local_extents)).front();
+    if (extent.version >= view_.first_skipped && !commit_state_.is_void(extent.version) &&
+        sources_.quorum->is_majority(extent.holders)) {
+      co_return true;
+    }
+  }
+  co_return commit_state_.is_committed(view_.first_skipped);
+}
+
 Task<Status> VolumeSync::handle_lost_block(MergedExtent extent) {
   if (FEDPOOL_PLANTED_BUG("skip_lost_block")) co_return absl::OkStatus();
-  // The write above a prior version may be the overwrite that repairs a lost block.
-  if (can_mark_lost(extent) || view_.first_skipped != kMaxVersion) {
-    co_return co_await copier_.store_lost_block(extent);
-  }
+  const bool is_overwritten = co_await is_overwritten_on_majority(extent.blocks);
+  if (is_overwritten || can_mark_lost(extent)) co_return co_await copier_.store_lost_block(extent);
   postponed_status_ = absl::DataLossError(
       fmt::format("block {} of volume_id={} has no reachable intact copy", extent.blocks.begin, to_number(volume_id_)));
   co_return absl::OkStatus();

@@ -25,6 +25,8 @@ class VolumeSync {
     std::vector<ExtentList> extents;  // By member index.
 
     [[nodiscard]] VersionReports make_reports() const;
+    // Includes the replica and the equal sources.
+    [[nodiscard]] VersionReports make_reports(size_t own_index, const ExtentList& local_extents) const;
   };
 
   [[nodiscard]] bool may_release_previous_contents() const;
@@ -36,6 +38,7 @@ class VolumeSync {
   Task<Status> copy_extents(MergedExtents extents);
   Task<Status> copy_single_block(uint64_t block);
   [[nodiscard]] bool can_mark_lost(const Extent& extent) const;
+  Task<bool> is_overwritten_on_majority(BlockRange block);
   Task<Status> handle_lost_block(MergedExtent extent);
 
   Member& member_;

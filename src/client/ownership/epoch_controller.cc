@@ -86,17 +86,26 @@ Task<> EpochController::run_epochs() {
 }
 
 Task<bool> EpochController::acquire_epoch() {
+  const std::vector<VersionRange> known_seals = state_.commit_state.get_seals();
   ownership_ = std::make_shared<Ownership>(state_);
+  // The holders may have lost these seals or left, and another owner may have found the sealed versions valid.
+  if (ownership_->get_epoch() != fenced_epoch_ + 1) state_.commit_state.discard_unconfirmed_seals();
+  const bool has_discarded_seals = state_.commit_state.get_seals() != known_seals;
   const bool is_forced = takeover_timer_.has_expired();
   const Duration timeout = state_.gateway.endpoint.get_round_trip().extend_delay(
       compute_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), kFenceRoundTripCount);
-  const FenceResult fence = co_await fence_members(*ownership_, {timeout, is_forced});
+  FenceResult fence = co_await fence_members(*ownership_, {timeout, is_forced});
+  // A seal that does not fit on a majority blocks writes, until a fence delivers it to every member and drops it.
+  if (has_discarded_seals && fence.has_quorum && fence.granted == ownership_->get_route().get_all() &&
+      !fence.has_all_void_versions) {
+    fence = co_await fence_members(*ownership_, {timeout, is_forced});
+  }
   takeover_timer_.record_fence(fence, is_forced);
   if (!fence.has_quorum) {
     handle_failed_fence(fence);
     co_return false;
   }
-  state_.highest_epoch = ownership_->get_epoch();
+  state_.highest_epoch = fenced_epoch_ = ownership_->get_epoch();
   ++state_.gateway.fence_count;
   last_failure_ = co_await settlement_.settle_epochs(ownership_, fence);
   if (absl::IsCancelled(last_failure_) && &ownership_->get_route() == state_.locator.get_route().get()) {

@@ -41,7 +41,8 @@ class EpochController {
   Settlement settlement_;
   FenceTurn turn_{state_};
   TakeoverTimer takeover_timer_{state_.gateway};
-  OwnershipPtr ownership_;  // The latest epoch, until it is released.
+  OwnershipPtr ownership_;     // The latest epoch, until it is released.
+  uint64_t fenced_epoch_ = 0;  // The last epoch whose fence had a quorum.
   uint64_t released_epoch_ = 0;
   bool is_serving_ = false;
   bool is_release_requested_ = false;

@@ -18,10 +18,6 @@ Ownership::Ownership(OwnerState& state)
       current_members_(route_->select_members([this](const proto::ShardMember& member) {
         return member.joined_number() <= route_->get_config().converged_number();
       })) {
-  // Their holders may have left the shard, after which another owner may have found the sealed versions valid.
-  const uint64_t config_number = route_->get_config().number();
-  if (std::exchange(state.config_number, config_number) != config_number)
-    state.commit_state.discard_unconfirmed_seals();
   state.locator.add_listener(*this);
 }
 

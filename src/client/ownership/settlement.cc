@@ -117,7 +117,9 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
                            shortage_.granted == fence.granted;
   has_failed_for_space_ = false;
   const absl::Cleanup record_shortage = [&] {
-    if (has_failed_for_space_) shortage_ = {config_number, fence.granted, runtime.get_time() + kStepTimeout};
+    if (!has_failed_for_space_) return;
+    shortage_ = {config_number, fence.granted, runtime.get_time() + kStepTimeout};
+    ownership->get_state().space_shortage_time = runtime.get_time();
   };
   deferred_ranges_ = lacks_space ? std::exchange(ranges, {}) : std::vector<BlockRange>();
   const size_t rewrite_count = FEDPOOL_PLANTED_BUG("no_restamp_on_read") ? 0 : ranges.size();

@@ -20,6 +20,8 @@ using replication::ReplyStatus;
 
 // A member with a stalled disk reports its versions from memory, but never their data.
 constexpr Duration kHolderTimeout = 500ms;
+// A rewrite that does not fit stalls the shard, so reads request one that needs space no more often than this.
+constexpr Duration kSpaceRetryInterval = 20s;
 constexpr size_t kMaxConcurrentBlockReads = 16;
 // A frame that joins others to the same server saves a message and a wake-up each way. That concentrates a burst on
 // fewer devices, so only small data requests do it, and only if the device's latency is this many times below the hedge
@@ -46,7 +48,7 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
   while (!ownership_.has_ended()) {
     // A retry avoids a member that reports versions whose data it cannot supply.
     const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members() | unreadable_;
-    if (required_.empty()) maybe_resolve_versions();
+    if (required_.empty()) maybe_resolve_versions(timer);
     if (required_.empty() && newly_informed_.any()) co_return co_await read_again();
     // One bad block fails a member's read of the whole range, which must not expose void versions of the others.
     if (unreadable_.any() && blocks_.size() > 1 &&
@@ -141,7 +143,7 @@ void QuorumRead::observe_reply(FrameType request_type, size_t member_index, repl
   with_data_[member_index] = has_data;
 }
 
-void QuorumRead::maybe_resolve_versions() {
+void QuorumRead::maybe_resolve_versions(const HedgeTimer& timer) {
   const MemberSet members = reported_ & ~excluded_;
   const bool is_single_reply_enough = FEDPOOL_PLANTED_BUG("single_reply_read") && (members & with_data_).any();
   if (!route_.is_read_quorum(members, current_) && !is_single_reply_enough) return;
@@ -155,12 +157,28 @@ void QuorumRead::maybe_resolve_versions() {
   }
   required_ = resolve_versions(covered, reports, ownership_.get_state().commit_state, route_, current_, excluded_);
   if (mode_ == Mode::kAnyVersions) return;
+  if (timer.get_elapsed_time() >= kHolderTimeout ||
+      (route_.get_all() & ~reported_ & ~ownership_.get_stalled_members()).none()) {
+    for (MergedExtent& extent : required_) extent.is_undecided = extent.is_undecided && !can_store_again(extent);
+  }
   const MemberSet uninformed = find_uninformed_holders();
   if (uninformed.none() && std::ranges::none_of(required_, &MergedExtent::is_undecided)) return;
   needs_all_versions_ = true;
   required_.clear();
   if (!tasks_) tasks_.emplace();
   for (const size_t index : MemberIndices(uninformed & ~being_informed_)) tasks_->spawn(inform_member(index));
+}
+
+// The first read of a deferred version may let it take effect, which needs no answer from an absent member.
+bool QuorumRead::can_store_again(const MergedExtent& extent) const {
+  const OwnerState& state = ownership_.get_state();
+  if (!state.commit_state.is_awaiting_read({extent.version, extent.blocks})) return false;
+  MemberSet with_space;  // A full member accepts zeros and overwrites.
+  for (const size_t index : MemberIndices(reported_)) {
+    with_space[index] = extent.is_zero || !find_extent(replies_[index].extents, extent.blocks.begin).is_zero;
+  }
+  return route_.is_majority(with_space) ||
+         ownership_.get_runtime().get_time() >= state.space_shortage_time + kSpaceRetryInterval;
 }
 
 MemberSet QuorumRead::find_uninformed_holders() const {

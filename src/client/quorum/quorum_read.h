@@ -37,7 +37,8 @@ class QuorumRead : private ReplyObserver {
   void observe_reply(replication::FrameType request_type, size_t member_index, replication::Reply& reply) override;
   Task<Result<BlockContents>> read_single_blocks();
   Task<Result<BlockContents>> read_again();
-  void maybe_resolve_versions();
+  void maybe_resolve_versions(const HedgeTimer& timer);
+  [[nodiscard]] bool can_store_again(const replication::MergedExtent& extent) const;
   [[nodiscard]] MemberSet find_uninformed_holders() const;
   Task<> inform_member(size_t member_index);
   // Returns the contents, or sets missing_holders_ if no reply has the data of a required version.

@@ -83,13 +83,20 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (!is_write_quorum_reachable()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum(options.deadline));
     Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline, was_proof_late);
     if (!admission.ok()) co_return admission.status();
+    std::optional<ScopedIncrement> extension;
+    if (was_proof_late) extension.emplace(epochs_.extend_epoch());
+    // The settlement of a new epoch can change the rest of a block, so each attempt reads it again. The client may
+    // reconnect during that read, so the checks of `origin` follow it.
+    Result<Buffer> whole_blocks = Buffer();
+    if (write.is_partial() && admission->ownership->is_settled()) {
+      whole_blocks = co_await fill_partial_blocks(*admission->ownership, write, options);
+      if (absl::IsCancelled(whole_blocks.status())) continue;
+    }
     may_be_stored |= attempt && attempt->may_be_stored();
     record_writer(origin, write.blocks);
     const uint64_t conflict_number = conflict_number_;
     const uint64_t fence_number = std::max(conflict_number, get_fence_number(*admission->ownership));
     if (!origin.is_confirmed(fence_number)) {
-      std::optional<ScopedIncrement> extension;
-      if (was_proof_late) extension.emplace(epochs_.extend_epoch());
       Status status = co_await origin.wait_for_confirmation(
           fence_number, gateway.fence_count, was_proof_late ? kExtendedConfirmationTimeout : kConfirmationTimeout);
       extension.reset();
@@ -103,6 +110,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       was_proof_late |= !admission.ok();
       if (!admission.ok() || admission->ownership->has_ended()) continue;
     }
+    extension.reset();
     if (origin.is_superseded(conflict_number)) co_return absl::AbortedError("the client has connected again");
     if (origin.is_disconnected_after_fence(gateway.fence_count)) {
       co_await origin.wait_for_final_input();
@@ -120,9 +128,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       continue;
     }
     if (may_be_stored) FEDPOOL_COVER("client.write_sent_again");
-    // The settlement of a new epoch can change the rest of a block, so each attempt reads it again.
     if (write.is_partial()) {
-      Result<Buffer> whole_blocks = co_await fill_partial_blocks(*admission->ownership, write, options);
       if (should_repeat_read(whole_blocks.status())) continue;
       if (!whole_blocks.ok()) co_return whole_blocks.status();
       sent.data = *std::move(whole_blocks);

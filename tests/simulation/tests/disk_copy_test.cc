@@ -316,6 +316,20 @@ TEST_F(ThreeServers, NamesakeAtANewAddressReplacesAVoterOnlyAfterItsRemoval) {
   EXPECT_EQ(read_value(), 1);
 }
 
+TEST_F(ThreeServers, ConfirmedVotersAtNewAddressesDoNotWaitForAReplacedDisk) {
+  for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
+  cluster_.get_servers().back().get_device().restore_image({});
+  for (const size_t index : {1, 2}) {
+    SimulatedServer& server = cluster_.get_servers()[index];
+    server.get_options().listen_address = server.get_name() + ":7001";
+  }
+  for (SimulatedServer& server : cluster_.get_servers()) server.start();
+  ASSERT_FALSE(has_manager_after(40s));
+  for (const size_t index : {0, 1}) ASSERT_OK(cluster_.get_servers()[index].get_instance()->confirm_disk());
+  EXPECT_TRUE(has_manager_after(40s));
+  EXPECT_EQ(read_value(), 1);
+}
+
 TEST_F(ThreeServers, FailedStartsKeepTheEvidence) {
   SimulatedServer& server = *replicas_[0];
   const Incarnation incarnation = server.get_instance()->get_incarnation();

@@ -45,6 +45,22 @@ class AbortedWrite : public ShardFixture {
     commit_config(replication::record_disk_state(config, servers[index].grant_id, proto::ShardMember::REMOVED));
   }
 
+  void fill_seal_space(size_t index) {
+    store::Store& store = *servers[index].instance->store;
+    const std::string filler(store.get_metadata_free_bytes(store::MetadataUse::kPlacement), 'x');
+    ASSERT_OK(simulation.run_task(store.commit_metadata({{"filler", filler}})));
+  }
+
+  // The member resumes under the same config. `image` lacks the writes that the crash has prevented.
+  void restart_process(size_t index, const simulation::DiskImage& image) {
+    Server& server = servers[index];
+    const Incarnation incarnation = server.instance->incarnation;
+    stop_server(index);
+    server.device.restore_image(image);
+    start_server(index, incarnation);
+    commit_config(config);
+  }
+
   [[nodiscard]] size_t count_reversible_writes(size_t index) const {
     return servers[index].instance->store->list_reversible_writes({servers[index].grant_id, volume_id}).size();
   }
@@ -206,11 +222,7 @@ TEST_F(AbortedWrite, SealOfAMinorityDoesNotAbortAValueThatIsReadLater) {
   ASSERT_EQ(read_block(writer, kBlock), 1);
   write_only_to_first_server(writer, 2);
   // Only server 2 has space for the seal, and returns it in the second fence.
-  for (const size_t index : {1, 3}) {
-    store::Store& store = *servers[index].instance->store;
-    const std::string filler(store.get_metadata_free_bytes(store::MetadataUse::kPlacement), 'x');
-    ASSERT_OK(simulation.run_task(store.commit_metadata({{"filler", filler}})));
-  }
+  for (const size_t index : {1, 3}) fill_seal_space(index);
   Gateway& sealer = add_gateway();
   cut_links(sealer, {0});
   start_write(sealer, kProbeBlock, 3);
@@ -228,6 +240,60 @@ TEST_F(AbortedWrite, SealOfAMinorityDoesNotAbortAValueThatIsReadLater) {
   ASSERT_EQ(read_block(reader, kBlock), 2);
   sealer.process.resume();
   for (int round = 0; round < 8; ++round) EXPECT_EQ(read_block(sealer, kBlock), 2);
+}
+
+TEST_F(AbortedWrite, SealThatNoMemberHasStoredDoesNotAbortAValueThatIsReadInTheSameConfig) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  const simulation::PartitionId partition =
+      simulation.get_network().partition({&servers[0].process}, {&servers[1].process, &servers[2].process});
+  simulation.get_network().partition({&servers[1].process}, {&servers[2].process});
+  commit_config(replication::renew_config(config));
+  ASSERT_EQ(read_block(writer, kBlock), 1);
+  write_only_to_first_server(writer, 2);
+  // Only server 2 accepts the seal. It returns it in the second fence, and crashes before it is durable.
+  for (const size_t index : {1, 3}) fill_seal_space(index);
+  simulation.advance_time(1s);
+  const simulation::DiskImage image = servers[2].device.get_image();
+  Gateway& sealer = add_gateway();
+  cut_links(sealer, {0});
+  start_write(sealer, kProbeBlock, 3);
+  ASSERT_TRUE(simulation.wait_until([&] { return sealer.context.fence_count == 2; }, 10s));
+  sealer.process.pause();
+  restart_process(2, image);
+
+  simulation.get_network().heal(partition);
+  simulation.advance_time(10s);
+  simulation.get_network().reset_connections(writer.process);
+  simulation.get_network().reset_connections(sealer.process);
+  simulation.get_network().heal_all();
+  simulation.advance_time(1s);
+  Gateway& reader = add_gateway();
+  ASSERT_EQ(read_block(reader, kBlock), 2);
+  sealer.process.resume();
+  for (int round = 0; round < 8; ++round) EXPECT_EQ(read_block(sealer, kBlock), 2);
+}
+
+TEST_F(AbortedWrite, SealOfAMinorityBlocksNoWriteOfAlternatingGateways) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  writer.process.crash(simulation::CrashKind::kKill);
+  for (const size_t index : {0, 1, 3}) fill_seal_space(index);
+  Gateway& sealer = add_gateway();
+  Gateway& reader = add_gateway();
+  servers[0].process.pause();
+  ASSERT_EQ(read_block(sealer, kBlock), 1);
+  reader.tasks.spawn([&]() -> Task<> {
+    while (true) (co_await reader.volume.read(kBlock * kBlockBytes, kBlockBytes)).IgnoreError();
+  });
+  start_write(sealer, kBlock, 2);
+  simulation.advance_time(1s);
+  ASSERT_FALSE(sealer.started_write_status);
+  servers[0].process.resume();
+  ASSERT_TRUE(simulation.wait_until([&] { return sealer.started_write_status.has_value(); }, 3s));
+  EXPECT_OK(*sealer.started_write_status);
 }
 
 TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {

@@ -127,6 +127,46 @@ TEST_F(Corruption, RepairCopiesTheOtherBlocksWhileAnUnsettledBlockWaitsForARepli
   EXPECT_EQ(read_block(gateway, kCorruptBlock), 3);
 }
 
+TEST_F(Corruption, FailedWriteAboveACorruptBlockDoesNotReleaseTheAbsentStandby) {
+  Gateway& writer = fill_shard(2);
+  cut_links(writer, {1});
+  ASSERT_OK(write_blocks(writer, kCorruptBlock, 3));
+  ASSERT_OK(write_blocks(writer, 0, 1));
+  simulation.get_network().reset_connections(writer.process);
+  simulation.get_network().heal_all();
+  const simulation::PartitionId partition =
+      simulation.get_network().partition({&servers[1].process}, {&servers[0].process, &servers[2].process});
+  commit_config(replication::renew_config(config));
+  simulation.advance_time(1s);
+  ASSERT_OK(write_blocks(writer, 0, 1));
+  simulation.advance_time(1s);
+  cut_links(writer, {0, 2});
+  start_write(writer, kCorruptBlock, 4);
+  simulation.advance_time(5ms);
+  writer.process.pause();
+  corrupt_blocks(0, 3);
+
+  servers[2].process.pause();
+  simulation.get_network().heal(partition);
+  simulation.advance_time(10s);
+  if (servers[1].get_status().synced_number == config.number()) converge_shard();
+  servers[2].process.resume();
+  commit_config(config);
+  Gateway& reader = add_gateway();
+  cut_links(reader, {1});
+  EXPECT_EQ(read_block(reader, kCorruptBlock), 3);
+}
+
+TEST_F(Corruption, OverwrittenBlockDoesNotWaitForTheAbsentStandby) {
+  Gateway& writer = fill_shard(2);
+  for (const size_t index : {0, 1}) corrupt_blocks(index, 2);
+  ASSERT_OK(write_blocks(writer, kCorruptBlock, 3));
+  writer.process.pause();
+  stop_server(2);
+  move_shard({0, 3});
+  EXPECT_EQ(read_block(add_gateway(), kCorruptBlock), 3);
+}
+
 TEST_F(Corruption, UnsettledBlockDoesNotWaitForARemovedReplica) {
   Gateway& crashed = fill_shard(2);
   ASSERT_OK(write_blocks(crashed, kCorruptBlock, 3));

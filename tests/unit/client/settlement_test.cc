@@ -1,6 +1,7 @@
 // A block that cannot be settled affects only itself, and keeps every version that may have been acknowledged or read.
 
 #include "base/checksum.h"
+#include "replication/epoch.h"
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -91,6 +92,11 @@ TEST_P(DeferredWrite, IsNotLostWhenTheAbsentHolderReturnsInPlaceOfTheOther) {
   EXPECT_THAT(read_block(reader, kDeferredBlock), testing::AnyOf(2, kFailedRead));
   servers[1].process.resume();
   EXPECT_EQ(read_block(reader, kDeferredBlock), 2);
+}
+
+TEST_P(DeferredWrite, IsReadableWithoutTheAbsentHolderOnceItFits) {
+  defer_write_of_absent_majority(GetParam());
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 2);
 }
 
 TEST_P(DeferredWrite, IsNotLostInRestartsAndASynchronization) {
@@ -226,6 +232,26 @@ TEST_F(SettlementTest, DeferredWriteDoesNotTakeEffectAfterAReadHasBypassedIt) {
   EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 0);
 }
 
+TEST_F(SettlementTest, DeferredOverwriteIsReadableFromAFullMajority) {
+  constexpr uint64_t kBlock = 1000;
+  Gateway& crashed = fill_shard(3, 0);
+  ASSERT_OK(write_blocks(crashed, kBlock, 1));
+  for (const size_t index : {1, 2}) fill_store(index);
+  cut_links(crashed, {1, 2});
+  // The rewrites of these new blocks fail before that of kBlock starts.
+  start_writes(crashed, 100);
+  start_write(crashed, kBlock, 2);
+  simulation.advance_time(100ms);
+  crashed.process.pause();
+  servers[2].process.pause();
+  Gateway& owner = add_gateway();
+  const int value = read_block(owner, kBlock);
+  ASSERT_NE(value, kFailedRead);
+  servers[2].process.resume();
+  servers[0].process.pause();
+  EXPECT_EQ(read_block(add_gateway(), kBlock), value);
+}
+
 TEST_F(SettlementTest, FullStandbyAcceptsTheRewriteOfTheLastWrite) {
   Gateway& writer = fill_shard(2, 1);
   stop_server(0);
@@ -295,6 +321,30 @@ TEST_F(SettlementTest, ReadsAreServedIfTheSealDoesNotFit) {
   EXPECT_EQ(read_block(owner, kDeferredBlock), value);
   servers[0].process.resume();
   EXPECT_OK(write_blocks(owner, kProbeBlock, 3));
+}
+
+TEST_F(SettlementTest, AbortedWritesOfAdjacentSealsStayWithinTheSealSpace) {
+  Gateway& gateway = fill_shard(3, 0);
+  store::Store& store = *servers[0].instance->store;
+  const uint64_t first_epoch = replication::get_base_epoch(config.number()) + 10;
+  const auto seal_epochs = [&](uint64_t epoch_count) {
+    replication::CommitState state;
+    for (uint64_t epoch = first_epoch; epoch < first_epoch + epoch_count; ++epoch) {
+      const VersionRange versions{{epoch, 0}, {epoch + 1, 0}};
+      state.add_seal(versions);
+      state.add_aborted_writes({versions, {{{0, 1}, {epoch, 1}}}});
+    }
+    proto::SealRequest request;
+    request.set_grant_id(to_number(servers[0].grant_id));
+    request.set_volume_id(to_number(volume_id));
+    request.set_epoch(first_epoch + epoch_count);
+    *request.mutable_commit_state() = state.to_message();
+    return simulation.run_task(gateway.endpoint->call(config.replicas(0).server().address(), request, 1s)).status();
+  };
+  ASSERT_OK(seal_epochs(300));
+  const std::string filler(store.get_metadata_free_bytes(store::MetadataUse::kPlacement), 'x');
+  ASSERT_OK(simulation.run_task(store.commit_metadata({{"filler", filler}})));
+  EXPECT_TRUE(absl::IsResourceExhausted(seal_epochs(301)));
 }
 
 TEST_F(SettlementTest, AbandonedTrimIsOverwrittenInShortStepsAndKeepsTheHoles) {

@@ -60,11 +60,11 @@ ShardFixture::Gateway& ShardFixture::add_gateway() {
   return gateways.emplace_back(simulation.add_process("gateway-" + std::to_string(gateways.size())), *this);
 }
 
-void ShardFixture::start_server(size_t index) {
+void ShardFixture::start_server(size_t index, std::optional<Incarnation> incarnation) {
   Server& server = servers[index];
   if (server.process.is_crashed()) server.process.restart();
   Server::Instance& instance = server.instance.emplace();
-  instance.incarnation = simulation.get_random().draw_id<Incarnation>();
+  instance.incarnation = incarnation.value_or(simulation.get_random().draw_id<Incarnation>());
   instance.endpoint = make_endpoint(server.process);
   instance.shaper = shaper::make_shaper(server.process, server.device, {100'000, 1e9, 200us});
   instance.shaper->set_share(kPoolId, {50'000, 10ms});

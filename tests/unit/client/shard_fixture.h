@@ -60,7 +60,7 @@ class ShardFixture : public testing::Test {
   // Servers 0 to copies - 1 are the replicas, and the following ones the standbys.
   void create_shard(size_t copies, size_t standby_count);
   Gateway& add_gateway();
-  void start_server(size_t index);
+  void start_server(size_t index, std::optional<Incarnation> incarnation = std::nullopt);
   void stop_server(size_t index);
   // Leaves the server's writes as a server of version 0.4.0, or one without free blocks, stores them.
   void make_writes_irreversible(size_t index);

@@ -74,6 +74,32 @@ TEST_P(SilentClient, SentWriteIsAbortedOnlyIfAnotherConnectionWaitsForItsBlock) 
   EXPECT_EQ(status->code(), stays_open ? absl::StatusCode::kOk : absl::StatusCode::kAborted);
 }
 
+TEST_P(SilentClient, UnalignedWriteAwaitsConfirmationAfterANewConnectionDuringItsRead) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  SilentOrigin origin(gateway.process);
+  origin.answer = absl::OkStatus();
+  ASSERT_OK(simulation.run_task(gateway.volume.write(0, Buffer::allocate_zeroed(kBlockBytes), origin)));
+
+  origin.answer.reset();
+  std::optional<Status> status;
+  TaskScope tasks;
+  const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes + 1, 2));
+  for (Server& server : servers) server.process.pause();
+  tasks.spawn([&]() -> Task<> { status = co_await gateway.volume.write(kBlockBytes - 1, data, origin); });
+  simulation.advance_time(1ms);
+  gateway.volume.add_connection();
+  for (Server& server : servers) server.process.resume();
+  ASSERT_EQ(read_block(gateway, 1), 0);
+  simulation.advance_time(100ms);
+  EXPECT_EQ(read_block(gateway, 1), 0);
+
+  origin.answer = GetParam() ? absl::OkStatus() : absl::AbortedError("closed");
+  ASSERT_TRUE(simulation.wait_until([&] { return status.has_value(); }, 10s));
+  EXPECT_EQ(status, origin.answer);
+  EXPECT_EQ(read_block(gateway, 1), GetParam() ? 2 : 0);
+}
+
 // A connection whose host answers each probe after `round_trip`.
 struct DistantOrigin final : RequestOrigin {
   DistantOrigin(Scheduler& scheduler, Duration round_trip) : scheduler(scheduler), round_trip(round_trip) {}
@@ -122,6 +148,8 @@ TEST_P(DistantClient, WritesBesideABusyGateway) {
     ASSERT_OK(
         simulation.run_task(first.volume.write(0, Buffer::allocate_zeroed(kBlockBytes), origin), 2 * round_trip + 1s));
   }
+  simulation.advance_time(1s);
+  ASSERT_OK(simulation.run_task(first.volume.write(1, Buffer::allocate_zeroed(512), origin), 2 * round_trip + 1s));
 }
 
 }  // namespace

@@ -7,9 +7,8 @@
 - **Fix:** each server names its host by a checksum of `/etc/machine-id` and the host name, and configs record it.
   Another host counts as a new address: the member does not resume, the manager suspends it, and a confirmation does not
   cover the former host.
-- **Open:** two hosts that share the address, the name and the machine identifier (`disk_copy_at_same_address.py`). The
-  copy then looks like a reboot. **Rejected:** asking the peers after every restart. A witness quorum need share no peer
-  with a later majority, so that is incomplete too, and it delays each restart. **Cost:** 5 bytes per reference to a
+- **Not covered:** [two hosts that share](bug-disk-copy-at-same-address.md) the address, the name and the machine identifier.
+- **Cost:** 5 bytes per reference to a
   server. A host that is renamed during a reboot waits as at a new address.
 - **Tests:** `TwoCopies.CopyThatTakesTheAddressOnAnotherHostDoesNotResume`,
   `ThreeCopies.CopyThatTakesTheAddressOnAnotherHostWaitsForTheOtherReplicas`,

@@ -10,10 +10,8 @@ original path vouched.
 last incarnation at any path ([bug-old-voter-forks-group.md](bug-old-voter-forks-group.md)) withdraws the evidence. The
 original then counts as rebooted.
 
-**Not covered.** A copy that takes over the address on another host, while the first host keeps its memory. Peers could record
-the resuming incarnation, but a gateway needs no new fence when the process behind an address changes, and a manager may readmit
-the original before they report. That design was not built. With a manager or a confirmation, no peer need be shared at all.
-`tests/reproductions/disk_copy_at_same_address.py` shows the stale reads.
+**Not covered.** A copy that takes over the address on another host: see
+[bug-disk-copy-at-same-address.md](bug-disk-copy-at-same-address.md).
 
 **Cost.** None beyond that page.
 

@@ -78,14 +78,29 @@ void Member::resume_config(Relocations relocations) {
   install_config(std::make_shared<const ShardQuorum>(get_config(), std::move(relocations)), true);
 }
 
+bool Member::merge_resumptions(const proto::Resumptions& reported) {
+  const uint64_t own_epoch = get_resumption_epoch(get_resumptions(), grant_id_);
+  if (is_deactivated_ || !quorum_ || !resumption_record_.merge_entries(reported, *quorum_)) return false;
+  if (get_resumption_epoch(get_resumptions(), grant_id_) > own_epoch) {
+    log_warning("another copy of this disk has served shard_index={} of pool_id={:016x}; catching up from the peers",
+                get_config().shard_index(), to_number(pool_id_));
+    index_.reset();
+    status_.synced_number = status_.learned_number = 0;
+    install_config(std::make_shared<const ShardQuorum>(get_config()), false);
+  }
+  return true;
+}
+
 void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed) {
   const proto::ShardConfig& config = quorum->get_config();
   const std::optional<size_t> index = quorum->find_member(grant_id_);
   const bool was_active = is_active();
   was_current_ = was_active && (was_current_ || is_current());
   quorum_ = std::move(quorum);
+  resumption_record_.drop_expired_entries(*quorum_);
   index_ = index;
   if (index && !is_resumed && !may_act_as(context_, *quorum_->get_members()[*index])) index_.reset();
+  if (!is_resumed && resumption_record_.is_superseded()) index_.reset();
   needs_recovery_ = is_resumed && !FEDPOOL_PLANTED_BUG("resume_without_recovery");
   is_in_other_rack_ = is_resumed && !context_.fences->has_rack_of(*quorum_->get_members()[*index]);
   const uint64_t first_epoch = std::max(min_epoch_, get_base_epoch(config.number()));
@@ -142,13 +157,14 @@ bool Member::is_current() const {
 }
 
 bool Member::is_intact_survivor() const {
-  return is_active() && get_config().has_lost_majority() &&
+  return is_active() && get_config().has_lost_majority() && !resumption_record_.is_superseded() &&
          (was_current_ || (context_.fences && context_.fences->is_disk_confirmed()));
 }
 
 void Member::mark_recovered() {
   recovered_number_ = get_config().number();
   needs_recovery_ = false;
+  resumption_record_.mark_recovered();
   notify_change();
 }
 
@@ -350,6 +366,7 @@ ReplicaStatus Member::get_status() const {
   // A convergence would release copies in other racks.
   if (is_in_other_rack_) status.synced_number = status.learned_number = status.seal_digest = 0;
   status.is_current = is_current();
+  status.is_superseded = resumption_record_.is_superseded();
   status.used_bytes = context_.store.get_used_bytes(grant_id_);
   suspect_blocks_.fill_status(status);
   if (unreadable_range_) status.hidden_range = unreadable_range_;

@@ -10,6 +10,7 @@
 #include "replication/epoch_record.h"
 #include "replication/quorum.h"
 #include "replication/replica_host.h"
+#include "replication/resumption_record.h"
 #include "replication/resumption_tokens.h"
 #include "replication/shaped_store.h"
 #include "replication/standby_space.h"
@@ -48,6 +49,7 @@ struct VolumeState {
   uint64_t owner_gateway_id = 0;     // 0 unless the member has granted the owner's fence.
   rpc::LinkPtr owner_link;           // Null once the owner has released the epoch.
   uint64_t earlier_write_count = 0;  // Member::get_write_count() when the epoch began.
+  uint64_t requested_epoch = 0;      // The highest of any fence, granted or not.
   TurnQueue turns;
   uint64_t recorded_block_count = 0;  // The latest result of the LayoutRecorder.
   CommitState commit_state;
@@ -81,8 +83,16 @@ class Member {
   void resume_config(Relocations relocations);
   // Whether it has done so with a disk that may be old, and has not caught up. It then serves only its peers.
   [[nodiscard]] bool is_unverified() const {
-    return needs_recovery_ && is_active() && !context_.fences->has_writes_of(*quorum_->get_members()[*index_]);
+    return needs_recovery_ && is_active() && !has_writes_of(*quorum_->get_members()[*index_]);
   }
+  // As FenceMemory::has_writes_of(), unless a peer has refuted that.
+  [[nodiscard]] bool has_writes_of(const proto::ShardMember& entry) const {
+    return context_.fences->has_writes_of(entry) && !resumption_record_.is_superseded();
+  }
+  ResumptionRecord& get_resumption_record() { return resumption_record_; }
+  [[nodiscard]] const proto::Resumptions& get_resumptions() const { return resumption_record_.get_resumptions(); }
+  // Returns whether an entry was new. If one supersedes this disk, the member becomes inactive, as by a reboot.
+  bool merge_resumptions(const proto::Resumptions& reported);
   [[nodiscard]] uint64_t get_resumption_token() const;
   // `min_epoch` is the lowest epoch that the peer's resumption can start with.
   void renew_resumption_token(uint64_t min_epoch) {
@@ -237,6 +247,7 @@ class Member {
   uint64_t token_renewal_count_ = 0;
   uint64_t peer_min_epoch_ = 0;
   ResumptionTokens peer_tokens_;
+  ResumptionRecord resumption_record_{context_.metadata, grant_id_};
   EpochRecord epoch_record_;
   TaskScope detached_writes_;
 };

@@ -207,6 +207,10 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   }
   store::BlockData blocks;
   ReplyStatus status = check_epoch(*member, header);
+  if (status == ReplyStatus::kOk && (header.flags & RequestHeader::kNeedsFence) != 0 &&
+      header.version.epoch > member->get_volume_state(header.volume_id).requested_epoch) {
+    status = ReplyStatus::kSuperseded;
+  }
   if (status == ReplyStatus::kOk) {
     // Only the gateway that won the epoch sends I/O, so a member that missed its fence follows it.
     VolumeState& state = member->get_volume_state(header.volume_id);
@@ -249,6 +253,10 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   const VolumeId volume_id{request.volume_id()};
   if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
   VolumeState& state = member.get_volume_state(volume_id);
+  member.merge_resumptions(request.resumptions());
+  if (member.get_config_number() == request.config().number()) {
+    state.requested_epoch = std::max(state.requested_epoch, request.epoch());
+  }
   bool is_granted = co_await wait_for_handover(member, state, request);
   if (is_granted) {
     set_owner(member, state, request.epoch(), request.owner_id(), link);
@@ -267,6 +275,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   state.commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
   response.set_resumption_token(member.get_resumption_token());
+  attach_resumptions(response, member.get_resumptions());
   *response.mutable_commit_state() = state.commit_state.to_message();
   const Result<ExtentList> tail = co_await read_tail(member, volume_id, request.first_tail_block());
   if (!tail.ok()) co_return tail.status();
@@ -325,6 +334,11 @@ Task<Result<proto::ExchangeConfigRequest::Response>> serve_exchange_config(Membe
   member.apply_config(request.config());
   const TimePoint deadline = get_wait_deadline(member, request.wait_ms());
   proto::ExchangeConfigRequest::Response response;
+  if (request.has_resumptions()) {
+    member.merge_resumptions(request.resumptions());
+    *response.mutable_resumptions() = member.get_resumptions();
+    if (!request.resumptions().entries().empty()) co_await member.get_resumption_record().save_record();
+  }
   while (!attach_newer_config(member, request.config(), response)) {
     response.set_is_in_other_rack(member.is_in_other_rack() && member.has_config(request.config().number()));
     if (response.is_in_other_rack() || !co_await member.get_change_condition().wait_until(deadline)) break;

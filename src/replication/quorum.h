@@ -34,8 +34,9 @@ size_t get_required_copies(const proto::ShardConfig& config);
 
 // How the members differ from their config.
 struct Relocations {
-  std::map<size_t, std::string> addresses;  // By member index.
-  MemberSet in_other_rack;                  // These vote, but count as no copy of a new write.
+  std::map<size_t, std::string> addresses;       // By member index.
+  MemberSet in_other_rack;                       // These vote, but count as no copy of a new write.
+  std::map<size_t, uint64_t> resumption_epochs;  // By member index. See SyncRange.resumption_epoch.
 
   bool operator==(const Relocations&) const = default;
 };

@@ -32,6 +32,7 @@ struct ReplicaStatus {
   uint64_t learned_number = 0;
   bool is_current = false;        // Counts in read quorums.
   bool needs_sync = false;        // Asks for renew_config(): a standby has writes to hand off or space to free.
+  bool is_superseded = false;     // See replication/resumption_record.h.
   bool lacks_seal_space = false;  // The metadata map has refused a seal since the last synchronization.
   uint64_t used_bytes = 0;
   uint64_t copied_bytes = 0;                 // Fetched from peers since the process started.

@@ -118,6 +118,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     if (context_.fences) context_.fences->erase_grant(grant_id);
     // First, because a member must not resume without its data. Only a failed device makes this fail.
     (co_await member->get_epoch_record().erase_record()).IgnoreError();
+    co_await member->get_resumption_record().erase_record();
     co_await member->wait_for_writes();
     for (const VolumeId volume_id : member->list_stored_volumes()) co_await member->delete_volume(volume_id);
     (co_await member->get_suspect_blocks().delete_blocks()).IgnoreError();

@@ -38,6 +38,7 @@ class SyncPass {
   Task<Status> run_pass(VerificationProgress& progress) {
     co_await contact_sources();
     if (has_new_token_) co_return absl::AbortedError("a source may have rebooted since its answer");
+    require_resumed_disks();
     co_await member_.get_epoch_record().cover_epoch(get_base_epoch(sources_.quorum->get_config().number()));
     // A new replica copies even a minority of survivors, so that their data does not remain in one copy.
     const bool is_new_replica = !sources_.quorum->get_replicas()[sources_.own_index];
@@ -84,13 +85,25 @@ class SyncPass {
   Task<> contact_sources() {
     PeerMembers peers(member_.get_context().endpoint, member_.get_quorum());
     MemberCalls calls(runtime_, sources_.quorum->get_all().reset(sources_.own_index), [&](size_t index) -> Task<> {
-      const auto response = co_await peers.start_sync(index, member_.get_recovery_epoch());
+      const auto response = co_await peers.start_sync(index, member_.get_recovery_epoch(), member_.get_resumptions());
       if (response.ok()) add_source(index, *response);
     });
     const bool was_current = sources_.current[sources_.own_index];
     co_await calls.wait_until([&] { return sources_.can_sync() || (!was_current && sources_.can_recover()); });
     if (FEDPOOL_PLANTED_BUG("backfill_from_one") || FEDPOOL_PLANTED_BUG("restart_merge_from_one")) co_return;
     co_await calls.wait_until([] { return false; }, runtime_.get_time() + kExtraSourceTimeout);
+  }
+
+  // The original of a resumed source may take its address back during the pass.
+  void require_resumed_disks() {
+    const MemberSet resumed = select_resumed_members(member_.get_resumptions(), *sources_.quorum);
+    if (resumed.none()) return;
+    Relocations relocations = sources_.quorum->get_relocations();
+    for (const size_t index : MemberIndices(resumed)) {
+      const GrantId grant_id{sources_.quorum->get_members()[index]->grant_id()};
+      relocations.resumption_epochs[index] = get_resumption_epoch(member_.get_resumptions(), grant_id);
+    }
+    sources_.quorum = std::make_shared<const ShardQuorum>(sources_.quorum->get_config(), std::move(relocations));
   }
 
   void trust_survivor(GrantId grant_id) {
@@ -101,6 +114,7 @@ class SyncPass {
     if (response.has_newer_config()) return member_.apply_config(response.newer_config());
     const GrantId grant_id{sources_.quorum->get_members()[index]->grant_id()};
     has_new_token_ |= member_.get_peer_tokens().update_token(grant_id, response.resumption_token());
+    has_new_token_ |= member_.merge_resumptions(response.resumptions());
     if (response.is_intact_survivor()) trust_survivor(grant_id);
     if (response.is_unverified()) sources_.mark_unverified(index);
     sources_.members.set(index);

@@ -27,9 +27,15 @@ class Resumption {
     highest_epoch_ = member_.get_epoch_record().load_epoch();
     if (highest_epoch_ == 0) co_return;
     highest_epoch_ = std::max(highest_epoch_, get_base_epoch(config_number_));
+    // The own entry would hide an earlier one from a copy of this disk.
+    if (member_.has_writes_of(entry_) && !co_await exchange_resumptions(0)) co_return;
     const std::optional<uint64_t> min_epoch = co_await agree_on_min_epoch();
     if (!min_epoch) co_return;
     co_await member_.get_epoch_record().cover_epoch(*min_epoch);
+    if (member_.get_quorum() != quorum_) co_return;
+    member_.get_resumption_record().add_own_entry(*min_epoch);
+    co_await member_.get_resumption_record().save_record();
+    if (!co_await exchange_resumptions(*min_epoch)) co_return;
     co_await locate_silent_peers();
     if (member_.get_quorum() != quorum_) co_return;
     FEDPOOL_COVER("replication.resumed_after_reboot");
@@ -44,7 +50,7 @@ class Resumption {
 
   // Returns an epoch above all that the member may have granted before its reboot.
   Task<std::optional<uint64_t>> agree_on_min_epoch() {
-    const bool needs_peers = !context_.fences->has_writes_of(entry_) && !FEDPOOL_PLANTED_BUG("resume_without_peers");
+    const bool needs_peers = !member_.has_writes_of(entry_) && !FEDPOOL_PLANTED_BUG("resume_without_peers");
     // A majority without this server shares an intact disk with each earlier quorum if this disk is the old one.
     const QuorumPredicate is_majority = [this](MemberSet members) { return quorum_->is_majority(members); };
     if (needs_peers && !co_await exchange_epochs(0, is_majority)) co_return co_await skip_levels();
@@ -122,6 +128,32 @@ class Resumption {
     if (!response.ok()) co_return 0;
     if (response->has_newer_config()) member_.apply_config(response->newer_config());
     co_return response->recorded_epoch();
+  }
+
+  // Merges the peers' records, and has them record a resumption at `own_epoch` unless that is 0. Returns whether those
+  // that have done so are a majority together with this server.
+  Task<bool> exchange_resumptions(uint64_t own_epoch) {
+    MemberSet informed = quorum_->get_all() & ~peers_;
+    MemberCalls calls(context_.runtime, peers_, [&](size_t index) -> Task<> {
+      bool is_informed = co_await inform_peer(index, own_epoch);
+      if (!is_informed && co_await locate_peer(index)) is_informed = co_await inform_peer(index, own_epoch);
+      informed[index] = is_informed;
+    });
+    co_await calls.wait_until([&] { return quorum_->is_majority(informed); });
+    co_return quorum_->is_majority(informed);
+  }
+
+  Task<bool> inform_peer(size_t index, uint64_t own_epoch) {
+    proto::ExchangeConfigRequest request;
+    request.set_grant_id(quorum_->get_members()[index]->grant_id());
+    *request.mutable_config() = quorum_->get_config();
+    *request.mutable_resumptions() = own_epoch == 0 ? proto::Resumptions() : member_.get_resumptions();
+    const auto response = co_await context_.endpoint.call(get_address(index), request, kExchangeTimeout);
+    if (!response.ok()) co_return false;
+    if (response->has_newer_config()) member_.apply_config(response->newer_config());
+    member_.merge_resumptions(response->resumptions());
+    co_return !response->has_resumptions() ||
+        get_resumption_epoch(response->resumptions(), member_.get_grant_id()) >= own_epoch;
   }
 
   // Returns whether the peer's address has changed.

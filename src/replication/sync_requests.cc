@@ -28,6 +28,10 @@ Status check_range(const Member& member, const proto::SyncRange& range, uint64_t
   if (needs_config && member.is_unverified() && !range.is_known_unverified()) {
     return absl::FailedPreconditionError("the member has rebooted, and its disk may be old");
   }
+  if (needs_config &&
+      range.resumption_epoch() > get_resumption_epoch(member.get_resumptions(), member.get_grant_id())) {
+    return absl::FailedPreconditionError("another copy of the disk has resumed as the member");
+  }
   if (member.is_deleted(VolumeId{range.volume_id()})) return absl::NotFoundError("the volume is deleted");
   return absl::OkStatus();
 }
@@ -67,6 +71,7 @@ uint64_t get_sync_end_block(Member& member, VolumeId volume_id) {
 
 Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member, proto::StartSyncRequest request) {
   member.apply_config(request.config());
+  member.merge_resumptions(request.resumptions());
   // This member may have missed the caller's resumption. A write that counts a lost copy must not end here later.
   if (request.min_epoch() != 0 && is_resumption_epoch(request.min_epoch(), member.get_config_number()) &&
       !FEDPOOL_PLANTED_BUG("resume_in_old_generation")) {
@@ -81,6 +86,7 @@ Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member,
   response.set_is_unverified(member.is_unverified());
   response.set_is_intact_survivor(member.is_intact_survivor());
   response.set_resumption_token(member.get_resumption_token());
+  attach_resumptions(response, member.get_resumptions());
   const shaper::DeviceHealth health = member.get_context().shaper.get_device_health();
   response.set_fetch_weight(health.is_slow ? 1
                                            : static_cast<uint32_t>(std::min<double>(health.declared_iops, UINT32_MAX)));
@@ -175,6 +181,8 @@ proto::SyncRange PeerMembers::make_range(size_t member_index, VolumeId volume_id
   if (member_index < quorum_->get_members().size()) {
     range.set_config_number(quorum_->get_config().number());
     range.set_is_known_unverified(unverified_[member_index]);
+    const auto& epochs = quorum_->get_relocations().resumption_epochs;
+    if (epochs.contains(member_index)) range.set_resumption_epoch(epochs.at(member_index));
   }
   if (first_skipped_ != kMaxVersion) *range.mutable_first_skipped() = to_text(get_object_bytes(first_skipped_));
   range.set_volume_id(to_number(volume_id));
@@ -183,9 +191,11 @@ proto::SyncRange PeerMembers::make_range(size_t member_index, VolumeId volume_id
   return range;
 }
 
-Task<Result<proto::StartSyncRequest::Response>> PeerMembers::start_sync(size_t member_index, uint64_t min_epoch) {
+Task<Result<proto::StartSyncRequest::Response>> PeerMembers::start_sync(size_t member_index, uint64_t min_epoch,
+                                                                        const proto::Resumptions& resumptions) {
   proto::StartSyncRequest request;
   request.set_min_epoch(min_epoch);
+  attach_resumptions(request, resumptions);
   request.set_grant_id(quorum_->get_members()[member_index]->grant_id());
   *request.mutable_config() = quorum_->get_config();
   return endpoint_.call(get_address(member_index), request, kListTimeout);

@@ -39,7 +39,8 @@ class PeerMembers {
       : endpoint_(endpoint), quorum_(std::move(quorum)), unverified_(unverified), first_skipped_(first_skipped) {}
 
   [[nodiscard]] const proto::ShardMember& get_peer(size_t member_index) const;
-  Task<Result<proto::StartSyncRequest::Response>> start_sync(size_t member_index, uint64_t min_epoch);
+  Task<Result<proto::StartSyncRequest::Response>> start_sync(size_t member_index, uint64_t min_epoch,
+                                                             const proto::Resumptions& resumptions = {});
   Task<Result<ExtentListing>> list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks, uint64_t digest,
                                            const CommitState& commit_state);
   Task<Result<proto::ConfirmExtentsRequest::Response>> confirm_extents(size_t member_index, VolumeId volume_id,

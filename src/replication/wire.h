@@ -44,6 +44,7 @@ struct RequestHeader {
   static constexpr uint8_t kPolled = 16;         // A hint: the gateway polls for the reply.
   static constexpr uint8_t kNoCopy = 32;         // The gateway knows that the member is in another rack.
   static constexpr uint8_t kAbortedWrites = 64;  // The owner's commit state has aborted writes.
+  static constexpr uint8_t kNeedsFence = 128;    // The member has resumed, and must have seen the fence's Resumptions.
 
   // The values of `probe_flags`.
   static constexpr uint16_t kIdle = 1;  // No write follows soon, so the member should release the committed ones.

@@ -20,6 +20,7 @@ proto::FenceRequest make_fence_request(const Ownership& ownership) {
   request.set_epoch(ownership.get_epoch());
   request.set_owner_id(state.owner_id);
   request.set_gateway_id(state.gateway.gateway_id);
+  replication::attach_resumptions(request, state.resumptions);
   return request;
 }
 
@@ -68,7 +69,10 @@ class FenceRound {
       if (!response.ok()) co_return ownership_.set_current(index, false);
       route_.get_channel(index).record_reply();
       if (!response->is_granted()) co_return handle_refusal(index, *response);
-      if (state_.resumption_tokens.update_token(route_.get_grant_id(index), response->resumption_token())) {
+      const bool has_new_resumption =
+          replication::merge_resumptions(state_.resumptions, response->resumptions(), route_);
+      if (state_.resumption_tokens.update_token(route_.get_grant_id(index), response->resumption_token()) ||
+          has_new_resumption) {
         co_return ownership_.end_epoch();
       }
       const std::optional<ExtentList> page = replication::decode_extents(to_bytes(response->tail()));

@@ -4,6 +4,7 @@
 
 #include "client/transport/shard_locator.h"
 #include "replication/commit_state.h"
+#include "replication/resumption_record.h"
 #include "replication/resumption_tokens.h"
 #include "replication/version_ranges.h"
 
@@ -20,6 +21,7 @@ struct OwnerState {
   uint64_t config_number = 0;  // Of the latest epoch that this owner has proposed.
   replication::CommitState commit_state;
   replication::ResumptionTokens resumption_tokens;
+  proto::Resumptions resumptions;
   // Notified when an epoch ends.
   Condition changed{gateway.runtime};
   // The versions above the watermark that this owner has committed in epochs in which a member was full. They need no
@@ -70,6 +72,9 @@ class Ownership : private RouteListener {
   [[nodiscard]] MemberSet get_current_members() const { return current_members_; }
   void set_current(size_t member_index, bool is_current) { current_members_[member_index] = is_current; }
 
+  // Those whose requests need RequestHeader::kNeedsFence.
+  [[nodiscard]] MemberSet get_resumed_members() const { return resumed_members_; }
+
   // The members that have answered neither the fence nor a later request. Such a member may still answer pings, while
   // its disk is stalled.
   [[nodiscard]] MemberSet get_stalled_members() const { return stalled_members_; }
@@ -106,6 +111,7 @@ class Ownership : private RouteListener {
   RoutePtr route_;
   uint64_t epoch_;
   MemberSet current_members_;
+  MemberSet resumed_members_ = replication::select_resumed_members(state_.resumptions, *route_);
   MemberSet stalled_members_;
   MemberSet deleting_members_;
   bool has_ended_ = false;

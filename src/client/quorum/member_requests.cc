@@ -55,7 +55,8 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
     header_.request_id |= kTimedFlag;
   }
   header_.grant_id = ownership_.get_route().get_grant_id(member_index);
-  header_.flags &= ~replication::RequestHeader::kNoCopy;
+  header_.flags &= ~(replication::RequestHeader::kNoCopy | replication::RequestHeader::kNeedsFence);
+  if (ownership_.get_resumed_members()[member_index]) header_.flags |= replication::RequestHeader::kNeedsFence;
   if (ownership_.get_route().get_relocations().in_other_rack[member_index]) {
     header_.flags |= replication::RequestHeader::kNoCopy;
   }

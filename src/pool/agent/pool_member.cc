@@ -42,6 +42,7 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
   report.set_learned_number(status.learned_number);
   report.set_is_current(status.is_current);
   report.set_needs_sync(status.needs_sync);
+  report.set_is_superseded(status.is_superseded);
   report.set_lacks_seal_space(status.lacks_seal_space);
   report.set_block_digest(status.block_digest);
   report.set_seal_digest(status.seal_digest);

@@ -22,7 +22,7 @@ ShardMember::DiskState observe_disk(const Observations& observations, const Shar
   if (view.peer.is_removed || recorded == ShardMember::REMOVED) return ShardMember::REMOVED;
   if (!view.is_reachable() || view.is_busy) return recorded;
   const proto::GrantReport* report = observations.find_report(member.server(), GrantId{member.grant_id()});
-  if (report == nullptr) return ShardMember::OLD;
+  if (report == nullptr || report->is_superseded()) return ShardMember::OLD;
   if (recorded != ShardMember::UNVERIFIED || report->is_current() || !view.disk_evidence ||
       view.peer.incarnation != Incarnation{member.incarnation()}) {
     return recorded;

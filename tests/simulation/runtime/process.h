@@ -43,6 +43,8 @@ class SimulatedProcess final : public Runtime {
   // Stops all callbacks and closes all sockets. Destroy the objects that ran in the process before restart().
   void crash(CrashKind kind);
   void restart();
+  // Moves a crashed process to another host with the same address, whose memory is `memory`.
+  void swap_host_memory(std::map<uint64_t, HostMemoryPtr>& memory) { host_memory_.swap(memory); }
 
   // By default, a process has an unlimited link and needs no processor time. The arguments must outlive their use.
   void set_link(SharedLink* link) { link_ = link; }

@@ -65,6 +65,20 @@ class DiskCopyTest : public testing::Test {
     return *clone_;
   }
 
+  // Alternates between two hosts with the same address and identifier. The second starts with a copy of the disk.
+  void switch_host(SimulatedServer& server) {
+    const std::optional<DiskImage> image = std::exchange(other_host_image_, stop_and_copy_disk(server));
+    if (image) server.get_device().restore_image(*image);
+    server.get_process().swap_host_memory(other_host_memory_);
+    start_server(server);
+  }
+
+  void start_servers_except(const SimulatedServer& absent) {
+    for (SimulatedServer& server : cluster_.get_servers()) {
+      if (&server != &absent && !server.is_serving()) start_server(server);
+    }
+  }
+
   void stop_voters_outside_the_shard(size_t count) {
     for (SimulatedServer* voter : list_voters(cluster_, pool_id_)) {
       if (count == 0 || voter == standby_ || std::ranges::count(replicas_, voter) > 0) continue;
@@ -89,6 +103,8 @@ class DiskCopyTest : public testing::Test {
   std::vector<SimulatedServer*> replicas_;
   SimulatedServer* standby_ = nullptr;
   std::optional<SimulatedServer> clone_;
+  std::optional<DiskImage> other_host_image_;
+  std::map<uint64_t, HostMemoryPtr> other_host_memory_;
 };
 
 class TwoCopies : public DiskCopyTest {
@@ -189,6 +205,57 @@ TEST_F(TwoCopies, RebootedReplicaResumesWithoutAnyRequest) {
   cluster_.advance_time(20s);
   replicas_[1]->crash();
   EXPECT_EQ(read_value(), 1);
+}
+
+// Without a manager, a copy of the first replica's disk has resumed at its address, and has stored the value 2 together
+// with the second replica. The parameter is whether the operator has confirmed the copy.
+class ResumedCopy : public TwoCopies, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    TwoCopies::SetUp();
+    stop_voters_outside_the_shard(3);
+    switch_host(*replicas_[0]);
+    if (GetParam()) ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+    cluster_.advance_time(20s);
+    write_to_replicas_only(2);
+    replicas_[1]->crash();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Confirmation, ResumedCopy, testing::Bool());
+
+TEST_P(ResumedCopy, SupersedesTheOriginalForANewGateway) {
+  switch_host(*replicas_[0]);
+  expect_wait_for_second_replica();
+  cluster_.advance_time(20s);
+  replicas_[1]->crash();
+  EXPECT_EQ(read_value(1), 2);
+}
+
+TEST_P(ResumedCopy, SupersedesTheOriginalWithinAnEpoch) {
+  switch_host(*replicas_[0]);
+  cluster_.advance_time(5s);
+  cluster_.get_gateways()[0].get_process().resume();
+  EXPECT_EQ(read_value(), std::nullopt);
+}
+
+TEST_P(ResumedCopy, SupersedesTheOriginalThatAManagerReadmits) {
+  switch_host(*replicas_[0]);
+  start_servers_except(*replicas_[1]);
+  EXPECT_FALSE(wait_for_convergence());
+  expect_wait_for_second_replica();
+  EXPECT_TRUE(wait_for_convergence());
+}
+
+TEST_P(ResumedCopy, LeavesTheLossOfItsWritesToTheOperator) {
+  switch_host(*replicas_[0]);
+  start_servers_except(*replicas_[1]);
+  cluster_.advance_time(20s);
+  ASSERT_OK(cluster_.remove_all_identities(replicas_[1]->get_name()));
+  EXPECT_EQ(read_value(1), std::nullopt);
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().accept_loss(cluster_.get_pool_layout(pool_id_).name())));
+  EXPECT_TRUE(wait_for_convergence());
+  EXPECT_EQ(read_value(1), 1);
 }
 
 class ThreeCopies : public DiskCopyTest {

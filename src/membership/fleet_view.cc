@@ -296,6 +296,7 @@ void FleetView::remove_server(ServerId server_id) {
   if (!cluster_.add_removed(server_id)) return;
   if (server_id == get_own_id())
     log_error("this server was removed from the cluster; it can rejoin with an empty disk");
+  if (const proto::ServerRecord* record = find_record(server_id)) removed_racks_.insert(record->server().rack());
   erase_record(server_id);
   observer_.handle_cluster_change();
 }

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/throttle.h"
 #include "membership/cluster_state.h"
@@ -62,6 +63,7 @@ class FleetView {
   FleetView(Runtime& runtime, Observer& observer, proto::ServerRecord own_record);
 
   [[nodiscard]] uint64_t get_time() const { return clock_.get_time(); }
+  [[nodiscard]] const std::set<std::string>& get_removed_racks() const { return removed_racks_; }
   [[nodiscard]] const ClusterState& get_cluster() const { return cluster_; }
   [[nodiscard]] const proto::ServerRecord& get_own_record() const { return own_record_; }
   [[nodiscard]] ServerId get_own_id() const { return get_server_id(own_record_); }
@@ -125,6 +127,7 @@ class FleetView {
   Observer& observer_;
   GossipClock clock_;
   ClusterState cluster_;
+  std::set<std::string> removed_racks_;
   proto::ServerRecord own_record_;
   Racks racks_;
   Rack& own_rack_;

@@ -93,6 +93,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   }
 
   void remove_server(ServerId server_id) override { view_.remove_server(server_id); }
+  std::set<std::string> get_removed_racks() const override { return view_.get_removed_racks(); }
   bool is_removed(ServerId server_id) const override { return view_.get_cluster().is_removed(server_id); }
   const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
 

@@ -54,6 +54,8 @@ class Membership {
   virtual void remove_server(ServerId server_id) = 0;
   // True only if remove_server() was called for it on some server.
   [[nodiscard]] virtual bool is_removed(ServerId server_id) const = 0;
+  // Returns the racks of the known servers whose removal this process has learned.
+  [[nodiscard]] virtual std::set<std::string> get_removed_racks() const = 0;
 
   // Whether the operator has announced that `server` may be stopped now.
   [[nodiscard]] virtual bool is_in_maintenance(const proto::ServerRef& server) const = 0;

@@ -140,6 +140,7 @@ class Fleet::OfferSnapshot final : public membership::Membership {
   [[nodiscard]] uint32_t get_gateway_generation(const std::string& /*name*/) const override { return 0; }
   void raise_gateway_generation(const std::string& /*name*/, uint32_t /*generation*/) override {}
   void remove_server(ServerId /*server_id*/) override {}
+  [[nodiscard]] std::set<std::string> get_removed_racks() const override { return {}; }
   [[nodiscard]] bool is_removed(ServerId /*server_id*/) const override { return false; }
   [[nodiscard]] const proto::ClusterRecord& get_cluster_record() const override {
     return proto::ClusterRecord::default_instance();

@@ -133,6 +133,16 @@ void add_volume_changes(const ReplicatedState& state, const proto::PoolLayout& c
   replication::expand_volumes(*command.mutable_volumes());
 }
 
+// Whether a config names an earlier process of the local server.
+bool has_restarted(const ServerContext& server, const proto::PoolLayout& layout) {
+  return std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& config) {
+    return replication::ShardQuorum(config).select_members([&](const proto::ShardMember& member) {
+      return member.server().server_id() == server.get_local_server().server_id() &&
+             Incarnation{member.incarnation()} != server.monitor.get_local_state().incarnation;
+    }).any();
+  });
+}
+
 // Removed servers that were a majority of the voters and of a shard may have changed its config unseen. If they also
 // span a write quorum, writes may exist only on them, and the shard must report that instead of serving earlier data.
 void mark_outdated_configs(const ServerContext& server, uint32_t min_target_copies, CollectedLayout& collected) {
@@ -140,12 +150,13 @@ void mark_outdated_configs(const ServerContext& server, uint32_t min_target_copi
   if (2 * count_removed(server, collected.layout.voters()) == collected.layout.voters_size()) return;
   std::set<std::string> removed_racks;
   for (const proto::ServerRef& removed : collected.removed_servers) removed_racks.insert(removed.rack());
+  // While this server was down, shards may also have moved to servers that it never saw in the pool.
+  if (has_restarted(server, collected.layout)) removed_racks.merge(server.membership.get_removed_racks());
   for (proto::ShardConfig& config : *collected.layout.mutable_shards()) {
     const replication::ShardQuorum quorum(config);
     const replication::MemberSet removed = quorum.select_members(
         [&](const proto::ShardMember& member) { return server.membership.is_removed(get_server_id(member.server())); });
-    if (!quorum.is_sync_quorum(removed) || removed_racks.size() < std::min(config.copies(), min_target_copies))
-      continue;
+    if (!quorum.is_sync_quorum(removed) || removed_racks.size() < std::min(config.copies(), min_target_copies)) continue;
     config.set_has_dropped_member(true);
     config.clear_full_history_number();
   }

@@ -86,5 +86,42 @@ TEST_F(LargeFleetLookup, FindsAReplicaThatHasMovedToAnUnknownServer) {
   expect_read_without(silent_servers);
 }
 
+TEST(IsolatedVoters, DoNotServeALayoutFromBeforeAConfirmedChange) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    LoadedCluster cluster({.seed = seed, .rack_count = 8, .servers_per_rack = 1});
+    const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .volume_bytes = kMiB / 4});
+    ASSERT_OK(cluster.run_task(cluster.get_admin().create_volume("db", "other", kMiB / 4)));
+    cluster.advance_time(20s);
+    ASSERT_OK(cluster.read_block(pool_id, 0));
+    SimulatedGateway& gateway = cluster.get_gateways().front();
+    ProcessList isolated = {&gateway.get_process()};
+    for (SimulatedServer* voter : list_voters(cluster, pool_id)) {
+      if (voter != cluster.find_manager(pool_id) && voter->get_instance()->get_ledger().get_grants().empty())
+        isolated.push_back(&voter->get_process());
+    }
+    cluster.get_network().isolate(isolated);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().resize_volume("db", "other", kMiB / 2)));
+    const auto volume = cluster.run_task(gateway.open_volume("db", "other"));
+    EXPECT_TRUE(!volume.ok() || (*volume)->get_size_bytes() == kMiB / 2) << "seed=" << seed;
+  }
+}
+
+TEST(RepeatedRevocation, SucceedsAcrossAManagerRestart) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().issue_credential("db", "host")));
+  cluster.advance_time(20s);
+  cluster.get_network().isolate({&cluster.get_plain_member(pool_id).get_process()});
+  std::optional<Status> status;
+  TaskScope revocation;
+  revocation.spawn([&]() -> Task<> { status = co_await cluster.get_admin().revoke_credential("db", "host"); });
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_pool_layout(pool_id).credentials().empty(); }, 10s));
+  ASSERT_FALSE(status.has_value());
+  restart_server(*cluster.find_manager(pool_id));
+  cluster.get_network().heal_all();
+  cluster.advance_time(30s);
+  EXPECT_EQ(status, absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

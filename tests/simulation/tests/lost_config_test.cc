@@ -122,5 +122,42 @@ TEST(LostConfig, DirectoryRevealsALoweredCopyCount) {
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 1s));
 }
 
+TEST(LostConfig, RunningGatewayUsesAShardThatIsCreatedAnew) {
+  LoadedCluster cluster({.rack_count = 10, .servers_per_rack = 3});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 512 * kMiB, .iops = 100, .copy_count = 1});
+  // The second rebuild gives shard 0 the config number that it got from the first.
+  for (const uint8_t byte : {1, 2}) {
+    cluster.advance_time(2min);
+    ServerSet lost_names{cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name()};
+    for (const SimulatedServer* voter : list_voters(cluster, pool_id)) lost_names.insert(voter->get_name());
+    for (const std::string& name : lost_names) cluster.get_server(name).crash();
+    remove_and_rebuild(cluster, pool_id, lost_names);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().accept_loss("db")));
+    ASSERT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1min));
+    cluster.read_block(pool_id, 0).IgnoreError();  // The request that discovers the rebuild still uses the lost shard.
+    EXPECT_OK(cluster.write_block(pool_id, 0, make_block(byte)));
+  }
+}
+
+TEST(LostConfig, RemovedRackCountsAlthoughNoSurvivorSawItInThePool) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_drain("server-3", true)));
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  cluster.advance_time(30s);
+  cluster.get_server("server-2").crash();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_drain("server-3", false)));
+  cluster.advance_time(1min);
+  ASSERT_TRUE(cluster.is_pool_converged(pool_id));
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(2)));
+  const ServerSet lost_names{"server-0", "server-1", "server-3"};
+  for (const std::string& name : lost_names) cluster.get_server(name).crash();
+  cluster.get_gateways().front().crash();
+  cluster.get_server("server-2").start();
+  remove_and_rebuild(cluster, pool_id, lost_names);
+  EXPECT_FALSE(cluster.read_block(pool_id, 0, 1).ok());
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 1s));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

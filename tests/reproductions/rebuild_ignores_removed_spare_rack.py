@@ -1,0 +1,54 @@
+"""Usage: rebuild_ignores_removed_spare_rack.py BINARY
+
+A pool has three copies on r0s0, r1s0 and r2s0. The spare r3s0 is drained. r2s0 crashes, the operator reopens r3s0, the pool
+repairs onto it, and a client overwrites its blocks. Then r0s0, r1s0 and r3s0 are destroyed, r2s0 returns, and the operator
+removes the three. Every holder of the writes is removed, so reads must fail until `pool accept-loss`.
+
+Environment: BASE_PORT, DISK_ROOT. CONTROL=1 does not drain r3s0, so that the layout on r2s0 names it.
+Exit code: 1 if a read returns earlier data, 0 if none does, 2 on a set-up error.
+"""
+
+import time
+
+from loopback_fleet import MIB, connect_volume, describe_pool, log_message, send_requests, wait_until
+from operator_support import IS_CONTROL, OperatorFleet, run_main
+from replication_support import classify_blocks, time_request
+
+OFFSETS = range(0, 32 * MIB, MIB // 4)
+LOST_SERVERS = ["r0s0", "r1s0", "r3s0"]
+# No interface shows when r2s0 has saved its list of servers, which `server remove r3s0` needs.
+VIEW_SAVE_DELAY_S = 15
+
+
+def run_test():
+    fleet = OperatorFleet(4, 1)
+    if not IS_CONTROL:
+        fleet.run_command("server", "drain", "r3s0", "--wait", check=True)
+    fleet.create_pool("p", 32)
+    handle = connect_volume(fleet.start_gateway("gateway"), "p")
+    assert set(send_requests(handle, "write", 1, OFFSETS).values()) == {"ok"}, "a write of generation 1 failed"
+    assert fleet.wait_until_healthy(["p"], 30), "the new pool is not healthy"
+
+    time.sleep(VIEW_SAVE_DELAY_S)
+    fleet.stop_processes(["r2s0"])
+    fleet.run_command("server", "drain", "r3s0", "--cancel", check=True)
+    assert wait_until(lambda: fleet.get_pool("p").get("members") == LOST_SERVERS, 60), "no repair onto r3s0"
+    assert fleet.wait_until_healthy(["p"], 60), "the repaired pool is not healthy"
+    assert set(send_requests(handle, "write", 2, OFFSETS).values()) == {"ok"}, "a write of generation 2 failed"
+    handle.shutdown()
+
+    fleet.stop_processes(["gateway"])
+    fleet.destroy_disks(LOST_SERVERS)
+    fleet.start_servers(["r2s0"])
+    assert wait_until(lambda: fleet.log_command("server", "remove", *LOST_SERVERS).returncode == 0, 60), "no removal"
+    wait_until(lambda: any(text in describe_pool(fleet, "p") for text in ("accept-loss", "serve reads")), 40)
+    socket_path = fleet.start_gateway("gateway")
+    results, _ = time_request(lambda: classify_blocks(connect_volume(socket_path, "p"), OFFSETS))
+    log_message(describe_pool(fleet, "p"))
+    log_message(f"reads without `pool accept-loss`: {results}")
+    fleet.log_command("pool", "accept-loss", "p")
+    return int("previous_value" in results or "wrong_data" in results)
+
+
+if __name__ == "__main__":
+    run_main(run_test)

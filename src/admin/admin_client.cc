@@ -7,6 +7,7 @@
 
 #include "admin/manager_attempt.h"
 #include "base/credential_identity.h"
+#include "base/log.h"
 #include "base/names.h"
 #include "base/quantity.h"
 #include "base/server_ref.h"
@@ -59,13 +60,19 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
       status = co_await client.run_attempts(attempt, deadline - runtime.get_time());
     }
   }
+  if constexpr (requires { response->warning(); }) {
+    if (status.ok() && !response->warning().empty()) log_warning("{}", response->warning());
+  }
   if (status.ok()) co_return response;
-  // The manager has committed the change, but could not confirm it.
-  if (absl::IsUnknown(status)) co_return absl::UnavailableError(status.message());
   if (!absl::IsUnavailable(status)) co_return status;
   co_return absl::UnavailableError(
       fmt::format("no manager of pool '{}' confirmed the change, which may still take effect: {}", pool.name(),
                   get_message(status)));
+}
+
+// kUnknown means that the manager has committed the change, but could not confirm it.
+Status translate_manager_status(const Status& status) {
+  return absl::IsUnknown(status) ? absl::UnavailableError(status.message()) : status;
 }
 
 // Replaces the advice to restart or remove the silent voters of a pool if all of them are removed already.
@@ -118,7 +125,9 @@ template <typename Request>
 Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  co_return co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request));
+  auto response = co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request));
+  FEDPOOL_CO_RETURN_IF_ERROR(translate_manager_status(response.status()));
+  co_return response;
 }
 
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
@@ -201,7 +210,7 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
   proto::DeletePoolRequest deletion;
   deletion.set_is_forced(is_forced);
   const Status status = (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion)).status();
-  if (!absl::IsUnavailable(status)) co_return status;
+  if (!absl::IsUnavailable(status)) co_return translate_manager_status(status);
   if (!is_forced) {
     co_return absl::UnavailableError(get_message(status) +
                                      "; if all of its voters are removed, delete it with --force");

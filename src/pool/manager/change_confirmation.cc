@@ -1,5 +1,6 @@
 #include "pool/manager/change_confirmation.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <set>
@@ -14,6 +15,7 @@ namespace {
 
 // A member that has been silent for less may be restarting, or is about to be replaced.
 constexpr Duration kMemberTimeout = 8s;
+constexpr Duration kReleasePollInterval = 100ms;
 constexpr size_t kMaxListedNameCount = 8;
 
 using ServerIds = std::set<ServerId>;
@@ -45,8 +47,65 @@ ServerNames find_missing_majorities(const ManagerContext& context, const ServerI
   return names;
 }
 
-// Calls the members until the others are no majority of a shard, or stay silent. Returns those of such majorities.
-Task<ServerNames> poll_members(ManagerContext& context, uint64_t awaited_revision) {
+Status make_unconfirmed_error(const ManagerContext& context, std::string_view reason) {
+  return absl::UnknownError(fmt::format("the change of pool {} is recorded but not confirmed, because {}",
+                                        context.state.get_header().name(), reason));
+}
+
+// A raised copy count applies only once a shard has it.
+size_t get_effective_copies(const ReplicatedState& state) {
+  uint32_t copies = 0;
+  for (const proto::ShardRecord& shard : state.get_shards()) copies = std::max(copies, shard.config().copies());
+  return std::min(copies, state.get_target().copies());
+}
+
+// `stored_ids` have made the change durable, and `pending_ids` are responsive and can still do so.
+Confirmation check_racks(const ManagerContext& context, const ServerIds& stored_ids, const ServerIds& pending_ids,
+                         RackRequirement requirement) {
+  const auto& members = context.observations.members;
+  std::set<std::string> racks;
+  for (const ServerId server_id : stored_ids) racks.insert(members.at(server_id).peer.server.rack());
+  const size_t copies = get_effective_copies(context.state);
+  if (racks.size() >= copies) return "";
+  const std::string shortfall = fmt::format("members in only {} of {} racks have stored it", racks.size(), copies);
+  for (const ServerId server_id : pending_ids) {
+    const proto::ServerRef& server = members.at(server_id).peer.server;
+    if (!racks.contains(server.rack())) return make_unconfirmed_error(context, shortfall + "; check " + server.name());
+  }
+  if (requirement == RackRequirement::kCopies) {
+    return make_unconfirmed_error(context, shortfall + "; restore or add a rack, or lower --copies");
+  }
+  return fmt::format("the change of pool {} is in effect, but {}; it can be lost with these until a further rack has it",
+                     context.state.get_header().name(), shortfall);
+}
+
+Status check_majorities(const ManagerContext& context, const ServerIds& stored_ids) {
+  const ServerNames names = find_missing_majorities(context, stored_ids);
+  if (names.empty()) return absl::OkStatus();
+  return make_unconfirmed_error(context, "a majority of a shard has not stored it; restart or remove " +
+                                             format_name_list(names, kMaxListedNameCount));
+}
+
+ServerIds select_members(const ManagerContext& context, const std::function<bool(const MemberView&)>& predicate) {
+  ServerIds server_ids;
+  for (const auto& [server_id, member] : context.observations.members) {
+    if (predicate(member)) server_ids.insert(server_id);
+  }
+  return server_ids;
+}
+
+// Whether a further answer or report is worth waiting for.
+bool may_member_answer(const ManagerContext& context, const ServerIds& answered_ids) {
+  return std::ranges::any_of(context.observations.members, [&](const auto& entry) {
+    const health::PeerState& peer = entry.second.peer;
+    return !(answered_ids.contains(entry.first) && entry.second.has_report) &&
+           (peer.is_responsive || context.get_time() < peer.silent_since + kMemberTimeout);
+  });
+}
+
+// Calls the members until those that have answered are sufficient, or the others stay silent. Returns the former.
+Task<ServerIds> poll_members(ManagerContext& context, uint64_t awaited_revision,
+                             std::function<bool(const ServerIds&)> is_sufficient) {
   const TimePoint deadline = context.get_time() + kMemberTimeout;
   ServerIds answered_ids;
   for (rpc::RetryPolicy retry = context.server.make_retry_policy(rpc::Priority::kForeground);;
@@ -64,46 +123,90 @@ Task<ServerNames> poll_members(ManagerContext& context, uint64_t awaited_revisio
       const auto response = co_await context.server.endpoint.call(members[index].address(), request);
       if (response.ok()) answered_ids.insert(get_server_id(members[index]));
     });
-    const auto may_answer = [&](const auto& entry) {
-      const health::PeerState& peer = entry.second.peer;
-      return !answered_ids.contains(entry.first) &&
-             (peer.is_responsive || context.get_time() < peer.silent_since + kMemberTimeout);
-    };
-    ServerNames names = find_missing_majorities(context, answered_ids);
-    if (names.empty() || context.get_time() >= deadline ||
-        std::ranges::none_of(context.observations.members, may_answer)) {
-      co_return names;
+    if (is_sufficient(answered_ids) || context.get_time() >= deadline || !may_member_answer(context, answered_ids)) {
+      co_return answered_ids;
     }
   }
 }
 
+// Whether the host of each replica refuses connections, which a partition does not cause.
+Task<bool> are_all_replicas_stopped(const ManagerContext& context) {
+  std::vector<Address> addresses;
+  for (const auto& [server_id, member] : context.observations.members) {
+    if (member.is_gone() || !context.observations.shard_index.has_replica(server_id)) continue;
+    if (!member.is_silent()) co_return false;
+    addresses.push_back(member.peer.server.address());
+  }
+  Runtime& runtime = context.server.runtime;
+  size_t refusal_count = 0;
+  co_await run_in_parallel(runtime, addresses.size(), addresses.size(), [&](size_t index) -> Task<> {
+    const auto stream = co_await runtime.get_network().connect(addresses[index], rpc::kCallTimeout);
+    if (absl::EndsWithIgnoreCase(stream.status().message(), "connection refused")) ++refusal_count;
+  });
+  co_return refusal_count == addresses.size();
+}
+
 }  // namespace
 
-Task<Status> confirm_catalog(ManagerContext& context) {
-  if (FEDPOOL_PLANTED_BUG("pool.write_before_layout")) co_return absl::OkStatus();
-  const ServerNames names = co_await poll_members(context, context.state.get_snapshot().catalog_revision());
-  if (names.empty()) co_return absl::OkStatus();
-  co_return absl::UnknownError(
-      fmt::format("the change of pool {} is recorded but not confirmed, because a majority of a shard has not stored "
-                  "it; restart or remove {}",
-                  context.state.get_header().name(), format_name_list(names, kMaxListedNameCount)));
+Task<Confirmation> confirm_catalog(ManagerContext& context, RackRequirement requirement) {
+  if (FEDPOOL_PLANTED_BUG("pool.write_before_layout")) co_return "";
+  const auto evaluate_answers = [&](const ServerIds& answered_ids) -> Confirmation {
+    FEDPOOL_RETURN_IF_ERROR(check_majorities(context, answered_ids));
+    // A member without a grant answers, but stores no catalog.
+    const auto has_stored = [&](const MemberView& member) {
+      return answered_ids.contains(get_server_id(member.peer.server)) && !member.grants.empty();
+    };
+    const auto can_store = [](const MemberView& member) {
+      return !member.is_silent() && !(member.has_report && member.grants.empty());
+    };
+    return check_racks(context, select_members(context, has_stored), select_members(context, can_store), requirement);
+  };
+  const auto is_sufficient = [&](const ServerIds& answered_ids) { return evaluate_answers(answered_ids).ok(); };
+  co_return evaluate_answers(
+      co_await poll_members(context, context.state.get_snapshot().catalog_revision(), is_sufficient));
+}
+
+Task<Confirmation> confirm_pool_deletion(ManagerContext& context) {
+  const TimePoint deadline = context.get_time() + kMemberTimeout;
+  for (ServerIds released_ids;; co_await context.changed.wait_for(kReleasePollInterval)) {
+    released_ids = select_members(context, [&](const MemberView& member) {
+      return member.has_released_grants() || released_ids.contains(get_server_id(member.peer.server));
+    });
+    const Status status = check_majorities(context, released_ids);
+    const bool is_final = context.get_time() >= deadline || !may_member_answer(context, released_ids);
+    if (status.ok()) {
+      const ServerIds pending_ids = select_members(context, std::not_fn(&MemberView::is_silent));
+      Confirmation confirmation = check_racks(context, released_ids, pending_ids, RackRequirement::kReachableCopies);
+      if (confirmation.ok() || is_final) co_return confirmation;
+    } else if (is_final) {
+      if (!co_await are_all_replicas_stopped(context)) co_return status;
+      co_return fmt::format(
+          "no replica of pool {} runs; those that return serve its data until they reach the other servers",
+          context.state.get_header().name());
+    }
+  }
 }
 
 Task<Status> check_deletion_quorum(ManagerContext& context) {
-  const ServerNames names = co_await poll_members(context, /*awaited_revision=*/0);
+  const auto is_sufficient = [&](const ServerIds& answered_ids) { return check_majorities(context, answered_ids).ok(); };
+  const ServerIds answered_ids = co_await poll_members(context, /*awaited_revision=*/0, is_sufficient);
+  const ServerNames names = find_missing_majorities(context, answered_ids);
   if (names.empty()) co_return absl::OkStatus();
   co_return absl::FailedPreconditionError(
-      fmt::format("a majority of a shard of pool {} does not answer, and could serve the deleted volume; restart or "
+      fmt::format("a majority of a shard of pool {} does not answer, and could serve the deleted data; restart or "
                   "remove {}, or delete with --force",
                   context.state.get_header().name(), format_name_list(names, kMaxListedNameCount)));
 }
 
+Task<Status> check_pool_deletion_quorum(ManagerContext& context) {
+  const Status status = co_await check_deletion_quorum(context);
+  if (status.ok()) co_return status;
+  const bool is_stopped = co_await are_all_replicas_stopped(context);
+  co_return is_stopped ? absl::OkStatus() : status;
+}
+
 bool has_silent_majority(const ManagerContext& context) {
-  ServerIds responsive_ids;
-  for (const auto& [server_id, member] : context.observations.members) {
-    if (!member.is_silent()) responsive_ids.insert(server_id);
-  }
-  return !find_missing_majorities(context, responsive_ids).empty();
+  return !find_missing_majorities(context, select_members(context, std::not_fn(&MemberView::is_silent))).empty();
 }
 
 }  // namespace fedpool::pool

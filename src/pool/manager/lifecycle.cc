@@ -267,7 +267,7 @@ Task<> Lifecycle::finish_deletion() {
   // Any other member releases its grants when the directory tells it that the pool is deleted.
   const auto is_released = [](const auto& entry) {
     const MemberView& member = entry.second;
-    return member.is_silent() || (member.has_report && !member.is_busy && member.grants.empty());
+    return member.is_silent() || member.has_released_grants();
   };
   while (!std::ranges::all_of(context_.observations.members, is_released) && context_.get_time() < deadline) {
     co_await context_.changed.wait_until(deadline);
@@ -277,6 +277,7 @@ Task<> Lifecycle::finish_deletion() {
                           [&](const auto& entry) { return entry.second.is_silent() || !is_released(entry); })) {
     co_await distribute_tombstones(std::move(member_addresses));
   }
+  if (context_.state.get_header().failure_code() == 0) deletion_confirmation_ = co_await confirm_pool_deletion(context_);
   is_deleted_ = true;
   context_.changed.notify_all();
   do {
@@ -306,11 +307,11 @@ Task<Status> Lifecycle::wait_for_creation(uint64_t request_id) {
   co_return Status(static_cast<absl::StatusCode>(header.failure_code()), header.failure_message());
 }
 
-Task<Status> Lifecycle::delete_pool() {
+Task<Confirmation> Lifecycle::delete_pool() {
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await context_.log.commit_command([&] { return make_deletion_command(context_.state, absl::OkStatus()); }));
   while (!is_deleted_) co_await context_.changed.wait();
-  co_return absl::OkStatus();
+  co_return deletion_confirmation_;
 }
 
 void Lifecycle::add_health(proto::PoolStatus& status) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/task_scope.h"
+#include "pool/manager/change_confirmation.h"
 #include "pool/manager/manager_context.h"
 
 namespace fedpool::pool {
@@ -21,7 +22,7 @@ class Lifecycle {
   // Returns once the pool is ACTIVE, or holds nothing.
   Task<Status> wait_for_creation(uint64_t request_id);
   // Returns once the name and the reachable grants are free.
-  Task<Status> delete_pool();
+  Task<Confirmation> delete_pool();
 
   [[nodiscard]] proto::PoolRef make_pool_ref() const;
   void add_health(proto::PoolStatus& status) const;
@@ -51,6 +52,7 @@ class Lifecycle {
   Status registration_status_;
   Registration registered_;
   bool is_deleted_ = false;
+  Confirmation deletion_confirmation_ = "";
   rpc::RetryPolicy retry_ = context_.server.make_retry_policy(rpc::Priority::kBackground);
   TaskScope tasks_;
 };

@@ -6,6 +6,7 @@
 #include "base/throttle.h"
 #include "pool/manager/auction_runner.h"
 #include "pool/manager/capacity_admission.h"
+#include "pool/manager/change_confirmation.h"
 #include "pool/manager/gateway_table.h"
 #include "pool/manager/lifecycle.h"
 #include "pool/manager/manager_context.h"
@@ -64,12 +65,23 @@ class Manager {
       if (!co_await can_acquire_excess_bytes(context_, make_change().value_or(proto::PoolCommand())))
         make_change = [&] { return make_command(context_.state, request, /*can_raise_grants=*/false); };
     }
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await change_catalog(make_change));
-    co_return typename Request::Response();
+    // The loss of any other change is visible, but that of a revocation silently readmits a key.
+    constexpr RackRequirement kRequirement = std::is_same_v<Request, proto::RevokeCredentialRequest>
+                                                 ? RackRequirement::kCopies
+                                                 : RackRequirement::kReachableCopies;
+    co_return make_response<Request>(co_await change_catalog(make_change, kRequirement));
   }
 
  private:
   static constexpr Duration kFleetCheckInterval = 1s;
+
+  template <typename Request>
+  static Result<typename Request::Response> make_response(const Confirmation& confirmation,
+                                                          typename Request::Response response = {}) {
+    FEDPOOL_RETURN_IF_ERROR(confirmation.status());
+    response.set_warning(*confirmation);
+    return response;
+  }
 
   Task<> run_reconciler();
   Task<> wait_for_due_shards();
@@ -100,7 +112,7 @@ class Manager {
   proto::PoolCommand make_slo_command();
   Task<Status> commit_change(PoolLog::CommandFactory make_command);
   // As commit_change(), followed by confirm_catalog().
-  Task<Status> change_catalog(PoolLog::CommandFactory make_command);
+  Task<Confirmation> change_catalog(PoolLog::CommandFactory make_command, RackRequirement requirement);
   [[nodiscard]] std::vector<uint64_t> find_unknown_grants(const proto::MemberReport& report) const;
 
   ManagerContext context_;

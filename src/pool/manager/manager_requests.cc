@@ -79,11 +79,12 @@ Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
   }
 }
 
-Task<Status> Manager::change_catalog(PoolLog::CommandFactory make_command) {
+Task<Confirmation> Manager::change_catalog(PoolLog::CommandFactory make_command, RackRequirement requirement) {
   const Status status = co_await commit_change(std::move(make_command));
   // A caller that repeats an unconfirmed change takes these refusals for its confirmation.
   if (status.ok() || absl::IsAlreadyExists(status) || absl::IsNotFound(status)) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await confirm_catalog(context_));
+    Confirmation confirmation = co_await confirm_catalog(context_, requirement);
+    if (status.ok() || !confirmation.ok()) co_return confirmation;
   }
   co_return status;
 }
@@ -132,12 +133,7 @@ ResponseTask<proto::DeleteVolumeRequest> Manager::handle_request(proto::DeleteVo
   const uint32_t volume_id = volume != nullptr ? volume->volume_id() : 0;
   // The name may pass to another volume during the wait.
   if (!request.has_volume_id()) request.set_volume_id(volume_id);
-  if (request.is_forced()) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&] { return make_command(context_.state, request); }));
-    (co_await confirm_catalog(context_)).IgnoreError();
-    co_return proto::DeleteVolumeRequest::Response();
-  }
-  if (volume_id != 0 && request.volume_id() == volume_id) {
+  if (!request.is_forced() && volume_id != 0 && request.volume_id() == volume_id) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await check_deletion_quorum(context_));
     FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(request.name()));
   }
@@ -145,9 +141,12 @@ ResponseTask<proto::DeleteVolumeRequest> Manager::handle_request(proto::DeleteVo
 }
 
 ResponseTask<proto::DeletePoolRequest> Manager::handle_request(proto::DeletePoolRequest request) {
-  if (!request.is_forced()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(std::nullopt));
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await lifecycle_.delete_pool());
-  co_return proto::DeletePoolRequest::Response();
+  if (!request.is_forced() && context_.state.get_phase() == proto::PoolHeader::ACTIVE) {
+    const Status quorum_status = co_await check_pool_deletion_quorum(context_);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(std::nullopt));
+    FEDPOOL_CO_RETURN_IF_ERROR(quorum_status);
+  }
+  co_return make_response<proto::DeletePoolRequest>(co_await lifecycle_.delete_pool());
 }
 
 ResponseTask<proto::ResolveNamesRequest> Manager::handle_request(proto::ResolveNamesRequest request) {
@@ -178,8 +177,9 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
   for (auto& [server_id, member] : context_.observations.members) member.rejections.clear();
   for (ShardProgress& progress : context_.observations.shards) progress.replica_auctions = {};
   // A request without an identifier only reads the target.
-  if (request.request_id() != 0) FEDPOOL_CO_RETURN_IF_ERROR(co_await confirm_catalog(context_));
-  co_return response;
+  if (request.request_id() == 0) co_return response;
+  const Confirmation confirmation = co_await confirm_catalog(context_);
+  co_return make_response<proto::SetPoolTargetRequest>(confirmation, std::move(response));
 }
 
 ResponseTask<proto::AcceptLossRequest> Manager::handle_request(proto::AcceptLossRequest /*request*/) {
@@ -208,8 +208,8 @@ ResponseTask<proto::IssueCredentialRequest> Manager::handle_request(proto::Issue
   proto::IssueCredentialRequest::Response response;
   *response.mutable_credential() =
       context_.state.get_header().credentials(*find_credential(context_.state, request.identity()));
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await confirm_catalog(context_));
-  co_return response;
+  const Confirmation confirmation = co_await confirm_catalog(context_);
+  co_return make_response<proto::IssueCredentialRequest>(confirmation, std::move(response));
 }
 
 ResponseTask<proto::ReportMemberRequest> Manager::handle_request(proto::ReportMemberRequest request) {

@@ -58,6 +58,7 @@ struct MemberView {
   [[nodiscard]] bool is_gone() const { return peer.is_removed || peer.is_replaced; }
   [[nodiscard]] bool is_silent() const { return !peer.is_responsive || is_gone(); }
   [[nodiscard]] bool is_reachable() const { return !is_silent() && has_report; }
+  [[nodiscard]] bool has_released_grants() const { return has_report && !is_busy && grants.empty(); }
 };
 
 struct MoveSample {

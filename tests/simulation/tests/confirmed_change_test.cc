@@ -8,6 +8,8 @@ namespace {
 
 using absl::StatusCode;
 
+auto is_unconfirmed() { return has_error(StatusCode::kUnavailable, "recorded but not confirmed"); }
+
 // The pool has one shard, whose first two replicas are a minority of the voters.
 class ShardMajority : public testing::Test {
  protected:
@@ -39,20 +41,41 @@ TEST_F(ShardMajority, BlocksDeletionsWhileItServesBehindAPartition) {
   EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db")), has_error(StatusCode::kFailedPrecondition, "is attached"));
   EXPECT_THAT(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName)),
               has_error(StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
-  EXPECT_OK(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName, /*is_forced=*/true)));
-  EXPECT_OK(cluster_.run_task(admin_.delete_pool("db", /*is_forced=*/true)));
+  EXPECT_THAT(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName, /*is_forced=*/true)), is_unconfirmed());
+  EXPECT_TRUE(cluster_.run_task(admin_.list_volumes("db")).value().empty());
+  EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db", /*is_forced=*/true)), is_unconfirmed());
+  EXPECT_TRUE(cluster_.run_task(admin_.list_pools()).value().empty());
+}
+
+TEST_F(ShardMajority, BlocksAPoolDeletionForAClientThatAttachesBehindAPartition) {
+  SimulatedGateway& gateway = cluster_.get_gateways().front();
+  cluster_.get_network().isolate({&gateway.get_process(), &replicas_[0]->get_process(), &replicas_[1]->get_process(),
+                                  &replicas_[2]->get_process()});
+  cluster_.advance_time(1min);
+  cluster_.run_task(gateway.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
+  ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(2)));
+  EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db")),
+              has_error(StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
+}
+
+TEST_F(ShardMajority, DoesNotBlockAPoolDeletionOnceEveryReplicaHasStopped) {
+  for (const int index : {0, 1}) replicas_[index]->crash();
+  cluster_.advance_time(10s);
+  EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db")), has_error(StatusCode::kFailedPrecondition, "--force"));
+  replicas_[2]->crash();
+  cluster_.advance_time(10s);
+  EXPECT_OK(cluster_.run_task(admin_.delete_pool("db")));
 }
 
 TEST_F(ShardMajority, MustStoreAChangeBeforeItIsConfirmed) {
   ASSERT_OK(cluster_.run_task(admin_.issue_credential("db", "old")));
   for (const int index : {0, 1}) replicas_[index]->crash();
-  const auto is_unconfirmed = has_error(StatusCode::kUnavailable, "recorded but not confirmed");
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_THAT(cluster_.run_task(admin_.create_volume("db", "new", kBlockBytes)), is_unconfirmed);
-    EXPECT_THAT(cluster_.run_task(admin_.resize_volume("db", kDefaultVolumeName, 768 * kKiB)), is_unconfirmed);
-    EXPECT_THAT(cluster_.run_task(admin_.issue_credential("db", "new")), is_unconfirmed);
-    EXPECT_THAT(cluster_.run_task(admin_.revoke_credential("db", "old")), is_unconfirmed);
-    EXPECT_THAT(set_target(cluster_, {.capacity_bytes = kMiB, .iops = 50}), is_unconfirmed);
+    EXPECT_THAT(cluster_.run_task(admin_.create_volume("db", "new", kBlockBytes)), is_unconfirmed());
+    EXPECT_THAT(cluster_.run_task(admin_.resize_volume("db", kDefaultVolumeName, 768 * kKiB)), is_unconfirmed());
+    EXPECT_THAT(cluster_.run_task(admin_.issue_credential("db", "new")), is_unconfirmed());
+    EXPECT_THAT(cluster_.run_task(admin_.revoke_credential("db", "old")), is_unconfirmed());
+    EXPECT_THAT(set_target(cluster_, {.capacity_bytes = kMiB, .iops = 50}), is_unconfirmed());
   }
   replicas_[0]->start();
   cluster_.advance_time(3s);
@@ -81,6 +104,45 @@ TEST_F(ShardMajority, ServesANewGatewayAlthoughNoServerReachesAnother) {
   cluster_.advance_time(20s);
   cluster_.add_gateway();
   EXPECT_EQ(cluster_.read_block(pool_id_, 0, 1).value_or(Block()), make_block(1));
+}
+
+class ChangeInThreeRacks : public testing::Test {
+ protected:
+  ChangeInThreeRacks() {
+    EXPECT_OK(cluster_.run_task(admin_.issue_credential("db", "old")));
+    cluster_.advance_time(20s);
+    manager_ = &cluster_.get_server(cluster_.run_task(admin_.get_pool("db")).value().manager());
+    follower_ = &cluster_.get_servers()[manager_ == &cluster_.get_servers()[0] ? 1 : 0];
+  }
+
+  // Returns the warning.
+  Result<std::string> create_volume(const std::string& name) {
+    proto::CreateVolumeRequest request;
+    request.set_pool_id(to_number(pool_id_));
+    request.set_name(name);
+    request.set_size_bytes(kBlockBytes);
+    const auto response =
+        cluster_.run_task(cluster_.get_admin_endpoint().call(manager_->get_options().listen_address, request, 20s));
+    FEDPOOL_RETURN_IF_ERROR(response.status());
+    return response->warning();
+  }
+
+  LoadedCluster cluster_{{.rack_count = 3, .servers_per_rack = 1}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100, .volume_bytes = kMiB / 2});
+  admin::AdminClient& admin_ = cluster_.get_admin();
+  SimulatedServer* manager_ = nullptr;
+  SimulatedServer* follower_ = nullptr;
+};
+
+TEST_F(ChangeInThreeRacks, NeedsEveryRackForARevocationAndWarnsOtherwise) {
+  EXPECT_EQ(create_volume("first").value(), "");
+  follower_->crash();
+  EXPECT_THAT(create_volume("second").value(), testing::HasSubstr("only 2 of 3 racks"));
+  EXPECT_THAT(cluster_.run_task(admin_.revoke_credential("db", "old")), is_unconfirmed());
+  EXPECT_TRUE(cluster_.run_task(admin_.list_credentials("db")).value().empty());
+  follower_->start();
+  cluster_.advance_time(5s);
+  EXPECT_THAT(cluster_.run_task(admin_.revoke_credential("db", "old")), has_error(StatusCode::kNotFound, "old"));
 }
 
 TEST(PoolCreation, WaitsForASecondVoterBeyondSeveralFailureDetections) {

@@ -4,7 +4,7 @@
 - **How it shows:** after `server remove` of half of its voters or more, a pool has no manager until every server of the fleet has
   answered or is removed. The status names the silent ones. Shards with a majority keep serving.
 - **Cause:** the rebuild searches every server for a newer log and newer configs.
-- **Outcome:** necessary after the loss of a majority; open after the loss of exactly half.
+- **Outcome:** necessary after the loss of a majority; fixed after the loss of exactly half.
 
 ## After the loss of a majority
 
@@ -19,5 +19,10 @@ survive, and only X has it. A rebuild without X would serve C's earlier data.
 ## After the loss of exactly half
 
 Every commit then reached a survivor. The same proof applies if a survivor has rebooted, since its disk may be old. If none has, the
-wait is needless: `tests/reproductions/silent_server_blocks_rebuild.py`. No fix was built. It would have to skip both searches, for the
-pool and for the directory, on the evidence of all surviving disks.
+wait is needless: `tests/reproductions/silent_server_blocks_rebuild.py`.
+
+- **Fix:** if the conclusive votes intersect every majority, the candidate has every commit, and no later config exists. It wins
+  without a search, and does not raise the rebuild count. So neither a pool nor the directory collects its state from the fleet.
+- **Cost:** none.
+- **Tests:** `HalfOfTheVoters`, and the script. `Rebuild.WaitsForASilentServerAndNamesIt` required the needless wait. It now requires
+  the wait after the loss of four voters, and after the loss of three and a reboot.

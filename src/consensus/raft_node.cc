@@ -403,15 +403,24 @@ uint64_t RaftNode::get_search_number() const {
   return search_invalidation_count_ + std::ranges::count_if(list_voters(log_.get_config()), is_removed);
 }
 
+bool RaftNode::has_conclusive_vote(ServerId voter_id) const {
+  return granted_votes_.contains(voter_id) && granted_votes_.at(voter_id);
+}
+
+bool RaftNode::has_every_commit() const {
+  return intersects_every_majority(log_.get_config(), /*local_id=*/ServerId{},
+                                   std::bind_front(&RaftNode::has_conclusive_vote, this));
+}
+
 bool RaftNode::check_election_won() {
   const proto::RaftConfig& config = log_.get_config();
   const auto has_voted = [&](ServerId server_id) { return granted_votes_.contains(server_id); };
   if (has_lost_majority()) {
     const auto is_settled = [&](ServerId server_id) { return has_voted(server_id) || detector_.is_removed(server_id); };
     if (!includes_all_voters(config, is_settled)) return false;
+    if (has_every_commit()) return true;
   } else {
-    const auto is_conclusive = [&](ServerId server_id) { return has_voted(server_id) && granted_votes_.at(server_id); };
-    if (includes_majority(config, is_conclusive)) return true;
+    if (includes_majority(config, std::bind_front(&RaftNode::has_conclusive_vote, this))) return true;
     if (!includes_majority(config, has_voted)) return false;
     FEDPOOL_COVER("consensus.inconclusive_majority");
     has_inconclusive_majority_ = true;

@@ -156,6 +156,9 @@ class RaftNode {
   [[nodiscard]] bool is_log_complete() const;
   [[nodiscard]] bool is_awaiting_reports(const proto::RaftConfig& config) const;
   [[nodiscard]] bool has_lost_majority() const;
+  [[nodiscard]] bool has_conclusive_vote(ServerId voter_id) const;
+  // Whether the conclusive votes intersect every majority, as half of an even number of voters do.
+  [[nodiscard]] bool has_every_commit() const;
   [[nodiscard]] TimePoint get_contact_deadline(ServerId server_id, TimePoint message_time) const;
 
   // raft_node_leader.cc: replication and voter changes.

@@ -74,7 +74,7 @@ void RaftNode::become_leader() {
   if (has_lost_majority()) {
     FEDPOOL_COVER("consensus.group_rebuilt");
     proto::RaftConfig config;
-    config.set_rebuild_count(log_.get_config().rebuild_count() + 1);
+    config.set_rebuild_count(log_.get_config().rebuild_count() + (has_every_commit() ? 0 : 1));
     for (const proto::ServerRef& voter : list_voters(log_.get_config())) {
       if (!detector_.is_removed(get_server_id(voter))) *config.add_voters() = voter;
     }

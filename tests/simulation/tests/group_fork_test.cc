@@ -325,7 +325,11 @@ TEST_P(RebuildFromOneRack, KeepsTheVolumeOfAnAcknowledgedWrite) {
 
 INSTANTIATE_TEST_SUITE_P(CreateOrResize, RebuildFromOneRack, testing::Bool());
 
-TEST(Rebuild, WaitsForASilentServerAndNamesIt) {
+// The parameter tells whether a fourth voter is lost too, or has only rebooted.
+using Rebuild = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(LostOrRebooted, Rebuild, testing::Bool());
+
+TEST_P(Rebuild, WaitsForASilentServerAndNamesIt) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 5});
   std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
@@ -334,10 +338,11 @@ TEST(Rebuild, WaitsForASilentServerAndNamesIt) {
   add_servers(cluster, 1);
   cluster.get_server("server-32").crash();
   std::vector<std::string> lost_names;
-  for (SimulatedServer* server : std::span(voters).first(3)) {
+  for (SimulatedServer* server : std::span(voters).first(GetParam() ? 4 : 3)) {
     server->crash();
     lost_names.push_back(server->get_name());
   }
+  if (!GetParam()) reboot_server(*voters[3]);
   ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
   cluster.advance_time(20s);
   const Result<proto::PoolStatus> status = cluster.run_task(cluster.get_admin().get_pool("db"));

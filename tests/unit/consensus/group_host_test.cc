@@ -388,7 +388,7 @@ TEST_F(GroupHostTest, RebuildsOnlyAfterLostMajorityIsRemoved) {
     survivor.membership->remove_server(get_server_id(voters[index]));
   }
   append_text("b");
-  EXPECT_EQ(get_group().get_rebuild_count(), 1);
+  EXPECT_EQ(get_group().get_rebuild_count(), 0);  // Half of the voters have every commit.
   expect_replicas(6, "ab");
 }
 

@@ -193,11 +193,11 @@ Task<ViewAnswers> query_views(Runtime& runtime, rpc::Endpoint& endpoint, std::ve
 }
 
 // Gossip does not spread the records of a dead rack, so a FleetPoll may wait for a server that few others know.
-Task<std::vector<ServerRecord>> search_views(Runtime& runtime, rpc::Endpoint& endpoint, RecordPointers servers,
+Task<std::vector<ServerRecord>> search_views(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> addresses,
                                              std::string name) {
   GetRacksRequest request;
   request.set_server_name(std::move(name));
-  const auto view = co_await rpc::call_any(runtime, endpoint, draw_live_addresses(runtime, servers), request,
+  const auto view = co_await rpc::call_any(runtime, endpoint, std::move(addresses), request,
                                            {.delay = 1ms, .timeout = kMirrorTimeout},
                                            [](const auto& response) { return !response.records().empty(); });
   if (!view.ok()) co_return std::vector<ServerRecord>();
@@ -266,7 +266,11 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_servers_by_name(std::s
   for (const ServerRecord* record : list_all_records(*listings)) {
     if (has_name_or_id(record->server(), name)) identities.push_back(*record);
   }
-  if (identities.empty()) identities = co_await search_views(runtime_, endpoint_, list_all_records(*listings), name);
+  if (identities.empty())
+    identities =
+        co_await search_views(runtime_, endpoint_, draw_live_addresses(runtime_, list_all_records(*listings)), name);
+  // The listings may come from a returned server that knows no running one yet.
+  if (identities.empty()) identities = co_await search_views(runtime_, endpoint_, join_addresses_, name);
   if (identities.empty()) co_return absl::NotFoundError(fmt::format("server {} does not exist", quote_text(name)));
   if (finds_replaced_disks) {
     // A server that has just joined lists only the latest disks of its rack.
@@ -295,6 +299,8 @@ Task<Result<std::vector<ServerRecord>>> FleetClient::find_live_records(proto::Se
   const auto listed_record = std::ranges::find(listed, ServerId{server.server_id()},
                                                [](const auto* record) { return get_server_id(*record); });
   if (listed_record != listed.end()) records.push_back(**listed_record);
+  if (records.empty())
+    records = (co_await query_views(runtime_, endpoint_, join_addresses_, format_server_id(server))).records;
   std::erase_if(records, [&](const ServerRecord& record) {
     return !is_alive(record) || record.server().server_id() != server.server_id();
   });

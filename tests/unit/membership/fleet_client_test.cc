@@ -71,6 +71,20 @@ TEST_F(FleetClientTest, NewestIdentityOfNameWins) {
   EXPECT_EQ(get_server_id(identities[0]), servers[5].get_id());
 }
 
+TEST_F(FleetClientTest, FindsAServerThatOnlyALaterJoinAddressKnows) {
+  start_fleet(6, 6);
+  simulation.get_network().partition(
+      {&servers[0].process}, {&servers[1].process, &servers[2].process, &servers[3].process, &servers[4].process,
+                              &servers[5].process, &add_server(6).process});
+  servers[6].start_process();
+  simulation.advance_time(1min);
+  for (size_t index = 1; index < 6; ++index) servers[index].power_off();
+  const proto::ServerRef unknown = servers[6].membership->find_server(servers[6].get_id()).value().server();
+  FleetClient fleet(client_process, *client_endpoint, {servers[0].options.server.address(), unknown.address()});
+  EXPECT_OK(simulation.run_task(fleet.find_servers_by_name(unknown.name())));
+  EXPECT_FALSE(simulation.run_task(fleet.find_live_records(unknown)).value().empty());
+}
+
 TEST_F(FleetClientTest, RemovedServerStaysUnlistedAfterItRestarts) {
   start_fleet(9, 3);
   servers[5].power_off();

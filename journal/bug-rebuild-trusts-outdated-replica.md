@@ -32,7 +32,7 @@ shard reports a possible loss whenever the removed servers were both majorities 
 The survivors cannot tell this from servers that were destroyed at once, so that case now needs `pool accept-loss` too.
 The fix was first withdrawn, because four `LostQuorum` tests and an integration test required a recovery without it. An
 independent reviewer found that those tests contradict the promise. They now accept the loss, and still verify the data.
-The seeded checker is unchanged, so 2 of 250 seeds of `lost_voters` fail while they wait for that command.
+The operator of the seeded runs [learned that later](bug-lost-voters-never-converge.md).
 
 ## A fix that was built and withdrawn
 

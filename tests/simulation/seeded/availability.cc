@@ -273,6 +273,21 @@ std::string describe_servers(RunContext& context, const SimulatedGateway& gatewa
   return text;
 }
 
+bool can_write_without_survivors(RunContext& context, PoolId pool_id,
+                                 const std::vector<SimulatedServer*>& lost_servers) {
+  const auto is_lost = [&](const proto::ServerRef& server) {
+    return std::ranges::count(lost_servers, &context.control_plane.get_server(server)) > 0;
+  };
+  std::set<std::string> racks;
+  for (const SimulatedServer* server : lost_servers) racks.insert(server->get_rack());
+  const proto::PoolLayout layout = context.cluster.get_pool_layout(pool_id);
+  return is_majority(layout.voters(), is_lost) && std::ranges::any_of(layout.shards(), [&](const auto& config) {
+           return racks.size() >= config.copies() &&
+                  is_majority(list_voters(config),
+                              [&](const proto::ShardMember& voter) { return is_lost(voter.server()); });
+         });
+}
+
 OperatorStep find_permitted_operator_step(RunContext& context) {
   const ReachableFleet fleet(context, context.cluster.get_admin_process());
   OperatorStep step = OperatorStep::kNone;

@@ -25,4 +25,9 @@ enum class OperatorStep {
 // Returns the strongest step that the cluster may need while all its servers run.
 OperatorStep find_permitted_operator_step(RunContext& context);
 
+// Whether `lost_servers` alone could have moved a shard of the pool among themselves, and acknowledged a write. The
+// survivors cannot exclude that, and must wait for `pool accept-loss`.
+bool can_write_without_survivors(RunContext& context, PoolId pool_id,
+                                 const std::vector<SimulatedServer*>& lost_servers);
+
 }  // namespace fedpool::simulation

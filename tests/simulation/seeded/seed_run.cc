@@ -77,8 +77,13 @@ class SeedRun {
     if (scenario.is_single_failure()) return;
     if (context_.random.draw_bool(scenario.removal_probability)) {
       if (scenario.removes_all_voters) synchronize_replicas();
-      replace_servers(context_, choose_lost_servers(context_));
-      wait_for_final_state();
+      const std::vector<SimulatedServer*> lost_servers = choose_lost_servers(context_);
+      std::vector<std::string> undecidable_pool_names;
+      for (const auto& [pool_id, pool] : context_.pools) {
+        if (can_write_without_survivors(context_, pool_id, lost_servers)) undecidable_pool_names.push_back(pool.name);
+      }
+      replace_servers(context_, lost_servers);
+      wait_for_final_state(undecidable_pool_names);
     }
     if (context_.random.draw_bool(scenario.former_voter_probability)) {
       restore_former_voter(context_, [this] { wait_for_final_state(); });
@@ -109,7 +114,8 @@ class SeedRun {
     std::ignore = cluster_.wait_until([&] { return get_config().number() >= last_number; }, 5s, 0s);
   }
 
-  void wait_for_final_state() {
+  // The operator may accept a loss in `undecidable_pool_names`.
+  void wait_for_final_state(const std::vector<std::string>& undecidable_pool_names = {}) {
     const TimePoint deadline = context_.simulation.get_time() + kConvergenceTimeout;
     cluster_.run_task(undo_operator_actions(context_));
     while (!cluster_.wait_until([this] { return check_final_state(context_).ok(); }, 20s, 250ms)) {
@@ -118,6 +124,7 @@ class SeedRun {
                     get_message(check_final_state(context_)));
       cluster_.run_task(undo_operator_actions(context_));
       run_permitted_operator_step();
+      for (const std::string& pool_name : undecidable_pool_names) accept_loss(pool_name);
     }
     log_info("the cluster has converged");
     if (!context_.has_latent_corruption) context_.damaged_server = nullptr;
@@ -161,11 +168,13 @@ class SeedRun {
 
   // No scenario destroys every copy of a write, so the histories must stay linearizable.
   void accept_losses() {
+    for (const auto& [pool_id, pool] : context_.pools) accept_loss(pool.name);
+  }
+
+  void accept_loss(const std::string& pool_name) {
     FEDPOOL_COVER("exception.loss_accepted");
-    for (const auto& [pool_id, pool] : context_.pools) {
-      const auto result = cluster_.run_task(cluster_.get_admin().accept_loss(pool.name));
-      log_info("accept the loss in {}: ok={}", pool.name, result.ok());
-    }
+    const auto result = cluster_.run_task(cluster_.get_admin().accept_loss(pool_name));
+    log_info("accept the loss in {}: ok={}", pool_name, result.ok());
   }
 
   void confirm_intact_disks() {

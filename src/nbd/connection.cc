@@ -45,6 +45,7 @@ void Connection::close_now() {
 }
 
 void Connection::close_when_idle() {
+  is_gateway_stopping_ = true;
   if (transmission_) {
     transmission_->stop_reading();
   } else {
@@ -83,7 +84,10 @@ Task<> Connection::run_transmission(Attachment attachment) {
     attachment.volume = *std::move(volume);
   }
   attachment.volume->add_connection();
-  const absl::Cleanup remove_connection = [&] { attachment.volume->remove_connection(); };
+  // The client of a stopping gateway has not detached, so its volume must stay guarded against a deletion.
+  const absl::Cleanup remove_connection = [&] {
+    if (!is_gateway_stopping_) attachment.volume->remove_connection();
+  };
   channel_.get_stream().disable_send_timeout();
   channel_.allow_offload(context_.runtime);
   transmission_.emplace(context_.runtime, channel_, attachment, context_.options, pool_->get_usage());

@@ -73,6 +73,7 @@ class Connection : public ListHook {
   std::optional<PoolReference> pool_;
   std::optional<Transmission> transmission_;
   bool is_serving_ = false;
+  bool is_gateway_stopping_ = false;
   Timer destroy_timer_;
   TaskScope tasks_;
 };

@@ -16,6 +16,8 @@ struct MemoryVolume final : client::Volume {
 
   [[nodiscard]] std::string get_unique_id() const override { return make_unique_volume_id(pool_id, VolumeId{1}); }
   [[nodiscard]] uint64_t get_size_bytes() const override { return content.size(); }
+  void add_connection() override { ++connection_count; }
+  void remove_connection() override { --connection_count; }
 
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override {
     start_request(offset, length);
@@ -80,6 +82,7 @@ struct MemoryVolume final : client::Volume {
   }
 
   Scheduler& scheduler;
+  int connection_count = 0;
   std::string content;
   PoolId pool_id{1};
   Duration read_latency = 100us;

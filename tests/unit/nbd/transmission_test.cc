@@ -242,6 +242,12 @@ TEST_F(TransmissionTest, ShutdownAnswersStartedRequestsUntilItsTimeout) {
   EXPECT_EQ(slow_client.input, "");
 }
 
+TEST_F(TransmissionTest, ShutdownReportsNoDetachment) {
+  ASSERT_EQ(attach_client().run_request(kCommandWrite, 0, 1), kSuccess);
+  simulation.run_task(server->shut_down(5s), 6s);
+  EXPECT_EQ(volume.connection_count, 1);
+}
+
 TEST_F(TransmissionTest, ShutdownCompletesSplitRequest) {
   options.memory_limit_bytes = kMiB;
   volume.write_latency = 100ms;

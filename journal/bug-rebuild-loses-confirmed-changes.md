@@ -13,10 +13,12 @@
 - **Built and withdrawn:** the command failed with "recorded but not confirmed" unless members in `copies` racks had the change. The
   script passed, but every change in a three-rack cluster with one rack down then exited 1. That works in 0.4.0, and
   `lost_resize_splits_volume_map.py` and `volume_id_reused_after_rebuild.py` require it.
-- **Open:** if those changes must succeed, the third rack has the same state with and without them:
-  `tests/reproductions/rebuild_loses_confirmed_change.py`.
-- **Cost:** none.
-- **Tests:** `LostQuorum.RebuiltGroupAdoptsWhatItsOnlySurvivorMissed`, `RebuildFromOneRack`,
-  `RecreatedGroup.FindsAReplicaThatNoRosterNames`.
-- **Review:** that argument holds only with fewer than `copies` racks reachable, and a revocation should fail even then. Neither
-  narrower rule was built.
+- **Fix:** a revocation succeeds only once members in `copies` racks have stored it, because its loss silently readmits a key.
+  Every other change waits for that many racks if they have responsive members. Otherwise it succeeds with a warning. An independent
+  reviewer proposed both rules.
+- **What remains:** those two scripts need exit code 0 from `volume create`, `resize` and `delete` with one of three racks down, and
+  then destroy the other two. The third rack has the same state with and without the change, so no protocol keeps it:
+  `tests/reproductions/rebuild_loses_confirmed_change.py`. For `credential issue` and `pool set`, success is a choice: their loss
+  is visible, and `pool set` is a remedy in that outage. An HTTP client gets no warning; its gateway logs it.
+- **Cost:** `credential revoke` exits 1 while the pool has fewer racks than copies. Six responses have a new field.
+- **Test:** `ChangeInThreeRacks.NeedsEveryRackForARevocationAndWarnsOtherwise`.

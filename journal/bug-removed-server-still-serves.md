@@ -1,7 +1,7 @@
 # Writes to servers that were removed while they ran are lost
 
 - **Found by:** the developers, who listed it as an assumption.
-- **Outcome:** guarded where any reachable server can tell. Otherwise no protocol can keep all promises.
+- **Outcome:** guarded where any reachable server can tell, and repaired if the servers return before `pool accept-loss`.
 
 `server remove` refuses a server that answers, or that [gossip](bug-remove-ignores-gossip-liveness.md) on
 [any reachable server](bug-remove-trusts-one-isolated-server.md) reports as running. A write is acknowledged only by as
@@ -31,4 +31,18 @@ which the rebuild of a group relies: R may have formed quorums without W's votes
 `tests/reproductions/removed_servers_acknowledge_writes.py` shows history 3.
 
 A second review accepted this for stale reads, and for the loss after `pool accept-loss`. It does not cover the script, in which the
-partition heals first: the intact disks could be sources without rejoining. That was not built, so the bug stays open.
+partition heals first: the intact disks could be sources without rejoining.
+
+## Fix for a partition that heals first
+
+A synchronization already asked removed members. But the manager started no repair without a usable replica, and W exited seconds
+after it learned of its removal. Now the manager counts W's reports as a source, and its answers keep W running until the shard no
+longer needs the operator. W regains no vote in any group.
+
+After `pool accept-loss`, the manager disowned W's grants, so W erased the only copies of its writes. It now disowns no grant of a
+removed server, and records the event `removed_server_returned`.
+
+- **Not covered:** W is no source after a restart, or if it was a majority of the voters and may have moved the shard. The shard then
+  waits for `pool accept-loss`, as before.
+- **Cost:** a removed server exits 1 s later, up to 30 s if a manager is silent, or after the repair.
+- **Tests:** `RemovedReplicas`, and the script.

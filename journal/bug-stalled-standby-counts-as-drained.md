@@ -7,6 +7,7 @@
 - **Fix:** a standby or a move's destination counts until the manager reports that the shard has synchronized.
 - **Failed attempts:** counting every standby would refuse for good where no other server can take its role. The config
   alone is no proof: with two servers out, the pool had no manager, and its last config was still converged.
-- **Cost:** without a manager, such a server must be stopped before its removal. The guard still passes between the
-  stall and the moment at which the manager notices it.
-- **Test:** `DiskCondition.StalledStandbyIsRemovedOnlyOnceTheReplicasHaveItsWrites`.
+- **Second fix:** the guard still passed until the manager noticed the stall. The server now reports for how long its disk has
+  completed nothing, and the manager must confirm a synchronization that began within that time.
+- **Cost:** without a manager, or beside an earlier version, such a server must be replaced or stopped before its removal.
+- **Test:** `DiskCondition.StalledStandbyIsRemovedOnlyOnceTheReplicasHaveItsWrites`, `StalledStandby`.

@@ -23,6 +23,8 @@ namespace {
 constexpr Duration kManagerTimeout = 20s;
 constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
+constexpr Duration kAttachmentTimeout = 20s;  // Beyond kManagerTimeout.
+constexpr Duration kAttachmentPollInterval = 1s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kLayoutWindowSize = 32;
 
@@ -59,6 +61,12 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
       client.add_voters({layout->voters().begin(), layout->voters().end()});
       status = co_await client.run_attempts(attempt, deadline - runtime.get_time());
     }
+  }
+  // A deletion waits until the manager knows every attachment.
+  while (absl::IsOutOfRange(status)) {
+    if (runtime.get_time() >= deadline + kAttachmentTimeout) co_return absl::FailedPreconditionError(status.message());
+    co_await sleep_for(runtime, kAttachmentPollInterval);
+    status = co_await client.run_attempts(attempt, kManagerTimeout);
   }
   if constexpr (requires { response->warning(); }) {
     if (status.ok() && !response->warning().empty()) log_warning("{}", response->warning());

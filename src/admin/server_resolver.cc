@@ -37,7 +37,8 @@ bool may_hold_writes(const proto::GetPoolLayoutRequest::Response& answer, const 
                                [&](const auto& member) { return member.server().server_id() == server.server_id(); });
   };
   return std::ranges::any_of(answer.layout().shards(), [&](const proto::ShardConfig& shard) {
-    const bool is_synchronized = answer.is_from_manager() && !replication::is_sync_pending(shard);
+    const bool is_synchronized =
+        answer.is_from_manager() && answer.is_stalled_server_merged() && !replication::is_sync_pending(shard);
     return has_server(shard.replicas()) ||
            (!is_synchronized && (has_server(shard.standbys()) || has_server(shard.next_replicas())));
   });
@@ -84,6 +85,8 @@ Task<Result<proto::GetDrainStatusRequest::Response>> ServerResolver::get_drain_s
     const std::string& pool_name = status->pools(index).pool_name();
     directory::LayoutQuery query;
     query.set_requires_confirmation(true);
+    query.set_stalled_server_id(server.server_id());
+    query.set_stall_duration_s(status->stall_duration_s());
     const auto layout = co_await directory_.wait_for_current_layout(
         pool_name, directory::kLeaderTimeout, [&] { return directory_.find_layout(pool_name, query); },
         [] { return true; });

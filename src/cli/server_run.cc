@@ -52,6 +52,7 @@ Task<> wait_until_removed(Runtime& runtime, server::Server& server) {
   while (!is_removed()) co_await sleep_until(runtime, runtime.get_next_tick(kRemovalPollInterval));
   // This server may be the only one that knows of the removal so far.
   co_await sleep_for(runtime, kRemovalPollInterval);
+  co_await server.wait_for_repairs();
 }
 
 Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::ServerOptions options,

@@ -192,6 +192,10 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::Get
     co_return absl::UnavailableError("no majority confirms this server's layout of the pool");
   }
   if (!may_answer_as_manager) response->clear_is_from_manager();
+  if (const Manager* manager = find_manager(pool_id); manager != nullptr && request.stalled_server_id() != 0) {
+    response->set_is_stalled_server_merged(manager->get_observations().has_synchronized_since(
+        ServerId{request.stalled_server_id()}, server_.runtime.get_time() - request.stall_duration_s() * 1s));
+  }
   response->set_is_from_restarted_server(server_.runtime.get_time() < server_.restart_time + kRestartPeriod);
   if (response->layout().revision() <= request.known_revision()) response->clear_layout();
   co_return response;

@@ -96,6 +96,8 @@ class StorageServer final : public Server {
     co_await agent_->announce_stop();
   }
 
+  Task<> wait_for_repairs() override { return agent_->wait_for_repairs(); }
+
   Status confirm_disk() override {
     FEDPOOL_RETURN_IF_ERROR(witness_.confirm_disk());
     group_host_->handle_evidence_change();

@@ -104,7 +104,8 @@ DeviceHealth MeteredDevice::get_health() const {
   return {.slowdown = slowdown_,
           .is_slow = is_slow_,
           .is_stalled = get_stall_time() > kStallTimeout,
-          .declared_iops = profile_.iops};
+          .declared_iops = profile_.iops,
+          .stall_duration = get_stall_time()};
 }
 
 void MeteredDevice::record_latency(Duration latency, Duration service_time, Duration queued_time) {

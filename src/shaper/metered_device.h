@@ -14,6 +14,7 @@ struct DeviceHealth {
   bool is_slow = false;     // Has delivered far less than declared for seconds: move the replicas off.
   bool is_stalled = false;  // Has operations pending, and has completed none for seconds.
   double declared_iops = 0;
+  Duration stall_duration{};  // For how long operations have been pending without any completion.
 };
 
 struct DeviceCounters {

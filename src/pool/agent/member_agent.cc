@@ -130,6 +130,24 @@ Task<> MemberAgent::announce_stop() {
   }
 }
 
+Task<> MemberAgent::wait_for_repairs() {
+  constexpr Duration kManagerTimeout = 30s;
+  constexpr Duration kReportInterval = 1s;
+  Runtime& runtime = context_.server.runtime;
+  const TimePoint deadline = runtime.get_time() + kManagerTimeout;
+  const auto is_needed = [&](const auto& entry) {
+    return entry.second.is_repair_source().value_or(runtime.get_time() < deadline);
+  };
+  do {
+    schedule_reports();
+    co_await sleep_for(runtime, kReportInterval);
+  } while (std::ranges::any_of(pools_, is_needed));
+  for (const auto& [pool_id, pool] : pools_) {
+    log_warning("the disk of this removed server keeps data of pool {}; check the pool's events before you erase it",
+                pool.get_pool_name());
+  }
+}
+
 proto::DiskCondition MemberAgent::get_disk_condition() const {
   const shaper::DeviceHealth health = context_.shaper.get_device_health();
   if (health.is_stalled) return proto::DISK_CONDITION_STALLED;
@@ -362,6 +380,7 @@ ResponseTask<proto::GetDrainStatusRequest> MemberAgent::handle_request(proto::Ge
   proto::GetDrainStatusRequest::Response response;
   response.set_is_draining(deferred_drains_.is_empty() ? context_.ledger.is_draining() : is_drain_requested_);
   response.set_is_disk_stalled(get_disk_condition() == proto::DISK_CONDITION_STALLED);
+  response.set_stall_duration_s(context_.shaper.get_device_health().stall_duration / 1s);
   response.set_is_drained(is_drained());
   response.set_group_count(context_.server.group_host.get_group_count());
   if (response.is_draining() && response.group_count() > 0) {

@@ -27,6 +27,8 @@ class MemberAgent {
   void check_device(double used_fraction);
   // Tells the managers that a restart is likely. Returns within a second.
   Task<> announce_stop();
+  // See server::Server.
+  Task<> wait_for_repairs();
   // Makes every pool report to its manager.
   Task<Status> set_draining(bool is_draining);
   void schedule_reports();

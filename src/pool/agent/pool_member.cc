@@ -261,6 +261,9 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
   } else {
     is_report_due_ = true;
   }
+  if (response.ok() && context_.server.membership.is_removed(get_server_id(context_.server.get_local_server()))) {
+    is_repair_source_ = response->is_repair_source();
+  }
   if (!response.ok() || response->disowned_grant_ids().empty()) co_return response.status();
   FEDPOOL_COVER("pool.disowned_grant");
   context_.handle_abandonment();

@@ -55,6 +55,8 @@ class PoolMember {
   void schedule_report();
   // Whether the manager has answered a report with is_stopping.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
+  // See proto::ReportMemberRequest. nullopt until a manager has answered since this server learned of its removal.
+  [[nodiscard]] std::optional<bool> is_repair_source() const { return is_repair_source_; }
   // Sends `request` once, if the manager is known, and ignores the outcome.
   template <typename Request>
   void notify_manager(Request request) {
@@ -96,6 +98,7 @@ class PoolMember {
   bool is_report_due_ = false;
   bool is_applying_update_ = false;
   bool has_announced_stop_ = false;
+  std::optional<bool> is_repair_source_;
   Condition report_scheduled_;
   TaskScope catalog_calls_;
   TaskScope tasks_;

@@ -75,8 +75,9 @@ Confirmation check_racks(const ManagerContext& context, const ServerIds& stored_
   if (requirement == RackRequirement::kCopies) {
     return make_unconfirmed_error(context, shortfall + "; restore or add a rack, or lower --copies");
   }
-  return fmt::format("the change of pool {} is in effect, but {}; it can be lost with these until a further rack has it",
-                     context.state.get_header().name(), shortfall);
+  return fmt::format(
+      "the change of pool {} is in effect, but {}; it can be lost with these until a further rack has it",
+      context.state.get_header().name(), shortfall);
 }
 
 Status check_majorities(const ManagerContext& context, const ServerIds& stored_ids) {
@@ -188,7 +189,9 @@ Task<Confirmation> confirm_pool_deletion(ManagerContext& context) {
 }
 
 Task<Status> check_deletion_quorum(ManagerContext& context) {
-  const auto is_sufficient = [&](const ServerIds& answered_ids) { return check_majorities(context, answered_ids).ok(); };
+  const auto is_sufficient = [&](const ServerIds& answered_ids) {
+    return check_majorities(context, answered_ids).ok();
+  };
   const ServerIds answered_ids = co_await poll_members(context, /*awaited_revision=*/0, is_sufficient);
   const ServerNames names = find_missing_majorities(context, answered_ids);
   if (names.empty()) co_return absl::OkStatus();

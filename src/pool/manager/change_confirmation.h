@@ -1,7 +1,8 @@
 #pragma once
 
 // Decides when a change of a pool's catalog may be reported as successful. Its commit does not suffice, because a
-// majority of a shard serves gateways without any voter, and a majority of the voters may be in fewer racks than copies.
+// majority of a shard serves gateways without any voter, and a majority of the voters may be in fewer racks than
+// copies.
 
 #include <string>
 

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kMinStallDuration = 4s;
 constexpr size_t kMaxChangeBytes = 2 * kKiB;
 constexpr uint32_t kAnyVolumeId = 0;
+constexpr uint64_t kUnknownSessionId = UINT64_MAX;
 
 bool has_same_volumes(const proto::GatewaySession& first, const proto::GatewaySession& second) {
   return first.connection_counts().size() == second.connection_counts().size() &&
@@ -85,6 +86,16 @@ void GatewayTable::extend_attachments(TimePoint now, absl::FunctionRef<bool()> m
   }
 }
 
+void GatewayTable::assume_unknown_attachments(TimePoint now) {
+  proto::GatewaySession session;
+  session.set_session_id(kUnknownSessionId);
+  session.set_gateway_name("an unknown gateway");
+  (*session.mutable_connection_counts())[kAnyVolumeId] = 1;
+  update_attachments(now, session);
+}
+
+bool GatewayTable::has_unknown_attachments() const { return sessions_.contains(kUnknownSessionId); }
+
 bool GatewayTable::has_attachments() const {
   return std::ranges::any_of(sessions_,
                              [](const auto& entry) { return !entry.second.attachments.connection_counts().empty(); });
@@ -138,6 +149,7 @@ std::vector<const proto::ReportTrafficRequest*> GatewayTable::add_report(const p
 std::vector<proto::Attachment> GatewayTable::list_attachments(TimePoint now, std::optional<VolumeId> volume_id) const {
   std::map<std::string, proto::Attachment> attachments;
   for (const auto& [session_id, session] : sessions_) {
+    if (session_id == kUnknownSessionId) continue;
     for (const auto& [attached_id, count] : session.attachments.connection_counts()) {
       if (volume_id && attached_id != kAnyVolumeId && VolumeId{attached_id} != *volume_id) continue;
       proto::Attachment& attachment = attachments[session.attachments.gateway_name()];

@@ -39,6 +39,10 @@ class GatewayTable {
   void expire_sessions(TimePoint now);
   // Call before expire_sessions(). Gives the expired attachments another lifetime if `may_be_serving` returns true.
   void extend_attachments(TimePoint now, absl::FunctionRef<bool()> may_be_serving);
+  // Adds a session that stands for the gateways which could not report their attachments. It is committed and expires
+  // like the others, but is not listed.
+  void assume_unknown_attachments(TimePoint now);
+  [[nodiscard]] bool has_unknown_attachments() const;
   [[nodiscard]] bool has_attachments() const;
   // Returns sessions whose volumes differ from the `committed` ones, as many as fit in a small command.
   [[nodiscard]] SessionList list_changes(const SessionList& committed) const;

@@ -277,7 +277,8 @@ Task<> Lifecycle::finish_deletion() {
                           [&](const auto& entry) { return entry.second.is_silent() || !is_released(entry); })) {
     co_await distribute_tombstones(std::move(member_addresses));
   }
-  if (context_.state.get_header().failure_code() == 0) deletion_confirmation_ = co_await confirm_pool_deletion(context_);
+  if (context_.state.get_header().failure_code() == 0)
+    deletion_confirmation_ = co_await confirm_pool_deletion(context_);
   is_deleted_ = true;
   context_.changed.notify_all();
   do {

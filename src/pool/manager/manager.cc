@@ -33,6 +33,7 @@ Manager::Manager(const ServerContext& server, consensus::Group& group, const Rep
   tasks_.spawn(record_latency_state());
   tasks_.spawn(shift_grants());
   tasks_.spawn(record_attachments());
+  tasks_.spawn(watch_majorities());
 }
 
 void Manager::handle_command(const proto::PoolCommand& command) {

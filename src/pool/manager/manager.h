@@ -106,13 +106,18 @@ class Manager {
   [[nodiscard]] bool has_inherited_latency_miss() const;
   Task<> shift_grants();
   Task<> record_attachments();
+  void update_silent_majority();
+  Task<> watch_majorities();
   Task<> wait_for_capacity();
-  // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached.
+  // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached, and with kOutOfRange
+  // while an attachment may be unknown.
   Task<Status> wait_until_detached(std::optional<std::string> volume_name);
   proto::PoolCommand make_slo_command();
   Task<Status> commit_change(PoolLog::CommandFactory make_command);
   // As commit_change(), followed by confirm_catalog().
   Task<Confirmation> change_catalog(PoolLog::CommandFactory make_command, RackRequirement requirement);
+  // Returns whether the server is needed as the source of a repair.
+  Task<bool> handle_removed_member(const proto::MemberReport& report);
   [[nodiscard]] std::vector<uint64_t> find_unknown_grants(const proto::MemberReport& report) const;
 
   ManagerContext context_;
@@ -122,12 +127,14 @@ class Manager {
   TimePoint attachments_known_time_;  // By then, every gateway with an attachment has reported to this manager.
   SloRecorder slo_{context_.state.get_snapshot().slo()};
   TimePoint inherited_miss_end_time_ = TimePoint::min();
+  bool has_silent_majority_ = false;
   bool has_unpolled_writes_ = false;
   Throttle fleet_check_throttle_{kFleetCheckInterval};
   TargetProgress target_progress_;
   std::string settings_;  // Encodes the parts of the header that concern every shard.
   TimePoint idle_pass_time_;
   std::vector<ServerId> preferred_voter_ids_;
+  std::set<ServerId> returned_server_ids_;  // The removed servers for which this manager has recorded an event.
   std::map<ServerId, MemberSession> sessions_;
   AuctionRunner auctions_{context_};
   Lifecycle lifecycle_{context_};

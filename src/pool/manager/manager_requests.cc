@@ -15,6 +15,7 @@ constexpr size_t kCredentialKeyBytes = 32;
 constexpr Duration kCapacityTimeout = 5s;
 constexpr uint64_t kMaxAwaitedCopyBytes = 8 * kMiB;
 constexpr Duration kMoveRequestLifetime = 3s;
+constexpr Duration kSourceReportLifetime = 5s;
 // A gateway reports the end of an attachment at once, so its report may be on the way.
 constexpr Duration kDetachmentTimeout = 1s;
 constexpr Duration kDetachmentPollInterval = 20ms;
@@ -34,6 +35,22 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const Observa
     }
   }
   return command;
+}
+
+// Whether a shard waits for `pool accept-loss`, and its config names the process of the removed server of `report`.
+// After a partial history, that process may have missed writes of lost configs.
+bool is_needed_as_source(const ManagerContext& context, const proto::MemberReport& report) {
+  const auto is_reporter = [&](const proto::ShardMember& member) {
+    return member.server().server_id() == report.server().server_id() && member.incarnation() == report.incarnation();
+  };
+  const auto needs_reporter = [&](const auto& entry) {
+    const proto::ShardRecord& shard = context.state.get_shards()[entry.first];
+    if (!shard.has_config() || replication::has_partial_history(shard.config())) return false;
+    const replication::ShardQuorum quorum(shard.config());
+    return quorum.select_members(is_reporter).any() && needs_operator(quorum, context.observations);
+  };
+  return std::ranges::any_of(context.observations.shard_index.get_server_shards(get_server_id(report.server())),
+                             needs_reporter);
 }
 
 }  // namespace
@@ -106,7 +123,14 @@ Task<Status> Manager::wait_until_detached(std::optional<std::string> volume_name
   for (;; co_await sleep_for(context_.server.runtime, kDetachmentPollInterval)) {
     if (volume_id && state.find_volume(*volume_id) == nullptr) co_return absl::OkStatus();
     const std::vector<proto::Attachment> attachments = gateways_.list_attachments(context_.get_time(), volume_id);
-    if (attachments.empty() && context_.get_time() >= attachments_known_time_) co_return absl::OkStatus();
+    if (attachments.empty() && context_.get_time() >= attachments_known_time_) {
+      update_silent_majority();
+      if (!gateways_.has_unknown_attachments()) co_return absl::OkStatus();
+      co_return absl::OutOfRangeError(fmt::format(
+          "a client may have attached while a majority of a shard of pool {} was silent; repeat the command "
+          "{} s after its return, or delete with --force",
+          state.get_header().name(), GatewayTable::kAttachmentLifetime / 1s));
+    }
     if (attachments.empty() || context_.get_time() < deadline) continue;
     std::vector<std::string> names;
     std::ranges::transform(attachments, std::back_inserter(names), &proto::Attachment::gateway_name);
@@ -120,11 +144,15 @@ Task<Status> Manager::wait_until_detached(std::optional<std::string> volume_name
 
 ResponseTask<proto::ListAttachmentsRequest> Manager::handle_request(proto::ListAttachmentsRequest request) {
   proto::ListAttachmentsRequest::Response response;
-  response.set_is_complete(context_.get_time() >= attachments_known_time_);
+  update_silent_majority();
+  const bool may_omit_attachments = has_silent_majority_ || gateways_.has_unknown_attachments();
   if (const proto::VolumeLayout* volume = context_.state.find_volume(request.volume_name())) {
     const auto attachments = gateways_.list_attachments(context_.get_time(), VolumeId{volume->volume_id()});
     response.mutable_attachments()->Add(attachments.begin(), attachments.end());
   }
+  // A known attachment is worth more than an unknown list.
+  response.set_is_complete(context_.get_time() >= attachments_known_time_ &&
+                           (!may_omit_attachments || !response.attachments().empty()));
   co_return response;
 }
 
@@ -212,10 +240,37 @@ ResponseTask<proto::IssueCredentialRequest> Manager::handle_request(proto::Issue
   co_return make_response<proto::IssueCredentialRequest>(confirmation, std::move(response));
 }
 
+// No grant of a removed server is disowned, because it may have acknowledged writes behind a partition.
+Task<bool> Manager::handle_removed_member(const proto::MemberReport& report) {
+  if (context_.needs_recovery()) co_return true;
+  const ServerId server_id = get_server_id(report.server());
+  const bool is_source = is_needed_as_source(context_, report);
+  if (is_source) {
+    context_.observations.members.at(server_id).source_end_time = context_.get_time() + kSourceReportLifetime;
+    context_.notify_server_change(server_id);
+  }
+  const auto has_data = [](const proto::GrantReport& grant) { return grant.used_bytes() > 0; };
+  if (std::ranges::none_of(report.grants(), has_data) || returned_server_ids_.contains(server_id)) co_return is_source;
+  const Status status = co_await commit_change([&] {
+    proto::PoolCommand command;
+    add_event(command, "removed_server_returned",
+              fmt::format("the removed {} still runs; {}", report.server().name(),
+                          is_source ? "a repair copies its data"
+                                    : "if a loss was accepted meanwhile, its disk may have the only copies of writes"));
+    return command;
+  });
+  if (status.ok()) returned_server_ids_.insert(server_id);
+  co_return is_source;
+}
+
 ResponseTask<proto::ReportMemberRequest> Manager::handle_request(proto::ReportMemberRequest request) {
   const proto::MemberReport& report = request.report();
   proto::ReportMemberRequest::Response response;
   response.set_manager_address(context_.server.get_local_server().address());
+  if (context_.server.membership.is_removed(get_server_id(report.server()))) {
+    response.set_is_repair_source(co_await handle_removed_member(report));
+    co_return response;
+  }
   if (context_.needs_recovery()) co_return response;
   if (const auto session = sessions_.find(get_server_id(report.server())); session != sessions_.end()) {
     session->second.apply_report(report);

@@ -18,6 +18,8 @@ constexpr Duration kSloReportDelay = 1500ms;
 constexpr uint64_t kMaxReportAgeUs = 24h / 1us;
 
 constexpr Duration kAttachmentCheckInterval = 1s;
+// The check visits every shard, and a repair causes thousands of changes a second.
+constexpr Duration kMajorityCheckDelay = 500ms;
 // A burst of attachments shares commits.
 constexpr Duration kMinAttachmentCommitInterval = 100ms;
 
@@ -160,6 +162,22 @@ Task<> Manager::shift_grants() {
     if (state.get_plan().requested_fractions().empty()) continue;
     co_await sleep_for(context_.server.runtime, kShiftAwardTime);
     (co_await context_.log.commit_command(complete_shift)).IgnoreError();
+  }
+}
+
+// A gateway may have attached at a silent majority, and return later than that majority.
+void Manager::update_silent_majority() {
+  const bool is_silent = !context_.state.get_snapshot().volumes().empty() && has_silent_majority(context_);
+  if (!std::exchange(has_silent_majority_, is_silent) || is_silent) return;
+  gateways_.assume_unknown_attachments(context_.get_time());
+  attachments_changed_.notify_all();
+}
+
+Task<> Manager::watch_majorities() {
+  while (true) {
+    co_await context_.changed.wait();
+    co_await sleep_for(context_.server.runtime, kMajorityCheckDelay);
+    update_silent_majority();
   }
 }
 

@@ -73,6 +73,11 @@ RecordList Observations::list_unmerged_standbys(const proto::ShardRecord& shard)
   return standbys;
 }
 
+bool Observations::has_synchronized_since(ServerId server_id, TimePoint time) const {
+  return std::ranges::all_of(shard_index.get_server_shards(server_id),
+                             [&](const auto& entry) { return shards[entry.first].converged_time > time; });
+}
+
 replication::MemberSet Observations::select_usable(const replication::ShardQuorum& quorum) const {
   return quorum.select_members([&](const auto& member) { return find_member_report(*this, member) != nullptr; });
 }

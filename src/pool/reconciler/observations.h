@@ -44,6 +44,7 @@ struct MemberView {
   TimePoint gossip_alive_time = TimePoint::min();  // When gossip last called the server alive although it was silent.
   std::map<GrantId, Backoff> rejections;
   TimePoint reclaim_end_time = TimePoint::min();  // Until then, a repair needs the provisional amounts.
+  TimePoint source_end_time = TimePoint::min();   // Until then, the removed server counts as the source of a repair.
   // When the server last became responsive again, and how many recent silences were long enough to start moves.
   TimePoint return_time = TimePoint::min();
   uint32_t outage_count = 0;
@@ -135,6 +136,8 @@ struct Observations {
   // Returns the standbys and destinations, also former ones, that have become silent since
   // ShardProgress::converged_time. Only such a member knows whether it has a copy of a write that a replica lacks.
   [[nodiscard]] RecordList list_unmerged_standbys(const proto::ShardRecord& shard) const;
+  // Whether each shard with a grant on the server has converged under a config that was issued after `time`.
+  [[nodiscard]] bool has_synchronized_since(ServerId server_id, TimePoint time) const;
 
   // Both consider only the incarnation that the config names.
   [[nodiscard]] replication::MemberSet select_usable(const replication::ShardQuorum& quorum) const;

@@ -319,7 +319,10 @@ void update_replicas(ShardEditor& editor) {
   start_move(editor);
   const proto::ShardRecord& shard = editor.get_shard();
   const Observations& observations = editor.get_observations();
-  const bool has_source = observations.count_usable(list_replicas(shard)) > 0 || shard.is_loss_accepted();
+  const auto is_source = [&](const proto::GrantRecord* replica) {
+    return observations.is_usable(*replica) || observations.now < observations.get_member(*replica).source_end_time;
+  };
+  const bool has_source = std::ranges::any_of(list_replicas(shard), is_source) || shard.is_loss_accepted();
   if (!editor.can_demand() || !has_source || !list_replica_intents(shard).empty()) return;
 
   const RecordList replicas = list_final_replicas(shard);

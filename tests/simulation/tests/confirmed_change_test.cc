@@ -49,13 +49,30 @@ TEST_F(ShardMajority, BlocksDeletionsWhileItServesBehindAPartition) {
 
 TEST_F(ShardMajority, BlocksAPoolDeletionForAClientThatAttachesBehindAPartition) {
   SimulatedGateway& gateway = cluster_.get_gateways().front();
-  cluster_.get_network().isolate({&gateway.get_process(), &replicas_[0]->get_process(), &replicas_[1]->get_process(),
-                                  &replicas_[2]->get_process()});
+  cluster_.get_network().isolate({&gateway.get_process(), &replicas_[0]->get_process(), &replicas_[1]->get_process()});
   cluster_.advance_time(1min);
   cluster_.run_task(gateway.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
-  ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(2)));
+  ASSERT_OK(cluster_.read_block(pool_id_, 0));
   EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db")),
               has_error(StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
+}
+
+TEST_F(ShardMajority, DelaysADeletionUntilItsClientsCanHaveReported) {
+  SimulatedGateway& gateway = cluster_.get_gateways().front();
+  const PartitionId partition_id = cluster_.get_network().isolate(
+      {&gateway.get_process(), &replicas_[0]->get_process(), &replicas_[1]->get_process()});
+  cluster_.advance_time(1min);
+  cluster_.run_task(gateway.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
+  cluster_.advance_time(1min);
+  EXPECT_FALSE(cluster_.run_task(admin_.get_volume_details("db", kDefaultVolumeName))->attachments.has_value());
+  gateway.get_process().pause();
+  cluster_.advance_time(1min);
+  cluster_.get_network().heal(partition_id);
+  cluster_.advance_time(10s);
+  Timer resumption(cluster_.get_simulation(), [&] { gateway.get_process().resume(); });
+  resumption.start_after(10s);
+  EXPECT_THAT(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName)),
+              has_error(StatusCode::kFailedPrecondition, "is attached"));
 }
 
 TEST_F(ShardMajority, DoesNotBlockAPoolDeletionOnceEveryReplicaHasStopped) {

@@ -1,0 +1,120 @@
+// What `server remove` does to servers that still run, and what the survivors wait for.
+
+#include "base/server_ref.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+// Bypasses the guards of the command, which cannot see behind a complete partition either.
+void remove_servers(LoadedCluster& cluster, const std::vector<SimulatedServer*>& servers) {
+  for (SimulatedServer& survivor : cluster.get_servers()) {
+    if (!survivor.is_serving() || std::ranges::count(servers, &survivor) > 0) continue;
+    for (const SimulatedServer* server : servers) {
+      survivor.get_instance()->get_membership().remove_server(get_server_id(server->get_instance()->get_ref()));
+    }
+  }
+}
+
+// Both replicas were removed behind a partition, and have then acknowledged generation 2.
+class RemovedReplicas : public testing::Test {
+ protected:
+  RemovedReplicas() {
+    EXPECT_OK(cluster_.write_block(pool_id_, 0, make_block(1)));
+    cluster_.advance_time(20s);
+    ProcessList isolated = {&cluster_.get_gateways().front().get_process()};
+    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+    for (const proto::ShardMember& replica : config.replicas()) {
+      replicas_.push_back(&cluster_.get_server(replica.server().name()));
+      isolated.push_back(&replicas_.back()->get_process());
+    }
+    cluster_.get_network().isolate(isolated);
+    cluster_.advance_time(20s);
+    remove_servers(cluster_, replicas_);
+    EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "accept-loss", 30s));
+    EXPECT_OK(cluster_.write_block(pool_id_, 0, make_block(2)));
+  }
+
+  bool has_event(std::string_view text) {
+    return std::ranges::any_of(cluster_.run_task(cluster_.get_admin().list_pool_events("db")).value(),
+                               [&](const auto& event) { return event.message().find(text) != std::string::npos; });
+  }
+
+  LoadedCluster cluster_{{.rack_count = 8, .servers_per_rack = 1}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 2});
+  std::vector<SimulatedServer*> replicas_;
+};
+
+TEST_F(RemovedReplicas, AreCopiedBeforeTheyExit) {
+  cluster_.get_network().heal_all();
+  size_t finished_count = 0;
+  for (SimulatedServer* replica : replicas_) {
+    replica->get_tasks().spawn([&finished_count, replica]() -> Task<> {
+      co_await replica->get_instance()->wait_for_repairs();
+      ++finished_count;
+    });
+  }
+  ASSERT_TRUE(cluster_.wait_until([&] { return finished_count == replicas_.size(); }, 2min, 0s));
+  for (SimulatedServer* replica : replicas_) replica->crash();
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_HEALTHY, "", 2min));
+  cluster_.refresh_join_addresses();
+  cluster_.add_gateway();
+  EXPECT_TRUE(cluster_.read_block(pool_id_, 0, 1).value_or(Block()) == make_block(2));
+  EXPECT_TRUE(has_event("a repair copies its data"));
+}
+
+TEST_F(RemovedReplicas, KeepTheirDataAndAreReportedAfterAnAcceptedLoss) {
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
+  cluster_.advance_time(1min);
+  cluster_.get_network().heal_all();
+  cluster_.advance_time(2min);
+  for (const SimulatedServer* replica : replicas_) {
+    EXPECT_FALSE(replica->get_instance()->get_ledger().get_grants().empty());
+  }
+  EXPECT_TRUE(has_event("may have the only copies"));
+}
+
+TEST(StalledStandby, IsNotRemovedBeforeItsManagerHasSynchronizedTheShard) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 1s});
+  cluster.advance_time(20s);
+  const auto get_config = [&] { return cluster.get_pool_layout(pool_id).shards(0); };
+  SimulatedServer& standby = cluster.get_server(get_config().standbys(0).server().name());
+  ASSERT_NE(&standby, cluster.find_manager(pool_id));
+  cluster.get_network().partition({&cluster.get_gateways().front().get_process()},
+                                  {&cluster.get_server(get_config().replicas(0).server().name()).get_process()});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  const uint64_t write_config_number = get_config().number();
+  standby.get_device().set_stalled(true);
+  // The stall begins with the next disk operation.
+  const proto::ServerRef server = standby.get_instance()->get_ref();
+  TaskScope tasks;
+  tasks.spawn([&]() -> Task<> { (co_await cluster.get_admin().set_drain(server.name(), true)).IgnoreError(); });
+  const auto is_stalled = [&] { return standby.get_instance()->get_shaper().get_device_health().is_stalled; };
+  ASSERT_TRUE(cluster.wait_until(is_stalled, 10s, 1ms));
+  const auto is_drained = [&] { return cluster.run_task(cluster.get_admin().get_drain_status(server))->is_drained(); };
+  EXPECT_FALSE(is_drained());
+  ASSERT_LT(get_config().converged_number(), write_config_number);
+  cluster.advance_time(20s);
+  EXPECT_TRUE(is_drained());
+}
+
+TEST(HalfOfTheVoters, RebuildsTheGroupAlthoughAnUnrelatedServerIsSilent) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  cluster.advance_time(20s);
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  ASSERT_EQ(voters.size(), 6);
+  const std::vector<SimulatedServer*> destroyed(voters.begin(), voters.begin() + 3);
+  remove_servers(cluster, destroyed);
+  for (SimulatedServer* server : destroyed) server->crash();
+  std::ranges::find_if(cluster.get_servers(), [&](SimulatedServer& server) {
+    return std::ranges::count(voters, &server) == 0;
+  })->crash();
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 30s));
+  cluster.refresh_join_addresses();
+  EXPECT_EQ(cluster.run_task(cluster.get_admin().list_volumes("db")).value().size(), 1);
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -37,6 +37,7 @@ LayoutAnswer merge_answers(LayoutAnswer first, LayoutAnswer second) {
   first->mutable_layout()->clear_shards();
   for (auto& [shard_index, config] : configs) *first->mutable_layout()->add_shards() = std::move(config);
   first->set_lacks_majority(first->lacks_majority() && second->lacks_majority());
+  first->set_is_unverified(first->is_unverified() || second->is_unverified());
   return first;
 }
 

@@ -29,7 +29,9 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
   // an overload all gateways ask for those at once.
   const bool accepts_stale_voter =
       !request.requires_confirmation() && server_.endpoint.get_round_trip().is_overloaded();
-  if (voter != nullptr && (voter->get_group().is_current() || accepts_stale_voter)) {
+  if (voter != nullptr && !request.requires_verification() &&
+      (voter->get_group().is_current() || accepts_stale_voter)) {
+    response.set_is_unverified(true);
     *response.mutable_layout() = voter->make_layout(selection);
   } else {
     const auto call = collections_.acquire_value(pool_id);

@@ -136,10 +136,12 @@ void add_volume_changes(const ReplicatedState& state, const proto::PoolLayout& c
 // Whether a config names an earlier process of the local server.
 bool has_restarted(const ServerContext& server, const proto::PoolLayout& layout) {
   return std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& config) {
-    return replication::ShardQuorum(config).select_members([&](const proto::ShardMember& member) {
-      return member.server().server_id() == server.get_local_server().server_id() &&
-             Incarnation{member.incarnation()} != server.monitor.get_local_state().incarnation;
-    }).any();
+    return replication::ShardQuorum(config)
+        .select_members([&](const proto::ShardMember& member) {
+          return member.server().server_id() == server.get_local_server().server_id() &&
+                 Incarnation{member.incarnation()} != server.monitor.get_local_state().incarnation;
+        })
+        .any();
   });
 }
 
@@ -156,7 +158,8 @@ void mark_outdated_configs(const ServerContext& server, uint32_t min_target_copi
     const replication::ShardQuorum quorum(config);
     const replication::MemberSet removed = quorum.select_members(
         [&](const proto::ShardMember& member) { return server.membership.is_removed(get_server_id(member.server())); });
-    if (!quorum.is_sync_quorum(removed) || removed_racks.size() < std::min(config.copies(), min_target_copies)) continue;
+    if (!quorum.is_sync_quorum(removed) || removed_racks.size() < std::min(config.copies(), min_target_copies))
+      continue;
     config.set_has_dropped_member(true);
     config.clear_full_history_number();
   }

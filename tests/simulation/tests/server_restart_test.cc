@@ -57,6 +57,7 @@ TEST(ServerRestart, AnnouncementAfterTheElectionKeepsTheGracePeriod) {
   SimulatedServer& member = cluster.get_plain_member(pool_id);
   proto::AnnounceStopRequest request;
   request.set_server_id(member.get_instance()->get_ref().server_id());
+  request.set_incarnation(to_number(member.get_instance()->get_incarnation()));
   const Address manager_address = cluster.find_manager(pool_id)->get_instance()->get_ref().address();
   ASSERT_OK(cluster.run_task(cluster.get_admin_endpoint().call(manager_address, request)));
   member.crash();

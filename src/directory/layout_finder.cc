@@ -70,6 +70,7 @@ Task<LayoutAnswer> LayoutFinder::query_shard_members(proto::GetPoolLayoutRequest
   std::set<Address> silent_addresses;
   for (const proto::ShardMember* member : quorum.get_members()) silent_addresses.insert(member->server().address());
   query.set_pool_id(answer.layout().pool_id());
+  query.set_required_shard_index(answer.sample_config().shard_index());
   auto result = co_await rpc::gather_responses(runtime_, endpoint_, {silent_addresses.begin(), silent_addresses.end()},
                                                query, kMemberQueryOptions,
                                                [](const auto& response) { return !response.lacks_majority(); });

@@ -22,6 +22,11 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
   if (voter != nullptr && voter->get_state().get_phase() == proto::PoolHeader::DELETING) {
     co_return make_unknown_pool_error();
   }
+  if (request.has_required_shard_index()) {
+    const proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX);
+    if (std::ranges::count(part.configs(), request.required_shard_index(), &proto::ShardConfig::shard_index) == 0)
+      co_return absl::NotFoundError("this server has left the shard");
+  }
   if (voter != nullptr && voter->needs_recovery()) voter = nullptr;
   proto::GetPoolLayoutRequest::Response response;
   response.set_is_from_manager(voter != nullptr && voter->get_manager() != nullptr);

@@ -178,7 +178,10 @@ class LayoutCollector {
     result_.is_pool_deleted |= response.is_pool_deleted();
     if (response.has_report()) result_.reports[get_server_id(member)] = response.report();
     if (response.has_part()) result_.members.insert(get_server_id(member));
-    for (const proto::ShardConfig& config : response.part().configs()) located_shards_.insert(config.shard_index());
+    for (const proto::ShardConfig& config : response.part().configs()) {
+ located_shards_.insert(config.shard_index());
+ result_.stored_shards.emplace(get_server_id(member), config.shard_index());
+}
     merge_part(response.part());
   }
 
@@ -204,7 +207,7 @@ bool CollectedLayout::has_majority() const {
   return layout.shards().empty() || std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& config) {
            const replication::ShardQuorum quorum(config);
            return quorum.is_majority(quorum.select_members(
-               [&](const proto::ShardMember& member) { return members.contains(get_server_id(member.server())); }));
+               [&](const proto::ShardMember& member) { return stored_shards.contains({get_server_id(member.server()), config.shard_index()}); }));
          });
 }
 

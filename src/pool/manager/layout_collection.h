@@ -23,7 +23,10 @@ struct CollectedLayout {
   // Indices that a volume uses, and for which no part has a config. Not from collect_layout().
   std::set<uint32_t> unlocated_shards;
 
-  // Whether `members` has a majority of any shard. Its roster then names the present members of all.
+  // The shard indices of which each server stores a config. A former member of a shard may store only others.
+  std::set<std::pair<ServerId, uint32_t>> stored_shards;
+
+  // Whether `stored_shards` has a majority of any shard. Its roster then names the present members of all.
   [[nodiscard]] bool has_majority() const;
 };
 

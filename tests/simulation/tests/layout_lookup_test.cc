@@ -123,5 +123,34 @@ TEST(RepeatedRevocation, SucceedsAcrossAManagerRestart) {
   EXPECT_EQ(status, absl::OkStatus());
 }
 
+TEST(FormerReplicas, AreNoMajorityOfTheirShard) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  cluster.advance_time(20s);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  SimulatedServer& stopped = cluster.get_server(config.replicas(0).server().name());
+  SimulatedServer& drained = cluster.get_server(config.replicas(1).server().name());
+  stopped.crash();
+  for (const bool is_draining : {true, false}) {
+    cluster.advance_time(1min);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().set_drain(drained.get_name(), is_draining)));
+  }
+  ASSERT_OK(set_target(cluster, {.capacity_bytes = 256 * kMiB, .iops = 100}));
+  cluster.advance_time(5s);
+  ASSERT_FALSE(drained.get_instance()->get_ledger().get_grants().empty());
+  SimulatedGateway& gateway = cluster.get_gateways().front();
+  ProcessList others = {&cluster.get_admin_process()};
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (&server != &stopped && &server != &drained) others.push_back(&server.get_process());
+  }
+  ASSERT_OK(cluster.read_block(pool_id, 0));
+  cluster.get_network().isolate(others);
+  stopped.start();
+  cluster.advance_time(1min);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().resize_volume("db", kDefaultVolumeName, 2 * kMiB)));
+  const auto volume = cluster.run_task(gateway.open_volume("db", kDefaultVolumeName));
+  EXPECT_TRUE(!volume.ok() || (*volume)->get_size_bytes() == 2 * kMiB);
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

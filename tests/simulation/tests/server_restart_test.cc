@@ -47,7 +47,8 @@ TEST(ServerRestart, PendingReportDoesNotDelayTheAnnouncement) {
   cluster.advance_time(2s);
   cluster.get_network().heal_all();
   cluster.advance_time(10s);
-  EXPECT_EQ(cluster.get_counters(pool_id).started_move_count(), 0);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  EXPECT_TRUE(std::ranges::any_of(config.replicas(), [&](const proto::ShardMember& replica) { return replica.server().name() == member.get_name(); }));
 }
 
 // The member's last report may have gone to the previous manager.

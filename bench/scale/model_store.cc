@@ -93,6 +93,7 @@ class ModelStore final : public Store {
   [[nodiscard]] std::vector<VersionedRange> list_reversible_writes(ObjectId) const override { std::abort(); }
   Task<Result<ExtentList>> read_prior_extents(ObjectId, BlockRange, store::WriteFilter) override { std::abort(); }
   Task<Result<BlockData>> read_prior_blocks(ObjectId, BlockRange, store::WriteFilter) override { std::abort(); }
+  Task<Result<Extent>> read_first_prior_extent(ObjectId, BlockRange, store::WriteFilter) override { std::abort(); }
   void set_aborted_version_finder(store::AbortedVersionFinder) override {}
   void release_versions(ObjectId, VersionRange) override { std::abort(); }
   Task<Status> discard_blocks(ObjectId, Version) override { std::abort(); }

@@ -40,6 +40,13 @@ bool CommitState::aborts_any_block(VersionedRange write) const {
 
 bool CommitState::aborts_all_blocks(VersionedRange write) const { return aborts_every_block(aborted_writes_, write); }
 
+BlockRange CommitState::find_uniform_prefix(BlockRange blocks) const {
+  for (const AbortedWrites& writes : aborted_writes_) {
+    blocks.end = std::min(blocks.end, find_extent(writes.reported, blocks.begin).blocks.end);
+  }
+  return blocks;
+}
+
 bool CommitState::may_be_deferred(Version version) const {
   return std::ranges::any_of(aborted_writes_, [&](const AbortedWrites& writes) {
     return writes.has_deferred_blocks && writes.versions.contains(version);

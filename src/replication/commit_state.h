@@ -35,6 +35,8 @@ class CommitState {
   // An aborted block of a write was never acknowledged or read.
   [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
   [[nodiscard]] bool aborts_all_blocks(VersionedRange write) const;
+  // Returns a nonempty prefix of `blocks` in which each block has the same aborted versions.
+  [[nodiscard]] BlockRange find_uniform_prefix(BlockRange blocks) const;
   // Whether a read may still abort `version`.
   [[nodiscard]] bool may_be_deferred(Version version) const;
   // Whether `write` may be deferred, and no read has returned a lower version of any of its blocks.

@@ -106,11 +106,14 @@ Task<Result<bool>> VolumeSync::try_sync_whole_range(BlockRange blocks) {
   if (may_release_previous_contents()) {
     const Result<ExtentList> tail = co_await read_tail(member_, volume_id_, blocks.begin);
     if (!tail.ok()) co_return tail.status();
-    const auto is_void = [&](const Extent& extent) {
-      return extent.blocks.overlaps(blocks) && commit_state_.is_void(extent.version);
-    };
-    const bool is_truncated = tail->size() == kMaxListedExtents && tail->back().blocks.end < blocks.end;
-    if (is_truncated || std::ranges::any_of(*tail, is_void)) co_return false;
+    if (tail->size() == kMaxListedExtents && tail->back().blocks.end < blocks.end) co_return false;
+    const auto is_void = [&](const Extent& extent) { return commit_state_.is_void(extent.version); };
+    for (const Extent& stored : *tail) {
+      if (!stored.blocks.overlaps(blocks) || !is_void(stored)) continue;
+      const Result<ExtentList> visible = co_await member_.read_extents(volume_id_, stored.blocks.intersect(blocks));
+      if (!visible.ok()) co_return visible.status();
+      if (visible->size() == kMaxListedExtents || std::ranges::any_of(*visible, is_void)) co_return false;
+    }
   }
   for (int attempt = 0; attempt < 2; ++attempt) {
     const Result<Comparison> comparison = co_await compare_range(blocks, sources_.members);

@@ -7,16 +7,20 @@
 namespace fedpool::replication {
 namespace {
 
+constexpr size_t kLookupsPerStep = 32;
+
 // Appends what the view has in place of `stored`, until `extents` has at least kMaxListedExtents.
 Task<Status> append_prior_extents(const VolumeView& view, Extent stored, VersionRange versions, ExtentList& extents) {
-  for (BlockRange rest = stored.blocks; !rest.empty() && extents.size() < kMaxListedExtents;
-       rest.begin += store::kDigestRegionBlocks) {
-    if (rest != stored.blocks) co_await view.steps.admit_work(kListingCpuTime);
-    const Result<ExtentList> prior = co_await view.store.read_prior_extents(
-        view.object_id, rest.intersect({0, rest.begin + store::kDigestRegionBlocks}), view.make_filter());
+  BlockRange rest = stored.blocks;
+  for (size_t count = 1; !rest.empty() && extents.size() < kMaxListedExtents; ++count) {
+    if (count % kLookupsPerStep == 0) co_await view.steps.admit_work(kListingCpuTime);
+    const Result<Extent> prior = co_await view.store.read_first_prior_extent(
+        view.object_id, view.commit_state.find_uniform_prefix(rest), view.make_filter());
     FEDPOOL_CO_RETURN_IF_ERROR(prior.status());
-    std::ranges::copy_if(*prior, std::back_inserter(extents),
-                         [&](const Extent& extent) { return versions.contains(extent.version); });
+    // A seal may have arrived meanwhile.
+    const BlockRange blocks = view.commit_state.find_uniform_prefix(prior->blocks);
+    if (versions.contains(prior->version)) extents.push_back({blocks, prior->version, prior->is_zero});
+    rest.begin = blocks.end;
   }
   co_return absl::OkStatus();
 }

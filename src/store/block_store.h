@@ -105,6 +105,9 @@ class BlockStore {
   // kDigestRegionBlocks.
   virtual Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks, WriteFilter filter) = 0;
   virtual Task<Result<BlockData>> read_prior_blocks(ObjectId object_id, BlockRange blocks, WriteFilter filter) = 0;
+  // Returns one such extent, with the zero version for unwritten blocks, for a nonempty prefix of `blocks`. These may
+  // have any length, but `filter` must be the same for all of them.
+  virtual Task<Result<Extent>> read_first_prior_extent(ObjectId object_id, BlockRange blocks, WriteFilter filter) = 0;
   // Makes `versions` irreversible with a later commit, which frees what they have replaced. A discard releases its
   // versions too. Retained blocks do not count as used: a store without other space releases them.
   virtual void release_versions(ObjectId object_id, VersionRange versions) = 0;

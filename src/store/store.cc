@@ -78,6 +78,10 @@ class DeviceStore final : public Store {
                                                     std::move(filter));
   }
 
+  Task<Result<Extent>> read_first_prior_extent(ObjectId object_id, BlockRange blocks, WriteFilter filter) override {
+    return index_reader_.read_first_prior_extent({object_id, blocks}, std::move(filter));
+  }
+
   void set_aborted_version_finder(AbortedVersionFinder finder) override {
     pipeline_.set_aborted_version_finder(std::move(finder));
   }

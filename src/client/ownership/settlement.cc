@@ -22,7 +22,11 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kRetryPollInterval = 50ms;
 
 // Returns the contents of a prefix of `blocks`. A long prefix of zeros is returned whole.
-Task<Result<BlockContents>> read_prefix(Ownership& ownership, BlockRange blocks, RequestOptions options) {
+Task<Result<BlockContents>> read_prefix(Ownership& ownership, BlockRange blocks, const ExtentList& long_trims,
+                                        RequestOptions options) {
+  if (const Extent trim = replication::find_extent(long_trims, blocks.begin); trim.version != Version{}) {
+    co_return BlockContents{{{trim.blocks.intersect(blocks), trim.version, /*is_zero=*/true}}};
+  }
   if (blocks.size() > store::kMaxTransferBlocks) {
     Result<BlockContents> contents =
         co_await QuorumRead(ownership, blocks, QuorumRead::Mode::kVersionsOnly, options).read_contents();
@@ -77,6 +81,7 @@ std::vector<BlockRange> merge_overlapping_ranges(std::vector<BlockRange> ranges)
 struct UnsettledRanges {
   std::vector<BlockRange> tail;
   std::vector<BlockRange> void_ranges;
+  ExtentList long_trims;  // A part of `tail`.
 };
 
 UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceResult& fence) {
@@ -87,6 +92,7 @@ UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceRes
   for (const size_t index : MemberIndices(fence.granted)) tails.add_report(index, fence.tails[index]);
   std::vector<BlockRange> tail;
   std::vector<BlockRange> void_ranges;
+  ExtentList long_trims;
   for (const replication::MergedExtent& extent : merge_highest_versions(kAllBlocks, tails)) {
     // Without a new seal, a version that a write quorum holds stays valid.
     const bool is_committed = (is_fence_complete && route.is_write_quorum(extent.holders)) ||
@@ -96,9 +102,14 @@ UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceRes
       if (is_fence_complete) void_ranges.push_back(extent.blocks);
     } else if (!is_committed && !commit_state.is_settled(extent.version)) {
       tail.push_back(extent.blocks);
+      if (extent.is_zero && extent.blocks.size() > store::kMaxTransferBlocks &&
+          !commit_state.aborts_any_block({extent.version, extent.blocks})) {
+        long_trims.push_back(extent);
+      }
     }
   }
-  return {merge_overlapping_ranges(std::move(tail)), merge_overlapping_ranges(std::move(void_ranges))};
+  return {merge_overlapping_ranges(std::move(tail)), merge_overlapping_ranges(std::move(void_ranges)),
+          std::move(long_trims)};
 }
 
 }  // namespace
@@ -107,7 +118,8 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
   const Runtime& runtime = ownership->get_runtime();
   if (sent_writes_.empty()) own_epochs_.clear();
   own_epochs_.insert(ownership->get_epoch());
-  auto [ranges, void_ranges] = list_unsettled_ranges(*ownership, fence);
+  auto [ranges, void_ranges, long_trims] = list_unsettled_ranges(*ownership, fence);
+  long_trims_ = std::move(long_trims);
   SealPlan plan{.complete_versions = find_complete_versions(*ownership), .tail_ranges = ranges};
   std::vector<BlockRange> requested_ranges = merge_overlapping_ranges(std::exchange(requested_ranges_, {}));
 
@@ -204,7 +216,7 @@ Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange 
         continue;
       }
     }
-    const Result<BlockContents> contents = co_await read_prefix(*ownership, blocks, options);
+    const Result<BlockContents> contents = co_await read_prefix(*ownership, blocks, long_trims_, options);
     if (absl::IsUnavailable(contents.status()) || absl::IsDataLoss(contents.status())) {
       co_return co_await settle_unreadable_range(ownership, blocks, should_rewrite, stop_time);
     }

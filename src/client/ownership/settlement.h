@@ -58,6 +58,8 @@ class Settlement {
   IntrusiveList<SentWrite> sent_writes_;
   std::vector<BlockRange> requested_ranges_;
   std::vector<BlockRange> deferred_ranges_;
+  // Those in the tail take effect. A read quorum without their holders would have all their blocks stored again.
+  ExtentList long_trims_;
   std::set<uint64_t> own_epochs_;  // Since the oldest tracked write.
   SpaceShortage shortage_;
   bool has_failed_for_space_ = false;

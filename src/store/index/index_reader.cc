@@ -52,6 +52,16 @@ Task<Result<ExtentList>> IndexReader::read_prior_extents(ObjectRange range, Writ
   co_return extents;
 }
 
+Task<Result<Extent>> IndexReader::read_first_prior_extent(ObjectRange range, WriteFilter filter) {
+  const ObjectRange first_block{range.object_id, {range.blocks.begin, range.blocks.begin + 1}};
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_prior_range(first_block));
+  const BlockIndex::Object& object = index_.get_object(range.object_id);
+  const BlockRange blocks =
+      object.undo_log.find_uniform_prefix(range.blocks, object.leaves.find_leaf(range.blocks.begin));
+  const StoredExtentList prior = index_.list_prior_extents(first_block, filter);
+  co_return prior.empty() ? Extent{blocks, {}, true} : Extent{blocks, prior.front().version, !prior.front().has_data()};
+}
+
 Task<Result<uint64_t>> IndexReader::read_digest(ObjectId object_id, BlockRange blocks) {
   blocks = blocks.intersect(kAllBlocks);
   if (blocks.empty()) co_return 0;

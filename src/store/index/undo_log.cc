@@ -80,6 +80,27 @@ void UndoLog::pin_pages(BlockRange blocks, PinnedPages& pages) const {
   }
 }
 
+BlockRange UndoLog::find_uniform_prefix(BlockRange blocks, LeafView leaf) const {
+  const auto add_boundary = [&](uint64_t block_index) {
+    if (block_index > blocks.begin) blocks.end = std::min(blocks.end, block_index);
+  };
+  const auto add_first_extent = [&](const StoredExtent& extent) {
+    add_boundary(extent.blocks.begin);
+    add_boundary(extent.blocks.end);
+    return false;
+  };
+  add_boundary(leaf.blocks.end);
+  leaf.leaf->visit_extents(blocks, Version{}, add_first_extent);
+  for (const UndoEntry& entry : entries_) {
+    add_first_extent({entry.blocks});
+    if (!entry.blocks.overlaps(blocks)) continue;
+    entry.extents.visit_extents(blocks, add_first_extent);
+    for (const LeafDirectory::Slot& slot : entry.leaves) add_boundary(slot.begin);
+    visit_leaves(entry, blocks, [&](const Leaf& other) { other.visit_extents(blocks, Version{}, add_first_extent); });
+  }
+  return blocks;
+}
+
 StoredExtentList UndoLog::skip_writes(BlockRange blocks, const StoredExtentList& extents,
                                       const WriteFilter& filter) const {
   std::vector<absl::InlinedVector<RetainedBlock, 1>> retained_by_block(blocks.size());

@@ -27,6 +27,9 @@ class UndoLog {
   [[nodiscard]] std::vector<VersionedRange> list_reversible_writes() const;
   // Adds the pages that skip_writes() needs.
   void pin_pages(BlockRange blocks, PinnedPages& pages) const;
+  // Returns a nonempty prefix of `blocks` with equal versions in `leaf`, and equal retained ones. Needs only the pages
+  // of the first block.
+  [[nodiscard]] BlockRange find_uniform_prefix(BlockRange blocks, LeafView leaf) const;
   // Returns what `blocks`, which have `extents`, would have without the reversible writes that `filter` skips.
   // The checksums of the result are valid until the index changes.
   [[nodiscard]] StoredExtentList skip_writes(BlockRange blocks, const StoredExtentList& extents,

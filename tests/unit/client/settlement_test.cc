@@ -378,6 +378,31 @@ TEST_F(SettlementTest, AbandonedTrimIsOverwrittenInShortStepsAndKeepsTheHoles) {
   EXPECT_EQ(read_block(owner, kBlockCount - kStride), 1);
 }
 
+TEST_F(SettlementTest, LongTrimOnOneMemberIsSettledWithoutReadingItsBlocks) {
+  Gateway& crashed = fill_shard(3, 1);
+  ASSERT_OK(write_blocks(crashed, 0, 1, kVolumeBytes / kBlockBytes));
+  ASSERT_OK(write_blocks(crashed, kProbeBlock, 1));
+  simulation.advance_time(10s);
+  cut_links(crashed, {0, 1, 2});
+  crashed.tasks.spawn([&]() -> Task<> {
+    (co_await crashed.volume.write_zeroes(kBlockBytes, kVolumeBytes - kBlockBytes, crashed)).IgnoreError();
+  });
+  simulation.advance_time(200ms);
+  crashed.process.crash(simulation::CrashKind::kKill);
+  simulation.get_network().reset_connections(crashed.process);
+  simulation.get_network().heal_all();
+  simulation.advance_time(1s);
+  for (Server& server : servers)
+    server.device.get_options().min_latency = server.device.get_options().max_latency = 50ms;
+  const TimePoint start_time = simulation.get_time();
+  Gateway& owner = add_gateway();
+  EXPECT_EQ(read_block(owner, kProbeBlock), 1);
+  EXPECT_LT((simulation.get_time() - start_time) / 1ms, 500);
+  const int value = read_block(owner, kDeferredBlock);
+  stop_server(0);
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), value);
+}
+
 TEST_F(SettlementTest, WaitsForAStalledDiskOnlyOnce) {
   Gateway& crashed = fill_shard(3, 0);
   servers[2].device.set_stalled(true);

@@ -78,6 +78,29 @@ TEST_F(UndoLogTest, RetainsThePagesOfALongTrim) {
   for (uint64_t block = 0; block < kBlockCount; ++block) expect_prior_data({block, block + 1}, kFirst, {1, block + 1});
 }
 
+TEST_F(UndoLogTest, FirstPriorExtentSpansTheHolesAndTombstonesBelowALongTrim) {
+  constexpr uint64_t kStride = 10000;
+  ExtentList expected;
+  for (uint64_t index = 0; index < 3000; ++index) {
+    const bool is_zero = index % 3 == 0;
+    const Extent extent{{index * kStride, index * kStride + (is_zero ? 200 : 1)}, {1, index + 1}, is_zero};
+    ASSERT_OK(
+        write(is_zero ? make_zero_write(extent.blocks, extent.version) : make_write(extent.blocks, extent.version)));
+    expected.push_back(extent);
+  }
+  ASSERT_OK(write_reversibly(make_zero_write(kAllBlocks, kFirst)));
+  restart_from_checkpoint();
+  ExtentList extents;
+  BlockRange rest = kAllBlocks;
+  for (size_t call_count = 0; !rest.empty(); ++call_count) {
+    ASSERT_LT(call_count, 3 * expected.size());
+    const Extent prior = simulation.run_task(store->read_first_prior_extent(kObject, rest, skip_from(kFirst))).value();
+    if (prior.version != Version{}) extents.push_back(prior);
+    rest.begin = prior.blocks.end;
+  }
+  EXPECT_TRUE(extents == expected);
+}
+
 TEST_F(UndoLogTest, LateDuplicateDoesNotMakeAWriteReversible) {
   ASSERT_OK(write(make_write({0, 4}, kBase)));
   ASSERT_OK(write(make_write({0, 4}, kFirst)));

@@ -91,6 +91,10 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
                                               store::WriteFilter filter) override {
     return store_.read_prior_extents(object_id, blocks, std::move(filter));
   }
+  Task<Result<Extent>> read_first_prior_extent(ObjectId object_id, BlockRange blocks,
+                                               store::WriteFilter filter) override {
+    return store_.read_first_prior_extent(object_id, blocks, std::move(filter));
+  }
   std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const override {
     return store_.list_reversible_writes(object_id);
   }

@@ -389,15 +389,12 @@ TEST_F(SettlementTest, LongTrimOnOneMemberIsSettledWithoutReadingItsBlocks) {
   });
   simulation.advance_time(200ms);
   crashed.process.crash(simulation::CrashKind::kKill);
-  simulation.get_network().reset_connections(crashed.process);
-  simulation.get_network().heal_all();
-  simulation.advance_time(1s);
   for (Server& server : servers)
-    server.device.get_options().min_latency = server.device.get_options().max_latency = 50ms;
+    server.device.get_options().min_latency = server.device.get_options().max_latency = 200ms;
   const TimePoint start_time = simulation.get_time();
   Gateway& owner = add_gateway();
   EXPECT_EQ(read_block(owner, kProbeBlock), 1);
-  EXPECT_LT((simulation.get_time() - start_time) / 1ms, 500);
+  EXPECT_LT((simulation.get_time() - start_time) / 1ms, 2000);
   const int value = read_block(owner, kDeferredBlock);
   stop_server(0);
   EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), value);

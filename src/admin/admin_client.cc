@@ -101,10 +101,11 @@ Task<std::vector<proto::PoolStatus>> report_removed_voters(rpc::Endpoint& endpoi
     if (!std::ranges::all_of(pool.voters(), [&](const auto& voter) { return removed_ids.contains(voter.server_id()); }))
       continue;
     pool.clear_reasons();
-    pool.add_reasons(fmt::format(
-        "every voter of the pool is removed: a surviving member restores the pool once no server is down; only if "
-        "every member is removed too, its data is lost, and `fedpool pool delete {} --force` frees its name",
-        pool.name()));
+    pool.add_reasons(
+        fmt::format("every voter of the pool is removed: a surviving member restores the pool once no server is down, "
+                    "and after `fedpool cluster init` if the directory's voters are all removed as well; only if every "
+                    "member is removed too, its data is lost, and `fedpool pool delete {} --force` frees its name",
+                    pool.name()));
   }
   co_return pools;
 }
@@ -147,6 +148,7 @@ Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
   pool.set_pool_id(layout->pool_id());
   pool.set_name(pool_name);
   *pool.mutable_voters() = layout->voters();
+  *pool.mutable_target() = layout->target();
   co_return pool;
 }
 

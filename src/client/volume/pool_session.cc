@@ -155,15 +155,33 @@ Task<> PoolSession::verify_maps() {
   selection.set_has_all_volumes(true);
   Result<proto::PoolLayout> layout = co_await fetch_layout_(selection);
   if (!layout.ok() || layout->pool_id() != layout_.pool_id() || layout->revision() < rebuild_revision) co_return;
+  const bool has_recreated_shard = discard_recreated_shards(*layout);
   for (;; co_await sleep_for(get_runtime(), kMapVerificationInterval)) {
     bool is_verified = true;
-    for (MapHolder& holder : map_holders_) is_verified &= holder.verify_map(*layout, rebuild_revision);
+    for (MapHolder& holder : map_holders_)
+      is_verified &= holder.verify_map(*layout, rebuild_revision, has_recreated_shard);
     if (is_verified) break;
   }
   discard_unused_shards(*layout);
   context_.verified_rebuild_revision = rebuild_revision;
   shard_revision_ = 0;  // Some configs were refused.
   apply_layout(*std::move(layout));
+}
+
+// A rebuild that finds no config of a shard, or a very old one, may continue below the numbers that were in use.
+bool PoolSession::discard_recreated_shards(const proto::PoolLayout& layout) {
+  const size_t locator_count = locators_.size();
+  for (const proto::ShardConfig& config : layout.shards()) {
+    const auto is_replaced = [&](const proto::ShardConfig& known) {
+      return known.rebuild_revision() < config.rebuild_revision() && known.number() >= config.number();
+    };
+    const auto unused = unused_configs_.find(config.shard_index());
+    if (unused != unused_configs_.end() && is_replaced(unused->second)) unused_configs_.erase(unused);
+    const auto locator = locators_.find(config.shard_index());
+    if (locator != locators_.end() && is_replaced(locator->second.get_route()->get_config()))
+      discarded_locators_.push_back(locators_.extract(locator));
+  }
+  return locators_.size() < locator_count;
 }
 
 // The rebuild may have lost a shard, and a later one with that index starts at config number 1.

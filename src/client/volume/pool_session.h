@@ -18,8 +18,9 @@ class MapHolder : public ListHook {
   virtual ~MapHolder() = default;
 
   // Compares the map with `layout`, which has all volumes and is from after the rebuild of `rebuild_revision`. Returns
-  // false while requests that use a lost map are in progress; call it again then.
-  virtual bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision) = 0;
+  // false while requests that use a lost map are in progress; call it again then. `has_new_locators` also ends the
+  // use of each ShardLocator.
+  virtual bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision, bool has_new_locators) = 0;
 };
 
 // A gateway's state for one pool: its layout, its budget, and the reports to its manager.
@@ -73,6 +74,8 @@ class PoolSession {
   void check_pending_requests();
   Task<> refresh_layout();
   Task<> verify_maps();
+  // Returns whether it has discarded a locator.
+  bool discard_recreated_shards(const proto::PoolLayout& layout);
   void discard_unused_shards(const proto::PoolLayout& layout);
   Task<TrafficReporter::Receipt> send_report(proto::ReportTrafficRequest report);
   // Returns an empty address if no config is known.

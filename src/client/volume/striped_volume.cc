@@ -29,11 +29,11 @@ void StripedVolume::grow_map(VolumeMap map) {
 }
 
 // No write to the lost part of a map was acknowledged, so the volume continues with the map that remains.
-bool StripedVolume::verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision) {
+bool StripedVolume::verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision, bool has_new_locators) {
   if (layout_revision_ >= rebuild_revision) return true;
   const auto volume = std::ranges::find(layout.volumes(), to_number(volume_id_), &proto::VolumeLayout::volume_id);
   Result<VolumeMap> map = volume != layout.volumes().end() ? VolumeMap::create(*volume) : Result<VolumeMap>();
-  is_map_lost_ = !map.ok() || !map_.is_prefix_of(*map);
+  is_map_lost_ = has_new_locators || !map.ok() || !map_.is_prefix_of(*map);
   if (is_map_lost_) {
     if (request_count_ > 0) return false;
     sessions_.clear();

@@ -30,7 +30,7 @@ class StripedVolume final : public Volume, public MapHolder {
   }
   // Ignores a map that is not larger.
   void grow_map(VolumeMap map);
-  bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision) override;
+  bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision, bool has_new_locators) override;
 
   [[nodiscard]] std::string get_unique_id() const override {
     return make_unique_volume_id(PoolId{pool_->get_layout().pool_id()}, volume_id_);

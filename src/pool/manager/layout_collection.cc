@@ -179,9 +179,9 @@ class LayoutCollector {
     if (response.has_report()) result_.reports[get_server_id(member)] = response.report();
     if (response.has_part()) result_.members.insert(get_server_id(member));
     for (const proto::ShardConfig& config : response.part().configs()) {
- located_shards_.insert(config.shard_index());
- result_.stored_shards.emplace(get_server_id(member), config.shard_index());
-}
+      located_shards_.insert(config.shard_index());
+      result_.stored_shards.emplace(get_server_id(member), config.shard_index());
+    }
     merge_part(response.part());
   }
 
@@ -206,8 +206,9 @@ class LayoutCollector {
 bool CollectedLayout::has_majority() const {
   return layout.shards().empty() || std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& config) {
            const replication::ShardQuorum quorum(config);
-           return quorum.is_majority(quorum.select_members(
-               [&](const proto::ShardMember& member) { return stored_shards.contains({get_server_id(member.server()), config.shard_index()}); }));
+           return quorum.is_majority(quorum.select_members([&](const proto::ShardMember& member) {
+             return stored_shards.contains({get_server_id(member.server()), config.shard_index()});
+           }));
          });
 }
 

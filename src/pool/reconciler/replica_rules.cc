@@ -86,6 +86,20 @@ std::vector<Vacancy> find_repair_vacancies(const ShardEditor& editor, const Reco
   return vacancies;
 }
 
+// Returns the cause of the first of `vacancies` that `record` can fill, after it has done so in `replicas`.
+std::optional<proto::MoveCause> fill_vacancy(const std::vector<Vacancy>& vacancies, const proto::GrantRecord* record,
+                                             RecordList& replicas) {
+  for (const Vacancy& vacancy : vacancies) {
+    RecordList others = replicas;
+    erase_grant(others, vacancy.replaced_grant_id);
+    if (has_rack(others, record->server()) || has_server(others, record->server())) continue;
+    others.push_back(record);
+    replicas = std::move(others);
+    return vacancy.cause;
+  }
+  return std::nullopt;
+}
+
 // A former destination keeps its data and its capacity until the shard converges, so a repair prefers it to an auction.
 void resume_cancelled_moves(const ShardEditor& editor, MovePlan& plan) {
   for (const proto::GrantRecord* former : list_former_members(editor.get_shard())) {
@@ -93,16 +107,25 @@ void resume_cancelled_moves(const ShardEditor& editor, MovePlan& plan) {
         editor.is_evacuating(*former) || !covers_volumes(editor, *former)) {
       continue;
     }
-    for (const Vacancy& vacancy : find_repair_vacancies(editor, plan.replicas)) {
-      RecordList replicas = plan.replicas;
-      erase_grant(replicas, vacancy.replaced_grant_id);
-      if (has_rack(replicas, former->server()) || has_server(replicas, former->server())) continue;
-      replicas.push_back(former);
-      plan.replicas = std::move(replicas);
+    if (const auto cause = fill_vacancy(find_repair_vacancies(editor, plan.replicas), former, plan.replicas)) {
       plan.resumed.push_back(former);
-      plan.resumed_cause = vacancy.cause;
-      break;
+      plan.resumed_cause = *cause;
     }
+  }
+}
+
+// A move cannot end with a failed replica, or with two in one rack. If no other server has room, a leaving one stays.
+void retain_leaving_replicas(const ShardEditor& editor, MovePlan& plan) {
+  if (editor.get_progress().replica_auctions.failure_count == 0 || !list_replica_intents(editor.get_shard()).empty())
+    return;
+  for (const proto::GrantRecord* leaving : list_leaving_replicas(editor.get_shard())) {
+    if (!editor.get_observations().is_usable(*leaving) || editor.has_failed(*leaving)) continue;
+    std::vector<Vacancy> vacancies = find_repair_vacancies(editor, plan.replicas);
+    for (const proto::GrantRecord* replica : plan.replicas) {
+      if (is_rack_duplicate(editor.get_shard(), *replica))
+        vacancies.push_back(make_vacancy(proto::MOVE_CAUSE_SHARED_RACK, *replica));
+    }
+    fill_vacancy(vacancies, leaving, plan.replicas);
   }
 }
 
@@ -110,6 +133,7 @@ MovePlan plan_move(ShardEditor& editor) {
   MovePlan plan{.replicas = list_final_replicas(editor.get_shard())};
   drop_surplus_replicas(editor, plan.replicas);
   resume_cancelled_moves(editor, plan);
+  retain_leaving_replicas(editor, plan);
   for (const proto::GrantRecord* intent : list_replica_intents(editor.get_shard())) {
     if (!is_intent_needed(editor, *intent, plan.replicas)) {
       editor.release_intent(get_grant_id(*intent));

@@ -137,5 +137,23 @@ TEST_P(RemovalAfterLostDirectory, FindsAServerThatOnlyAPoolKnows) {
 
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutInit, RemovalAfterLostDirectory, testing::Bool());
 
+TEST(LostDirectoryAndVoters, StatusNamesTheRemedyAndTheTarget) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 4});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 256 * kMiB, .copy_count = 5});
+  cluster.advance_time(1min);
+  std::set<std::string> lost_names;
+  for (const auto group_id : {cluster.get_directory_group_id(), consensus::GroupId{to_number(pool_id)}}) {
+    for (const SimulatedServer* server : list_voters(cluster, group_id)) lost_names.insert(server->get_name());
+  }
+  for (const std::string& name : lost_names) cluster.get_server(name).crash();
+  cluster.advance_time(30s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({lost_names.begin(), lost_names.end()})));
+  cluster.advance_time(10s);
+  const Result<proto::PoolStatus> status = cluster.run_task(cluster.get_admin().get_pool("db"));
+  ASSERT_OK(status);
+  EXPECT_THAT(status->reasons(), testing::Contains(testing::HasSubstr("fedpool cluster init")));
+  EXPECT_EQ(status->target().copies(), 5);
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

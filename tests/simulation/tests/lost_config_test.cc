@@ -135,6 +135,7 @@ TEST(LostConfig, RunningGatewayUsesAShardThatIsCreatedAnew) {
     ASSERT_OK(cluster.run_task(cluster.get_admin().accept_loss("db")));
     ASSERT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1min));
     cluster.read_block(pool_id, 0).IgnoreError();  // The request that discovers the rebuild still uses the lost shard.
+    cluster.advance_time(1s);
     EXPECT_OK(cluster.write_block(pool_id, 0, make_block(byte)));
   }
 }

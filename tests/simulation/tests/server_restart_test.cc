@@ -48,7 +48,9 @@ TEST(ServerRestart, PendingReportDoesNotDelayTheAnnouncement) {
   cluster.get_network().heal_all();
   cluster.advance_time(10s);
   const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
-  EXPECT_TRUE(std::ranges::any_of(config.replicas(), [&](const proto::ShardMember& replica) { return replica.server().name() == member.get_name(); }));
+  EXPECT_TRUE(std::ranges::any_of(config.replicas(), [&](const proto::ShardMember& replica) {
+    return replica.server().name() == member.get_name();
+  }));
 }
 
 // The member's last report may have gone to the previous manager.

@@ -23,12 +23,12 @@ asks one shard's members itself.
 
 **Third fix.** We first built a refusal of all deletions while S is silent, and withdrew it, because a pool whose servers are down
 must be deletable. An independent review named a third answer. A forced deletion now takes effect, and exits 1 as unconfirmed. An
-unforced `pool delete` is refused like `volume delete`, which also protects a client that has attached only at S.
+unforced `pool delete` is refused like `volume delete`, which also protects a client that has attached only at S. The deletion of
+a pool whose voters are all removed is unconfirmed while a member may remain (`VoterlessPool`).
 
 **What remains.** `deleted_pool_serves_attachment.py` needs exit code 0 from `pool delete` after the processes of all replicas were
 killed. So the command succeeds, with a warning, if the host of every replica refuses connections. No client can be served then. If S
-returns alone, it has the same state with and without the deletion, and must serve in the second case. `pool delete --force` of a pool
-whose voters are all removed asks no member either.
+returns alone, it has the same state with and without the deletion, and must serve in the second case.
 
 **Cost.** One more call to each member, and its disk write. A member that has just failed delays the command by up to 2
 s. The call has a new field; members of earlier versions answer at once. While a majority of one shard is silent, the

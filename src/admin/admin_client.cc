@@ -12,6 +12,7 @@
 #include "base/quantity.h"
 #include "base/server_ref.h"
 #include "consensus/leader_client.h"
+#include "membership/server_record.h"
 #include "pool/status_relay.h"
 #include "rpc/call_errors.h"
 #include "rpc/hedged_call.h"
@@ -81,6 +82,18 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
 // kUnknown means that the manager has committed the change, but could not confirm it.
 Status translate_manager_status(const Status& status) {
   return absl::IsUnknown(status) ? absl::UnavailableError(status.message()) : status;
+}
+
+// Whether a server that is not removed may hold a replica of `pool`. The directory's entry may omit the members.
+Task<bool> may_have_members(membership::FleetClient& fleet, directory::DirectoryClient& directory,
+                            proto::PoolRef pool) {
+  if ((co_await directory.fetch_layout(pool.name())).ok()) co_return true;
+  const auto may_be_member = [&](const proto::ServerRecord& record) {
+    return pool.members().empty() ? !membership::is_alive(record)
+                                  : std::ranges::count(pool.members(), record.server().name()) > 0;
+  };
+  const Result<std::vector<proto::ServerRecord>> servers = co_await fleet.list_servers();
+  co_return !servers.ok() || std::ranges::any_of(*servers, may_be_member);
 }
 
 // Replaces the advice to restart or remove the silent voters of a pool if all of them are removed already.
@@ -225,12 +238,18 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
   }
   const auto contact = co_await fleet_.get_cluster_record();
   if (!contact.ok()) co_return status;
+  const bool has_members = co_await may_have_members(fleet_, directory_, *pool);
   proto::DeleteVoterlessPoolRequest request;
   request.set_name(pool_name);
   request.set_expected_pool_id(pool->pool_id());
   request.set_is_forced(true);
   const auto response = co_await endpoint_.call(contact->server().address(), request, kServerTimeout);
-  co_return response.ok() ? absl::OkStatus() : status;
+  if (!response.ok()) co_return status;
+  if (!has_members) co_return absl::OkStatus();
+  co_return absl::UnavailableError(
+      fmt::format("the deletion of pool {} is recorded but not confirmed: a member that is not removed may serve its "
+                  "data until it reaches the directory",
+                  pool_name));
 }
 
 Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {

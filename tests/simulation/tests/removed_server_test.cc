@@ -99,6 +99,24 @@ TEST(StalledStandby, IsNotRemovedBeforeItsManagerHasSynchronizedTheShard) {
   EXPECT_TRUE(is_drained());
 }
 
+TEST(VoterlessPool, DeletionIsUnconfirmedWhileMembersRemain) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 64 * kMiB, .iops = 20'000});
+  cluster.advance_time(20s);
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  ASSERT_GT(cluster.get_pool_status(pool_id).members_size(), voters.size());
+  // A silent server keeps the members from creating the group anew.
+  SimulatedServer& silent = cluster.add_server("rack-0");
+  cluster.advance_time(20s);
+  silent.crash();
+  remove_servers(cluster, voters);
+  for (SimulatedServer* voter : voters) voter->crash();
+  cluster.refresh_join_addresses();
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)),
+              has_error(absl::StatusCode::kUnavailable, "the deletion of pool db is recorded but not confirmed"));
+  EXPECT_TRUE(cluster.run_task(cluster.get_admin().list_pools()).value().empty());
+}
+
 TEST(HalfOfTheVoters, RebuildsTheGroupAlthoughAnUnrelatedServerIsSilent) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});

@@ -403,12 +403,14 @@ Task<Result<proto::PoolCredential>> AdminClient::issue_credential(std::string po
 }
 
 Task<Status> AdminClient::revoke_credential(std::string pool_name, std::string label) {
-  // The manager accepts an unknown identity, but a mistyped label must not pass for a revocation.
+  // A mistyped label must not pass for a revocation.
   const Result<std::vector<std::string>> labels = co_await list_credentials(pool_name);
   if (!labels.ok()) co_return labels.status();
   proto::RevokeCredentialRequest request;
   request.set_identity(make_identity(pool_name, label));
-  FEDPOOL_CO_RETURN_IF_ERROR((co_await call_manager(pool_name, request)).status());
+  // The call may have been repeated after a manager had applied it.
+  const Status status = (co_await call_manager(pool_name, request)).status();
+  if (!status.ok() && !absl::IsNotFound(status)) co_return status;
   if (std::ranges::binary_search(*labels, label)) co_return absl::OkStatus();
   co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, label));
 }

@@ -178,6 +178,11 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
          kCongestionPrice * congestion + (iops > 1 ? kReservePrice : 0) + (capacity > 1 ? kBorrowingPrice : 0);
 }
 
+uint64_t get_growth_limit(const proto::Bid& bid) {
+  return std::min(get_capacity_limit(bid, false),
+                  std::max(get_capacity_limit(bid, true), bid.standby_bytes()) - bid.standby_bytes());
+}
+
 }  // namespace
 
 std::string_view describe_rejection(Rejection rejection) {
@@ -239,8 +244,11 @@ uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity) {
 }
 
 bool has_capacity(const proto::Bid& bid, uint64_t byte_count) {
-  return bid.granted_bytes() + byte_count <= get_capacity_limit(bid, false) &&
-         bid.granted_bytes() + byte_count + bid.standby_bytes() <= get_capacity_limit(bid, true);
+  return bid.granted_bytes() + byte_count <= get_growth_limit(bid);
+}
+
+uint64_t get_unsold_bytes(const proto::Bid& bid) {
+  return std::max(get_growth_limit(bid), bid.granted_bytes()) - bid.granted_bytes();
 }
 
 double get_repair_iops(const proto::Bid& bid) { return std::max(0.0, get_iops_limit(bid) - bid.granted_iops()); }

@@ -207,7 +207,8 @@ class StorageServer final : public Server {
   }
 
   rpc::ResponseTask<proto::AnnounceStopRequest> handle_request(proto::AnnounceStopRequest request) {
-    context_->stop_announcements.add_server(ServerId{request.server_id()}, runtime_.get_time());
+    context_->stop_announcements.add_server(ServerId{request.server_id()}, Incarnation{request.incarnation()},
+                                            runtime_.get_time());
     co_return proto::AnnounceStopRequest::Response();
   }
 

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "consensus/voter_maintainer.h"
 #include "replication/volume_layout.h"
+#include "runtime/parallel.h"
 
 namespace fedpool::pool {
 namespace {
@@ -124,6 +125,18 @@ Task<> MemberAgent::announce_stop() {
   const TimePoint deadline = runtime.get_time() + kTimeout;
   context_.is_stopping = true;
   schedule_reports();
+  std::set<Address> voter_addresses;
+  for (const auto& [pool_id, member] : pools_) {
+    const proto::PoolRoster roster = context_.layout_store.load_roster(pool_id);
+    for (const proto::ServerRef& voter : roster.voters()) voter_addresses.insert(voter.address());
+  }
+  proto::AnnounceStopRequest request;
+  request.set_server_id(context_.server.get_local_server().server_id());
+  request.set_incarnation(to_number(context_.server.monitor.get_local_state().incarnation));
+  auto next_address = voter_addresses.begin();
+  co_await run_in_parallel(runtime, voter_addresses.size(), voter_addresses.size(), [&](size_t /*index*/) -> Task<> {
+    (co_await context_.server.endpoint.call(*next_address++, request, kTimeout)).IgnoreError();
+  });
   const auto is_announced = [](const auto& entry) { return entry.second.has_announced_stop(); };
   while (!std::ranges::all_of(pools_, is_announced) && runtime.get_time() < deadline) {
     co_await sleep_for(runtime, kPollInterval);

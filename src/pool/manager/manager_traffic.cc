@@ -218,6 +218,9 @@ proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::Repor
                     find_miss_causes(context_, *added));
   }
   traffic_.add_report(now, report, context_.state.get_shards().size());
+  // The predecessor's late requests are unknown, but would have counted together with these.
+  if (has_inherited_latency_miss() && report.late_count() > report.within_budget_count() / 2)
+    inherited_miss_end_time_ = std::max(inherited_miss_end_time_, now + kLatencyWindow / kRecurringPeriodCount);
   record_late_servers(context_, report);
   has_unpolled_writes_ |= report.write_count() > 0;
   for (const uint64_t grant_id : report.blocking_grant_ids()) {

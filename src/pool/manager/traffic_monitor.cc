@@ -16,8 +16,7 @@ constexpr double kStandardDeviationCount = 4;
 constexpr double kIgnoredLateCount = 20;
 // With few requests, the margin exceeds their number. A gateway reports a waiting request every 5 s.
 constexpr Duration kMinPeriodDistance = 4s;
-constexpr uint32_t kRecurringPeriodCount = 4;
-// A serial client that fails this slowly fails too rarely for that count.
+// A serial client that fails this slowly fails too rarely for kRecurringPeriodCount.
 constexpr uint64_t kMinTimeoutUs = kLatencyWindow / kRecurringPeriodCount / 1us;
 // The total variation distance up to which two distributions count as similar.
 constexpr double kMaxDistributionDistance = 0.2;

@@ -13,6 +13,8 @@
 namespace fedpool::pool {
 
 inline constexpr Duration kLatencyWindow = 30s;
+// This many separate periods with late or failed requests in one window degrade a pool.
+inline constexpr uint32_t kRecurringPeriodCount = 4;
 inline constexpr double kPermittedLateFraction = 0.01;
 
 inline bool has_requests(const proto::ReportTrafficRequest& report) {

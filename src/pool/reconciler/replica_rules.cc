@@ -31,8 +31,8 @@ void drop_surplus_replicas(const ShardEditor& editor, RecordList& replicas) {
   std::ranges::sort(replicas, {}, [&](const proto::GrantRecord* replica) {
     // Grant identifiers are random, so the last key spreads the releases over the servers.
     return std::tuple(editor.has_failed(*replica), !editor.get_observations().is_usable(*replica),
-                      editor.is_evacuating(*replica), !has_record(complete_replicas, get_grant_id(*replica)),
-                      get_grant_id(*replica));
+                      editor.get_observations().get_member(*replica).is_in_maintenance, editor.is_evacuating(*replica),
+                      !has_record(complete_replicas, get_grant_id(*replica)), get_grant_id(*replica));
   });
   replicas.resize(copies);
 }

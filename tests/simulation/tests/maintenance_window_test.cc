@@ -133,5 +133,18 @@ TEST(MaintenanceWindow, StaysCancelledWhenAPausedServerResumes) {
   }
 }
 
+TEST(MaintenanceWindow, LosesItsReplicasFirstIfTheCopiesAreLowered) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 2});
+  PoolOptions options = kLaxPool;
+  const PoolId pool_id = cluster.create_pool(options);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = "rack-1"}, 1h)));
+  cluster.advance_time(5s);  // Gossip tells the manager.
+  options.copy_count = 1;
+  ASSERT_OK(set_target(cluster, options));
+  cluster.advance_time(1min);
+  const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+  for (const proto::ShardConfig& config : layout.shards()) EXPECT_NE(config.replicas(0).server().rack(), "rack-1");
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

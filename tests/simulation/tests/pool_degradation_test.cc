@@ -75,6 +75,18 @@ TEST(Degradation, NewManagerInheritsOnlyTheRemainderOfAMissedP99) {
   EXPECT_TRUE(cluster.wait_until(is_converged, 5s));
 }
 
+TEST(Degradation, FewLateRequestsProlongAnInheritedMiss) {
+  LoadedCluster cluster;
+  const PoolId pool_id = cluster.create_pool();
+  cluster.get_network().get_conditions() = {.min_latency = 8ms, .max_latency = 8ms};
+  for (int index = 0; index < 16; ++index) {
+    ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+    const auto is_wrongly_healthy = [&] { return index >= 6 && cluster.is_pool_converged(pool_id); };
+    ASSERT_FALSE(cluster.wait_until(is_wrongly_healthy, 6s)) << "index=" << index;
+    if (index == 8) restart_server(*cluster.find_manager(pool_id));
+  }
+}
+
 TEST(Degradation, SlowDiskIsEvacuated) {
   LoadedCluster cluster({.hardware = kSlowHardware});
   const PoolId pool_id = cluster.create_loaded_pool(kLaxPool);

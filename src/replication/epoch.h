@@ -29,6 +29,18 @@ constexpr bool is_resumption_epoch(uint64_t epoch, uint64_t config_number) {
   return get_config_number(epoch) == config_number && epoch - get_base_epoch(config_number) <= UINT32_MAX / 2;
 }
 
+// The upper half of each generation is reserved for fences that count a read-only member, which may have forgotten a
+// grant. Each of these epochs belongs to one replica, its arbiter, whose grant the fence needs.
+inline constexpr uint64_t kMaxArbiterCount = 8;
+constexpr bool is_read_only_epoch(uint64_t epoch) { return epoch % kEpochsPerGeneration >= kEpochsPerGeneration / 2; }
+constexpr uint64_t get_next_read_only_epoch(uint64_t epoch, size_t arbiter_index) {
+  uint64_t next = epoch - (epoch % kMaxArbiterCount) + arbiter_index;
+  if (next <= epoch) next += kMaxArbiterCount;
+  return is_read_only_epoch(next) ? next : get_generation_start(next) + (kEpochsPerGeneration / 2) + arbiter_index;
+}
+// Read-only fences use up epochs faster, and must not pass a level that the absent members have not seen.
+constexpr bool is_below_read_only_limit(uint64_t epoch) { return epoch % kEpochsPerLevel < kEpochsPerLevel / 2; }
+
 // Returns a version that is above those of all lower epochs and below those of `epoch`.
 constexpr Version get_epoch_start(uint64_t epoch) { return {epoch, 0}; }
 constexpr Version get_epoch_end(uint64_t epoch) { return {epoch, kMaxSequence}; }

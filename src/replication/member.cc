@@ -74,11 +74,11 @@ void Member::apply_config(const proto::ShardConfig& config) {
 }
 
 // The tasks of the member detect a change by the address of the quorum.
-void Member::resume_config(Relocations relocations) {
-  install_config(std::make_shared<const ShardQuorum>(get_config(), std::move(relocations)), true);
+void Member::resume_config(Relocations relocations, bool is_read_only) {
+  install_config(std::make_shared<const ShardQuorum>(get_config(), std::move(relocations)), true, is_read_only);
 }
 
-void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed) {
+void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed, bool is_read_only) {
   const proto::ShardConfig& config = quorum->get_config();
   const std::optional<size_t> index = quorum->find_member(grant_id_);
   const bool was_active = is_active();
@@ -87,6 +87,7 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_r
   index_ = index;
   if (index && !is_resumed && !may_act_as(context_, *quorum_->get_members()[*index])) index_.reset();
   needs_recovery_ = is_resumed && !FEDPOOL_PLANTED_BUG("resume_without_recovery");
+  is_read_only_ = is_read_only;
   is_in_other_rack_ = is_resumed && !context_.fences->has_rack_of(*quorum_->get_members()[*index]);
   const uint64_t first_epoch = std::max(min_epoch_, get_base_epoch(config.number()));
   if (is_active()) epoch_record_.raise_epoch(first_epoch);
@@ -101,7 +102,8 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_r
   shaped_store_.set_repair_urgent(config.next_replicas().empty() ||
                                   (quorum_->get_replicas() & quorum_->get_next_replicas()).count() <= 1);
   status_.needs_sync = config.converged_number() < required_converged_number_;
-  if (is_active() && !is_standby() && !is_sync_pending(config)) status_.synced_number = config.number();
+  if (is_active() && !is_standby() && !is_read_only && !is_sync_pending(config))
+    status_.synced_number = config.number();
   status_.hidden_range.reset();
   if (!is_active()) unreadable_range_.reset();
   status_.block_digest = status_.seal_digest = 0;
@@ -343,7 +345,7 @@ Task<Result<store::BlockData>> Member::read_blocks(shaper::IoClass io_class, Vol
 
 ReplicaStatus Member::get_status() const {
   ReplicaStatus status = status_;
-  status.config_number = is_active() ? get_config().number() : 0;
+  status.config_number = is_active() && !is_read_only() ? get_config().number() : 0;
   if (is_active() && !epoch_record_.is_covered(get_base_epoch(config_number_)) && needs_durable_report(*quorum_)) {
     status.config_number = 0;
   }

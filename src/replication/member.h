@@ -78,11 +78,15 @@ class Member {
   // Deposes the owners of lower epochs in all volumes, and grants only higher ones.
   void refuse_epochs_through(uint64_t epoch);
   // Activates the member under its present config, which names an incarnation from before a reboot.
-  void resume_config(Relocations relocations);
-  // Whether it has done so with a disk that may be old, and has not caught up. It then serves only its peers.
+  void resume_config(Relocations relocations, bool is_read_only);
+  // Whether it has done so with a disk that may be old, and has not caught up. It then serves only its peers, and
+  // gateways with a read-only epoch.
   [[nodiscard]] bool is_unverified() const {
-    return needs_recovery_ && is_active() && !context_.fences->has_writes_of(*quorum_->get_members()[*index_]);
+    return is_read_only() ||
+           (needs_recovery_ && is_active() && !context_.fences->has_writes_of(*quorum_->get_members()[*index_]));
   }
+  // Whether it has done so without a bound on its earlier epochs. It catches up only after a further resumption.
+  [[nodiscard]] bool is_read_only() const { return is_read_only_ && is_active(); }
   [[nodiscard]] uint64_t get_resumption_token() const;
   // `min_epoch` is the lowest epoch that the peer's resumption can start with.
   void renew_resumption_token(uint64_t min_epoch) {
@@ -198,7 +202,7 @@ class Member {
     uint64_t number = 0;
   };
 
-  void install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed);
+  void install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed, bool is_read_only = false);
   void wake_waiters();
   [[nodiscard]] std::string get_seal_key(std::optional<VolumeId> volume_id) const;
 
@@ -213,6 +217,7 @@ class Member {
   // Copied from the config, because every request needs them and the config is rarely in the processor's cache.
   bool is_standby_ = false;
   bool needs_recovery_ = false;
+  bool is_read_only_ = false;
   bool is_in_other_rack_ = false;
   uint64_t config_number_ = 0;
   uint64_t inherited_epoch_ = context_.fences ? context_.fences->get_epoch(grant_id_) : 0;

@@ -17,9 +17,14 @@ TimePoint get_wait_deadline(const Member& member, uint32_t wait_ms) {
   return member.get_context().runtime.get_time() + std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
 }
 
+bool can_serve_epoch(const Member& member, uint64_t epoch) {
+  return member.is_active() &&
+         (!member.is_unverified() || (is_read_only_epoch(epoch) && is_below_read_only_limit(epoch)));
+}
+
 ReplyStatus check_epoch(Member& member, VolumeId volume_id, uint64_t epoch) {
   if (get_config_number(epoch) < member.get_config_number()) return ReplyStatus::kSuperseded;
-  if (!member.has_config(get_config_number(epoch)) || member.is_unverified()) return ReplyStatus::kUnavailable;
+  if (!member.has_config(get_config_number(epoch)) || !can_serve_epoch(member, epoch)) return ReplyStatus::kUnavailable;
   if (member.is_deleted(volume_id)) return ReplyStatus::kVolumeDeleted;
   return epoch < member.get_volume_state(volume_id).epoch ? ReplyStatus::kSuperseded : ReplyStatus::kOk;
 }
@@ -156,6 +161,7 @@ bool has_other_owner(const VolumeState& state, uint64_t owner_id) {
 bool can_grant_epoch(Member& member, const proto::FenceRequest& request) {
   const VolumeId volume_id{request.volume_id()};
   if (check_epoch(member, volume_id, request.epoch()) != ReplyStatus::kOk) return false;
+  if (member.is_unverified() && !MemberSet(request.read_only_members())[member.get_index()]) return false;
   const VolumeState& state = member.get_volume_state(volume_id);
   return request.epoch() > state.epoch || request.owner_id() == state.owner_id;
 }
@@ -207,6 +213,11 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   }
   store::BlockData blocks;
   ReplyStatus status = check_epoch(*member, header);
+  // Only a fence shows that the gateway knows the member to be unverified.
+  if (status == ReplyStatus::kOk && member->is_unverified() &&
+      member->get_volume_state(header.volume_id).epoch != header.version.epoch) {
+    status = ReplyStatus::kUnavailable;
+  }
   if (status == ReplyStatus::kOk) {
     // Only the gateway that won the epoch sends I/O, so a member that missed its fence follows it.
     VolumeState& state = member->get_volume_state(header.volume_id);
@@ -249,6 +260,12 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   const VolumeId volume_id{request.volume_id()};
   if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
   VolumeState& state = member.get_volume_state(volume_id);
+  proto::FenceRequest::Response response;
+  if (is_read_only_epoch(request.epoch()) && request.read_only_members() == 0) {
+    if (!attach_newer_config(member, request.config(), response))
+      response.set_epoch(get_next_generation(request.epoch()));
+    co_return response;
+  }
   bool is_granted = co_await wait_for_handover(member, state, request);
   if (is_granted) {
     set_owner(member, state, request.epoch(), request.owner_id(), link);
@@ -257,9 +274,8 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
     co_await member.get_epoch_record().cover_epoch(request.epoch());
     is_granted = can_grant_epoch(member, request);
   }
-  proto::FenceRequest::Response response;
   if (attach_newer_config(member, request.config(), response)) co_return response;
-  if (!member.is_active() || member.is_unverified()) co_return make_inactive_error(member.get_grant_id());
+  if (!can_serve_epoch(member, request.epoch())) co_return make_inactive_error(member.get_grant_id());
   response.set_epoch(state.epoch);
   response.set_is_granted(is_granted);
   if (has_other_owner(state, request.owner_id())) response.set_owner_gateway_id(state.owner_gateway_id);
@@ -298,7 +314,7 @@ Task<Result<proto::TurnRequest::Response>> serve_turn(Member& member, proto::Tur
 
 Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::SealRequest request) {
   const VolumeId volume_id{request.volume_id()};
-  if (!member.is_active() || member.is_unverified()) co_return make_inactive_error(member.get_grant_id());
+  if (!can_serve_epoch(member, request.epoch())) co_return make_inactive_error(member.get_grant_id());
   if (check_epoch(member, volume_id, request.epoch()) != ReplyStatus::kOk) {
     co_return absl::FailedPreconditionError(fmt::format("epoch={:x} is not the member's epoch", request.epoch()));
   }
@@ -327,7 +343,14 @@ Task<Result<proto::ExchangeConfigRequest::Response>> serve_exchange_config(Membe
   proto::ExchangeConfigRequest::Response response;
   while (!attach_newer_config(member, request.config(), response)) {
     response.set_is_in_other_rack(member.is_in_other_rack() && member.has_config(request.config().number()));
-    if (response.is_in_other_rack() || !co_await member.get_change_condition().wait_until(deadline)) break;
+    const bool has_config = member.has_config(request.config().number());
+    response.set_is_unavailable(!has_config || member.is_unverified());
+    response.set_is_read_only(has_config &&
+                              (member.is_read_only() || (member.is_standby() && member.is_unverified())) &&
+                              is_below_read_only_limit(get_next_generation(member.get_epoch_record().load_epoch())));
+    if (response.is_in_other_rack() || member.is_read_only() ||
+        !co_await member.get_change_condition().wait_until(deadline))
+      break;
   }
   co_return response;
 }

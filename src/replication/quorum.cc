@@ -7,9 +7,12 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
+#include "replication/write_history.h"
 
 namespace fedpool::replication {
 namespace {
+
+static_assert(kMaxCopies <= kMaxArbiterCount);
 
 bool has_majority(MemberSet members, MemberSet voters) { return 2 * (members & voters).count() > voters.count(); }
 
@@ -55,6 +58,7 @@ ShardQuorum::ShardQuorum(proto::ShardConfig config, Relocations relocations)
   former_members_ = standbys_ & select_members([&](const auto& member) { return is_former_member(config_, member); });
   copy_holders_ = (next_replicas_ | standbys_) & ~former_members_ & ~(is_joint ? select_standby(0) : MemberSet());
   copy_holders_ &= ~relocations_.in_other_rack;
+  if (is_read_only()) copy_holders_.reset();
   required_copies_ = get_required_copies(config_);
   voters_ = select_voters(replicas_, voting_standby);
   next_voters_ =
@@ -95,7 +99,13 @@ MemberSet ShardQuorum::select_members(const std::function<bool(const proto::Shar
 }
 
 MemberSet ShardQuorum::select_by_disk_state(proto::ShardMember::DiskState state) const {
-  return select_members([&](const proto::ShardMember& member) { return get_disk_state(config_, member) == state; });
+  MemberSet selected;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    const proto::ShardMember::DiskState recorded = get_disk_state(config_, *members_[index]);
+    const bool has_rebooted = relocations_.read_only[index] && recorded == proto::ShardMember::INTACT;
+    selected[index] = (has_rebooted ? proto::ShardMember::UNVERIFIED : recorded) == state;
+  }
+  return selected;
 }
 
 const std::string& ShardQuorum::get_address(size_t index) const {
@@ -113,7 +123,12 @@ bool ShardQuorum::is_majority(MemberSet members) const {
 
 // Every write reaches a majority of the present voters, so the next voters only confirm the config and the epoch.
 bool ShardQuorum::is_read_quorum(MemberSet members, MemberSet current) const {
-  return is_sync_quorum(members & current) && has_majority(members, next_voters_);
+  if (!has_majority(members, next_voters_)) return false;
+  if (!is_read_only()) return is_sync_quorum(members & current);
+  // A write that counts a copy from before the reboot may reach its quorum at any time, so a majority is not enough.
+  const MemberSet required = get_read_only_replicas().set(relocations_.arbiter_index);
+  return (required & ~members).none() && is_sync_quorum((members & current) | get_read_only_replicas()) &&
+         WriteHistory(*this).is_recovery_quorum(members, current & ~relocations_.read_only);
 }
 
 bool ShardQuorum::is_write_quorum(MemberSet members) const {

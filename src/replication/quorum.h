@@ -36,6 +36,10 @@ size_t get_required_copies(const proto::ShardConfig& config);
 struct Relocations {
   std::map<size_t, std::string> addresses;  // By member index.
   MemberSet in_other_rack;                  // These vote, but count as no copy of a new write.
+  // These have rebooted and not recovered. With any of them, there is no write quorum, and each read quorum includes
+  // the replicas among them and the arbiter. See replication/epoch.h.
+  MemberSet read_only;
+  size_t arbiter_index = 0;
 
   bool operator==(const Relocations&) const = default;
 };
@@ -57,6 +61,8 @@ class ShardQuorum {
   [[nodiscard]] MemberSet get_replicas() const { return replicas_; }
   // Equals get_replicas() outside a move.
   [[nodiscard]] MemberSet get_next_replicas() const { return next_replicas_; }
+  [[nodiscard]] bool is_read_only() const { return relocations_.read_only.any(); }
+  [[nodiscard]] MemberSet get_read_only_replicas() const { return relocations_.read_only & replicas_; }
   // Includes the former members.
   [[nodiscard]] MemberSet get_standbys() const { return standbys_; }
   [[nodiscard]] MemberSet get_former_members() const { return former_members_; }

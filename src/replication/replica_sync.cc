@@ -156,7 +156,7 @@ Task<> run_replica_sync(Member& member) {
     if (member.is_active() && quorum->get_config().next_replicas().empty()) progress = {};
     TaskScope sync;
     if (member.is_active()) sync.spawn(run_hidden_block_check(member));
-    if (member.is_active() && !member.is_standby() &&
+    if (member.is_active() && !member.is_standby() && !member.is_read_only() &&
         (is_sync_pending(quorum->get_config()) || member.is_unverified())) {
       sync.spawn(sync_under_config(member, quorum->get_config().number(), progress));
     }

@@ -27,16 +27,19 @@ class Resumption {
     highest_epoch_ = member_.get_epoch_record().load_epoch();
     if (highest_epoch_ == 0) co_return;
     highest_epoch_ = std::max(highest_epoch_, get_base_epoch(config_number_));
-    const std::optional<uint64_t> min_epoch = co_await agree_on_min_epoch();
+    std::optional<uint64_t> min_epoch = co_await agree_on_min_epoch();
+    const bool is_read_only = !min_epoch;
+    if (is_read_only) min_epoch = co_await find_read_only_min_epoch();
     if (!min_epoch) co_return;
     co_await member_.get_epoch_record().cover_epoch(*min_epoch);
     co_await locate_silent_peers();
     if (member_.get_quorum() != quorum_) co_return;
     FEDPOOL_COVER("replication.resumed_after_reboot");
-    log_info("shard_index={} of pool_id={:016x} resumes under config_number={} without a manager",
-             quorum_->get_config().shard_index(), to_number(member_.get_pool_id()), config_number_);
+    log_info("shard_index={} of pool_id={:016x} resumes under config_number={} without a manager{}",
+             quorum_->get_config().shard_index(), to_number(member_.get_pool_id()), config_number_,
+             is_read_only ? ", for reads only" : "");
     if (!FEDPOOL_PLANTED_BUG("resume_in_old_generation")) member_.refuse_epochs_through(*min_epoch);
-    member_.resume_config(relocations_);
+    member_.resume_config(relocations_, is_read_only);
   }
 
  private:
@@ -62,10 +65,9 @@ class Resumption {
   Task<std::optional<uint64_t>> skip_levels() {
     const uint64_t first_epoch = get_level_start(highest_epoch_);
     const uint64_t min_epoch = first_epoch + 2 * kEpochsPerLevel;
-    const auto& verify_config = context_.resumption_hooks.verify_config;
     // One level remains for resumptions with a majority.
     if (!is_witness_quorum(answered_) || !is_resumption_epoch(min_epoch + kEpochsPerLevel, config_number_) ||
-        !verify_config || !co_await verify_config(quorum_->get_config())) {
+        !co_await verify_config()) {
       log_debug("shard_index={} cannot resume under config_number={}: peers={:b} answered={:b} is_witness_quorum={}",
                 quorum_->get_config().shard_index(), config_number_, peers_.to_ulong(), answered_.to_ulong(),
                 is_witness_quorum(answered_));
@@ -79,6 +81,28 @@ class Resumption {
     }
     FEDPOOL_COVER("replication.resumed_with_voters");
     co_return min_epoch;
+  }
+
+  // Returns a bound that holds only if the disk is intact. That suffices while no write is acknowledged.
+  Task<std::optional<uint64_t>> find_read_only_min_epoch() {
+    const uint64_t min_epoch = get_next_generation(highest_epoch_);
+    const proto::ShardConfig& config = quorum_->get_config();
+    const MemberSet present = quorum_->get_all() & (answered_ | ~peers_);
+    if (member_.is_read_only() || !quorum_->get_replicas()[*quorum_->find_member(member_.get_grant_id())] ||
+        config.has_lost_majority() || get_disk_state(config, entry_) == proto::ShardMember::OLD ||
+        !quorum_->is_majority(present) || !WriteHistory(*quorum_).intersects_every_write_quorum(answered_, answered_) ||
+        !is_resumption_epoch(min_epoch, config_number_) || !co_await verify_config()) {
+      co_return std::nullopt;
+    }
+    FEDPOOL_COVER("replication.resumed_read_only");
+    co_return min_epoch;
+  }
+
+  // Returns whether the pool's voters exclude a later config.
+  Task<bool> verify_config() {
+    const auto& hook = context_.resumption_hooks.verify_config;
+    if (!is_config_verified_ && hook) is_config_verified_ = co_await hook(quorum_->get_config());
+    co_return is_config_verified_.value_or(false);
   }
 
   // Whether `answered` and this server are a majority, and share two servers with every other such set. The peers
@@ -154,6 +178,7 @@ class Resumption {
   MemberSet answered_;  // In the latest exchange.
   Relocations relocations_;
   uint64_t highest_epoch_ = 0;
+  std::optional<bool> is_config_verified_;
 };
 
 Task<> resume_under_config(Member& member, std::shared_ptr<const ShardQuorum> quorum) {
@@ -164,7 +189,7 @@ Task<> resume_under_config(Member& member, std::shared_ptr<const ShardQuorum> qu
   if (!context.fences->may_resume_after_reboot(entry)) co_return;
   // The switch lets the member race with a manager.
   const int divisor = FEDPOOL_TEST_SWITCH("early_resumption") ? 100 : 1;
-  co_await sleep_for(context.runtime, kReadmissionTimeout / divisor);
+  co_await sleep_for(context.runtime, (member.is_read_only() ? kRetryDelay : kReadmissionTimeout) / divisor);
   while (member.get_quorum() == quorum) {
     co_await Resumption(member, quorum, entry).try_resume();
     co_await sleep_for(context.runtime, context.runtime.get_random().add_jitter(kRetryDelay / divisor));
@@ -177,7 +202,7 @@ Task<> run_resumption(Member& member) {
   while (true) {
     const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
     TaskScope attempts;
-    if (quorum && !member.is_active()) attempts.spawn(resume_under_config(member, quorum));
+    if (quorum && (!member.is_active() || member.is_read_only())) attempts.spawn(resume_under_config(member, quorum));
     while (member.get_quorum() == quorum) co_await member.get_change_condition().wait();
   }
 }

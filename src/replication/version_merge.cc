@@ -110,7 +110,14 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
     return can_decide_later && !FEDPOOL_PLANTED_BUG("accept_void_version") ? VoidVerdict::kUndecided
                                                                            : VoidVerdict::kAccept;
   };
-  return merge_versions(blocks, reports, [&](Version version) { return commit_state.is_void(version); }, judge_void);
+  MergedExtents merged =
+      merge_versions(blocks, reports, [&](Version version) { return commit_state.is_void(version); }, judge_void);
+  // A replica with an old disk may have stored this version, or have aborted it under a higher epoch.
+  for (MergedExtent& extent : merged) {
+    extent.is_undecided |=
+        (quorum.get_read_only_replicas() & ~extent.holders).any() && !commit_state.is_settled(extent.version);
+  }
+  return merged;
 }
 
 Extent find_extent(const ExtentList& extents, uint64_t block) {

@@ -30,7 +30,8 @@ struct MergedExtent : Extent {
   // The members that reported a void version that is at least this one or, if `is_undecided`, above every version that
   // is not void.
   MemberSet void_holders;
-  // This version is void, and further reports could show what it has overwritten.
+  // This version is void, and further reports could show what it has overwritten. Or it is not settled, and a
+  // read-only replica lacks it.
   bool is_undecided = false;
 };
 

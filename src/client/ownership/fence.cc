@@ -20,6 +20,7 @@ proto::FenceRequest make_fence_request(const Ownership& ownership) {
   request.set_epoch(ownership.get_epoch());
   request.set_owner_id(state.owner_id);
   request.set_gateway_id(state.gateway.gateway_id);
+  request.set_read_only_members(ownership.get_route().get_relocations().read_only.to_ulong());
   return request;
 }
 

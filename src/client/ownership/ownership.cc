@@ -9,12 +9,18 @@ namespace {
 // An idle volume leaves fewer replaced blocks than this on each member.
 constexpr uint64_t kMinReleasedBlockCount = 256;
 
+uint64_t choose_epoch(const ShardRoute& route, uint64_t highest_epoch) {
+  const uint64_t epoch = std::max(highest_epoch, replication::get_base_epoch(route.get_config().number()));
+  if (!route.is_read_only()) return epoch + 1;
+  return replication::get_next_read_only_epoch(epoch, route.get_relocations().arbiter_index);
+}
+
 }  // namespace
 
 Ownership::Ownership(OwnerState& state)
     : state_(state),
       route_(state.locator.get_route()),
-      epoch_(std::max(state.highest_epoch, replication::get_base_epoch(route_->get_config().number())) + 1),
+      epoch_(choose_epoch(*route_, state.highest_epoch)),
       current_members_(route_->select_members([this](const proto::ShardMember& member) {
         return member.joined_number() <= route_->get_config().converged_number();
       })) {
@@ -42,7 +48,8 @@ void Ownership::end_epoch() {
 }
 
 void Ownership::release_epoch() {
-  if (is_settled_ && !has_ended_ && uncommitted_writes_.empty()) {
+  // The next read-only epoch is not adjacent, and needs a seal anyway. Without a gap, that extends the previous seal.
+  if (is_settled_ && !has_ended_ && uncommitted_writes_.empty() && !route_->is_read_only()) {
     state_.commit_state.advance_watermark(replication::get_epoch_end(epoch_));
   }
   end_epoch();

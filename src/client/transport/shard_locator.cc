@@ -14,6 +14,20 @@ constexpr int kRoundTripCount = 8;
 // A manager delivers a new address in a config, so gossip is asked only after this many searches without one.
 constexpr uint64_t kSearchesPerAddressSearch = 4;
 
+// Sets the read-only members if reads need them. `serving` holds the members that grant writable epochs.
+void select_read_only_members(const ShardRoute& route, MemberSet serving, MemberSet read_only,
+                              replication::Relocations& relocations) {
+  relocations.read_only.reset();
+  relocations.arbiter_index = 0;
+  const MemberSet arbiters = serving & route.get_replicas();
+  if ((read_only & route.get_replicas()).none() || arbiters.none() || route.is_majority(serving)) return;
+  replication::Relocations candidate = relocations;
+  candidate.read_only = read_only;
+  candidate.arbiter_index = *MemberIndices(arbiters);
+  if (replication::ShardQuorum(route.get_config(), candidate).is_read_quorum(serving | read_only, serving))
+    relocations = std::move(candidate);
+}
+
 }  // namespace
 
 bool SessionContext::admit_config(const proto::ShardConfig& config) {
@@ -72,16 +86,25 @@ Task<> ShardLocator::exchange_configs(RoutePtr route) {
   // In an overload, calls to the members that have stopped answering would only lengthen their queues.
   const MemberSet members = route->get_all() & ~route->find_unresponsive(2 * search_time);
   MemberSet failed = route->get_all() & ~members;
+  // The other members answer within the search only if they do not wait for a newer config.
+  const bool needs_all_states = has_read_only_replica_ || route->is_read_only();
+  MemberSet serving;
+  MemberSet read_only;
   replication::MemberCalls calls(runtime, members, [&](size_t index) -> Task<> {
     // A member that has returned to its rack would otherwise answer after the search.
-    request.set_wait_ms(route->get_relocations().in_other_rack[index] ? 0 : search_time / 1ms);
+    request.set_wait_ms(needs_all_states || route->get_relocations().in_other_rack[index] ? 0 : search_time / 1ms);
     const auto response = co_await route->call_member(pool_.gateway.endpoint, index, request, 2 * search_time);
     failed[index] = !response.ok();
     if (!response.ok()) co_return;
+    serving[index] = !response->is_unavailable();
+    read_only[index] = response->is_read_only();
     apply_config(response->newer_config());
     update_relocations(*route, [&](auto& known) { known.in_other_rack[index] = response->is_in_other_rack(); });
   });
   co_await calls.wait_until([&] { return route != route_; }, end_time);
+  has_read_only_replica_ = (read_only & route->get_replicas()).any();
+  if (needs_all_states && route == route_)
+    update_relocations(*route, [&](auto& known) { select_read_only_members(*route, serving, read_only, known); });
   if (route == route_) co_await sleep_until(runtime, end_time);
   if (route == route_ && ++failed_search_count_ % kSearchesPerAddressSearch == 0 && address_search_.is_empty() &&
       pool_.gateway.locate_server) {

@@ -82,7 +82,8 @@ class ShardLocator {
   RoutePtr route_;
   WriteProgress write_progress_;
   IntrusiveList<RouteListener> listeners_;
-  uint64_t failed_search_count_ = 0;  // Under the present config.
+  uint64_t failed_search_count_ = 0;    // Under the present config.
+  bool has_read_only_replica_ = false;  // In the latest search.
   TaskScope address_search_;
   TaskScope search_;
 };

@@ -1,0 +1,156 @@
+// A replica that reboots while half of its shard and half of its pool's voters are absent.
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using ServerList = std::vector<SimulatedServer*>;
+
+// One shard on three racks, with a standby beside each replica. Each rack has two voters, and the second replica is
+// none. Gateway 0 has written the value 1 to block 0.
+class ReadOnlyResumption : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(cluster_.get_pool_layout(pool_id_).shards_size(), 1);
+    ASSERT_EQ(read_value(0, 1), 0);
+    ASSERT_OK(write_value(0, 1));
+    cluster_.advance_time(20s);
+    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+    for (const auto& replica : config.replicas()) {
+      replicas_.push_back(&cluster_.get_server(replica.server().name()));
+      for (const auto& standby : config.standbys()) {
+        if (standby.server().rack() == replica.server().rack())
+          standbys_.push_back(&cluster_.get_server(standby.server().name()));
+      }
+    }
+    ASSERT_EQ(standbys_.size(), 3);
+    replicas_[1]->crash();
+    const auto is_replaced = [&] {
+      return cluster_.find_manager(pool_id_) != nullptr &&
+             std::ranges::count(list_voters(cluster_, pool_id_), replicas_[1]) == 0;
+    };
+    ASSERT_TRUE(cluster_.wait_until(is_replaced, 10s));
+    replicas_[1]->start();
+    cluster_.advance_time(5s);
+    ASSERT_TRUE(cluster_.is_pool_converged(pool_id_) && is_replaced());
+    ASSERT_THAT(cluster_.get_pool_status(pool_id_).members(), testing::Contains(replicas_[1]->get_name()));
+    first_half_ = {replicas_[0], standbys_[0], standbys_[1]};
+    second_half_ = list_voters(cluster_, pool_id_);
+    std::erase_if(second_half_, [&](auto* voter) { return std::ranges::count(first_half_, voter) > 0; });
+    ASSERT_EQ(second_half_.size(), 3);
+    image_ = replicas_[1]->get_device().get_image();
+  }
+
+  static void stop_servers(const ServerList& servers) {
+    for (SimulatedServer* server : servers) server->crash();
+  }
+
+  static void start_servers(const ServerList& servers) {
+    for (SimulatedServer* server : servers) server->start();
+  }
+
+  void reboot_with_old_disk() {
+    replicas_[1]->crash(CrashKind::kPowerLoss);
+    replicas_[1]->get_device().restore_image(image_);
+    replicas_[1]->start();
+  }
+
+  void disconnect_first_gateway(const ServerList& servers) {
+    for (SimulatedServer* server : servers)
+      cluster_.get_network().partition({&cluster_.get_gateways()[0].get_process()}, {&server->get_process()});
+  }
+
+  bool wait_until_converged() {
+    return cluster_.wait_until([&] { return cluster_.is_pool_converged(pool_id_); }, 3min);
+  }
+
+  Status write_value(uint64_t block_index, uint8_t value, size_t gateway_index = 0) {
+    return cluster_.write_block(pool_id_, block_index, make_block(value), gateway_index);
+  }
+
+  std::optional<int> read_value(uint64_t block_index, size_t gateway_index = 0) {
+    const Result<Block> block = cluster_.read_block(pool_id_, block_index, gateway_index);
+    return block.ok() ? std::optional<int>(block->front()) : std::nullopt;
+  }
+
+  LoadedCluster cluster_{{.rack_count = 3, .servers_per_rack = 3, .gateway_count = 2}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ServerList replicas_;
+  ServerList standbys_;
+  ServerList first_half_;
+  ServerList second_half_;
+  DiskImage image_;
+};
+
+TEST_F(ReadOnlyResumption, ServesAlternatingGatewaysAndWritesOnceAThirdRackReturns) {
+  stop_servers(first_half_);
+  reboot_server(*replicas_[1]);
+  for (size_t index = 1; index <= 1000; ++index) ASSERT_EQ(read_value(0, index % 2), 1);
+  EXPECT_FALSE(write_value(0, 2).ok());
+  EXPECT_EQ(read_value(0), 1);
+  EXPECT_EQ(cluster_.find_manager(pool_id_), nullptr);
+  standbys_[0]->start();
+  ASSERT_OK(write_value(0, 3));
+  EXPECT_EQ(read_value(0, 1), 3);
+}
+
+TEST_F(ReadOnlyResumption, ServesWithARebootedStandby) {
+  stop_servers(first_half_);
+  reboot_server(*replicas_[1]);
+  reboot_server(*standbys_[2]);
+  EXPECT_EQ(read_value(0, 1), 1);
+}
+
+TEST_F(ReadOnlyResumption, OldDiskHidesNoAcknowledgedWrite) {
+  disconnect_first_gateway({replicas_[2]});
+  ASSERT_OK(write_value(0, 2));
+  ASSERT_OK(write_value(1, 2));
+  cluster_.get_network().isolate({&cluster_.get_gateways()[0].get_process()});
+  stop_servers(first_half_);
+  reboot_with_old_disk();
+  EXPECT_EQ(read_value(0, 1), 2);
+  // No watermark covers the last write, and so it may have failed.
+  EXPECT_EQ(read_value(1, 1), std::nullopt);
+  standbys_[2]->crash();
+  EXPECT_EQ(read_value(0, 1), std::nullopt);
+  standbys_[2]->start();
+  start_servers(first_half_);
+  EXPECT_EQ(read_value(1, 1), 2);
+  EXPECT_TRUE(wait_until_converged());
+  EXPECT_EQ(read_value(0, 1), 2);
+}
+
+// The first half seals the failed write under higher epochs than the second half then uses.
+TEST_F(ReadOnlyResumption, OldDiskThatHidesAResumptionRevivesNoFailedWrite) {
+  ASSERT_OK(write_value(0, 1));
+  disconnect_first_gateway({replicas_[0], replicas_[1], standbys_[0], standbys_[1]});
+  stop_servers(first_half_);
+  ASSERT_FALSE(write_value(1, 2).ok());
+  cluster_.get_network().isolate({&cluster_.get_gateways()[0].get_process()});
+  stop_servers(second_half_);
+  start_servers(first_half_);
+  reboot_server(*replicas_[1]);
+  ASSERT_EQ(read_value(1, 1), 0);
+  cluster_.get_network().isolate({&cluster_.get_gateways()[1].get_process()});
+
+  stop_servers(first_half_);
+  start_servers(second_half_);
+  reboot_with_old_disk();
+  cluster_.advance_time(20s);
+  cluster_.refresh_join_addresses();
+  cluster_.add_gateway();
+  EXPECT_EQ(read_value(0, 2), 1);
+  EXPECT_EQ(read_value(1, 2), std::nullopt);
+
+  start_servers(first_half_);
+  ASSERT_OK(write_value(2, 3, 2));
+  EXPECT_TRUE(wait_until_converged());
+  cluster_.get_network().heal_all();
+  EXPECT_EQ(read_value(0, 1), 1);
+  EXPECT_EQ(read_value(1, 1), 0);
+  EXPECT_EQ(read_value(2, 1), 3);
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -34,9 +34,12 @@ bool can_drop_standby(const ShardEditor& editor, const proto::GrantRecord& stand
   return is_voter ? are_all_current : quorum.is_sync_quorum(current_replicas);
 }
 
-// Two replicas tolerate no failure without the vote of `standby`, so it stays until its successor votes.
-bool awaits_hand_over(const proto::ShardConfig& config, const proto::GrantRecord& standby, const RecordList& selected) {
-  return config.replicas_size() == 2 && config.is_standby_voter() && !selected.empty() &&
+// Two replicas tolerate no failure without the vote of `standby`, so it stays until its successor votes. Without a
+// successor, a silent one stays too.
+bool awaits_hand_over(const ShardEditor& editor, const proto::GrantRecord& standby, const RecordList& selected) {
+  const proto::ShardConfig& config = editor.get_config();
+  return config.replicas_size() == 2 && config.is_standby_voter() &&
+         (!selected.empty() || editor.find_failure(standby) == proto::MOVE_CAUSE_SILENT) &&
          config.standbys(0).grant_id() == standby.grant().grant_id();
 }
 
@@ -122,7 +125,7 @@ void update_standbys(ShardEditor& editor) {
   // A standby that is silent or slow is better than none. One that has to go waits until an auction has had its turn.
   RecordList next = filter_records(present, [&](const proto::GrantRecord& standby) {
     return has_record(selected, get_grant_id(standby)) || (is_short && !must_leave(editor, standby, selected)) ||
-           !can_drop_standby(editor, standby) || awaits_hand_over(editor.get_config(), standby, selected);
+           !can_drop_standby(editor, standby) || awaits_hand_over(editor, standby, selected);
   });
   for (const proto::GrantRecord* intent : intents) {
     if (has_record(selected, get_grant_id(*intent)) && next.size() < kMaxStandbyCount) {

@@ -36,6 +36,30 @@ TEST_P(TwoCopyDrain, EveryConfigSurvivesTheFailureOfAnyRack) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+TEST(LostStandby, KeepsItsVoteDuringAMoveWithoutASuccessor) {
+  ServerHardware hardware = kSlowHardware;
+  hardware.profile.bandwidth_bytes_per_second = kMiB;
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1, .hardware = hardware});
+  const PoolId pool_id =
+      cluster.create_loaded_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 1s, .copy_count = 2}, kMiB);
+  ASSERT_EQ(cluster.get_pool_layout(pool_id).shards_size(), 1);
+  const auto get_config = [&] { return cluster.get_pool_layout(pool_id).shards(0); };
+  SimulatedServer& standby = cluster.get_server(get_config().standbys(0).server().name());
+  SimulatedServer& drained = cluster.get_plain_member(pool_id);
+  ASSERT_OK(set_drain(cluster, drained));
+  ASSERT_TRUE(cluster.wait_until([&] { return !get_config().next_replicas().empty(); }, 10s, 1ms));
+  // The successor is acquired, and then drained itself.
+  ASSERT_OK(set_drain(cluster, drained, false));
+  ASSERT_TRUE(cluster.wait_until([&] { return get_config().standbys_size() == 2; }, 1s, 1ms));
+  standby.pause();
+  ASSERT_OK(set_drain(cluster, drained));
+  cluster.advance_time(4s);
+  standby.resume();
+  drained.crash();
+  EXPECT_TRUE(get_config().is_standby_voter());
+  EXPECT_OK(cluster.read_block(pool_id, 0).status());
+}
+
 // With three servers, a drain moves a replica to the server of the standby.
 class ColocatedStandby : public testing::Test {
  protected:

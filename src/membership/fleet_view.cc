@@ -193,6 +193,7 @@ void FleetView::add_record(Rack& rack, const ServerRecord& record, Rotation rota
 
 void FleetView::store_record(Rack& rack, const ServerRecord& record) {
   ServerRecord& stored = rack.records[get_server_id(record)];
+  const bool is_known_server = stored.has_server();
   const bool has_new_address = stored.server().address() != record.server().address();
   const bool is_urgent = has_new_address || stored.liveness() != record.liveness() ||
                          stored.accuser_id() != record.accuser_id() || stored.incarnation() != record.incarnation() ||
@@ -204,7 +205,7 @@ void FleetView::store_record(Rack& rack, const ServerRecord& record) {
     if (record.liveness() == ServerRecord::SUSPECT) observer_.handle_suspicion(record, false);
   }
   observer_.handle_record_change(record, is_urgent);
-  if (has_new_address) observer_.handle_topology_change();
+  if (has_new_address) observer_.handle_topology_change(is_known_server);
 }
 
 void FleetView::erase_record(ServerId server_id) {

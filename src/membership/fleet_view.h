@@ -47,7 +47,7 @@ class FleetView {
     // A server of the own rack is suspected. `is_confirmed` means that a peer has already declared it down.
     virtual void handle_suspicion(const proto::ServerRecord& record, bool is_confirmed) = 0;
     // A server was added or has a new address.
-    virtual void handle_topology_change() = 0;
+    virtual void handle_topology_change(bool is_known_server) = 0;
     virtual void handle_cluster_change() = 0;
   };
 

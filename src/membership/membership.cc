@@ -123,7 +123,13 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   void handle_suspicion(const ServerRecord& record, bool is_confirmed) override {
     detector_.add_suspicion(record, is_confirmed);
   }
-  void handle_topology_change() override { storage_.schedule_racks_save(); }
+  void handle_topology_change(bool is_known_server) override {
+    if (is_known_server) {
+      storage_.schedule_address_save();
+    } else {
+      storage_.schedule_racks_save();
+    }
+  }
 
   void handle_cluster_change() override {
     storage_.schedule_cluster_save();

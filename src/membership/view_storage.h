@@ -17,6 +17,8 @@ class ViewStorage {
   Status load_view();
   void schedule_cluster_save() { schedule_save(cluster_); }
   void schedule_racks_save() { schedule_save(racks_); }
+  // Sooner, because a restart at a new address may depend on the new address of a peer.
+  void schedule_address_save() { schedule_save(addresses_); }
   Task<Status> wait_for_cluster_save();
   Task<Status> save_racks() { return commit_entry(racks_); }
 
@@ -43,6 +45,7 @@ class ViewStorage {
   Condition saved_{runtime_};
   Entry cluster_{.key = "membership/cluster", .delay = 0s};
   Entry racks_{.key = "membership/racks", .delay = 1s};
+  Entry addresses_{.key = racks_.key, .delay = 100ms};
   Timer clock_timer_{runtime_, [this] { schedule_cluster_save(); }};
 };
 

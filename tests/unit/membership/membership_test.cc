@@ -114,6 +114,23 @@ TEST_P(MembershipTest, RestartedFleetNeedsNoJoinAddress) {
   EXPECT_FALSE(is_alive(*servers[10].membership->find_server_by_name("server-1")));
 }
 
+TEST_P(MembershipTest, ServersThatChangeTheirAddressesInTurnNeedNoJoinAddress) {
+  start_fleet(3, 3);
+  simulation.advance_time(5s);
+  servers[0].power_off();
+  for (size_t index = 1; index < servers.size(); ++index) {
+    const Address address = "moved-" + std::to_string(index) + ":7000";
+    servers[index].power_off();
+    servers[index].options.server.set_address(address);
+    servers[index].start_process();
+    const auto is_known = [&] {
+      return servers[3 - index].membership->find_server(servers[index].get_id())->server().address() == address;
+    };
+    ASSERT_TRUE(simulation.wait_until(is_known, 1min, 5ms)) << address;
+    simulation.advance_time(300ms);
+  }
+}
+
 TEST_P(MembershipTest, ServerMovesToAnotherRackAndAddress) {
   start_fleet(12, 3);
   servers[5].power_off();

@@ -69,7 +69,16 @@ void add_former_member(proto::ShardConfig& config, ShardMember member, ShardMemb
   *config.add_standbys() = std::move(member);
 }
 
-// Bounds the size of a config that does not converge. The oldest entries give way to has_dropped_member.
+// Makes each write quorum of `earlier` one of `later`.
+void merge_cancelled_moves(const proto::CancelledMove& earlier, proto::CancelledMove& later) {
+  later.set_copies(std::min(later.copies(), earlier.copies()));
+  later.set_start_number(std::min(later.start_number(), earlier.start_number()));
+  for (const uint64_t grant_id : earlier.next_replica_grant_ids()) {
+    if (std::ranges::count(later.next_replica_grant_ids(), grant_id) == 0) later.add_next_replica_grant_ids(grant_id);
+  }
+}
+
+// Bounds the size of a config that does not converge. The oldest former members give way to has_dropped_member.
 void limit_history(proto::ShardConfig& config) {
   while (config.standbys_size() > kMaxStandbyEntryCount) {
     const auto oldest = std::ranges::find_if(config.standbys(), [&](const ShardMember& member) {
@@ -81,9 +90,10 @@ void limit_history(proto::ShardConfig& config) {
     config.clear_full_history_number();
   }
   if (config.cancelled_moves_size() > kMaxCancelledMoveCount) {
+    // A partial history has no use for the entry, whose list would then grow without bound.
+    if (!has_partial_history(config))
+      merge_cancelled_moves(config.cancelled_moves(0), *config.mutable_cancelled_moves(1));
     config.mutable_cancelled_moves()->DeleteSubrange(0, 1);
-    config.set_has_dropped_member(true);
-    config.clear_full_history_number();
   }
 }
 

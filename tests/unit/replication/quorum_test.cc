@@ -1,5 +1,6 @@
 #include "replication/quorum.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -50,6 +51,27 @@ TEST(Quorum, ReplicaAndStandbyOnOneServerAreNoMajority) {
   const MemberSet members = quorum.select_members([](const auto& member) { return member.server().server_id() == 3; });
   ASSERT_EQ(members.count(), 2);
   EXPECT_FALSE(quorum.is_majority(members));
+}
+
+TEST(Quorum, ManyCancelledMovesDoNotMakeAMajorityAWriteQuorum) {
+  MemberList next = make_members(1, 3);
+  next.back().mutable_server()->set_rack("0");
+  proto::ShardConfig config = make_config(3, 0);
+  for (int move_index = 0; move_index < 40; ++move_index) {
+    next.back().set_grant_id(move_index == 0 ? 4 : 5);
+    config = cancel_move(begin_move(config, next));
+  }
+  EXPECT_EQ(config.cancelled_moves_size(), 16);
+  const ShardQuorum quorum(config);
+  EXPECT_FALSE(WriteHistory(quorum).may_be_only_holders(0b11011));
+  EXPECT_TRUE(WriteHistory(quorum).may_be_only_holders(0b01110));
+}
+
+TEST(KnownIssue, ManyFormerStandbysMakeAMajorityAWriteQuorum) {
+  proto::ShardConfig config = make_config(3, 1);
+  for (size_t index = 10; index < 50; ++index) config = set_standbys(config, make_members(index, 1));
+  const ShardQuorum quorum(config);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(WriteHistory(quorum).may_be_only_holders(0b011)), "may_be_only_holders");
 }
 
 TEST_P(QuorumByCopies, MajoritiesOfConsecutiveConfigsIntersect) {

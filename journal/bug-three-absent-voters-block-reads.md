@@ -31,9 +31,7 @@ one, and 6 of 2,500 focused seeds still failed.
 A temporary build resumed at once, took the new path in 70% of the attempts, and let managers readmit only during 200 ms of every 4 s.
 It violated no safety check in 11,000 seeds.
 
-**Open.** On three racks with three standbys, a shard waits if one rack and the standby beside the rebooted replica are absent. That
-half and the other one share only the rebooted server, so neither can bound the other's epochs. We have no proof that reads are
-impossible there. The tester's script still fails in 5 of 12 runs with a reboot; both failures that we logged were this case. A reboot with a new address also waits for a manager, as does a shard with a config that may or may not be committed.
+**Open.** A reboot with a new address waits for a manager, as does a shard with a config that may or may not be committed.
 
 **Cost.** No format changes. One flag per write frame, three new fields and one call. Such a resumption takes three metadata commits
 on each member, and a config allows about 60 of them. Earlier gateways get no benefit, and earlier voters do not answer.
@@ -44,3 +42,29 @@ on each member, and a config allows about 60 of them. Earlier gateways get no be
 **A later design, rejected on paper.** Accept half of the shard as a witness quorum, and give each half its own offset within a level.
 Let the present half be B (rebooted), C and C's standby. Earlier, A may have resumed several times with B and the standby in B's rack, and
 B's old disk hides that. A write that B, C and the standby in A's rack acknowledge later then has an epoch below A's seals, which void it.
+
+## Half of a shard
+
+The script still failed in 5 of 12 runs: one rack and the standby beside the rebooted replica were absent. That half and the other one
+share only the rebooted server, so neither can bound the other's epochs.
+
+**Fix.** The replica resumes for reads only. Its half has no write quorum anyway, and epochs in the wrong order cannot void an acknowledged
+write if none is acknowledged under them. docs/internals/recovery.md has the rules.
+
+| Rejected on paper | Why |
+|---|---|
+| Reads without any new epoch | Nothing would seal a failed write on the absent replica. It would take effect late, even with intact disks. |
+| The voters record the levels | They split three to three as well. |
+| A random epoch | Two owners of one epoch would be improbable, not impossible. Hence the arbiter. |
+| The replica recovers, and a majority reads | A write that counts its lost copy may reach the standby afterwards, under a higher epoch. |
+| Serving a version that the replica lacks | The absent half's higher seal would take the value back on its return. Such a block waits. |
+| Voters that are never standbys | One more failure gives the same case. |
+
+The script passed 8 of 8 runs. A temporary build resumed read-only wherever it could, used read-only epochs even with another majority, and
+let managers readmit only during 300 ms of every 6 s. It violated no safety check in 6,000 seeds with 11,000 such resumptions (simulated).
+
+**Cost.** Three protocol fields. Writable epochs skip half of each generation, which costs one fence per 32,768 changes of owner. In this
+outage, each read asks one more member and each change of owner stores a seal. Gateways of 0.4.0 get no benefit. The known limits for an old
+disk and an unacknowledged write now apply to this case too.
+
+**Tests.** `ReadOnlyResumption.*`.

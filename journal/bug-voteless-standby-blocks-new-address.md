@@ -9,6 +9,10 @@ racks, a replica that had rebooted with a new address waited for a stopped stand
 **Failed attempt.** The tester and we took a standby in a replica's rack for one without a vote, and excluded it from the wait. The script
 still failed. Such a standby does vote, unless it shares a replica's server, so the change could only have admitted a clone wrongly.
 
+**Second failed attempt** (33abbab). Every read quorum had to span two racks, so that the original and its standby serve nothing and the new
+process can be admitted. The script passed. But reads then failed whenever the other rack was down, which 0.4.0 serves and which takes one
+fault instead of two. A gateway of 0.4.0 would also still count that quorum, and return stale data during an upgrade.
+
 **Rejected.** Admitting the process gives the stale reads back. Admitting it for reads only lets the two sides return different values
 for a failed write. Without the standby's vote, the failure of either replica would block the shard, which is far more frequent.
 

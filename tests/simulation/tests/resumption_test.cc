@@ -1,5 +1,6 @@
 // Members that reboot while their pool has no voter quorum.
 
+#include "replication/quorum.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -225,6 +226,39 @@ TEST_F(Resumption, DetectsACopyThatCountsInItsFormerRack) {
   move_second_replica_to_rack_of_third();
   cluster_.advance_time(20s);
   EXPECT_OK(write_value(2, 1));
+}
+
+// The destination and a remaining replica with an old disk may have ended the move.
+TEST_F(Resumption, RebootedReplicasOfAPromotedMoveServeAfterAConfirmation) {
+  ASSERT_OK(set_drain(cluster_, *replicas_[1]));
+  const auto is_promoted = [&] {
+    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+    const auto& host = replicas_[0]->get_instance()->get_replica_host();
+    return !config.next_replicas().empty() && !replication::has_learners(config) &&
+           host.get_status(GrantId{config.replicas(0).grant_id()})->synced_number == config.number();
+  };
+  ASSERT_TRUE(cluster_.wait_until(is_promoted, 10s, 20us));
+  reboot_only(replicas_);
+  EXPECT_EQ(read_value(), std::nullopt);
+  cluster_.refresh_join_addresses();
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().confirm_running_servers()).status());
+  EXPECT_EQ(read_value(), 1);
+}
+
+TEST(VoterChange, PowerLossAtAnyStepLeavesAnElectableManager) {
+  for (Duration delay = 0s; delay < 3ms; delay += 200us) {
+    LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});
+    const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+    cluster.advance_time(5s);
+    const ServerList voters = list_voters(cluster, pool_id);
+    for (SimulatedServer* voter : {voters.at(4), voters.at(5)}) voter->crash();
+    ASSERT_TRUE(cluster.wait_until([&] { return list_voters(cluster, pool_id).size() > 6; }, 20s, 100us));
+    cluster.advance_time(delay);
+    for (SimulatedServer& server : cluster.get_servers()) {
+      if (server.is_serving()) reboot_server(server);
+    }
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min)) << delay / 1us;
+  }
 }
 
 // The second replica is no voter, so it and three absent voters are no majority.

@@ -34,8 +34,9 @@ size_t get_required_copies(const proto::ShardConfig& config);
 
 // How the members differ from their config.
 struct Relocations {
-  std::map<size_t, std::string> addresses;  // By member index.
-  MemberSet in_other_rack;                  // These vote, but count as no copy of a new write.
+  std::map<size_t, std::string> addresses;       // By member index.
+  MemberSet in_other_rack;                       // These vote, but count as no copy of a new write.
+  std::map<size_t, uint64_t> resumption_epochs;  // By member index. See SyncRange.resumption_epoch.
   // These have rebooted and not recovered. With any of them, there is no write quorum, and each read quorum includes
   // the replicas among them and the arbiter. See replication/epoch.h.
   MemberSet read_only;

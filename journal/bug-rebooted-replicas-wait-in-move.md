@@ -21,7 +21,7 @@
 | 410047323 | [An address was saved too late](bug-new-address-saved-late.md). | Narrowed |
 | `two_copies` 420000329 | [A silent standby lost its vote](bug-silent-standby-loses-vote.md). | Fixed |
 | 410041710 | A rebooted replica does not recover while the only reachable copy of one newer block is corrupt, and a member is absent. | Open |
-| `small_groups` 520005619 | A process was killed between applying a config and storing it. It refuses the previous one, and nobody reachable has applied the new one. | Open |
+| `small_groups` 520005619 | [A config was stored too late](bug-config-stored-late.md). | Narrowed |
 | `small_groups` 510000842 | Two of a group's three voters were one server: its erased disk, and its next one, which was rolled back. | Two disk faults in one group |
 
 Groups without a leader after reboots in a change of six voters (KC4) did not recur in 10,000 `absent_racks` seeds, or in

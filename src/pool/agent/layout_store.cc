@@ -103,8 +103,8 @@ void LayoutStore::save_config(const proto::ShardConfig& config) {
   const auto stored = load_message<proto::ShardConfig>(key);
   if (config.number() <= stored.number()) return;
   set_value(std::move(key), config.SerializeAsString());
-  // An earlier config would wait for members that the convergence has released.
-  if (stored.number() > 0 && config.converged_number() > stored.converged_number()) request_flush();
+  // A member that has applied this config cannot resume under an earlier one.
+  if (stored.number() > 0) request_flush();
 }
 
 void LayoutStore::erase_config(PoolId pool_id, uint32_t shard_index) {

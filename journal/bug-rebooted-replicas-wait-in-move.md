@@ -20,7 +20,7 @@
 | 410044771, and 5 of 8,000 in `small_groups` | A replica rebooted at a new address, and another was absent. | Proven in recovery.md: it may be a clone. |
 | 410047323 | [An address was saved too late](bug-new-address-saved-late.md). | Narrowed |
 | `two_copies` 420000329 | [A silent standby lost its vote](bug-silent-standby-loses-vote.md). | Fixed |
-| 410041710 | A rebooted replica does not recover while the only reachable copy of one newer block is corrupt, and a member is absent. | Open |
+| 410041710 | [A corrupt block prevents a recovery](bug-corrupt-block-prevents-recovery.md). | Open |
 | `small_groups` 520005619 | [A config was stored too late](bug-config-stored-late.md). | Narrowed |
 | `small_groups` 510000842 | Two of a group's three voters were one server: its erased disk, and its next one, which was rolled back. | Two disk faults in one group |
 

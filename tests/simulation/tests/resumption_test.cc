@@ -1,5 +1,9 @@
 // Members that reboot while their pool has no voter quorum.
 
+#include <gtest/gtest-spi.h>
+
+#include "base/checksum.h"
+#include "replication/epoch.h"
 #include "replication/quorum.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
@@ -259,6 +263,33 @@ TEST(VoterChange, PowerLossAtAnyStepLeavesAnElectableManager) {
     }
     EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min)) << delay / 1us;
   }
+}
+
+TEST(KnownIssue, CorruptFailedWriteBlocksTheRecoveryOfARebootedReplica) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .gateway_count = 2});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  ASSERT_OK(cluster.read_block(pool_id, 0, 1).status());
+  cluster.advance_time(10s);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  SimulatedServer& holder = cluster.get_server(config.replicas(2).server().name());
+  const std::vector<uint64_t> old_blocks = holder.get_device().get_image().list_nonzero_blocks();
+  const Buffer data = Buffer::copy_from(make_block(2));
+  ASSERT_OK(cluster.run_task(holder.get_instance()->get_store().write_blocks(
+      {.object_id = {GrantId{config.replicas(2).grant_id()}, VolumeId{1}},
+       .blocks = {1, 2},
+       .version = {replication::get_base_epoch(config.number()) + 10, 1},
+       .data = data,
+       .checksums = {compute_crc32c(data)},
+       .is_reversible = true})));
+  for (const uint64_t block : holder.get_device().get_image().list_nonzero_blocks()) {
+    if (!std::ranges::binary_search(old_blocks, block)) holder.get_device().corrupt_bytes(block * kBlockBytes, 64);
+  }
+  cluster.get_server(config.replicas(0).server().name()).crash();
+  reboot_server(cluster.get_server(config.replicas(1).server().name()));
+  cluster.advance_time(20s);
+  const bool is_readable = cluster.read_block(pool_id, 0).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 // The second replica is no voter, so it and three absent voters are no majority.

@@ -1,5 +1,6 @@
 #include "directory/directory_client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "base/test_hooks.h"
@@ -55,6 +56,10 @@ class DirectoryClient::Implementation {
                                              std::function<Task<LayoutResult>()> find,
                                              std::function<bool()> is_sufficient) {
     const TimePoint start_time = runtime_.get_time();
+    std::optional<std::multiset<std::string>::iterator> verification;
+    const absl::Cleanup end_verification = [&] {
+      if (verification) verified_pool_names_.erase(*verification);
+    };
     rpc::RetryPolicy search_retry(runtime_, endpoint_, rpc::Priority::kBackground);
     for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kForeground);;) {
       LayoutResult answer = co_await find();
@@ -65,7 +70,11 @@ class DirectoryClient::Implementation {
         // Only a majority of a shard is certain to have every confirmed change.
         const bool is_usable = elapsed_time >= kFailoverTimeout && !answer->is_from_restarted_server() &&
                                !answer->lacks_majority() && is_sufficient();
-        if (answer->is_from_manager() || is_usable) co_return answer;
+        if (answer->is_from_manager() || (is_usable && !answer->is_unverified())) co_return answer;
+        if (elapsed_time >= kFailoverTimeout && answer->is_unverified() && !verification) {
+          verification = verified_pool_names_.insert(pool_name);
+          continue;
+        }
         answer = absl::UnavailableError(
             fmt::format("pool '{}' has no manager; a majority of its voters must be running", pool_name));
       }
@@ -80,6 +89,7 @@ class DirectoryClient::Implementation {
   }
 
   Task<LayoutResult> find_layout(std::string pool_name, LayoutQuery query) {
+    query.set_requires_verification(query.requires_confirmation() && verified_pool_names_.contains(pool_name));
     const TimePoint start_time = runtime_.get_time();
     for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kBackground);; co_await retry.wait()) {
       if (auto layout = co_await run_lookup(pool_name, query, start_time)) co_return *std::move(layout);
@@ -335,6 +345,7 @@ class DirectoryClient::Implementation {
   std::shared_ptr<consensus::LeaderClient> leader_client_;
   bool is_location_stale_ = true;
   LayoutFinder finder_;
+  std::multiset<std::string> verified_pool_names_;         // Of the lookups that no longer wait for a manager.
   std::map<uint64_t, TimePoint> moved_pool_search_times_;  // The earliest next search, by pool_id.
 };
 

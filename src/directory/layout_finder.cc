@@ -37,6 +37,7 @@ LayoutAnswer merge_answers(LayoutAnswer first, LayoutAnswer second) {
   first->mutable_layout()->clear_shards();
   for (auto& [shard_index, config] : configs) *first->mutable_layout()->add_shards() = std::move(config);
   first->set_lacks_majority(first->lacks_majority() && second->lacks_majority());
+  first->set_is_unverified(first->is_unverified() || second->is_unverified());
   return first;
 }
 
@@ -69,6 +70,7 @@ Task<LayoutAnswer> LayoutFinder::query_shard_members(proto::GetPoolLayoutRequest
   std::set<Address> silent_addresses;
   for (const proto::ShardMember* member : quorum.get_members()) silent_addresses.insert(member->server().address());
   query.set_pool_id(answer.layout().pool_id());
+  query.set_required_shard_index(answer.sample_config().shard_index());
   auto result = co_await rpc::gather_responses(runtime_, endpoint_, {silent_addresses.begin(), silent_addresses.end()},
                                                query, kMemberQueryOptions,
                                                [](const auto& response) { return !response.lacks_majority(); });

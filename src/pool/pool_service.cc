@@ -186,12 +186,18 @@ PoolId PoolService::find_pool_id(const proto::GetPoolLayoutRequest& request) con
 ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::GetPoolLayoutRequest request) {
   const PoolId pool_id = find_pool_id(request);
   const bool may_answer_as_manager = !request.requires_confirmation() || co_await confirm_manager(pool_id);
+  if (may_answer_as_manager) request.clear_requires_verification();
   auto response = co_await layouts_.find_layout(pool_id, request);
   FEDPOOL_CO_RETURN_IF_ERROR(response.status());
   if (request.requires_majority() && response->lacks_majority()) {
     co_return absl::UnavailableError("no majority confirms this server's layout of the pool");
   }
   if (!may_answer_as_manager) response->clear_is_from_manager();
+  if (may_answer_as_manager) response->clear_is_unverified();
+  if (const Manager* manager = find_manager(pool_id); manager != nullptr && request.stalled_server_id() != 0) {
+    response->set_is_stalled_server_merged(manager->get_observations().has_synchronized_since(
+        ServerId{request.stalled_server_id()}, server_.runtime.get_time() - request.stall_duration_s() * 1s));
+  }
   response->set_is_from_restarted_server(server_.runtime.get_time() < server_.restart_time + kRestartPeriod);
   if (response->layout().revision() <= request.known_revision()) response->clear_layout();
   co_return response;

@@ -1,5 +1,6 @@
 #include "pool/manager/target_progress.h"
 
+#include "market/demand.h"
 #include "pool/state/grant_amounts.h"
 #include "pool/state/shard_plan.h"
 #include "pool/state/shard_queries.h"
@@ -47,6 +48,37 @@ std::optional<proto::ShardPlan> plan_even_capacity(const ReplicatedState& state,
   return plan;
 }
 
+// Returns a plan without the shards that find no place, if the servers of the others have the capacity. Unlike new
+// shards, that needs no IOPS beyond those of the previous target.
+std::optional<proto::ShardPlan> plan_growth_in_place(const ReplicatedState& state, const Observations& observations) {
+  const proto::PoolTarget& previous = state.get_header().previous_target();
+  if (!covers_amounts(get_amounts(market::make_replica_grant({}, 0, previous, 0, 1)),
+                      get_amounts(market::make_replica_grant({}, 0, state.get_target(), 0, 1))) ||
+      previous.copies() != state.get_target().copies()) {
+    return std::nullopt;
+  }
+  const auto is_unplaced = [&](const proto::ShardRecord& shard) {
+    return !shard.has_config() && state.get_plan().capacity_bytes(shard.shard_index()) > 0;
+  };
+  if (std::ranges::none_of(state.get_shards(), is_unplaced) ||
+      std::ranges::none_of(state.get_shards(), &proto::ShardRecord::has_config))
+    return std::nullopt;
+  proto::ShardPlan plan =
+      plan_shards(state.get_target().capacity_bytes(), 1, get_min_shard_bytes(state, state.get_allocated_bytes()));
+  std::map<ServerId, uint64_t> added_bytes;
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (!shard.has_config()) continue;
+    const uint64_t planned_bytes = plan.capacity_bytes(shard.shard_index());
+    for (const proto::GrantRecord* replica : list_final_replicas(shard)) {
+      uint64_t& byte_count = added_bytes[get_server_id(replica->server())];
+      byte_count += planned_bytes - std::min(planned_bytes, replica->grant().capacity_bytes());
+      const MemberView& member = observations.get_member(*replica);
+      if (!member.is_reachable() || member.is_draining || byte_count > member.unsold_bytes) return std::nullopt;
+    }
+  }
+  return plan;
+}
+
 }  // namespace
 
 void TargetProgress::record_visit(const ShardVisit& visit) {
@@ -77,6 +109,7 @@ std::optional<proto::ShardPlan> TargetProgress::choose_alternative_plan(const Re
   }
   if (observations.now < next_replan_time_ || !is_growth_blocked(state, observations)) return std::nullopt;
   std::optional<proto::ShardPlan> plan = plan_held_capacity(state);
+  if (!plan) plan = plan_growth_in_place(state, observations);
   if (!plan) plan = plan_even_capacity(state, observations);
   if (plan) {
     replan_interval_ = std::clamp(2 * replan_interval_, kMinReplanInterval, kMaxReplanInterval);

@@ -37,6 +37,10 @@ struct Relocations {
   std::map<size_t, std::string> addresses;       // By member index.
   MemberSet in_other_rack;                       // These vote, but count as no copy of a new write.
   std::map<size_t, uint64_t> resumption_epochs;  // By member index. See SyncRange.resumption_epoch.
+  // These have rebooted and not recovered. With any of them, there is no write quorum, and each read quorum includes
+  // the replicas among them and the arbiter. See replication/epoch.h.
+  MemberSet read_only;
+  size_t arbiter_index = 0;
 
   bool operator==(const Relocations&) const = default;
 };
@@ -58,6 +62,8 @@ class ShardQuorum {
   [[nodiscard]] MemberSet get_replicas() const { return replicas_; }
   // Equals get_replicas() outside a move.
   [[nodiscard]] MemberSet get_next_replicas() const { return next_replicas_; }
+  [[nodiscard]] bool is_read_only() const { return relocations_.read_only.any(); }
+  [[nodiscard]] MemberSet get_read_only_replicas() const { return relocations_.read_only & replicas_; }
   // Includes the former members.
   [[nodiscard]] MemberSet get_standbys() const { return standbys_; }
   [[nodiscard]] MemberSet get_former_members() const { return former_members_; }

@@ -142,6 +142,8 @@ Task<Result<proto::AwardRequest::Response>> Ledger::award_grants(proto::AwardReq
     const bool is_unchanged = held != grants_.end() && held->second.SerializeAsString() == change.value;
     if (rejection != Rejection::kNone || is_unchanged) continue;
     changes.push_back(std::move(change));
+    if (held == grants_.end() && hooks_.make_initial_record)
+      changes.push_back(hooks_.make_initial_record(GrantId{grant.grant_id()}));
     changed_grants.push_back(&grant);
   }
   raise_stamp(pool_id, request.stamp(), changes);

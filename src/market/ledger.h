@@ -23,6 +23,8 @@ struct LedgerOptions {
 
 // Every hook is optional.
 struct LedgerHooks {
+  // Returns a record that is committed together with a new grant.
+  std::function<store::MetadataChange(GrantId)> make_initial_record;
   // Runs when a new or resized grant is durable, before the award is acknowledged, and for each grant in load().
   std::function<void(const proto::Grant&)> on_admit;
   // Deletes the data. Awaited before the grant is freed; must be idempotent.

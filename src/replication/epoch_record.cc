@@ -10,14 +10,19 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 
+std::string make_key(GrantId grant_id) { return fmt::format("replication/epoch/{:016x}", to_number(grant_id)); }
+std::string format_epoch(uint64_t epoch) { return fmt::format("{:016x}", epoch); }
+
 }  // namespace
+
+// The epoch is below those of the first config.
+store::MetadataChange make_initial_epoch_record(GrantId grant_id) {
+  return {make_key(grant_id), format_epoch(kEpochsPerGeneration)};
+}
 
 EpochRecord::EpochRecord(Scheduler& scheduler, store::MetadataStore& metadata, GrantId grant_id,
                          std::function<void()> handle_commit)
-    : scheduler_(scheduler),
-      metadata_(metadata),
-      key_(fmt::format("replication/epoch/{:016x}", to_number(grant_id))),
-      handle_commit_(std::move(handle_commit)) {}
+    : scheduler_(scheduler), metadata_(metadata), key_(make_key(grant_id)), handle_commit_(std::move(handle_commit)) {}
 
 uint64_t EpochRecord::load_epoch() const {
   uint64_t epoch = 0;
@@ -51,7 +56,7 @@ Task<Status> EpochRecord::erase_record() {
 Task<> EpochRecord::run_commits() {
   while (covered_epoch_ < requested_epoch_) {
     const uint64_t epoch = requested_epoch_;
-    std::vector<store::MetadataChange> changes = {{key_, fmt::format("{:016x}", epoch)}};
+    std::vector<store::MetadataChange> changes = {{key_, format_epoch(epoch)}};
     const Status status = co_await metadata_.commit_metadata(std::move(changes));
     if (status.ok() || (absl::IsResourceExhausted(status) && load_epoch() == 0)) {
       covered_epoch_ = epoch;

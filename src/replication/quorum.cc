@@ -138,4 +138,17 @@ bool ShardQuorum::is_write_quorum(MemberSet members) const {
 
 bool ShardQuorum::is_sync_quorum(MemberSet current) const { return has_majority(current, voters_); }
 
+void select_read_only_members(const ShardQuorum& quorum, MemberSet serving, MemberSet read_only,
+                              Relocations& relocations) {
+  relocations.read_only.reset();
+  relocations.arbiter_index = 0;
+  const MemberSet arbiters = serving & quorum.get_replicas();
+  if ((read_only & quorum.get_replicas()).none() || arbiters.none() || quorum.is_majority(serving)) return;
+  Relocations candidate = relocations;
+  candidate.read_only = read_only;
+  candidate.arbiter_index = *MemberIndices(arbiters);
+  if (ShardQuorum(quorum.get_config(), candidate).is_read_quorum(serving | read_only, serving))
+    relocations = std::move(candidate);
+}
+
 }  // namespace fedpool::replication

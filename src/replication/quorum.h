@@ -105,4 +105,8 @@ class ShardQuorum {
   std::vector<MemberSet> racks_;
 };
 
+// Sets the read-only members if reads need them. `serving` holds the members that grant writable epochs.
+void select_read_only_members(const ShardQuorum& quorum, MemberSet serving, MemberSet read_only,
+                              Relocations& relocations);
+
 }  // namespace fedpool::replication

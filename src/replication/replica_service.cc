@@ -145,7 +145,10 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
 
   [[nodiscard]] std::optional<ReplicaStatus> get_status(GrantId grant_id) const override {
     const MemberPtr member = find_member(grant_id);
-    return member ? std::optional(member->get_status()) : std::nullopt;
+    if (!member) return std::nullopt;
+    ReplicaStatus status = member->get_status();
+    if (grants_read_only_epochs(*member)) status.read_only_number = member->get_config_number();
+    return status;
   }
 
   void set_layout_recorder(LayoutRecorder recorder) override { context_.record_layout = std::move(recorder); }

@@ -15,11 +15,19 @@ uint64_t choose_epoch(const ShardRoute& route, uint64_t highest_epoch) {
   return replication::get_next_read_only_epoch(epoch, route.get_relocations().arbiter_index);
 }
 
+// Members that have resumed fully would grant a read-only epoch beyond the limit.
+RoutePtr choose_route(OwnerState& state) {
+  const RoutePtr route = state.locator.get_route();
+  if (route->is_read_only() && !replication::is_below_read_only_limit(choose_epoch(*route, state.highest_epoch)))
+    state.locator.clear_read_only_members();
+  return state.locator.get_route();
+}
+
 }  // namespace
 
 Ownership::Ownership(OwnerState& state)
     : state_(state),
-      route_(state.locator.get_route()),
+      route_(choose_route(state)),
       epoch_(choose_epoch(*route_, state.highest_epoch)),
       current_members_(route_->select_members([this](const proto::ShardMember& member) {
         return member.joined_number() <= route_->get_config().converged_number();
@@ -65,6 +73,9 @@ void Ownership::mark_settled() {
   is_settled_ = true;
   advance_watermark();
   if (!has_ended_) state_.committed_versions.clear();
+  // Only a search ends a read-only route, and requests that succeed start none.
+  if ((route_->get_read_only_replicas() & current_members_).any() && !FEDPOOL_PLANTED_BUG("keep_read_only_route"))
+    state_.locator.search_config();
 }
 
 bool Ownership::needs_rewrite(Version version) const {

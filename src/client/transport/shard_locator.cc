@@ -14,20 +14,6 @@ constexpr int kRoundTripCount = 8;
 // A manager delivers a new address in a config, so gossip is asked only after this many searches without one.
 constexpr uint64_t kSearchesPerAddressSearch = 4;
 
-// Sets the read-only members if reads need them. `serving` holds the members that grant writable epochs.
-void select_read_only_members(const ShardRoute& route, MemberSet serving, MemberSet read_only,
-                              replication::Relocations& relocations) {
-  relocations.read_only.reset();
-  relocations.arbiter_index = 0;
-  const MemberSet arbiters = serving & route.get_replicas();
-  if ((read_only & route.get_replicas()).none() || arbiters.none() || route.is_majority(serving)) return;
-  replication::Relocations candidate = relocations;
-  candidate.read_only = read_only;
-  candidate.arbiter_index = *MemberIndices(arbiters);
-  if (replication::ShardQuorum(route.get_config(), candidate).is_read_quorum(serving | read_only, serving))
-    relocations = std::move(candidate);
-}
-
 }  // namespace
 
 bool SessionContext::admit_config(const proto::ShardConfig& config) {
@@ -55,6 +41,10 @@ void ShardLocator::notify_listeners() {
 void ShardLocator::search_config() {
   pool_.request_layout();
   if (search_.is_empty()) search_.spawn(exchange_configs(route_));
+}
+
+void ShardLocator::clear_read_only_members() {
+  update_relocations(*route_, [&](auto& known) { replication::select_read_only_members(*route_, {}, {}, known); });
 }
 
 bool ShardLocator::is_stalled(Duration elapsed_time) const { return elapsed_time >= extend_delay(kStallTime); }
@@ -104,7 +94,8 @@ Task<> ShardLocator::exchange_configs(RoutePtr route) {
   co_await calls.wait_until([&] { return route != route_; }, end_time);
   has_read_only_replica_ = (read_only & route->get_replicas()).any();
   if (needs_all_states && route == route_)
-    update_relocations(*route, [&](auto& known) { select_read_only_members(*route, serving, read_only, known); });
+    update_relocations(*route,
+                       [&](auto& known) { replication::select_read_only_members(*route, serving, read_only, known); });
   if (route == route_) co_await sleep_until(runtime, end_time);
   if (route == route_ && ++failed_search_count_ % kSearchesPerAddressSearch == 0 && address_search_.is_empty() &&
       pool_.gateway.locate_server) {

@@ -62,6 +62,8 @@ class ShardLocator {
 
   // For a short time, exchanges configs with the members and the pool. Call repeatedly while requests make no progress.
   void search_config();
+  // A later search may set them again.
+  void clear_read_only_members();
   // Whether a request that has waited this long is later than an overload explains.
   [[nodiscard]] bool is_stalled(Duration elapsed_time) const;
   // As search_config(), and reports the unresponsive members if they prevent a write quorum.

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "consensus/voter_maintainer.h"
+#include "replication/epoch_record.h"
 #include "replication/volume_layout.h"
 #include "runtime/parallel.h"
 
@@ -58,6 +59,7 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
 
 market::LedgerHooks MemberAgent::make_ledger_hooks(std::function<void()> handle_ledger_change) {
   market::LedgerHooks hooks;
+  hooks.make_initial_record = replication::make_initial_epoch_record;
   hooks.on_admit = [this](const proto::Grant& grant) { admit_grant(grant); };
   hooks.on_release = [this](proto::Grant grant) { return release_grant(std::move(grant)); };
   hooks.on_eviction_request = [this](const proto::Grant& grant) {

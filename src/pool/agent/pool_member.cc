@@ -40,6 +40,7 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
   report.set_config_number(status.config_number);
   report.set_synced_number(status.synced_number);
   report.set_learned_number(status.learned_number);
+  report.set_read_only_number(status.read_only_number);
   report.set_is_current(status.is_current);
   report.set_needs_sync(status.needs_sync);
   report.set_is_superseded(status.is_superseded);

@@ -55,6 +55,20 @@ replication::MemberSet select_members_in_other_rack(const CollectedLayout& colle
   });
 }
 
+// Whether a gateway can read with the members that have resumed read-only.
+bool has_read_only_quorum(const replication::ShardQuorum& quorum, const Observations& observations) {
+  const replication::MemberSet read_only = quorum.select_members([&](const proto::ShardMember& member) {
+    const proto::GrantReport* report = observations.find_report(member.server(), GrantId{member.grant_id()});
+    return report != nullptr && report->read_only_number() == quorum.get_config().number();
+  });
+  const replication::MemberSet serving = observations.select_usable(quorum) & ~read_only;
+  replication::Relocations relocations = quorum.get_relocations();
+  replication::select_read_only_members(quorum, serving, read_only, relocations);
+  if (relocations.read_only.none()) return false;
+  return replication::ShardQuorum(quorum.get_config(), std::move(relocations))
+      .is_read_quorum(serving | read_only, observations.select_current(quorum));
+}
+
 // Whether a confirmation lets the inactive `member` resume without a manager.
 bool awaits_confirmation(const CollectedLayout& collected, const proto::ShardMember& member) {
   const auto report = collected.reports.find(get_server_id(member.server()));
@@ -93,7 +107,8 @@ void add_outages(proto::PoolStatus& status, const CollectedLayout& collected, si
     admit_resumed_members(observations, quorum);
     const ShardAvailability availability = get_shard_availability(quorum, observations);
     if (availability == ShardAvailability::kWritable) continue;
-    Outage& outage = availability == ShardAvailability::kReadOnly ? unwritable : unreadable;
+    const bool is_readable = availability == ShardAvailability::kReadOnly || has_read_only_quorum(quorum, observations);
+    Outage& outage = is_readable ? unwritable : unreadable;
     ++outage.shard_count;
     for (const size_t index : replication::MemberIndices(quorum.get_all() & ~observations.select_usable(quorum))) {
       outage.server_names.insert(quorum.get_members()[index]->server().name());

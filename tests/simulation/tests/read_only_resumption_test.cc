@@ -1,5 +1,7 @@
 // A replica that reboots while half of its shard and half of its pool's voters are absent.
 
+#include "replication/epoch.h"
+#include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -74,6 +76,20 @@ class ReadOnlyResumption : public testing::Test {
     return block.ok() ? std::optional<int>(block->front()) : std::nullopt;
   }
 
+  // Gateway 0 has a read-only route, and a new gateway has none. Returns the last generation of the third replica.
+  uint64_t alternate_gateways_after_confirmation() {
+    stop_servers(first_half_);
+    reboot_server(*replicas_[1]);
+    EXPECT_EQ(read_value(0), 1);
+    cluster_.refresh_join_addresses();
+    EXPECT_OK(cluster_.run_task(cluster_.get_admin().confirm_running_servers()).status());
+    cluster_.advance_time(20s);
+    cluster_.add_gateway();
+    for (size_t index = 0; index < 600; ++index) EXPECT_EQ(read_value(0, index % 2 * 2), 1);
+    const auto records = replicas_[2]->get_instance()->get_store().list_metadata("replication/epoch/");
+    return static_cast<uint32_t>(std::stoull(records.at(0).second, nullptr, 16)) / replication::kEpochsPerGeneration;
+  }
+
   LoadedCluster cluster_{{.rack_count = 3, .servers_per_rack = 3, .gateway_count = 2}};
   PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100});
   ServerList replicas_;
@@ -100,6 +116,32 @@ TEST_F(ReadOnlyResumption, ServesWithARebootedStandby) {
   reboot_server(*replicas_[1]);
   reboot_server(*standbys_[2]);
   EXPECT_EQ(read_value(0, 1), 1);
+}
+
+TEST_F(ReadOnlyResumption, StatusIsDegradedOnlyWhileReadsAreServed) {
+  const auto get_status = [&] { return cluster_.run_task(cluster_.get_admin().get_pool("db")).value(); };
+  stop_servers(first_half_);
+  for (SimulatedServer* server : {replicas_[1], standbys_[2]}) {
+    reboot_server(*server);
+    ASSERT_EQ(read_value(0, 1), 1);
+    cluster_.refresh_join_addresses();
+    const proto::PoolStatus status = get_status();
+    EXPECT_EQ(status.state(), proto::POOL_STATE_DEGRADED);
+    EXPECT_THAT(status.reasons(),
+                testing::Contains(testing::ContainsRegex("serve reads but no writes.*server confirm")));
+  }
+  standbys_[2]->crash();
+  ASSERT_EQ(read_value(0, 1), std::nullopt);
+  EXPECT_EQ(get_status().state(), proto::POOL_STATE_UNAVAILABLE);
+}
+
+TEST_F(ReadOnlyResumption, GatewayLeavesItsReadOnlyRouteAfterAConfirmation) {
+  EXPECT_LT(alternate_gateways_after_confirmation(), 10);
+}
+
+TEST_F(ReadOnlyResumption, OutdatedRouteStopsAtTheLimitOfReadOnlyEpochs) {
+  const auto planted_bug = enable_planted_bug("keep_read_only_route");
+  EXPECT_EQ(alternate_gateways_after_confirmation(), 128);
 }
 
 TEST_F(ReadOnlyResumption, OldDiskHidesNoAcknowledgedWrite) {

@@ -45,8 +45,8 @@ class Resumption : public testing::Test {
     start_servers({replicas_[1]});
   }
 
-  void restart_at_new_address(SimulatedServer& server) {
-    server.crash();
+  void restart_at_new_address(SimulatedServer& server, CrashKind kind = CrashKind::kKill) {
+    server.crash(kind);
     server.get_options().listen_address = server.get_name() + ":7001";
     start_servers({&server});
   }
@@ -117,6 +117,31 @@ class Resumption : public testing::Test {
     replicas_[1]->get_device().restore_image(image);
     start_servers({replicas_[1], replicas_[2], &standby});
     cluster_.get_network().heal_all();
+  }
+
+  void reboot_replicas_in_promoted_move() {
+    ASSERT_OK(set_drain(cluster_, *replicas_[1]));
+    const auto is_promoted = [&] {
+      const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+      const auto& host = replicas_[0]->get_instance()->get_replica_host();
+      return !config.next_replicas().empty() && !replication::has_learners(config) &&
+             host.get_status(GrantId{config.replicas(0).grant_id()})->synced_number == config.number();
+    };
+    ASSERT_TRUE(cluster_.wait_until(is_promoted, 10s, 20us));
+    reboot_only(replicas_);
+  }
+
+  // Guarantee 4 promises this read, because a majority of the replicas runs.
+  void expect_known_read_failure() {
+    const std::optional<int> value = read_value();
+    EXPECT_EQ(value.value_or(1), 1);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
+  }
+
+  void expect_read_after_confirmation() {
+    cluster_.refresh_join_addresses();
+    ASSERT_OK(cluster_.run_task(cluster_.get_admin().confirm_running_servers()).status());
+    EXPECT_EQ(read_value(), 1);
   }
 
   LoadedCluster cluster_;
@@ -234,19 +259,110 @@ TEST_F(Resumption, DetectsACopyThatCountsInItsFormerRack) {
 
 // The destination and a remaining replica with an old disk may have ended the move.
 TEST_F(Resumption, RebootedReplicasOfAPromotedMoveServeAfterAConfirmation) {
-  ASSERT_OK(set_drain(cluster_, *replicas_[1]));
-  const auto is_promoted = [&] {
-    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
-    const auto& host = replicas_[0]->get_instance()->get_replica_host();
-    return !config.next_replicas().empty() && !replication::has_learners(config) &&
-           host.get_status(GrantId{config.replicas(0).grant_id()})->synced_number == config.number();
-  };
-  ASSERT_TRUE(cluster_.wait_until(is_promoted, 10s, 20us));
-  reboot_only(replicas_);
+  ASSERT_NO_FATAL_FAILURE(reboot_replicas_in_promoted_move());
   EXPECT_EQ(read_value(), std::nullopt);
   cluster_.refresh_join_addresses();
   ASSERT_OK(cluster_.run_task(cluster_.get_admin().confirm_running_servers()).status());
   EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(Resumption, KnownIssueRebootedReplicasOfAPromotedMoveServeNoRead) {
+  ASSERT_NO_FATAL_FAILURE(reboot_replicas_in_promoted_move());
+  expect_known_read_failure();
+}
+
+// The rebooted replica and two absent voters are a majority of the five next voters, but not of the six present ones.
+TEST_F(Resumption, KnownIssueRebootInAChangeOfTheVotersBlocksReads) {
+  SimulatedServer* manager = cluster_.find_manager(pool_id_);
+  ServerList others = list_voters(cluster_, pool_id_);
+  std::erase_if(others, [&](auto* voter) { return voter == standby_ || std::ranges::count(replicas_, voter) > 0; });
+  ASSERT_NE(manager, standby_);
+  for (ServerList* servers : {&replicas_, &others})
+    std::ranges::partition(*servers, [&](auto* server) { return server == manager; });
+  const consensus::Group& group = *replicas_[2]->find_group(consensus::GroupId{to_number(pool_id_)});
+  const auto get_raft_config = [&] { return group.summarize_log()->config.SerializeAsString(); };
+  const std::string initial_config = get_raft_config();
+  ASSERT_OK(set_drain(cluster_, *others.at(1)));
+  ASSERT_EQ(get_raft_config(), initial_config);
+  ASSERT_TRUE(cluster_.wait_until([&] { return get_raft_config() != initial_config; }, 20s, 20us));
+  for (SimulatedServer* server : {replicas_[0], others[0]}) server->crash();
+  reboot_server(*replicas_[1]);
+  expect_known_read_failure();
+  expect_read_after_confirmation();
+}
+
+TEST_F(Resumption, KnownIssueRebootAtANewAddressWaitsForAnAbsentReplica) {
+  replicas_[0]->crash();
+  restart_at_new_address(*replicas_[1], CrashKind::kPowerLoss);
+  expect_known_read_failure();
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "may be a clone", 1s));
+  start_servers({replicas_[0]});
+  EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(Resumption, KnownIssueRebootAtANewAddressWaitsForAManager) {
+  cut_power();
+  replicas_[1]->get_options().listen_address = replicas_[1]->get_name() + ":7001";
+  start_servers(replicas_);
+  cluster_.advance_time(20s);
+  expect_known_read_failure();
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (!server.is_serving()) server.start();
+  }
+  EXPECT_EQ(read_value(), 1);
+}
+
+// The deleted record stands for a grant of version 0.3.0 that has not served since the upgrade.
+TEST_F(Resumption, KnownIssuePeerWithoutAnEpochRecordBlocksAResumption) {
+  store::Store& store = replicas_[2]->get_instance()->get_store();
+  ASSERT_OK(cluster_.run_task(store.commit_metadata({{store.list_metadata("replication/epoch/").at(0).first}})));
+  reboot_only(replicas_);
+  expect_known_read_failure();
+  expect_read_after_confirmation();
+}
+
+TEST_F(Resumption, PeerThatLostPowerBeforeItsFirstConfigBlocksNoResumption) {
+  // Holds each disk as it is when its award is acknowledged.
+  std::map<std::string, DiskImage> images;
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    server.get_tasks().spawn([&images, &server]() -> Task<> {
+      const auto& grants = server.get_instance()->get_ledger().get_grants();
+      for (const size_t initial_count = grants.size(); grants.size() == initial_count;)
+        co_await sleep_for(server.get_process(), 10us);
+      images.emplace(server.get_name(), server.get_device().get_image());
+    });
+  }
+  pool_id_ = cluster_.create_pool({.name = "new", .capacity_bytes = kMiB, .iops = 100});
+  for (SimulatedServer& server : cluster_.get_servers()) server.get_tasks().cancel_all();
+  const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
+  replicas_.clear();
+  for (const auto& replica : config.replicas()) replicas_.push_back(&cluster_.get_server(replica.server().name()));
+  SimulatedServer& peer = cluster_.get_plain_member(pool_id_);
+  ASSERT_OK(write_value(1));
+  cluster_.advance_time(20s);
+  cut_power();
+  peer.get_device().restore_image(images.at(peer.get_name()));
+  start_servers(replicas_);
+  cluster_.advance_time(20s);
+  EXPECT_EQ(read_value(), 1);
+  EXPECT_EQ(cluster_.find_manager(pool_id_), nullptr);
+}
+
+// The survivor cannot tell whether the two absent servers have acknowledged a write.
+TEST(KnownIssue, ReplicaThatFailsSoonAfterTheStandbyBlocksTwoCopies) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 2});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  cluster.advance_time(20s);
+  SimulatedServer& standby = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).standbys(0).server().name());
+  SimulatedServer& replica = cluster.get_plain_member(pool_id);
+  standby.crash();
+  cluster.advance_time(500ms);
+  replica.crash();
+  const bool is_readable = cluster.read_block(pool_id, 0).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  standby.start();
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value(), make_block(1));
 }
 
 TEST(VoterChange, PowerLossAtAnyStepLeavesAnElectableManager) {

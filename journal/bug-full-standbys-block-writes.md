@@ -5,7 +5,7 @@
 - **Cause:** a standby stores the missing copy in its server's ungranted capacity, which ran out.
 - **No complete fix exists.** With as many racks as copies, each write needs a copy in the rack of the failed server. Let the
   tenants write more distinct blocks than that rack's other servers hold. An acknowledgment then breaks guarantee 1, and
-  guarantee 4 lets the degraded pool refuse.
+  guarantee 4 lets the degraded pool refuse. A reviewer noted that this does not cover the run above, whose rack had room.
 - **Tried:** standbys borrow up to a tenth of a store that is sold but not filled. That postpones the wait, and can
   [fail another pool's writes](bug-standby-data-takes-granted-space.md), so we did not widen it.
 - **Not tried:** replacing a full standby while another server has a little room. Its data must reach a replica first.

@@ -29,7 +29,9 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const Observa
   proto::PoolCommand command;
   for (const proto::ShardRecord& shard : state.get_shards()) {
     if (command.shards_size() >= get_max_shards_per_command(observations)) break;
-    if (shard.has_config() && needs_operator(replication::ShardQuorum(shard.config()), observations) &&
+    if (!shard.has_config()) continue;
+    const replication::ShardQuorum quorum(shard.config());
+    if (needs_operator(quorum, observations) && !has_removed_sources(quorum, observations) &&
         accepted_shards.insert(shard.shard_index()).second) {
       (*command.add_shards() = shard).set_is_loss_accepted(true);
     }

@@ -97,6 +97,7 @@ struct Problem {
 
 struct Problems {
   Problem lost;
+  Problem on_removed_servers;
   Problem unconfirmed;
   Problem unreadable;
   Problem unwritable;
@@ -117,7 +118,9 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
                                                        quorum.count_racks(current & quorum.get_next_replicas()))});
   const ShardAvailability availability = get_shard_availability(quorum, observations);
   if (availability == ShardAvailability::kReadOnly) problems.unwritable.add_shard(shard, observations);
-  if (availability > ShardAvailability::kReadOnly) {
+  if (availability == ShardAvailability::kLost && has_removed_sources(quorum, observations)) {
+    problems.on_removed_servers.add_shard(shard, observations);
+  } else if (availability > ShardAvailability::kReadOnly) {
     Problem& outage = availability == ShardAvailability::kLost          ? problems.lost
                       : availability == ShardAvailability::kUnconfirmed ? problems.unconfirmed
                                                                         : problems.unreadable;
@@ -163,6 +166,9 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
   add_problem(problems.unreadable, proto::POOL_STATE_UNAVAILABLE,
               fmt::format("have no read quorum: {}{}", problems.unreadable.describe_servers(),
                           problems.unreadable.describe_quorum_remedy()));
+  add_problem(problems.on_removed_servers, proto::POOL_STATE_DEGRADED,
+              "have their data on removed servers that have returned; keep them running until they exit" +
+                  problems.on_removed_servers.describe_repair());
   add_problem(problems.unwritable, proto::POOL_STATE_DEGRADED,
               fmt::format("serve reads but no writes, because too few racks can store a copy: {}",
                           problems.unwritable.describe_servers()));

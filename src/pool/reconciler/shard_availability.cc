@@ -39,4 +39,12 @@ bool needs_operator(const ShardQuorum& quorum, const Observations& observations)
   return !could_recover(quorum, observations, select_survivors(quorum), ~observations.select_usable(quorum));
 }
 
+bool has_removed_sources(const ShardQuorum& quorum, const Observations& observations) {
+  const MemberSet sources = quorum.select_members([&](const proto::ShardMember& member) {
+    const auto view = observations.members.find(get_server_id(member.server()));
+    return view != observations.members.end() && observations.now < view->second.source_end_time;
+  });
+  return sources.any() && quorum.is_sync_quorum(sources | observations.select_current(quorum));
+}
+
 }  // namespace fedpool::pool

@@ -22,4 +22,7 @@ ShardAvailability get_shard_availability(const replication::ShardQuorum& quorum,
 // Whether the shard stays unreadable even if every server returns that is not removed.
 bool needs_operator(const replication::ShardQuorum& quorum, const Observations& observations);
 
+// Whether removed servers that still run complete a majority, from which a repair gets every write.
+bool has_removed_sources(const replication::ShardQuorum& quorum, const Observations& observations);
+
 }  // namespace fedpool::pool

@@ -63,6 +63,21 @@ TEST_F(RemovedReplicas, AreCopiedBeforeTheyExit) {
   EXPECT_TRUE(has_event("a repair copies its data"));
 }
 
+TEST_F(RemovedReplicas, AreNoLossToAcceptWhileTheyRun) {
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (std::ranges::count(replicas_, &server) == 0)
+      ASSERT_OK(cluster_.run_task(cluster_.get_admin().set_drain(server.get_name(), true)));
+  }
+  cluster_.get_network().heal_all();
+  for (SimulatedServer* replica : replicas_) replica->get_tasks().spawn(replica->get_instance()->wait_for_repairs());
+  cluster_.advance_time(1min);
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_DEGRADED, "keep them running", 1s));
+  EXPECT_FALSE(cluster_.run_task(cluster_.get_admin().accept_loss("db")).ok());
+  for (SimulatedServer* replica : replicas_) replica->crash();
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "accept-loss", 30s));
+  EXPECT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
+}
+
 TEST_F(RemovedReplicas, KeepTheirDataAndAreReportedAfterAnAcceptedLoss) {
   ASSERT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
   cluster_.advance_time(1min);

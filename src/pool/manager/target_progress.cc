@@ -1,6 +1,5 @@
 #include "pool/manager/target_progress.h"
 
-#include "market/demand.h"
 #include "pool/state/grant_amounts.h"
 #include "pool/state/shard_plan.h"
 #include "pool/state/shard_queries.h"
@@ -52,9 +51,9 @@ std::optional<proto::ShardPlan> plan_even_capacity(const ReplicatedState& state,
 // shards, that needs no IOPS beyond those of the previous target.
 std::optional<proto::ShardPlan> plan_growth_in_place(const ReplicatedState& state, const Observations& observations) {
   const proto::PoolTarget& previous = state.get_header().previous_target();
-  if (!covers_amounts(get_amounts(market::make_replica_grant({}, 0, previous, 0, 1)),
-                      get_amounts(market::make_replica_grant({}, 0, state.get_target(), 0, 1))) ||
-      previous.copies() != state.get_target().copies()) {
+  const proto::PoolTarget& target = state.get_target();
+  if (target.iops() > previous.iops() || target.write_percent() > previous.write_percent() ||
+      target.copies() != previous.copies()) {
     return std::nullopt;
   }
   const auto is_unplaced = [&](const proto::ShardRecord& shard) {

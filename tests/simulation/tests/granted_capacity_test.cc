@@ -87,12 +87,14 @@ void sell_all_iops(LoadedCluster& cluster) {
 }
 
 // Raises the capacity of a pool once all IOPS are sold, and creates a volume in the added capacity.
-Status raise_capacity_without_free_iops(size_t servers_per_rack, uint64_t old_bytes, uint64_t new_bytes) {
+Status raise_capacity_without_free_iops(size_t servers_per_rack, uint64_t old_bytes, uint64_t new_bytes,
+                                        Duration new_p99 = 500ms) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = servers_per_rack, .hardware = {.device_bytes = kGiB}});
   PoolOptions options{.capacity_bytes = old_bytes, .iops = 500, .p99 = 500ms, .volume_bytes = 4 * kMiB};
   const PoolId pool_id = cluster.create_pool(options);
   sell_all_iops(cluster);
   options.capacity_bytes = new_bytes;
+  options.p99 = new_p99;
   FEDPOOL_RETURN_IF_ERROR(set_target(cluster, options));
   cluster.advance_time(1min);
   if (!cluster.is_pool_converged(pool_id)) return absl::ResourceExhaustedError("the pool stays degraded");
@@ -101,6 +103,7 @@ Status raise_capacity_without_free_iops(size_t servers_per_rack, uint64_t old_by
 
 TEST(RaisedCapacity, IsMetIfAllIopsAreSold) {
   EXPECT_OK(raise_capacity_without_free_iops(1, 128 * kMiB, 500 * kMiB));
+  EXPECT_OK(raise_capacity_without_free_iops(1, 128 * kMiB, 500 * kMiB, 400ms));
   EXPECT_OK(raise_capacity_without_free_iops(2, 128 * kMiB, 500 * kMiB));
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
+#include "replication/resumption.h"
 #include "replication/tail.h"
 
 namespace fedpool::replication {
@@ -359,9 +360,7 @@ Task<Result<proto::ExchangeConfigRequest::Response>> serve_exchange_config(Membe
     response.set_is_in_other_rack(member.is_in_other_rack() && member.has_config(request.config().number()));
     const bool has_config = member.has_config(request.config().number());
     response.set_is_unavailable(!has_config || member.is_unverified());
-    response.set_is_read_only(has_config &&
-                              (member.is_read_only() || (member.is_standby() && member.is_unverified())) &&
-                              is_below_read_only_limit(get_next_generation(member.get_epoch_record().load_epoch())));
+    response.set_is_read_only(has_config && grants_read_only_epochs(member));
     if (response.is_in_other_rack() || member.is_read_only() ||
         !co_await member.get_change_condition().wait_until(deadline))
       break;

@@ -1,8 +1,8 @@
 """Reads through a read-only replica fail for good after 128 ordinary fences, not after 500,000 changes of owner.
 
 Three of six voters are down, and replica B has rebooted and resumed read-only. A client of the gateway g1, which runs
-OLD_BINARY, retries a read. Without OLD_BINARY, g1 runs BINARY and cannot reach B. Each fence of g1 moves replica C to
-the next generation. The reads through g0 must keep succeeding. With CONTROL=1, the client of g1 is idle. Needs root.
+OLD_BINARY (0.4.0), retries a read. Each fence of g1 moves replica C to the next generation. The reads through g0 must
+keep succeeding. With CONTROL=1, the client of g1 is idle. Needs root.
 """
 
 import os
@@ -13,21 +13,18 @@ import time
 from history_support import BLOCK_SIZE, READ, log_message, run_in_namespaces
 from read_only_support import INITIAL_WRITE, IS_CONTROL, ShardFleet, connect_volume, read_block
 
-DURATION_S = 100
+DURATION_S = 120
 
 
 def run_test():
     fleet = ShardFleet(gateway_count=2)
     index = fleet.block_index
-    if len(sys.argv) > 2:
-        fleet.stop_processes(["g1"])
-        binary, fleet.binary = fleet.binary, os.path.abspath(sys.argv[2])
-        fleet.start_gateway("g1")
-        fleet.binary = binary
+    fleet.stop_processes(["g1"])
+    binary, fleet.binary = fleet.binary, os.path.abspath(sys.argv[2])
+    fleet.start_gateway("g1")
+    fleet.binary = binary
     reader, competitor = connect_volume("g0"), connect_volume("g1")
     fleet.enter_read_only_mode(reader)
-    if len(sys.argv) == 2:
-        fleet.set_cut("competitor", ["g1"], [fleet.replica_b])
     end_time = time.monotonic() + DURATION_S
     while time.monotonic() < end_time and read_block(reader, index) == INITIAL_WRITE:
         if not IS_CONTROL and not competitor.pending:

@@ -1,8 +1,8 @@
 """A read-only fence seals an acknowledged write, which an old gateway then cannot read from a confirmed majority.
 
 Three of six voters are down. The last write is acknowledged by A, C and the standby beside B. A and that standby stop,
-and B reboots. A new gateway reads another block. After `server confirm B`, the gateway that runs OLD_BINARY must
-return the write. With CONTROL=1, the new gateway reads nothing. Needs root.
+and B reboots. A new gateway reads another block. After `server confirm B`, the gateway that runs OLD_BINARY (0.4.0)
+must return the write. With CONTROL=1, the new gateway reads nothing. Needs root.
 """
 
 import os

@@ -8,5 +8,6 @@
   and taken writes. The manual requires `pool accept-loss` then, but the operator counted only the racks of the shard's members.
 - **Fix:** the operator may run that command for such a pool. It judges by the placement before the destruction. The history must
   stay linearizable.
+- **Review:** that excused every shard of the pool. The run now fails if the command applies to a shard outside the proof.
 - **Cost:** none; the product is unchanged.
 - **Test:** those 400 seeds pass.

@@ -36,8 +36,11 @@ pool confirms no change until those servers return or are removed. If no shard h
 there is no manager, an attachment fails, where only its requests did.
 
 **Test.** `ColdStart.MinorityOfVotersRefusesCredentialThatWasRevokedJustBefore`, `ShardMajority`.
-`tests/reproductions/stale_members_serve_deleted_volume.py` required exit code 0 from the forced deletion. It now checks the read
-only if the deletion or the creation has succeeded.
+`tests/reproductions/stale_members_serve_deleted_volume.py` required exit code 0 from the forced deletion. It now repeats an
+unconfirmed creation until it succeeds, and then checks the read. `stopped_replicas_serve_deleted_pool.py` shows what remains.
+
+**Open.** An independent reviewer found that an unconfirmed `pool delete` frees the name. Its repetition reports that the pool does not
+exist, a new pool of that name is confirmed, and S serves the deleted data under it (`unconfirmed_deletion_frees_pool_name.py`).
 
 An independent tester showed a further cost: `volume list`, `volume show` and `credential list` fail with two of three racks down. We
 kept that, because the remaining rack may have missed a confirmed change.

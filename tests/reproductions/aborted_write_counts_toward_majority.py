@@ -8,7 +8,7 @@ version. Write 2 is then settled on B alone. A read from B and C returns it, and
 Pauses of 50 ms select those quorums.
 
 With CONTROL=1, the second gateway sends no request.
-Exit code: 1 if a read returns write 1 after one has returned write 2, 0 otherwise, 2 on a set-up error.
+Exit code: 1 if a read fails, or returns write 1 after one has returned write 2, 0 otherwise, 2 on a set-up error.
 """
 
 import contextlib
@@ -156,8 +156,8 @@ def record_reads():
 
 
 def run_test():
-    write_ids = [write_id for write_id in record_reads() if write_id is not None]
-    return 0 if write_ids == sorted(write_ids) else 1
+    write_ids = record_reads()
+    return 0 if None not in write_ids and write_ids == sorted(write_ids) else 1
 
 
 if __name__ == "__main__":

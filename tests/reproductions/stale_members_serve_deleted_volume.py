@@ -1,7 +1,8 @@
 """A gateway that reaches only servers which have missed a deletion serves the deleted volume.
 
-Two of the three replicas are down while their volume is deleted and created again. All other servers then stop,
-and those two return. If either command has succeeded, a new gateway must not return the deleted volume's contents.
+Two of the three replicas are down while their volume is deleted and created again. If neither command succeeds, the
+creation is repeated until it does, if necessary with one of them running. All other servers then stop, and those two
+return. A new gateway must not return the deleted volume's contents under the name of the present one.
 With CONTROL=1, the two replicas run during the changes.
 """
 
@@ -11,6 +12,10 @@ import nbd
 
 from loopback_fleet import connect_volume, log_message, make_block, wait_until
 from replication_support import BLOCK_SIZE, IS_CONTROL, TrackedFleet, require_condition, run_main
+
+
+def create_volume(fleet):
+    return fleet.run_command("volume", "create", "p/v", "--size", "1MiB")
 
 
 def main():
@@ -23,12 +28,18 @@ def main():
     stale_replicas = fleet.get_pool("p")["members"][:2]
     fleet.stop_processes(["g0"] if IS_CONTROL else ["g0", *stale_replicas])
     deletion = fleet.run_command("volume", "delete", "p/v", "--force")
-    creation = fleet.run_command("volume", "create", "p/v", "--size", "1MiB")
+    creation = create_volume(fleet)
     for result in (deletion, creation):
         require_condition(result.returncode == 0 or "recorded but not confirmed" in result.stderr, result.stderr)
     if deletion.returncode != 0 and creation.returncode != 0:
         log_message("neither change is confirmed")
-        return not IS_CONTROL
+        if IS_CONTROL:
+            return False
+        if create_volume(fleet).returncode != 0:
+            fleet.start_servers(stale_replicas[:1])
+            if not wait_until(lambda: create_volume(fleet).returncode == 0, 60):
+                log_message("the creation stays unconfirmed with a majority of the replicas")
+                return False
     time.sleep(2)
     fleet.stop_processes(fleet.servers)
     fleet.start_servers(stale_replicas)

@@ -256,10 +256,10 @@ class ScenarioRun {
       });
     }
     std::ranges::shuffle(servers, cluster_.get_simulation().get_random());
-    // Three restarts of one server would be a crash loop, which degrades its pools.
+    // Three restarts of one server would be a crash loop, which degrades its pools. An undo event has no label.
     std::erase_if(servers, [&](const SimulatedServer* server) {
       return std::ranges::count_if(servers_by_label_, [&](const auto& entry) {
-               return std::ranges::count(entry.second, server) > 0;
+               return !entry.first.empty() && std::ranges::count(entry.second, server) > 0;
              }) >= 2;
     });
     servers.resize(std::min(servers.size(), selector.value("random", selector.value("count", servers.size()))));

@@ -273,22 +273,39 @@ std::string describe_servers(RunContext& context, const SimulatedGateway& gatewa
   return text;
 }
 
-bool can_write_without_survivors(RunContext& context, PoolId pool_id,
-                                 const std::vector<SimulatedServer*>& lost_servers) {
+ShardSet list_shards_with_lost_quorum(RunContext& context) {
+  const ReachableFleet fleet(context, context.cluster.get_admin_process());
+  ShardSet shards;
+  for (const auto& [pool_id, pool] : context.pools) {
+    for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
+      if (fleet.may_have_lost_write(config)) shards.emplace(pool_id, config.shard_index());
+    }
+  }
+  return shards;
+}
+
+ShardSet list_undecidable_shards(RunContext& context, const std::vector<SimulatedServer*>& lost_servers) {
   const auto is_lost = [&](const proto::ServerRef& server) {
     return std::ranges::count(lost_servers, &context.control_plane.get_server(server)) > 0;
   };
   std::set<std::string> racks;
   for (const SimulatedServer* server : lost_servers) racks.insert(server->get_rack());
-  const proto::PoolLayout layout = context.cluster.get_pool_layout(pool_id);
-  return is_majority(layout.voters(), is_lost) && std::ranges::any_of(layout.shards(), [&](const auto& config) {
-           return racks.size() >= config.copies() &&
-                  is_majority(list_voters(config),
-                              [&](const proto::ShardMember& voter) { return is_lost(voter.server()); });
-         });
+  ShardSet shards;
+  for (const auto& [pool_id, pool] : context.pools) {
+    const proto::PoolLayout layout = context.cluster.get_pool_layout(pool_id);
+    if (!is_majority(layout.voters(), is_lost)) continue;
+    for (const proto::ShardConfig& config : layout.shards()) {
+      if (racks.size() >= config.copies() &&
+          is_majority(list_voters(config), [&](const proto::ShardMember& voter) { return is_lost(voter.server()); })) {
+        shards.emplace(pool_id, config.shard_index());
+      }
+    }
+  }
+  return shards;
 }
 
 OperatorStep find_permitted_operator_step(RunContext& context) {
+  if (!list_shards_with_lost_quorum(context).empty()) return OperatorStep::kLossAcceptance;
   const ReachableFleet fleet(context, context.cluster.get_admin_process());
   OperatorStep step = OperatorStep::kNone;
   for (const consensus::GroupId group_id : context.cluster.get_log_monitor().list_groups()) {
@@ -300,7 +317,6 @@ OperatorStep find_permitted_operator_step(RunContext& context) {
     for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
       if (fleet.may_hide_write(config)) step = std::max(step, OperatorStep::kConfirmation);
       if (does_erased_disk_block_repair(context, config)) step = std::max(step, OperatorStep::kRemoval);
-      if (fleet.may_have_lost_write(config)) return OperatorStep::kLossAcceptance;
     }
   }
   return step;

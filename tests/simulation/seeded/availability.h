@@ -25,9 +25,13 @@ enum class OperatorStep {
 // Returns the strongest step that the cluster may need while all its servers run.
 OperatorStep find_permitted_operator_step(RunContext& context);
 
-// Whether `lost_servers` alone could have moved a shard of the pool among themselves, and acknowledged a write. The
-// survivors cannot exclude that, and must wait for `pool accept-loss`.
-bool can_write_without_survivors(RunContext& context, PoolId pool_id,
-                                 const std::vector<SimulatedServer*>& lost_servers);
+using ShardSet = std::set<std::pair<PoolId, uint32_t>>;
+
+// Returns the shards that make find_permitted_operator_step() return kLossAcceptance.
+ShardSet list_shards_with_lost_quorum(RunContext& context);
+
+// Returns the shards that `lost_servers` alone could have moved among themselves and written. The survivors cannot
+// exclude that, and must wait for `pool accept-loss`.
+ShardSet list_undecidable_shards(RunContext& context, const std::vector<SimulatedServer*>& lost_servers);
 
 }  // namespace fedpool::simulation

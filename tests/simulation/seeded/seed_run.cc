@@ -78,12 +78,9 @@ class SeedRun {
     if (context_.random.draw_bool(scenario.removal_probability)) {
       if (scenario.removes_all_voters) synchronize_replicas();
       const std::vector<SimulatedServer*> lost_servers = choose_lost_servers(context_);
-      std::vector<std::string> undecidable_pool_names;
-      for (const auto& [pool_id, pool] : context_.pools) {
-        if (can_write_without_survivors(context_, pool_id, lost_servers)) undecidable_pool_names.push_back(pool.name);
-      }
+      const ShardSet undecidable_shards = list_undecidable_shards(context_, lost_servers);
       replace_servers(context_, lost_servers);
-      wait_for_final_state(undecidable_pool_names);
+      wait_for_final_state(undecidable_shards);
     }
     if (context_.random.draw_bool(scenario.former_voter_probability)) {
       restore_former_voter(context_, [this] { wait_for_final_state(); });
@@ -114,8 +111,8 @@ class SeedRun {
     std::ignore = cluster_.wait_until([&] { return get_config().number() >= last_number; }, 5s, 0s);
   }
 
-  // The operator may accept a loss in `undecidable_pool_names`.
-  void wait_for_final_state(const std::vector<std::string>& undecidable_pool_names = {}) {
+  // The operator may accept a loss in `undecidable_shards`.
+  void wait_for_final_state(const ShardSet& undecidable_shards = {}) {
     const TimePoint deadline = context_.simulation.get_time() + kConvergenceTimeout;
     cluster_.run_task(undo_operator_actions(context_));
     while (!cluster_.wait_until([this] { return check_final_state(context_).ok(); }, 20s, 250ms)) {
@@ -124,11 +121,12 @@ class SeedRun {
                     get_message(check_final_state(context_)));
       cluster_.run_task(undo_operator_actions(context_));
       run_permitted_operator_step();
-      for (const std::string& pool_name : undecidable_pool_names) accept_loss(pool_name);
+      accept_losses(undecidable_shards);
     }
     log_info("the cluster has converged");
     if (!context_.has_latent_corruption) context_.damaged_server = nullptr;
     context_.convergence_time = context_.simulation.get_time();
+    check_accepted_losses();
   }
 
   // Afterwards each replica has every write, including those for which a standby stood in.
@@ -163,18 +161,37 @@ class SeedRun {
     const OperatorStep step = find_permitted_operator_step(context_);
     if (step >= OperatorStep::kConfirmation) confirm_intact_disks();
     if (step >= OperatorStep::kRemoval) remove_lost_disks();
-    if (step >= OperatorStep::kLossAcceptance) accept_losses();
+    if (step >= OperatorStep::kLossAcceptance) accept_losses(list_shards_with_lost_quorum(context_));
   }
 
   // No scenario destroys every copy of a write, so the histories must stay linearizable.
-  void accept_losses() {
-    for (const auto& [pool_id, pool] : context_.pools) accept_loss(pool.name);
+  void accept_losses(const ShardSet& shards) {
+    permitted_losses_.insert(shards.begin(), shards.end());
+    for (const auto& [pool_id, pool] : context_.pools) {
+      if (std::ranges::count(shards, pool_id, &ShardSet::value_type::first) == 0) continue;
+      FEDPOOL_COVER("exception.loss_accepted");
+      const Status status = cluster_.run_task(cluster_.get_admin().accept_loss(pool.name));
+      log_info("accept the loss in {}: ok={}", pool.name, status.ok());
+      if (status.ok()) accepted_pool_ids_.insert(pool_id);
+    }
   }
 
-  void accept_loss(const std::string& pool_name) {
-    FEDPOOL_COVER("exception.loss_accepted");
-    const auto result = cluster_.run_task(cluster_.get_admin().accept_loss(pool_name));
-    log_info("accept the loss in {}: ok={}", pool_name, result.ok());
+  // `pool accept-loss` applies to every waiting shard of its pool, also to one that should have recovered by itself.
+  void check_accepted_losses() {
+    for (const auto& [pool_id, pool] : context_.pools) {
+      if (!accepted_pool_ids_.contains(pool_id)) continue;
+      const auto events = cluster_.run_task(cluster_.get_admin().list_pool_events(pool.name));
+      FEDPOOL_CHECK(events.ok(), "liveness: no events of a healthy pool: {}", events.status().ToString());
+      for (const proto::PoolEvent& event : *events) {
+        if (event.kind() != "loss_accepted") continue;
+        FEDPOOL_COVER("lasting.accepted_loss_checked");
+        const auto is_named = [&, id = pool_id](const auto& shard) {
+          return shard.first == id && event.message().starts_with(fmt::format("shard {}:", shard.second));
+        };
+        FEDPOOL_CHECK(std::ranges::any_of(permitted_losses_, is_named), "liveness: needless loss in {}: {}", pool.name,
+                      event.message());
+      }
+    }
   }
 
   void confirm_intact_disks() {
@@ -230,6 +247,8 @@ class SeedRun {
   RunContext context_;
   SimulatedCluster& cluster_ = context_.cluster;
   std::list<Workload> workloads_;
+  ShardSet permitted_losses_;
+  std::set<PoolId> accepted_pool_ids_;
   TaskScope tasks_;
 };
 

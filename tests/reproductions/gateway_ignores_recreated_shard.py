@@ -1,8 +1,9 @@
 """Usage: gateway_ignores_recreated_shard.py BINARY
 
 A client stays attached to a pool with three copies. Half of the pool's voters are destroyed and removed, and the pool
-becomes healthy again. Later all of its voters, and all members but one, are destroyed. The operator follows "Lost quorum"
-up to `pool accept-loss`, and the pool is healthy. The gateway that has run throughout must then serve every block.
+becomes healthy again. Later all of its voters, and all members but one, are destroyed. The operator follows "Lost
+quorum" up to `pool accept-loss`, and the pool is healthy. The gateway that has run throughout must then serve every
+block.
 
 Environment: BASE_PORT, DISK_ROOT. CONTROL=1 omits the first loss, which adds 1,024 to each config number.
 TRIGGER=changes replaces the first loss with CHANGE_COUNT (500) changes of the copy count, which also raise the numbers.

@@ -1,8 +1,8 @@
 """Usage: rebuild_ignores_removed_spare_rack.py BINARY
 
-A pool has three copies on r0s0, r1s0 and r2s0. The spare r3s0 is drained. r2s0 crashes, the operator reopens r3s0, the pool
-repairs onto it, and a client overwrites its blocks. Then r0s0, r1s0 and r3s0 are destroyed, r2s0 returns, and the operator
-removes the three. Every holder of the writes is removed, so reads must fail until `pool accept-loss`.
+A pool has three copies on r0s0, r1s0 and r2s0. The spare r3s0 is drained. r2s0 crashes, the operator reopens r3s0, the
+pool repairs onto it, and a client overwrites its blocks. Then r0s0, r1s0 and r3s0 are destroyed, r2s0 returns, and the
+operator removes the three. Every holder of the writes is removed, so reads must fail until `pool accept-loss`.
 
 Environment: BASE_PORT, DISK_ROOT. CONTROL=1 does not drain r3s0, so that the layout on r2s0 names it.
 Exit code: 1 if a read returns earlier data, 0 if none does, 2 on a set-up error.

@@ -30,4 +30,12 @@ inline bool has_same_address_and_host(const proto::ServerRef& left, const proto:
          (left.host_id() == right.host_id() || left.host_id() == 0 || right.host_id() == 0);
 }
 
+// Whether `successor` is the server `former` with another disk. A namesake on another host may be a new server, beside
+// which the disk of `former` is intact.
+inline bool has_replaced_disk(const proto::ServerRef& successor, const proto::ServerRef& former) {
+  if (successor.server_id() == former.server_id() || successor.name() != former.name()) return false;
+  if (successor.host_id() != 0 && former.host_id() != 0) return successor.host_id() == former.host_id();
+  return !former.address().empty() && successor.address() == former.address();
+}
+
 }  // namespace fedpool

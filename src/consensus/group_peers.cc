@@ -43,7 +43,7 @@ bool GroupPeers::is_responsive(ServerId server_id) const {
 
 bool GroupPeers::is_replaced(ServerId server_id) const {
   const health::PeerState* state = find_state(server_id);
-  if (state == nullptr || !state->is_replaced) return false;
+  if (state == nullptr || !state->is_disk_lost) return false;
   if (disk_evidence_.is_confirmed()) return true;
   // A namesake at another address may be a new server, so the local disk may be the faulty one.
   const std::optional<proto::ServerRecord> namesake = membership_.find_server_by_name(state->server.name());

@@ -1,5 +1,6 @@
 #include "consensus/replica_search.h"
 
+#include "base/server_ref.h"
 #include "consensus/consensus.pb.h"
 #include "runtime/condition.h"
 
@@ -36,7 +37,8 @@ class SearchPass {
   Task<bool> query_server(proto::ServerRef server) {
     const auto callee = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest());
     if (!callee.ok()) co_return false;
-    if (callee->server().server_id() != server.server_id() && callee->server().name() != server.name()) co_return false;
+    if (callee->server().server_id() != server.server_id() && !has_replaced_disk(callee->server(), server))
+      co_return false;
     // A server of another cluster has no replica.
     if (!membership_.publish_cluster_record(callee->cluster()).ok()) co_return true;
     const bool is_remote = server.address() != query_.local_address;

@@ -65,7 +65,8 @@ void NameScan::erase_holder(ServerId server_id) {
 Task<bool> NameScan::query_server(proto::ServerRef server) {
   const auto callee = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest());
   if (!callee.ok()) co_return false;
-  if (callee->server().server_id() != server.server_id() && callee->server().name() != server.name()) co_return false;
+  if (callee->server().server_id() != server.server_id() && !has_replaced_disk(callee->server(), server))
+    co_return false;
   Result<std::set<std::string>> names = co_await fetch_pool_names(endpoint_, server.address());
   if (!names.ok()) co_return false;
   erase_holder(get_server_id(server));

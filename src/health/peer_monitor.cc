@@ -281,7 +281,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     const bool is_answered = response.ok() && response->state().server_id() == request.recipient_id();
     const bool is_successor = response.ok() && !is_answered && response->name() == peer.state.server.name();
     if (address != peer.state.server.address()) {
-      if (is_successor && peer.is_silent) update_field(peer, peer.state.is_replaced, true);
+      if (is_successor && peer.is_silent) record_successor(peer, address, response->state());
       if (!is_answered || (peer.is_reachable && !peer.is_silent)) co_return;
       FEDPOOL_COVER("consensus.peer_address_changed");
       update_field(peer, *peer.state.server.mutable_address(), address);
@@ -291,8 +291,20 @@ class HeartbeatMonitor final : public PeerMonitor {
     if (!response.ok()) co_return;
     peer.was_answer_late = runtime_.get_time() > start_time + kTickInterval;
     endpoint_.get_round_trip().add_sample(address, runtime_.get_time() - start_time);
-    if (is_answered || is_successor) update_field(peer, peer.state.is_replaced, is_successor);
-    if (is_answered) accept_heartbeat(peer, response->state());
+    if (is_successor) record_successor(peer, address, response->state());
+    if (!is_answered) co_return;
+    update_field(peer, peer.state.is_replaced, false);
+    update_field(peer, peer.state.is_disk_lost, false);
+    accept_heartbeat(peer, response->state());
+  }
+
+  static void record_successor(Peer& peer, const Address& address, const proto::HeartbeatState& heartbeat) {
+    proto::ServerRef successor = peer.state.server;
+    successor.set_server_id(heartbeat.server_id());
+    successor.set_address(address);
+    successor.set_host_id(heartbeat.host_id());
+    update_field(peer, peer.state.is_replaced, true);
+    if (has_replaced_disk(successor, peer.state.server)) update_field(peer, peer.state.is_disk_lost, true);
   }
 
   void accept_heartbeat(Peer& peer, const proto::HeartbeatState& heartbeat) {

@@ -10,7 +10,7 @@
 
 namespace fedpool::health {
 
-// A hint: nothing may depend on it for safety, except on is_removed.
+// A hint: nothing may depend on it for safety, except on is_removed and is_disk_lost.
 struct PeerState {
   proto::ServerRef server;    // With the latest known name, rack and address.
   Incarnation incarnation{};  // Zero until the first heartbeat succeeds.
@@ -20,8 +20,9 @@ struct PeerState {
   TimePoint silent_since;  // Valid while is_responsive is false.
   // The part of the silence that a stall of this process or an overload explains. Its growth does not call listeners.
   Duration unobserved_time{};
-  bool is_replaced = false;  // Another identity with the same name answers at its address or in its rack.
-  bool is_removed = false;   // The operator has declared it permanently gone. Implies !is_responsive.
+  bool is_replaced = false;   // Another identity with the same name answers at its address or in its rack.
+  bool is_disk_lost = false;  // That identity satisfies has_replaced_disk(). Implies is_replaced.
+  bool is_removed = false;    // The operator has declared it permanently gone. Implies !is_responsive.
   bool is_draining = false;
   bool has_undrained_grants = false;  // Implies is_draining.
 };

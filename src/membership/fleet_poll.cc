@@ -1,7 +1,10 @@
 #include "membership/fleet_poll.h"
 
+#include <map>
+
 #include "base/server_ref.h"
 #include "membership/fleet_client.h"
+#include "membership/server_record.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::membership {
@@ -9,7 +12,8 @@ namespace fedpool::membership {
 Task<std::set<std::string>> FleetPoll::ask_servers(std::vector<proto::ServerRef> servers) {
   constexpr size_t kWindowSize = 64;
   const auto is_settled = [&](const proto::ServerRef& server) {
-    return answered_ids_.contains(get_server_id(server)) || membership_.is_removed(get_server_id(server));
+    return answered_ids_.contains(fedpool::get_server_id(server)) ||
+           membership_.is_removed(fedpool::get_server_id(server));
   };
   co_await run_in_parallel(runtime_, servers.size(), kWindowSize, [&](size_t index) -> Task<> {
     const proto::ServerRef& server = servers[index];
@@ -34,10 +38,18 @@ Task<std::set<std::string>> FleetPoll::ask_fleet() {
 
 Task<std::set<std::string>> FleetPoll::ask_listed_servers(Address source) {
   FleetClient client(runtime_, endpoint_, {source});
-  const Result<std::vector<proto::ServerRecord>> records = co_await client.list_servers();
+  const Result<std::vector<proto::ServerRecord>> records = co_await client.list_servers(/*includes_replaced=*/true);
   if (!records.ok()) co_return std::set{source};
   std::vector<proto::ServerRef> servers;
-  for (const proto::ServerRecord& record : *records) servers.push_back(record.server());
+  std::multimap<std::string_view, const proto::ServerRecord*> records_by_name;
+  for (const proto::ServerRecord& record : *records) records_by_name.emplace(record.server().name(), &record);
+  for (const proto::ServerRecord& record : *records) {
+    const auto [first, last] = records_by_name.equal_range(record.server().name());
+    const auto is_successor = [&](const auto& entry) {
+      return is_newer_identity(*entry.second, record) && has_replaced_disk(entry.second->server(), record.server());
+    };
+    if (is_alive(record) || std::none_of(first, last, is_successor)) servers.push_back(record.server());
+  }
   co_return co_await ask_servers(std::move(servers));
 }
 
@@ -54,7 +66,7 @@ Task<> FleetPoll::ask_successor(proto::ServerRef server) {
 
 Task<bool> FleetPoll::ask_server(proto::ServerRef server) {
   if (!co_await question_(server)) co_return false;
-  answered_ids_.insert(get_server_id(server));
+  answered_ids_.insert(fedpool::get_server_id(server));
   if (server.address() != local_address_) remote_sources_.push_back(server.address());
   co_return true;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/server_ref.h"
 #include "base/test_hooks.h"
 
 namespace fedpool::replication {
@@ -62,6 +63,23 @@ bool WriteHistory::may_be_only_holders(MemberSet members) const {
          });
 }
 
+// A write quorum has two disks of one server only if that server returned from an empty disk to its former one. That is
+// a second disk fault.
+// NOLINTNEXTLINE(misc-no-recursion)
+bool WriteHistory::may_be_only_holders_beside_old_disk(MemberSet members) const {
+  if (!may_be_only_holders(members)) return false;
+  for (const size_t index : MemberIndices(members)) {
+    const proto::ServerRef& server = quorum_.get_members()[index]->server();
+    const MemberSet other_disks = members & quorum_.select_members([&](const ShardMember& other) {
+      return has_replaced_disk(other.server(), server) && other.server().address() == server.address();
+    });
+    if (other_disks.none()) continue;
+    return may_be_only_holders_beside_old_disk(members & ~other_disks) ||
+           may_be_only_holders_beside_old_disk(members & ~select_server_members(index));
+  }
+  return true;
+}
+
 // A server that has changed its rack may have been in any.
 size_t WriteHistory::count_possible_racks(MemberSet members) const {
   size_t relocated_count = 0;
@@ -102,7 +120,7 @@ bool WriteHistory::is_recovery_quorum(MemberSet merged, MemberSet current) const
   // A single copy has nothing to be compared with.
   if (config.copies() == 1) return true;
   for (const size_t index : MemberIndices(merged & ~current & quorum_.select_by_disk_state(ShardMember::UNVERIFIED))) {
-    if (may_be_only_holders(missing | select_server_members(index))) return false;
+    if (may_be_only_holders_beside_old_disk(missing | select_server_members(index))) return false;
   }
   return true;
 }

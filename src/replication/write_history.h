@@ -43,6 +43,7 @@ class WriteHistory {
     size_t copies = 0;
   };
 
+  [[nodiscard]] bool may_be_only_holders_beside_old_disk(MemberSet members) const;
   [[nodiscard]] size_t count_possible_racks(MemberSet members) const;
   [[nodiscard]] MemberSet select_intact_members(MemberSet merged, MemberSet current) const;
   [[nodiscard]] MemberSet select_server_members(size_t member_index) const;

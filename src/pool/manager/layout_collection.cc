@@ -157,7 +157,7 @@ class LayoutCollector {
     if (response.ok()) merge_response(member, *response);
     if (absl::IsNotFound(response.status())) {
       const auto callee = co_await server_.endpoint.call(member.address(), proto::GetClusterRecordRequest());
-      if (callee.ok() && callee->server().name() == member.name()) replaced_ids_.insert(get_server_id(member));
+      if (callee.ok() && has_replaced_disk(callee->server(), member)) replaced_ids_.insert(get_server_id(member));
     }
     co_return has_answered(member);
   }

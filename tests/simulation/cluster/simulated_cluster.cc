@@ -83,12 +83,14 @@ void SimulatedCluster::refresh_join_addresses() {
 }
 
 SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
+  constexpr size_t kFirstHostId = 1000;
   const size_t server_index = servers_.size();
   server::ServerOptions options{.name = make_server_name(server_index),
                                 .rack = rack,
                                 .listen_address = make_server_address(server_index),
                                 .join_addresses = join_addresses_,
-                                .secret = secret_};
+                                .secret = secret_,
+                                .host_id = static_cast<uint32_t>(kFirstHostId + server_index)};
   ServerHardware hardware = options_.hardware;
   if (options_.configure_server) options_.configure_server(server_index, options, hardware);
   SimulatedServer& server = servers_.emplace_back(simulation_, std::move(options), hardware);

@@ -1,5 +1,7 @@
 // Disks that move to another device path or host, and copies that remain behind.
 
+#include <list>
+
 #include "base/disk_evidence.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
@@ -73,6 +75,15 @@ class DiskCopyTest : public testing::Test {
     start_server(server);
   }
 
+  // Starts a new server with the name and rack of `absent`.
+  void start_namesake(SimulatedServer& absent, SimulatedServer& contact) {
+    server::ServerOptions options = absent.get_options();
+    options.listen_address = fmt::format("namesake-{}:7000", namesakes_.size());
+    options.host_id = ~options.host_id;
+    options.join_addresses = {contact.get_options().listen_address};
+    start_server(namesakes_.emplace_back(cluster_.get_simulation(), options, ServerHardware()));
+  }
+
   void start_servers_except(const SimulatedServer& absent) {
     for (SimulatedServer& server : cluster_.get_servers()) {
       if (&server != &absent && !server.is_serving()) start_server(server);
@@ -103,6 +114,7 @@ class DiskCopyTest : public testing::Test {
   std::vector<SimulatedServer*> replicas_;
   SimulatedServer* standby_ = nullptr;
   std::optional<SimulatedServer> clone_;
+  std::list<SimulatedServer> namesakes_;
   std::optional<DiskImage> other_host_image_;
   std::map<uint64_t, HostMemoryPtr> other_host_memory_;
 };
@@ -283,6 +295,14 @@ TEST_F(ThreeCopies, CloneWaitsWhileItsOriginalMayBeInAMajority) {
   EXPECT_OK(write_value(3));
 }
 
+TEST_F(ThreeCopies, NamesakeOfAnAbsentReplicaAdmitsNoClone) {
+  start_clone_behind_partition();
+  start_namesake(*replicas_[1], *replicas_[2]);
+  cluster_.advance_time(30s);
+  EXPECT_FALSE(write_value(2).ok());
+  EXPECT_EQ(read_value(1), 1);
+}
+
 TEST_F(ThreeCopies, DetectsACloneThatIsAdmittedAtOnce) {
   const auto planted_bug = enable_planted_bug("pool.admit_clone_at_once");
   start_clone_behind_partition();
@@ -381,6 +401,41 @@ TEST_F(ThreeServers, NamesakeAtANewAddressReplacesAVoterOnlyAfterItsRemoval) {
   ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_server(erased.get_name())));
   EXPECT_TRUE(has_manager_after(40s));
   EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(ThreeServers, NamesakeThatTakesTheAddressOnAnotherHostReplacesAVoterOnlyAfterItsRemoval) {
+  SimulatedServer& replaced = cluster_.get_servers().back();
+  for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
+  replaced.get_device().restore_image({});
+  ++replaced.get_options().host_id;
+  for (SimulatedServer& server : cluster_.get_servers()) server.start();
+  EXPECT_FALSE(has_manager_after(40s));
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_server(replaced.get_name())));
+  EXPECT_TRUE(has_manager_after(40s));
+}
+
+TEST_F(ThreeServers, NamesakeOfAnAbsentVoterAdmitsNoConfirmedClone) {
+  replicas_[2]->crash();
+  replicas_[0]->crash();
+  cluster_.advance_time(10s);
+  ASSERT_OK(start_clone(*replicas_[0]).get_instance()->confirm_disk());
+  start_namesake(*replicas_[2], *replicas_[1]);
+  EXPECT_FALSE(has_manager_after(1min));
+}
+
+TEST_F(ThreeServers, NamesakesDoNotAnswerTheSearchOfAnOldDisk) {
+  const consensus::GroupId group_id = cluster_.get_directory_group_id();
+  const auto& images = cluster_.get_log_monitor().get_sole_voter_images();
+  const auto first = std::ranges::find(images, group_id, &LogMonitor::SoleVoterImage::group_id);
+  SimulatedServer& founder = *first->server;
+  for (SimulatedServer* server : replicas_) server->crash(CrashKind::kPowerLoss);
+  founder.get_device().restore_image(first->image);
+  start_server(founder);
+  for (SimulatedServer* server : replicas_) {
+    if (server != &founder) start_namesake(*server, founder);
+  }
+  cluster_.advance_time(1min);
+  EXPECT_FALSE(founder.find_group(group_id)->is_leader());
 }
 
 TEST_F(ThreeServers, FailedStartsKeepTheEvidence) {

@@ -160,5 +160,15 @@ TEST(WriteHistory, FormerMemberOfThePreviousVersionMayHoldWritesAfterItLeaves) {
   EXPECT_TRUE(is_sync_pending(config));
 }
 
+TEST(WriteHistory, SuccessiveDisksOfAServerAreOneCopyBesideAnOldDisk) {
+  for (const bool has_same_address : {false, true}) {
+    proto::ShardConfig config = reboot_servers(make_config(3, 1), {2, 3});
+    config.mutable_replicas(0)->mutable_server()->set_address("first:7000");
+    config.mutable_standbys(0)->mutable_server()->set_address(has_same_address ? "first:7000" : "second:7000");
+    EXPECT_EQ(is_recovery_quorum(config, {2, 3}), has_same_address);
+    EXPECT_FALSE(is_recovery_quorum(config, {2}));
+  }
+}
+
 }  // namespace
 }  // namespace fedpool::replication

@@ -14,8 +14,6 @@
 - **Failed attempt:** also ending the namesake's [answer to a search](bug-search-waits-for-replaced-disk.md). A rebuild then
   waited two minutes for a long replaced identity, until after the operator's `pool accept-loss` (`identities` seed 4).
   Without the exception for a confirmed disk, a voter at a new address needed `server remove`: 6 of 2,000 `small_groups` seeds had no leader.
-- **Open:** that answer. It matters only if each server with a newer log is stopped, has a namesake and is no voter in the
-  candidate's config. A namesake also still counts as proof that a confirmed voter or a shard member at a new address is no
-  clone. None of these has been reproduced.
+- **Not covered:** that answer, and the admission of a possible clone. See [bug-namesake-on-another-host.md](bug-namesake-on-another-host.md).
 - **Tests:** `ThreeServers.NamesakeAtANewAddressReplacesAVoterOnlyAfterItsRemoval`,
   `ThreeServers.ConfirmedVotersAtNewAddressesDoNotWaitForAReplacedDisk`, `tests/reproductions/namesake_forks_group.py`.

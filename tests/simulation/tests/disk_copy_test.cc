@@ -1,5 +1,7 @@
 // Disks that move to another device path or host, and copies that remain behind.
 
+#include <gtest/gtest-spi.h>
+
 #include <list>
 
 #include "base/disk_evidence.h"
@@ -217,6 +219,31 @@ TEST_F(TwoCopies, RebootedReplicaResumesWithoutAnyRequest) {
   cluster_.advance_time(20s);
   replicas_[1]->crash();
   EXPECT_EQ(read_value(), 1);
+}
+
+class DamagedLastCommit : public TwoCopies {
+ public:
+  void TestBody() override {
+    SetUp();
+    write_to_replicas_only(2);
+    replicas_[1]->crash();
+    replicas_[0]->crash(CrashKind::kPowerLoss);
+    const DiskImage image = replicas_[0]->get_device().get_image();
+    Block block(kBlockBytes);
+    for (const uint64_t index : image.list_nonzero_blocks()) {
+      image.read_bytes(index * kBlockBytes, block);
+      if (block == make_block(2)) replicas_[0]->get_device().corrupt_bytes(index * kBlockBytes, 1);
+    }
+    start_server(*replicas_[0]);
+    ASSERT_EQ(read_value(1), std::nullopt);
+    replicas_[0]->get_instance()->confirm_disk().IgnoreError();
+    EXPECT_NE(read_value(1), 1) << "an acknowledged write is rolled back";
+  }
+};
+
+// See journal/bug-damaged-last-commit-rolls-back.md.
+TEST(KnownIssue, ConfirmationAcceptsADamagedLastCommit) {
+  EXPECT_NONFATAL_FAILURE(DamagedLastCommit().TestBody(), "rolled back");
 }
 
 // Without a manager, a copy of the first replica's disk has resumed at its address, and has stored the value 2 together

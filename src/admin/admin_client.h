@@ -71,6 +71,8 @@ struct GatewayCredential {
 struct GatewayRevocation {
   size_t closed_link_count = 0;
   std::set<std::string> unnamed_gateway_hosts;
+  // No server knows the name, and a gateway of version 0.3.0 may be idle.
+  bool may_be_unnamed = false;
   // These learn of the revocation by gossip once they are reachable.
   std::vector<std::string> silent_servers;
 };

@@ -45,6 +45,7 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
     if (response.ok()) {
       generation = std::max(generation, response->generation());
       result.closed_link_count += response->closed_link_count();
+      result.may_be_unnamed |= response->may_have_unnamed_gateway();
       if (!response->gateway_host().empty()) named_hosts.insert(response->gateway_host());
       connected_hosts.insert(response->connected_unnamed_hosts().begin(), response->connected_unnamed_hosts().end());
       result.unnamed_gateway_hosts.insert(response->unnamed_gateway_hosts().begin(),
@@ -59,6 +60,7 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
   if (result.silent_servers.size() == servers->size())
     co_return absl::UnavailableError("no server confirmed the change");
   if (!named_hosts.empty() || result.closed_link_count > 0) {
+    result.may_be_unnamed = false;
     std::erase_if(result.unnamed_gateway_hosts, [&](const std::string& host) {
       return !named_hosts.contains(host) || !connected_hosts.contains(host);
     });
@@ -100,11 +102,18 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
     }
     closed_link_count += result->closed_link_count;
     result->closed_link_count = closed_link_count;
-    is_effective = result->unnamed_gateway_hosts.empty() || (is_effective && closed_link_count > 0);
+    is_effective =
+        (result->unnamed_gateway_hosts.empty() && !result->may_be_unnamed) || (is_effective && closed_link_count > 0);
     if ((is_repeated || !result->silent_servers.empty()) && !std::exchange(covers_silent_servers, true)) {
       *generation = membership::get_revocation_generation(*generation, runtime_.get_wall_time());
     } else if (membership::is_revoked_generation(*generation)) {
       if (is_effective) co_return result;
+      if (result->unnamed_gateway_hosts.empty()) {
+        co_return absl::FailedPreconditionError(
+            fmt::format("the name '{}' is revoked, but no server knows it, and that host may run an idle gateway of "
+                        "version 0.3.0; stop the host, or run `fedpool secret rotate`, which cuts off all of those",
+                        gateway_name));
+      }
       co_return absl::FailedPreconditionError(
           fmt::format("the name '{}' is revoked, but that does not cut off the gateways of version 0.3.0 at {}; stop "
                       "or upgrade them",

@@ -63,6 +63,8 @@ class Link {
   virtual Task<Duration> measure_queueing_delay(Duration /*limit*/) { co_return 0s; }
   [[nodiscard]] virtual const Address& get_peer_address() const = 0;
   [[nodiscard]] virtual const PeerIdentity& get_peer_identity() const = 0;
+  // Of the key that has authenticated the link.
+  [[nodiscard]] virtual uint32_t get_key_fingerprint() const { return 0; }
 };
 
 using LinkPtr = std::shared_ptr<Link>;

@@ -64,7 +64,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   [[nodiscard]] bool is_admitted() const { return is_admitted_; }
   void mark_admitted() { is_admitted_ = true; }
   // See AuthenticatedStream. 0 while connecting.
-  [[nodiscard]] uint32_t get_key_fingerprint() const { return key_fingerprint_; }
+  [[nodiscard]] uint32_t get_key_fingerprint() const override { return key_fingerprint_; }
   [[nodiscard]] bool is_outgoing() const { return role_ == HandshakeRole::kClient; }
   [[nodiscard]] const Status& get_close_error() const { return close_error_; }
   [[nodiscard]] bool is_established() const { return stream_ != nullptr; }

@@ -59,6 +59,7 @@ void ServerAccessPolicy::record_gateway_host(const rpc::LinkPtr& link, bool is_i
   const std::string& name = link->get_peer_identity().name;
   if (name.empty()) {
     unnamed_links_by_host_[host] = link;
+    handle_unnamed_gateway_(link->get_key_fingerprint());
     return;
   }
   hosts_by_name_[name] = host;

@@ -14,9 +14,13 @@ class ServerAccessPolicy final : public rpc::AccessPolicy {
  public:
   using GenerationLookup = std::function<uint32_t(const std::string& gateway_name)>;
   using PoolNameLookup = std::function<std::string(PoolId)>;
+  using UnnamedGatewayListener = std::function<void(uint32_t key_fingerprint)>;
 
-  ServerAccessPolicy(GenerationLookup get_generation, PoolNameLookup get_pool_name)
-      : get_generation_(std::move(get_generation)), get_pool_name_(std::move(get_pool_name)) {}
+  ServerAccessPolicy(GenerationLookup get_generation, PoolNameLookup get_pool_name,
+                     UnnamedGatewayListener handle_unnamed_gateway)
+      : get_generation_(std::move(get_generation)),
+        get_pool_name_(std::move(get_pool_name)),
+        handle_unnamed_gateway_(std::move(handle_unnamed_gateway)) {}
 
   Status admit_peer(const rpc::PeerIdentity& peer) const override;
   Status admit_request(const rpc::LinkPtr& link, uint32_t method_id, ByteSpan body) const override;
@@ -29,6 +33,7 @@ class ServerAccessPolicy final : public rpc::AccessPolicy {
 
   GenerationLookup get_generation_;
   PoolNameLookup get_pool_name_;
+  UnnamedGatewayListener handle_unnamed_gateway_;
   mutable std::map<std::string, std::weak_ptr<rpc::Link>> unnamed_links_by_host_;
   mutable std::map<std::string, std::string> hosts_by_name_;
 };

@@ -13,6 +13,7 @@
 #include "server/access_policy.h"
 #include "server/disk_witness.h"
 #include "server/name_guard.h"
+#include "server/unnamed_gateway_record.h"
 #include "shaper/store_pacing.h"
 
 namespace fedpool::server {
@@ -81,6 +82,7 @@ class StorageServer final : public Server {
     FEDPOOL_CO_RETURN_IF_ERROR(runtime_.get_network().listen(options_.listen_address, [](auto&&...) {}).status());
     co_await witness_.start(runtime_, *store_, options_.device_path, options_.advertised_address, options_.host_id,
                             incarnation_);
+    unnamed_gateways_.emplace(*store_, options_.secret, is_first_start_);
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
     ref_.set_rack(options_.rack);
@@ -216,6 +218,7 @@ class StorageServer final : public Server {
     response.set_generation(membership_->get_gateway_generation(request.name()));
     response.set_closed_link_count(endpoint_->review_links().closed_count);
     access_policy_.add_gateway_hosts(request.name(), response);
+    response.set_may_have_unnamed_gateway(unnamed_gateways_->has_accepted_key());
     FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_->wait_for_cluster_save());
     co_return response;
   }
@@ -278,10 +281,12 @@ class StorageServer final : public Server {
   std::vector<rpc::SecretKey> reviewed_keys_;  // The keys for which secondary_secret_peer_ was determined.
   ServerAccessPolicy access_policy_{
       [this](const std::string& name) { return membership_->get_gateway_generation(name); },
-      [this](PoolId pool_id) { return get_pool_name(pool_id); }};
+      [this](PoolId pool_id) { return get_pool_name(pool_id); },
+      [this](uint32_t key_fingerprint) { unnamed_gateways_->add_key(key_fingerprint); }};
   std::unique_ptr<shaper::Shaper> shaper_;
   std::unique_ptr<store::Store> store_;
   bool is_first_start_ = false;
+  std::optional<UnnamedGatewayRecord> unnamed_gateways_;
   std::unique_ptr<rpc::Endpoint> endpoint_;
   std::unique_ptr<replication::ReplicaHost> replica_host_;
   std::optional<market::Ledger> ledger_;

@@ -5,6 +5,7 @@
 #include "replication/replication.pb.h"
 #include "replication/wire.h"
 #include "rpc/endpoint_factory.h"
+#include "server/unnamed_gateway_record.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -183,6 +184,38 @@ TEST_F(UnnamedGateway, MakesItsRevocationFail) {
   ASSERT_OK(send_fence(latest));
   EXPECT_THAT(cluster.run_task(cluster.get_admin().revoke_gateway("host")),
               has_error(absl::StatusCode::kFailedPrecondition, "0.3.0 at host"));
+}
+
+TEST_F(UnnamedGateway, MakesItsRevocationFailAfterRestartsUntilTheSecretChanges) {
+  const auto restart_and_revoke = [&] {
+    cluster.advance_time(1s);
+    for (SimulatedServer& server : cluster.get_servers()) server.crash();
+    for (SimulatedServer& server : cluster.get_servers()) server.start();
+    cluster.advance_time(10s);
+    return cluster.run_task(cluster.get_admin().revoke_gateway("host"));
+  };
+  ASSERT_OK(restart_and_revoke());
+  ASSERT_OK(send_fence(latest));
+  EXPECT_THAT(restart_and_revoke(), has_error(absl::StatusCode::kFailedPrecondition, "secret rotate"));
+
+  store::Store& store = cluster.get_server(latest.replicas(0).server().name()).get_instance()->get_store();
+  EXPECT_TRUE(server::UnnamedGatewayRecord(store, secret, false).has_accepted_key());
+  EXPECT_FALSE(server::UnnamedGatewayRecord(store, rpc::ClusterSecret("rotated"), false).has_accepted_key());
+}
+
+TEST_F(UnnamedGateway, IsAssumedAfterAnUpgradeUnlessTheNameIsKnown) {
+  SimulatedServer& server = cluster.get_servers().front();
+  std::vector<store::MetadataChange> changes = {{"server/unnamed_gateway_keys"}};
+  ASSERT_OK(cluster.run_task(server.get_instance()->get_store().commit_metadata(changes)));
+  server.crash();
+  server.start();
+  cluster.advance_time(5s);
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().revoke_gateway("host")),
+              has_error(absl::StatusCode::kFailedPrecondition, "secret rotate"));
+  endpoint =
+      rpc::create_endpoint(process, {.secret = secret, .identity = {.name = "named", .is_gateway = true}}).value();
+  ASSERT_OK(send_fence(latest));
+  EXPECT_OK(cluster.run_task(cluster.get_admin().revoke_gateway("named")));
 }
 
 TEST_F(UnnamedGateway, FailsTheRevocationOfANamedOneOnItsHostUntilItStops) {

@@ -225,9 +225,11 @@ class DamagedLastCommit : public TwoCopies {
  public:
   void TestBody() override {
     SetUp();
-    write_to_replicas_only(2);
-    replicas_[1]->crash();
-    replicas_[0]->crash(CrashKind::kPowerLoss);
+    standby_->crash();
+    ASSERT_OK(write_value(2));
+    for (SimulatedServer* replica : replicas_) replica->crash(CrashKind::kPowerLoss);
+    cluster_.get_gateways()[0].get_process().pause();
+    start_server(*standby_);
     const DiskImage image = replicas_[0]->get_device().get_image();
     Block block(kBlockBytes);
     for (const uint64_t index : image.list_nonzero_blocks()) {

@@ -204,7 +204,7 @@ TEST_F(UnnamedGateway, MakesItsRevocationFailAfterRestartsUntilTheSecretChanges)
 }
 
 TEST_F(UnnamedGateway, IsAssumedAfterAnUpgradeUnlessTheNameIsKnown) {
-  SimulatedServer& server = cluster.get_servers().front();
+  SimulatedServer& server = cluster.get_server(latest.replicas(0).server().name());
   std::vector<store::MetadataChange> changes = {{"server/unnamed_gateway_keys"}};
   ASSERT_OK(cluster.run_task(server.get_instance()->get_store().commit_metadata(changes)));
   server.crash();

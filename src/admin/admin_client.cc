@@ -7,10 +7,12 @@
 
 #include "admin/manager_attempt.h"
 #include "base/credential_identity.h"
+#include "base/log.h"
 #include "base/names.h"
 #include "base/quantity.h"
 #include "base/server_ref.h"
 #include "consensus/leader_client.h"
+#include "membership/server_record.h"
 #include "pool/status_relay.h"
 #include "rpc/call_errors.h"
 #include "rpc/hedged_call.h"
@@ -22,6 +24,8 @@ namespace {
 constexpr Duration kManagerTimeout = 20s;
 constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
+constexpr Duration kAttachmentTimeout = 20s;  // Beyond kManagerTimeout.
+constexpr Duration kAttachmentPollInterval = 1s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kLayoutWindowSize = 32;
 
@@ -59,13 +63,37 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
       status = co_await client.run_attempts(attempt, deadline - runtime.get_time());
     }
   }
+  // A deletion waits until the manager knows every attachment.
+  while (absl::IsOutOfRange(status)) {
+    if (runtime.get_time() >= deadline + kAttachmentTimeout) co_return absl::FailedPreconditionError(status.message());
+    co_await sleep_for(runtime, kAttachmentPollInterval);
+    status = co_await client.run_attempts(attempt, kManagerTimeout);
+  }
+  if constexpr (requires { response->warning(); }) {
+    if (status.ok() && !response->warning().empty()) log_warning("{}", response->warning());
+  }
   if (status.ok()) co_return response;
-  // The manager has committed the change, but could not confirm it.
-  if (absl::IsUnknown(status)) co_return absl::UnavailableError(status.message());
   if (!absl::IsUnavailable(status)) co_return status;
   co_return absl::UnavailableError(
       fmt::format("no manager of pool '{}' confirmed the change, which may still take effect: {}", pool.name(),
                   get_message(status)));
+}
+
+// kUnknown means that the manager has committed the change, but could not confirm it.
+Status translate_manager_status(const Status& status) {
+  return absl::IsUnknown(status) ? absl::UnavailableError(status.message()) : status;
+}
+
+// Whether a server that is not removed may hold a replica of `pool`. The directory's entry may omit the members.
+Task<bool> may_have_members(membership::FleetClient& fleet, directory::DirectoryClient& directory,
+                            proto::PoolRef pool) {
+  if ((co_await directory.fetch_layout(pool.name())).ok()) co_return true;
+  const auto may_be_member = [&](const proto::ServerRecord& record) {
+    return pool.members().empty() ? !membership::is_alive(record)
+                                  : std::ranges::count(pool.members(), record.server().name()) > 0;
+  };
+  const Result<std::vector<proto::ServerRecord>> servers = co_await fleet.list_servers();
+  co_return !servers.ok() || std::ranges::any_of(*servers, may_be_member);
 }
 
 // Replaces the advice to restart or remove the silent voters of a pool if all of them are removed already.
@@ -86,10 +114,11 @@ Task<std::vector<proto::PoolStatus>> report_removed_voters(rpc::Endpoint& endpoi
     if (!std::ranges::all_of(pool.voters(), [&](const auto& voter) { return removed_ids.contains(voter.server_id()); }))
       continue;
     pool.clear_reasons();
-    pool.add_reasons(fmt::format(
-        "every voter of the pool is removed: a surviving member restores the pool once no server is down; only if "
-        "every member is removed too, its data is lost, and `fedpool pool delete {} --force` frees its name",
-        pool.name()));
+    pool.add_reasons(
+        fmt::format("every voter of the pool is removed: a surviving member restores the pool once no server is down, "
+                    "and after `fedpool cluster init` if the directory's voters are all removed as well; only if every "
+                    "member is removed too, its data is lost, and `fedpool pool delete {} --force` frees its name",
+                    pool.name()));
   }
   co_return pools;
 }
@@ -118,7 +147,9 @@ template <typename Request>
 Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  co_return co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request));
+  auto response = co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request));
+  FEDPOOL_CO_RETURN_IF_ERROR(translate_manager_status(response.status()));
+  co_return response;
 }
 
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
@@ -130,6 +161,7 @@ Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
   pool.set_pool_id(layout->pool_id());
   pool.set_name(pool_name);
   *pool.mutable_voters() = layout->voters();
+  *pool.mutable_target() = layout->target();
   co_return pool;
 }
 
@@ -201,19 +233,25 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
   proto::DeletePoolRequest deletion;
   deletion.set_is_forced(is_forced);
   const Status status = (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion)).status();
-  if (!absl::IsUnavailable(status)) co_return status;
+  if (!absl::IsUnavailable(status)) co_return translate_manager_status(status);
   if (!is_forced) {
     co_return absl::UnavailableError(get_message(status) +
                                      "; if all of its voters are removed, delete it with --force");
   }
   const auto contact = co_await fleet_.get_cluster_record();
   if (!contact.ok()) co_return status;
+  const bool has_members = co_await may_have_members(fleet_, directory_, *pool);
   proto::DeleteVoterlessPoolRequest request;
   request.set_name(pool_name);
   request.set_expected_pool_id(pool->pool_id());
   request.set_is_forced(true);
   const auto response = co_await endpoint_.call(contact->server().address(), request, kServerTimeout);
-  co_return response.ok() ? absl::OkStatus() : status;
+  if (!response.ok()) co_return status;
+  if (!has_members) co_return absl::OkStatus();
+  co_return absl::UnavailableError(
+      fmt::format("the deletion of pool {} is recorded but not confirmed: a member that is not removed may serve its "
+                  "data until it reaches the directory",
+                  pool_name));
 }
 
 Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
@@ -367,12 +405,14 @@ Task<Result<proto::PoolCredential>> AdminClient::issue_credential(std::string po
 }
 
 Task<Status> AdminClient::revoke_credential(std::string pool_name, std::string label) {
-  // The manager accepts an unknown identity, but a mistyped label must not pass for a revocation.
+  // A mistyped label must not pass for a revocation.
   const Result<std::vector<std::string>> labels = co_await list_credentials(pool_name);
   if (!labels.ok()) co_return labels.status();
   proto::RevokeCredentialRequest request;
   request.set_identity(make_identity(pool_name, label));
-  FEDPOOL_CO_RETURN_IF_ERROR((co_await call_manager(pool_name, request)).status());
+  // The call may have been repeated after a manager had applied it.
+  const Status status = (co_await call_manager(pool_name, request)).status();
+  if (!status.ok() && !absl::IsNotFound(status)) co_return status;
   if (std::ranges::binary_search(*labels, label)) co_return absl::OkStatus();
   co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, label));
 }

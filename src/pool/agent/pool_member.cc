@@ -65,6 +65,7 @@ proto::MemberReport AgentContext::make_empty_report() {
   report.set_is_draining(ledger.is_draining());
   report.set_is_stopping(is_stopping);
   report.set_free_metadata_bytes(layout_store.get_free_bytes());
+  report.set_unsold_bytes(market::get_unsold_bytes(ledger.get_bid()));
   report.set_lacks_granted_space(lacks_granted_space);
   *report.mutable_disk_evidence() = server.disk_evidence;
   report.set_is_slow(shaper.get_device_health().is_slow);
@@ -210,7 +211,6 @@ Task<> PoolMember::run_reports() {
     const uint32_t failure_count = retry.get_failure_count();
     if (failure_count > 0 || !is_report_due_) co_await report_scheduled_.wait_for(delay);
     co_await sleep_for(runtime, kBatchDelay);
-    if (context_.is_stopping && !has_announced_stop_) co_await announce_stop_to_voters();
     is_report_due_ = false;
     std::vector<Address> addresses;
     if (manager_address_.empty()) {
@@ -235,18 +235,6 @@ Task<> PoolMember::run_reports() {
   }
 }
 
-Task<> PoolMember::announce_stop_to_voters() {
-  constexpr Duration kTimeout = 200ms;
-  const ServerContext& server = context_.server;
-  std::vector<Address> addresses;
-  add_addresses(addresses, context_.layout_store.load_roster(pool_id_).voters());
-  proto::AnnounceStopRequest request;
-  request.set_server_id(server.get_local_server().server_id());
-  co_await run_in_parallel(server.runtime, addresses.size(), addresses.size(), [&](size_t index) -> Task<> {
-    (co_await server.endpoint.call(addresses[index], request, kTimeout)).IgnoreError();
-  });
-}
-
 Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
   proto::ReportMemberRequest request;
   request.set_pool_id(to_number(pool_id_));
@@ -261,6 +249,9 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
     has_announced_stop_ |= is_stopping && response.ok();
   } else {
     is_report_due_ = true;
+  }
+  if (response.ok() && context_.server.membership.is_removed(get_server_id(context_.server.get_local_server()))) {
+    is_repair_source_ = response->is_repair_source();
   }
   if (!response.ok() || response->disowned_grant_ids().empty()) co_return response.status();
   FEDPOOL_COVER("pool.disowned_grant");

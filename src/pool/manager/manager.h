@@ -6,6 +6,7 @@
 #include "base/throttle.h"
 #include "pool/manager/auction_runner.h"
 #include "pool/manager/capacity_admission.h"
+#include "pool/manager/change_confirmation.h"
 #include "pool/manager/gateway_table.h"
 #include "pool/manager/lifecycle.h"
 #include "pool/manager/manager_context.h"
@@ -64,12 +65,23 @@ class Manager {
       if (!co_await can_acquire_excess_bytes(context_, make_change().value_or(proto::PoolCommand())))
         make_change = [&] { return make_command(context_.state, request, /*can_raise_grants=*/false); };
     }
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await change_catalog(make_change));
-    co_return typename Request::Response();
+    // The loss of any other change is visible, but that of a revocation silently readmits a key.
+    constexpr RackRequirement kRequirement = std::is_same_v<Request, proto::RevokeCredentialRequest>
+                                                 ? RackRequirement::kCopies
+                                                 : RackRequirement::kReachableCopies;
+    co_return make_response<Request>(co_await change_catalog(make_change, kRequirement));
   }
 
  private:
   static constexpr Duration kFleetCheckInterval = 1s;
+
+  template <typename Request>
+  static Result<typename Request::Response> make_response(const Confirmation& confirmation,
+                                                          typename Request::Response response = {}) {
+    FEDPOOL_RETURN_IF_ERROR(confirmation.status());
+    response.set_warning(*confirmation);
+    return response;
+  }
 
   Task<> run_reconciler();
   Task<> wait_for_due_shards();
@@ -94,13 +106,18 @@ class Manager {
   [[nodiscard]] bool has_inherited_latency_miss() const;
   Task<> shift_grants();
   Task<> record_attachments();
+  void update_silent_majority();
+  Task<> watch_majorities();
   Task<> wait_for_capacity();
-  // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached.
+  // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached, and with kOutOfRange
+  // while an attachment may be unknown.
   Task<Status> wait_until_detached(std::optional<std::string> volume_name);
   proto::PoolCommand make_slo_command();
   Task<Status> commit_change(PoolLog::CommandFactory make_command);
   // As commit_change(), followed by confirm_catalog().
-  Task<Status> change_catalog(PoolLog::CommandFactory make_command);
+  Task<Confirmation> change_catalog(PoolLog::CommandFactory make_command, RackRequirement requirement);
+  // Returns whether the server is needed as the source of a repair.
+  Task<bool> handle_removed_member(const proto::MemberReport& report);
   [[nodiscard]] std::vector<uint64_t> find_unknown_grants(const proto::MemberReport& report) const;
 
   ManagerContext context_;
@@ -110,12 +127,14 @@ class Manager {
   TimePoint attachments_known_time_;  // By then, every gateway with an attachment has reported to this manager.
   SloRecorder slo_{context_.state.get_snapshot().slo()};
   TimePoint inherited_miss_end_time_ = TimePoint::min();
+  bool has_silent_majority_ = false;
   bool has_unpolled_writes_ = false;
   Throttle fleet_check_throttle_{kFleetCheckInterval};
   TargetProgress target_progress_;
   std::string settings_;  // Encodes the parts of the header that concern every shard.
   TimePoint idle_pass_time_;
   std::vector<ServerId> preferred_voter_ids_;
+  std::set<ServerId> returned_server_ids_;  // The removed servers for which this manager has recorded an event.
   std::map<ServerId, MemberSession> sessions_;
   AuctionRunner auctions_{context_};
   Lifecycle lifecycle_{context_};

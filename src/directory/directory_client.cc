@@ -423,8 +423,10 @@ Task<Result<proto::PoolRef>> DirectoryClient::find_pool(std::string pool_name) {
   co_return get_pool(co_await implementation_->find_pool(pool_name, kLeaderTimeout), pool_name);
 }
 
-Task<Result<proto::PoolRef>> DirectoryClient::find_pool_by_id(PoolId pool_id, bool was_registered) {
+Task<Result<proto::PoolRef>> DirectoryClient::find_pool_by_id(PoolId pool_id, bool was_registered,
+                                                              proto::DirectoryPosition registered_position) {
   proto::FindPoolRequest request;
+  *request.mutable_registered_position() = std::move(registered_position);
   request.set_was_registered(was_registered);
   request.set_pool_id(to_number(pool_id));
   const auto response = co_await implementation_->call_leader(request, kLeaderTimeout);
@@ -434,15 +436,19 @@ Task<Result<proto::PoolRef>> DirectoryClient::find_pool_by_id(PoolId pool_id, bo
   co_return absl::FailedPreconditionError(fmt::format("pool {:016x} is not registered", request.pool_id()));
 }
 
-Task<Status> DirectoryClient::register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered) {
+Task<Status> DirectoryClient::register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered,
+                                            proto::DirectoryPosition* position) {
   proto::RegisterPoolRequest request;
+  if (position != nullptr) *request.mutable_registered_position() = *position;
   request.set_was_registered(was_registered);
   request.set_is_new(!was_registered);
   *request.mutable_pool() = std::move(pool);
   request.set_revision(revision);
   // The news of an initialization may not have reached this server yet.
   FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_cluster(rpc::kCallTimeout));
-  co_return (co_await implementation_->call_leader(request, kLeaderTimeout)).status();
+  const auto response = co_await implementation_->call_leader(request, kLeaderTimeout);
+  if (response.ok() && position != nullptr) *position = response->position();
+  co_return response.status();
 }
 
 Task<Status> DirectoryClient::unregister_pool(PoolId pool_id) {

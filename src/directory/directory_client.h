@@ -61,12 +61,15 @@ class DirectoryClient {
   // Fails with kNotFound only if unregister_pool(pool_id) was committed, so that its data may be deleted. An identifier
   // that the directory does not know yields kFailedPrecondition. With `was_registered`, the caller asserts that
   // register_pool() once succeeded for the pool, which lets the directory recognize a deletion that it has forgotten.
-  Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id, bool was_registered = false);
+  Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id, bool was_registered = false,
+                                               proto::DirectoryPosition registered_position = {});
 
   // Claims the name, or updates the voters unless a higher `revision` is registered. Fails with kAlreadyExists if
   // another pool has the name, with kNotFound if this pool_id was unregistered, and with kResourceExhausted if the
   // directory is full. `was_registered` is as in find_pool_by_id().
-  Task<Status> register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered = false);
+  // Sends `*position`, unless that is null, and sets it to that of the response.
+  Task<Status> register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered = false,
+                             proto::DirectoryPosition* position = nullptr);
   // Frees the name, and refuses later registrations of `pool_id`, even if it was never registered. The latest 16,384
   // identifiers are remembered.
   Task<Status> unregister_pool(PoolId pool_id);

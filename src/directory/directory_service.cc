@@ -46,6 +46,7 @@ class DirectoryReplica final : public consensus::StateMachine {
   }
   void start_leading(uint64_t /*term*/) override {
     change_count_ = 0;
+    new_history_id_ = 0;
     publish_voters();
     if (may_lack_pools()) start_name_scan();
   }
@@ -61,6 +62,24 @@ class DirectoryReplica final : public consensus::StateMachine {
 
   [[nodiscard]] const DirectoryState& get_state() const { return state_; }
   [[nodiscard]] bool may_lack_pools() const { return state_.get_scanned_loss_count() != get_loss_count(); }
+
+  // The history_id is 0 until a command of the present history is applied.
+  [[nodiscard]] proto::DirectoryPosition get_position() const {
+    proto::DirectoryPosition position;
+    position.set_history_id(state_.get_history_id(get_loss_count()));
+    position.set_applied_index(group_.get_applied_index());
+    return position;
+  }
+
+  proto::DirectoryHistory make_history() {
+    proto::DirectoryHistory history;
+    history.set_loss_count(get_loss_count());
+    *history.mutable_position() = get_position();
+    if (history.position().history_id() != 0) return history;
+    if (new_history_id_ == 0) new_history_id_ = runtime_.get_random().draw_id<uint64_t>();
+    history.mutable_position()->set_history_id(new_history_id_);
+    return history;
+  }
 
   // Fails if a pool with this name is known to exist, and has not registered again.
   [[nodiscard]] Status check_absence(const std::string& pool_name) const {
@@ -134,6 +153,7 @@ class DirectoryReplica final : public consensus::StateMachine {
   membership::Membership& membership_;
   DirectoryState state_;
   uint16_t change_count_ = 0;
+  uint64_t new_history_id_ = 0;        // For the commands of this term, until one of the present history is applied.
   std::optional<NameScan> name_scan_;  // Only on the leader.
   TaskScope tasks_;
 };
@@ -171,19 +191,26 @@ class Service final : public DirectoryService {
   }
 
   Reply<proto::RegisterPoolRequest> register_pool(proto::RegisterPoolRequest request) {
-    if (const PoolId pool_id{request.pool().pool_id()}; request.was_registered() && is_proven_deleted(pool_id)) {
+    const PoolId pool_id{request.pool().pool_id()};
+    if (request.was_registered() && is_proven_deleted(pool_id, request.registered_position())) {
       FEDPOOL_CO_RETURN_IF_ERROR((co_await read_state(false)).status());
-      if (is_proven_deleted(pool_id)) co_return absl::NotFoundError("pool '" + request.pool().name() + "' was deleted");
+      if (is_proven_deleted(pool_id, request.registered_position()))
+        co_return absl::NotFoundError("pool '" + request.pool().name() + "' was deleted");
     }
     if (const Result<consensus::Group*> group = find_group(); group.ok() && request.is_new()) {
       FEDPOOL_CO_RETURN_IF_ERROR(get_replica(**group).check_new_name(request.pool().name()));
     }
     request.clear_was_registered();
     request.clear_is_new();
+    request.clear_registered_position();
     proto::DirectoryCommand command;
     *command.mutable_register_pool() = std::move(request);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await run_command(std::move(command)));
-    co_return proto::RegisterPoolRequest::Response();
+    proto::RegisterPoolRequest::Response response;
+    if (const Result<consensus::Group*> group = find_group(); group.ok() && get_state(**group).has_pool(pool_id)) {
+      *response.mutable_position() = get_replica(**group).get_position();
+    }
+    co_return response;
   }
 
   Reply<proto::UnregisterPoolRequest> unregister_pool(proto::UnregisterPoolRequest request) {
@@ -197,7 +224,7 @@ class Service final : public DirectoryService {
     const Result<consensus::Group*> group = find_group();
     FEDPOOL_CO_RETURN_IF_ERROR(group.status());
     // Every manager registers its pool after each election, so most commands change nothing.
-    if (get_state(**group).is_redundant(command)) {
+    if (get_state(**group).is_redundant(command) && get_replica(**group).get_position().history_id() != 0) {
       const Result<const DirectoryState*> state = co_await read_state(false);
       FEDPOOL_CO_RETURN_IF_ERROR(state.status());
       co_return (*state)->is_redundant(command) ? absl::OkStatus()
@@ -208,6 +235,7 @@ class Service final : public DirectoryService {
       co_return absl::ResourceExhaustedError(
           "the directory is full: a voter is short of metadata space; delete pools, or use larger disks");
     }
+    *command.mutable_history() = get_replica(**group).make_history();
     co_return (co_await (*group)->propose_command(command.SerializeAsString())).status();
   }
 
@@ -218,7 +246,8 @@ class Service final : public DirectoryService {
     typename Request::Response response = (*state)->answer_query(request);
     if constexpr (requires { request.was_registered(); }) {
       FEDPOOL_CO_RETURN_IF_ERROR(get_replica(**find_group()).check_absence(request.name()));
-      if (request.was_registered() && !request.is_stale_allowed() && is_proven_deleted(PoolId{request.pool_id()})) {
+      if (request.was_registered() && !request.is_stale_allowed() &&
+          is_proven_deleted(PoolId{request.pool_id()}, request.registered_position())) {
         response.set_is_deleted(true);
       }
     } else {
@@ -237,11 +266,13 @@ class Service final : public DirectoryService {
   }
 
   // For a pool that was once registered, on a confirmed leader. Only a deletion removes an entry from a directory that
-  // has never lost a commit, so the pool needs no tombstone.
-  bool is_proven_deleted(PoolId pool_id) {
+  // has not lost the registration, so the pool needs no tombstone.
+  bool is_proven_deleted(PoolId pool_id, const proto::DirectoryPosition& registered_position) {
     const Result<consensus::Group*> group = find_group();
-    return group.ok() && (to_number((*group)->get_id()) & kGenerationMask) == 0 && (*group)->get_rebuild_count() == 0 &&
-           get_state(**group).may_have_forgotten(pool_id);
+    if (!group.ok() || !get_state(**group).may_have_forgotten(pool_id)) return false;
+    const bool has_every_commit =
+        (to_number((*group)->get_id()) & kGenerationMask) == 0 && (*group)->get_rebuild_count() == 0;
+    return has_every_commit || get_state(**group).includes_position(registered_position);
   }
 
   // The result is valid until the caller's next suspension point.
@@ -261,7 +292,7 @@ class Service final : public DirectoryService {
     return group;
   }
 
-  static const DirectoryReplica& get_replica(consensus::Group& group) {
+  static DirectoryReplica& get_replica(consensus::Group& group) {
     return static_cast<DirectoryReplica&>(group.get_state_machine());
   }
   static const DirectoryState& get_state(consensus::Group& group) { return get_replica(group).get_state(); }

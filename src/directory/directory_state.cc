@@ -13,7 +13,8 @@ constexpr int kPagePoolCount = 4096;
 }  // namespace
 
 DirectoryState::DirectoryState(const proto::DirectorySnapshot& snapshot)
-    : scanned_loss_count_(snapshot.scanned_loss_count()) {
+    : scanned_loss_count_(snapshot.scanned_loss_count()),
+      histories_(snapshot.histories().begin(), snapshot.histories().end()) {
   for (const proto::RegisterPoolRequest& registration : snapshot.registrations()) {
     register_pool(registration).IgnoreError();
   }
@@ -21,6 +22,7 @@ DirectoryState::DirectoryState(const proto::DirectorySnapshot& snapshot)
 }
 
 Status DirectoryState::apply_command(const proto::DirectoryCommand& command) {
+  if (command.has_history()) record_history(command.history());
   if (command.has_scanned_loss_count()) {
     scanned_loss_count_ = command.scanned_loss_count();
     return absl::OkStatus();
@@ -64,7 +66,27 @@ proto::DirectorySnapshot DirectoryState::make_snapshot() const {
   for (const auto& [name, registration] : registrations_by_name_) *snapshot.add_registrations() = registration;
   for (const PoolId pool_id : deleted_pool_ids_) snapshot.add_deleted_pool_ids(to_number(pool_id));
   snapshot.set_scanned_loss_count(scanned_loss_count_);
+  snapshot.mutable_histories()->Assign(histories_.begin(), histories_.end());
   return snapshot;
+}
+
+void DirectoryState::record_history(const proto::DirectoryHistory& history) {
+  if (includes_position(history.position())) return;
+  const auto known = std::ranges::find(histories_, history.position().history_id(),
+                                       [](const auto& other) { return other.position().history_id(); });
+  (known == histories_.end() ? histories_.emplace_back() : *known) = history;
+}
+
+uint64_t DirectoryState::get_history_id(uint64_t loss_count) const {
+  const auto history = std::ranges::find(histories_, loss_count, &proto::DirectoryHistory::loss_count);
+  return history == histories_.end() ? 0 : history->position().history_id();
+}
+
+bool DirectoryState::includes_position(const proto::DirectoryPosition& position) const {
+  return std::ranges::any_of(histories_, [&](const proto::DirectoryHistory& history) {
+    return history.position().history_id() == position.history_id() &&
+           history.position().applied_index() >= position.applied_index();
+  });
 }
 
 Status DirectoryState::register_pool(const proto::RegisterPoolRequest& request) {

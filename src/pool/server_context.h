@@ -21,8 +21,10 @@ class PoolDirectory {
   virtual ~PoolDirectory() = default;
 
   virtual Task<Result<proto::PoolRef>> find_pool(std::string pool_name) = 0;
-  virtual Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id, bool was_registered) = 0;
-  virtual Task<Status> register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered) = 0;
+  virtual Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id, bool was_registered,
+                                                       proto::DirectoryPosition registered_position) = 0;
+  virtual Task<Status> register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered,
+                                     proto::DirectoryPosition* position) = 0;
   virtual Task<Status> unregister_pool(PoolId pool_id) = 0;
 };
 

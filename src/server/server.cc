@@ -31,11 +31,13 @@ class DirectoryAdapter final : public pool::PoolDirectory {
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name) override {
     return client_.find_pool(std::move(pool_name));
   }
-  Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id, bool was_registered) override {
-    return client_.find_pool_by_id(pool_id, was_registered);
+  Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id, bool was_registered,
+                                               proto::DirectoryPosition registered_position) override {
+    return client_.find_pool_by_id(pool_id, was_registered, std::move(registered_position));
   }
-  Task<Status> register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered) override {
-    return client_.register_pool(std::move(pool), revision, was_registered);
+  Task<Status> register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered,
+                             proto::DirectoryPosition* position) override {
+    return client_.register_pool(std::move(pool), revision, was_registered, position);
   }
   Task<Status> unregister_pool(PoolId pool_id) override { return client_.unregister_pool(pool_id); }
 

@@ -264,8 +264,8 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
 
 Task<Status> PoolMember::report_through_directory() {
   // A manager awards grants only after the registration.
-  const Result<proto::PoolRef> pool =
-      co_await context_.server.directory.find_pool_by_id(pool_id_, /*was_registered=*/true);
+  const Result<proto::PoolRef> pool = co_await context_.server.directory.find_pool_by_id(
+      pool_id_, /*was_registered=*/true, context_.layout_store.load_part(pool_id_).catalog().registered_position());
   bool is_deleted = absl::IsNotFound(pool.status());
   if (absl::IsFailedPrecondition(pool.status())) {
     is_deleted = co_await restore_tombstone(context_.server, context_.layout_store.load_part(pool_id_));

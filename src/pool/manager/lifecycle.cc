@@ -95,7 +95,7 @@ Task<> Lifecycle::recover_state() {
     if (!status.ok()) co_return co_await delay_recovery(get_message(status));
   }
   const Result<proto::PoolRef> registered =
-      co_await context_.server.directory.find_pool_by_id(state.get_pool_id(), /*was_registered=*/false);
+      co_await context_.server.directory.find_pool_by_id(state.get_pool_id(), /*was_registered=*/false, {});
   if (absl::IsUnavailable(registered.status())) co_return co_await delay_recovery(get_message(registered.status()));
   account_for_lost_configs(context_.server, state, registered, collected);
   proto::PoolCommand command = make_recovery_command(state, collected.layout, collected.reports);
@@ -159,6 +159,7 @@ Task<> Lifecycle::finish_creation(Status outcome) {
     }
     *command.mutable_header() = context_.state.get_header();
     command.mutable_header()->set_phase(PoolHeader::ACTIVE);
+    *command.mutable_header()->mutable_registered_position() = registered_position_;
     add_event(command, "pool_created",
               fmt::format("created the pool with {} shards on {} servers", context_.state.get_shards().size(),
                           context_.roster.members_size()));
@@ -201,8 +202,10 @@ Task<Status> Lifecycle::register_pool(bool was_registered) {
   Registration registration = make_registration();
   proto::PoolRef pool = make_pool_ref();
   pool.set_state_revision(context_.state.get_snapshot().revision());
+  proto::DirectoryPosition position = context_.state.get_header().registered_position();
   const Status status = co_await context_.server.directory.register_pool(
-      std::move(pool), context_.log.get_stamp().term(), was_registered);
+      std::move(pool), context_.log.get_stamp().term(), was_registered, &position);
+  if (status.ok()) registered_position_ = std::move(position);
   registered_ = status.ok() ? std::move(registration) : Registration();
   co_return status;
 }
@@ -214,7 +217,7 @@ Task<Status> Lifecycle::claim_name() {
   check_stop_point("name_claimed");
   const PoolId request_id{context_.state.get_header().create_request_id()};
   const Status status =
-      (co_await context_.server.directory.find_pool_by_id(request_id, /*was_registered=*/false)).status();
+      (co_await context_.server.directory.find_pool_by_id(request_id, /*was_registered=*/false, {})).status();
   co_return absl::IsFailedPrecondition(status) ? absl::OkStatus() : status;
 }
 
@@ -247,10 +250,24 @@ Task<> Lifecycle::maintain_registration() {
       co_await commit_until_applied([&] { return make_deletion_command(context_.state, absl::OkStatus()); });
     } else if (registration_status_.ok()) {
       retry.reset();
+      co_await commit_registered_position();
     } else {
       co_await retry.wait();
     }
   }
+}
+
+// Commits only after an upgrade, or a rebuild of the directory.
+Task<> Lifecycle::commit_registered_position() {
+  const uint64_t history_id = registered_position_.history_id();
+  if (history_id == 0 || history_id == context_.state.get_header().registered_position().history_id()) co_return;
+  co_await commit_until_applied([&] {
+    proto::PoolCommand command;
+    if (!is_in_phase(PoolHeader::ACTIVE)) return command;
+    *command.mutable_header() = context_.state.get_header();
+    *command.mutable_header()->mutable_registered_position() = registered_position_;
+    return command;
+  });
 }
 
 Task<> Lifecycle::finish_deletion() {

@@ -39,6 +39,7 @@ class Lifecycle {
   Task<> finish_creation(Status outcome);
   Task<> commit_until_applied(PoolLog::CommandFactory make_command);
   Task<Status> register_pool(bool was_registered);
+  Task<> commit_registered_position();
   Task<Status> claim_name();
   Task<Status> free_name();
   [[nodiscard]] Registration make_registration() const;
@@ -51,6 +52,7 @@ class Lifecycle {
   std::string recovery_blocked_reason_;
   Status registration_status_;
   Registration registered_;
+  proto::DirectoryPosition registered_position_;
   bool is_deleted_ = false;
   Confirmation deletion_confirmation_ = "";
   rpc::RetryPolicy retry_ = context_.server.make_retry_policy(rpc::Priority::kBackground);

@@ -78,7 +78,8 @@ void PoolVoter::handle_voter_change() {
 
 Task<Result<proto::PoolRef>> PoolVoter::find_directory_entry() {
   return server_.directory.find_pool_by_id(pool_id_,
-                                           /*was_registered=*/state_.get_phase() == proto::PoolHeader::ACTIVE);
+                                           /*was_registered=*/state_.get_phase() == proto::PoolHeader::ACTIVE,
+                                           state_.get_header().registered_position());
 }
 
 Task<std::vector<proto::ServerRef>> PoolVoter::find_published_voters() {

@@ -208,6 +208,7 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   header.set_next_volume_id(skip_volume_ids(collected.next_volume_id()));
   *header.mutable_target() = collected.target();
   if (collected.has_previous_target()) *header.mutable_previous_target() = collected.previous_target();
+  if (collected.has_registered_position()) *header.mutable_registered_position() = collected.registered_position();
   *header.mutable_credentials() = collected.credentials();
   // The end of the creation may be among the lost commits, and a failed creation would delete the data.
   if (header.phase() == proto::PoolHeader::CREATING) header.set_phase(proto::PoolHeader::ACTIVE);

@@ -173,6 +173,8 @@ proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& se
   catalog.set_revision(snapshot_.catalog_revision());
   *catalog.mutable_target() = get_target();
   if (get_header().has_previous_target()) *catalog.mutable_previous_target() = get_header().previous_target();
+  if (get_header().has_registered_position())
+    *catalog.mutable_registered_position() = get_header().registered_position();
   add_selected_volumes(catalog, snapshot_.volumes(), selection);
   catalog.set_next_volume_id(get_header().next_volume_id());
   *catalog.mutable_credentials() = get_header().credentials();

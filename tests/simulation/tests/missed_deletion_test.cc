@@ -57,6 +57,69 @@ TEST(MissedDeletion, IsNotAssumedForAPoolThatExists) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+// Destroys and removes the servers, and waits for the rebuilt directory.
+void destroy_servers(LoadedCluster& cluster, const std::vector<SimulatedServer*>& servers) {
+  std::vector<std::string> names;
+  for (SimulatedServer* server : servers) {
+    server->crash();
+    names.push_back(server->get_name());
+  }
+  cluster.get_network().heal_all();
+  cluster.advance_time(20s);
+  cluster.refresh_join_addresses();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(names)));
+  cluster.advance_time(30s);
+}
+
+// The parameter says whether the rebuild follows the deletion.
+class DirectoryRebuild : public testing::TestWithParam<bool> {};
+
+TEST_P(DirectoryRebuild, DoesNotUndoAMissedDeletionWithoutATombstone) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
+  cluster.advance_time(20s);
+  SimulatedServer& absent = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name());
+  std::vector<SimulatedServer*> destroyed = list_voters(cluster, cluster.get_directory_group_id());
+  std::erase(destroyed, &absent);
+  destroyed.resize(3);
+  if (!GetParam()) destroy_servers(cluster, destroyed);
+  absent.crash();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)));
+  cluster.advance_time(20s);
+  displace_tombstones(cluster);
+  for (SimulatedServer* server : destroyed) server->crash();
+  absent.start();
+  if (GetParam()) destroy_servers(cluster, destroyed);
+  expect_no_pool(cluster);
+}
+
+INSTANTIATE_TEST_SUITE_P(BeforeOrAfterTheDeletion, DirectoryRebuild, testing::Bool());
+
+TEST(MissedDeletion, IsNotAssumedForARegistrationThatARebuildHasLost) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
+  cluster.advance_time(20s);
+  displace_tombstones(cluster);
+  std::vector<SimulatedServer*> voters = list_voters(cluster, cluster.get_directory_group_id());
+  const auto make_client = [&](size_t voter_index) {
+    return directory::DirectoryClient(cluster.get_admin_process(), cluster.get_admin_endpoint(),
+                                      std::vector{voters[voter_index]->get_options().listen_address});
+  };
+  cluster.advance_time(5s);
+  cluster.get_network().isolate({&voters[4]->get_process(), &voters[5]->get_process()});
+  proto::PoolRef pool;
+  pool.set_pool_id(UINT64_MAX);
+  pool.set_name("db");
+  proto::DirectoryPosition position;
+  ASSERT_OK(cluster.run_task(make_client(0).register_pool(pool, 1, /*was_registered=*/false, &position)));
+  ASSERT_NE(position.history_id(), 0);
+  destroy_servers(cluster, {voters.begin(), voters.begin() + 4});
+  // The rebuilt log passes the index of the registration.
+  for (uint64_t number = 1; number <= 10; ++number) {
+    ASSERT_OK(cluster.run_task(make_client(4).unregister_pool(PoolId{UINT64_MAX - number})));
+  }
+  EXPECT_OK(cluster.run_task(make_client(4).register_pool(pool, 1, /*was_registered=*/true, &position)));
+}
+
 // The parameter says whether the voters of the pool are lost too.
 class DirectoryLoss : public testing::TestWithParam<bool> {};
 

@@ -5,16 +5,16 @@
   resumed without a manager and acknowledged writes. The original then served without them, and a repair made that permanent.
 - **Cause:** the memory of the first host was taken as proof that no other process had acted as A. The peers knew of the
   resumption, but had recorded only its epoch.
-- **Fix:** a member that resumes, also after `server confirm`, first has a majority record its grant and epoch. Fences and
+- **Fix:** a member that resumes first has a majority record its grant and epoch. Fences and
   synchronizations carry these records. A disk that hears of a resumption of its own member for the first time counts as
   rebooted, and a manager marks it as old. This needs no host identity and no `/dev/shm`. Raft's session numbers already do the
   same for voters.
 - **Rejected:** asking the peers after each restart misses an original that was only paused. Distrusting every member that has
   missed a generation would block reads after another member's reboot.
-- **Cost:** one round trip and two metadata commits per resumption, and one more round trip after a confirmation. A confirmed
-  member must itself reach a majority. About 60 bytes of metadata per grant, optional fields, and a flag in the request header.
+- **Cost:** one round trip and two metadata commits per resumption, and one more round trip after a confirmation.
+  About 60 bytes of metadata per grant, optional fields, and a flag in the request header.
   Programs of 0.4.0 and earlier neither keep nor pass on the records, and a member whose metadata map is entirely full keeps
-  them only in memory.
+  them only in memory. After a restart, it then counts as old and catches up.
 - **Tests:** `ResumedCopy.*`, `tests/reproductions/disk_copy_at_same_address.py`.
 
 ## What no protocol can prevent

@@ -91,6 +91,20 @@ bool Member::merge_resumptions(const proto::Resumptions& reported) {
   return true;
 }
 
+bool Member::check_generation(uint64_t epoch) {
+  const uint64_t first_epoch = get_generation_start(epoch);
+  if (first_epoch <= std::max({min_epoch_, get_base_epoch(config_number_), checked_epoch_}) ||
+      std::ranges::any_of(get_resumptions().entries(),
+                          [&](const auto& entry) { return entry.epoch() >= first_epoch; })) {
+    return true;
+  }
+  if (first_epoch > unchecked_epoch_) {
+    unchecked_epoch_ = first_epoch;
+    wake_waiters();
+  }
+  return false;
+}
+
 void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed, bool is_read_only) {
   const proto::ShardConfig& config = quorum->get_config();
   const std::optional<size_t> index = quorum->find_member(grant_id_);

@@ -49,7 +49,10 @@ struct VolumeState {
   uint64_t owner_gateway_id = 0;     // 0 unless the member has granted the owner's fence.
   rpc::LinkPtr owner_link;           // Null once the owner has released the epoch.
   uint64_t earlier_write_count = 0;  // Member::get_write_count() when the epoch began.
-  uint64_t requested_epoch = 0;      // The highest of any fence, granted or not.
+  // The (epoch, owner_id) of the latest fence with Resumptions, granted or not, and of the latest one that I/O
+  // followed.
+  std::pair<uint64_t, uint64_t> requested_fence;
+  std::pair<uint64_t, uint64_t> followed_fence;
   TurnQueue turns;
   uint64_t recorded_block_count = 0;  // The latest result of the LayoutRecorder.
   CommitState commit_state;
@@ -96,6 +99,14 @@ class Member {
   [[nodiscard]] const proto::Resumptions& get_resumptions() const { return resumption_record_.get_resumptions(); }
   // Returns whether an entry was new. If one supersedes this disk, the member becomes inactive, as by a reboot.
   bool merge_resumptions(const proto::Resumptions& reported);
+  // A copy of this disk may have started a generation that the member has missed. Returns false for an `epoch` of such
+  // a generation, until run_resumption() has merged the records of a majority.
+  bool check_generation(uint64_t epoch);
+  // Returns 0 if no such check is pending.
+  [[nodiscard]] uint64_t get_unchecked_epoch() const {
+    return unchecked_epoch_ > checked_epoch_ ? unchecked_epoch_ : 0;
+  }
+  void mark_epoch_checked(uint64_t epoch) { checked_epoch_ = std::max(checked_epoch_, epoch); }
   [[nodiscard]] uint64_t get_resumption_token() const;
   // `min_epoch` is the lowest epoch that the peer's resumption can start with.
   void renew_resumption_token(uint64_t min_epoch) {
@@ -231,6 +242,8 @@ class Member {
   uint64_t config_number_ = 0;
   uint64_t inherited_epoch_ = context_.fences ? context_.fences->get_epoch(grant_id_) : 0;
   uint64_t min_epoch_ = inherited_epoch_;
+  uint64_t checked_epoch_ = 0;
+  uint64_t unchecked_epoch_ = 0;
   uint64_t converged_number_ = 0;
   uint64_t joined_number_ = 0;
   uint64_t recovered_number_ = 0;

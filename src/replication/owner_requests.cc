@@ -33,6 +33,19 @@ ReplyStatus check_epoch(Member& member, const RequestHeader& header) {
   return check_epoch(member, header.volume_id, header.version.epoch);
 }
 
+// The member follows an epoch only if it has heard what the owner, or else a majority, knows of resumptions.
+ReplyStatus check_resumptions(Member& member, const RequestHeader& header) {
+  const uint64_t epoch = header.version.epoch;
+  const bool needs_fence = (header.flags & RequestHeader::kNeedsFence) != 0;
+  if (!needs_fence && get_generation_start(epoch) == get_base_epoch(get_config_number(epoch))) return ReplyStatus::kOk;
+  VolumeState& state = member.get_volume_state(header.volume_id);
+  const std::pair fence(epoch, header.owner_id);
+  if (fence == state.requested_fence) state.followed_fence = fence;
+  if (fence == state.followed_fence) return ReplyStatus::kOk;
+  if (needs_fence) return ReplyStatus::kSuperseded;
+  return member.check_generation(epoch) ? ReplyStatus::kOk : ReplyStatus::kUnavailable;
+}
+
 void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_t owner_id, const rpc::LinkPtr& link) {
   if (epoch != state.epoch) {
     state.earlier_write_count = member.get_write_count();
@@ -213,10 +226,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   }
   store::BlockData blocks;
   ReplyStatus status = check_epoch(*member, header);
-  if (status == ReplyStatus::kOk && (header.flags & RequestHeader::kNeedsFence) != 0 &&
-      header.version.epoch > member->get_volume_state(header.volume_id).requested_epoch) {
-    status = ReplyStatus::kSuperseded;
-  }
+  if (status == ReplyStatus::kOk) status = check_resumptions(*member, header);
   // Only a fence shows that the gateway knows the member to be unverified.
   if (status == ReplyStatus::kOk && member->is_unverified() &&
       member->get_volume_state(header.volume_id).epoch != header.version.epoch) {
@@ -265,8 +275,12 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
   VolumeState& state = member.get_volume_state(volume_id);
   member.merge_resumptions(request.resumptions());
-  if (member.get_config_number() == request.config().number()) {
-    state.requested_epoch = std::max(state.requested_epoch, request.epoch());
+  if (!request.has_resumptions()) {
+    if (member.has_config(get_config_number(request.epoch())) && !member.check_generation(request.epoch())) {
+      co_return make_inactive_error(member.get_grant_id());
+    }
+  } else if (member.get_config_number() == request.config().number()) {
+    state.requested_fence = {request.epoch(), request.owner_id()};
   }
   proto::FenceRequest::Response response;
   if (is_read_only_epoch(request.epoch()) && request.read_only_members() == 0) {
@@ -287,11 +301,11 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   response.set_epoch(state.epoch);
   response.set_is_granted(is_granted);
   if (has_other_owner(state, request.owner_id())) response.set_owner_gateway_id(state.owner_gateway_id);
+  attach_resumptions(response, member.get_resumptions());
   if (!is_granted) co_return response;
   state.commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
   response.set_resumption_token(member.get_resumption_token());
-  attach_resumptions(response, member.get_resumptions());
   *response.mutable_commit_state() = state.commit_state.to_message();
   const Result<ExtentList> tail = co_await read_tail(member, volume_id, request.first_tail_block());
   if (!tail.ok()) co_return tail.status();

@@ -15,6 +15,7 @@ namespace {
 // In a cold start, a manager readmits the members with less work. No safety depends on this delay.
 constexpr Duration kReadmissionTimeout = 10s;
 constexpr Duration kRetryDelay = 2s;
+constexpr Duration kCheckRetryDelay = 200ms;
 constexpr Duration kExchangeTimeout = 2s;
 
 // One attempt to resume under the member's present config.
@@ -28,7 +29,7 @@ class Resumption {
     if (highest_epoch_ == 0) co_return;
     highest_epoch_ = std::max(highest_epoch_, get_base_epoch(config_number_));
     // The own entry would hide an earlier one from a copy of this disk.
-    if (member_.has_writes_of(entry_) && !co_await exchange_resumptions(0)) co_return;
+    if (member_.has_writes_of(entry_) && !co_await exchange_resumptions(0) && !is_confirmed()) co_return;
     std::optional<uint64_t> min_epoch = co_await agree_on_min_epoch();
     const bool is_read_only = !min_epoch;
     if (is_read_only) min_epoch = co_await find_read_only_min_epoch();
@@ -39,7 +40,7 @@ class Resumption {
     if (!is_read_only) {
       member_.get_resumption_record().add_own_entry(*min_epoch);
       co_await member_.get_resumption_record().save_record();
-      if (!co_await exchange_resumptions(*min_epoch)) co_return;
+      if (!co_await exchange_resumptions(*min_epoch) && !is_confirmed()) co_return;
     }
     co_await locate_silent_peers();
     if (member_.get_quorum() != quorum_) co_return;
@@ -51,8 +52,27 @@ class Resumption {
     member_.resume_config(relocations_, is_read_only);
   }
 
+  // See Member::check_generation().
+  Task<> check_generations() {
+    while (true) {
+      const uint64_t epoch = member_.get_unchecked_epoch();
+      if (epoch == 0) {
+        co_await member_.get_change_condition().wait();
+      } else if (co_await exchange_resumptions(0)) {
+        member_.mark_epoch_checked(epoch);
+      } else {
+        co_await sleep_for(context_.runtime, kCheckRetryDelay);
+      }
+    }
+  }
+
  private:
   using QuorumPredicate = std::function<bool(MemberSet)>;
+
+  // The member then needs no peer. A gateway passes its record on.
+  [[nodiscard]] bool is_confirmed() const {
+    return context_.fences->is_disk_confirmed() && member_.has_writes_of(entry_);
+  }
 
   // Returns an epoch above all that the member may have granted before its reboot.
   Task<std::optional<uint64_t>> agree_on_min_epoch() {
@@ -239,7 +259,15 @@ Task<> run_resumption(Member& member) {
     const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
     TaskScope attempts;
     if (quorum && (!member.is_active() || member.is_read_only())) attempts.spawn(resume_under_config(member, quorum));
-    while (member.get_quorum() == quorum) co_await member.get_change_condition().wait();
+    TaskScope check;
+    while (member.get_quorum() == quorum) {
+      if (check.is_empty() && member.is_active() && member.get_unchecked_epoch() != 0) {
+        check.spawn([&member, quorum, index = member.get_index()]() -> Task<> {
+          co_await Resumption(member, quorum, *quorum->get_members()[index]).check_generations();
+        });
+      }
+      co_await member.get_change_condition().wait();
+    }
   }
 }
 

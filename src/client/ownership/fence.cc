@@ -21,7 +21,7 @@ proto::FenceRequest make_fence_request(const Ownership& ownership) {
   request.set_owner_id(state.owner_id);
   request.set_gateway_id(state.gateway.gateway_id);
   request.set_read_only_members(ownership.get_route().get_relocations().read_only.to_ulong());
-  replication::attach_resumptions(request, state.resumptions);
+  *request.mutable_resumptions() = state.resumptions;
   return request;
 }
 
@@ -69,11 +69,13 @@ class FenceRound {
       if (absl::IsNotFound(response.status())) ownership_.record_deletion(index);
       if (!response.ok()) co_return ownership_.set_current(index, false);
       route_.get_channel(index).record_reply();
+      if (replication::merge_resumptions(state_.resumptions, response->resumptions(), route_)) {
+        // A member may have seen this epoch without the new entry, so it is not proposed again.
+        state_.highest_epoch = std::max(state_.highest_epoch, ownership_.get_epoch());
+        ownership_.end_epoch();
+      }
       if (!response->is_granted()) co_return handle_refusal(index, *response);
-      const bool has_new_resumption =
-          replication::merge_resumptions(state_.resumptions, response->resumptions(), route_);
-      if (state_.resumption_tokens.update_token(route_.get_grant_id(index), response->resumption_token()) ||
-          has_new_resumption) {
+      if (state_.resumption_tokens.update_token(route_.get_grant_id(index), response->resumption_token())) {
         co_return ownership_.end_epoch();
       }
       const std::optional<ExtentList> page = replication::decode_extents(to_bytes(response->tail()));

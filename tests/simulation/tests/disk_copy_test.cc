@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/disk_evidence.h"
+#include "replication/replication.pb.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -254,6 +255,7 @@ class ResumedCopy : public TwoCopies, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     TwoCopies::SetUp();
+    config_ = cluster_.get_pool_layout(pool_id_).shards(0);
     stop_voters_outside_the_shard(3);
     switch_host(*replicas_[0]);
     if (GetParam()) ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
@@ -261,6 +263,21 @@ class ResumedCopy : public TwoCopies, public testing::WithParamInterface<bool> {
     write_to_replicas_only(2);
     replicas_[1]->crash();
   }
+
+  // As another gateway that knows of no resumption. One of version 0.4.0 omits the field.
+  Result<proto::FenceRequest::Response> send_fence(const proto::ShardMember& member, uint64_t epoch,
+                                                   bool has_resumptions) {
+    proto::FenceRequest request;
+    request.set_grant_id(member.grant_id());
+    *request.mutable_config() = config_;
+    request.set_volume_id(1);
+    request.set_epoch(epoch);
+    request.set_owner_id(1);
+    if (has_resumptions) request.mutable_resumptions();
+    return cluster_.run_task(cluster_.get_admin_endpoint().call(member.server().address(), request));
+  }
+
+  proto::ShardConfig config_;
 };
 
 INSTANTIATE_TEST_SUITE_P(Confirmation, ResumedCopy, testing::Bool());
@@ -278,6 +295,25 @@ TEST_P(ResumedCopy, SupersedesTheOriginalWithinAnEpoch) {
   cluster_.advance_time(5s);
   cluster_.get_gateways()[0].get_process().resume();
   EXPECT_EQ(read_value(), std::nullopt);
+}
+
+TEST_P(ResumedCopy, SupersedesTheOriginalAfterAnotherOwnersFenceOfTheSameEpoch) {
+  const uint64_t epoch = send_fence(config_.replicas(0), 0, true).value().epoch();
+  switch_host(*replicas_[0]);
+  ASSERT_TRUE(send_fence(config_.replicas(0), epoch, true).value().is_granted());
+  ASSERT_OK(send_fence(config_.standbys(0), 0, true));
+  cluster_.advance_time(5s);
+  cluster_.get_gateways()[0].get_process().resume();
+  EXPECT_EQ(read_value(), std::nullopt);
+}
+
+TEST_P(ResumedCopy, SupersedesTheOriginalForAGatewayThatRelaysNoRecord) {
+  const uint64_t epoch = send_fence(config_.replicas(0), 0, true).value().epoch() + 1;
+  switch_host(*replicas_[0]);
+  for (int attempt_count = 0; attempt_count < 3; ++attempt_count) {
+    EXPECT_THAT(send_fence(config_.replicas(0), epoch, false), has_error(absl::StatusCode::kUnavailable));
+    cluster_.advance_time(1s);
+  }
 }
 
 TEST_P(ResumedCopy, SupersedesTheOriginalThatAManagerReadmits) {
@@ -478,6 +514,15 @@ TEST_F(ThreeServers, ConfirmedVotersAtNewAddressesDoNotWaitForAReplacedDisk) {
   ASSERT_FALSE(has_manager_after(40s));
   for (const size_t index : {0, 1}) ASSERT_OK(cluster_.get_servers()[index].get_instance()->confirm_disk());
   EXPECT_TRUE(has_manager_after(40s));
+  EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(ThreeServers, ConfirmedReplicaServesWithoutALinkToAPeer) {
+  replicas_[2]->crash();
+  cluster_.get_network().partition({&replicas_[0]->get_process()}, {&replicas_[1]->get_process()});
+  reboot_server(*replicas_[0]);
+  ASSERT_TRUE(cluster_.wait_until([&] { return replicas_[0]->is_serving(); }, 5s));
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
   EXPECT_EQ(read_value(), 1);
 }
 

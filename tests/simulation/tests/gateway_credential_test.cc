@@ -210,11 +210,11 @@ TEST_F(UnnamedGateway, IsAssumedAfterAnUpgradeUnlessTheNameIsKnown) {
   server.crash();
   server.start();
   cluster.advance_time(5s);
-  EXPECT_THAT(cluster.run_task(cluster.get_admin().revoke_gateway("host")),
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().revoke_gateway("other")),
               has_error(absl::StatusCode::kFailedPrecondition, "secret rotate"));
   endpoint =
       rpc::create_endpoint(process, {.secret = secret, .identity = {.name = "named", .is_gateway = true}}).value();
-  ASSERT_OK(send_fence(latest));
+  ASSERT_OK(cluster.run_task(endpoint->call(server.get_options().listen_address, proto::GetClusterRecordRequest())));
   EXPECT_OK(cluster.run_task(cluster.get_admin().revoke_gateway("named")));
 }
 

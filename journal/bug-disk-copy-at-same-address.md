@@ -20,7 +20,7 @@
 ## What no protocol can prevent
 
 The original and the members that have heard nothing of the copy may be a majority. A shard has the replicas A, B and C, and a
-block with the value 1. Two hosts look alike to a process.
+block with the value 1. Two hosts and their devices look alike to a process, as after a snapshot of a virtual machine.
 
 | History | Events |
 |---|---|
@@ -33,5 +33,11 @@ the write is acknowledged. At the read, A and C cannot tell 3 from 2, where guar
 in 3 too.
 
 The same holds for a voter, or a server without `/dev/shm`, with a `server confirm` in 1 and 3: that command must end the wait
-in 1. Only a difference between the hosts helps, which fedpool takes from the address, the host name and `/etc/machine-id`.
-`tests/reproductions/disk_copy_behind_partition.py` runs history 3, and is expected to fail.
+in 1.
+
+## Open
+
+An independent review noted that the proof does not cover hosts that differ only in their hardware. fedpool compares the address, the
+host name and `/etc/machine-id`, but not the identity of the device. That comparison was not built: a disk that is copied to a new
+device during a reboot would then wait as at a new address. `tests/reproductions/disk_copy_behind_partition.py` runs history 3
+with a second file as the copy, and is expected to fail.

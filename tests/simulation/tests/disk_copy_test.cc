@@ -1,6 +1,11 @@
 // Disks that move to another device path or host, and copies that remain behind.
 
+#include <gtest/gtest-spi.h>
+
+#include <list>
+
 #include "base/disk_evidence.h"
+#include "replication/replication.pb.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -73,6 +78,15 @@ class DiskCopyTest : public testing::Test {
     start_server(server);
   }
 
+  // Starts a new server with the name and rack of `absent`.
+  void start_namesake(SimulatedServer& absent, SimulatedServer& contact) {
+    server::ServerOptions options = absent.get_options();
+    options.listen_address = fmt::format("namesake-{}:7000", namesakes_.size());
+    options.host_id = ~options.host_id;
+    options.join_addresses = {contact.get_options().listen_address};
+    start_server(namesakes_.emplace_back(cluster_.get_simulation(), options, ServerHardware()));
+  }
+
   void start_servers_except(const SimulatedServer& absent) {
     for (SimulatedServer& server : cluster_.get_servers()) {
       if (&server != &absent && !server.is_serving()) start_server(server);
@@ -103,6 +117,7 @@ class DiskCopyTest : public testing::Test {
   std::vector<SimulatedServer*> replicas_;
   SimulatedServer* standby_ = nullptr;
   std::optional<SimulatedServer> clone_;
+  std::list<SimulatedServer> namesakes_;
   std::optional<DiskImage> other_host_image_;
   std::map<uint64_t, HostMemoryPtr> other_host_memory_;
 };
@@ -207,12 +222,40 @@ TEST_F(TwoCopies, RebootedReplicaResumesWithoutAnyRequest) {
   EXPECT_EQ(read_value(), 1);
 }
 
+class DamagedLastCommit : public TwoCopies {
+ public:
+  void TestBody() override {
+    SetUp();
+    standby_->crash();
+    ASSERT_OK(write_value(2));
+    for (SimulatedServer* replica : replicas_) replica->crash(CrashKind::kPowerLoss);
+    cluster_.get_gateways()[0].get_process().pause();
+    start_server(*standby_);
+    const DiskImage image = replicas_[0]->get_device().get_image();
+    Block block(kBlockBytes);
+    for (const uint64_t index : image.list_nonzero_blocks()) {
+      image.read_bytes(index * kBlockBytes, block);
+      if (block == make_block(2)) replicas_[0]->get_device().corrupt_bytes(index * kBlockBytes, 1);
+    }
+    start_server(*replicas_[0]);
+    ASSERT_EQ(read_value(1), std::nullopt);
+    replicas_[0]->get_instance()->confirm_disk().IgnoreError();
+    EXPECT_NE(read_value(1), 1) << "an acknowledged write is rolled back";
+  }
+};
+
+// See journal/bug-damaged-last-commit-rolls-back.md.
+TEST(KnownIssue, ConfirmationAcceptsADamagedLastCommit) {
+  EXPECT_NONFATAL_FAILURE(DamagedLastCommit().TestBody(), "rolled back");
+}
+
 // Without a manager, a copy of the first replica's disk has resumed at its address, and has stored the value 2 together
 // with the second replica. The parameter is whether the operator has confirmed the copy.
 class ResumedCopy : public TwoCopies, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     TwoCopies::SetUp();
+    config_ = cluster_.get_pool_layout(pool_id_).shards(0);
     stop_voters_outside_the_shard(3);
     switch_host(*replicas_[0]);
     if (GetParam()) ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
@@ -220,6 +263,21 @@ class ResumedCopy : public TwoCopies, public testing::WithParamInterface<bool> {
     write_to_replicas_only(2);
     replicas_[1]->crash();
   }
+
+  // As another gateway that knows of no resumption. One of version 0.4.0 omits the field.
+  Result<proto::FenceRequest::Response> send_fence(const proto::ShardMember& member, uint64_t epoch,
+                                                   bool has_resumptions) {
+    proto::FenceRequest request;
+    request.set_grant_id(member.grant_id());
+    *request.mutable_config() = config_;
+    request.set_volume_id(1);
+    request.set_epoch(epoch);
+    request.set_owner_id(1);
+    if (has_resumptions) request.mutable_resumptions();
+    return cluster_.run_task(cluster_.get_admin_endpoint().call(member.server().address(), request));
+  }
+
+  proto::ShardConfig config_;
 };
 
 INSTANTIATE_TEST_SUITE_P(Confirmation, ResumedCopy, testing::Bool());
@@ -237,6 +295,25 @@ TEST_P(ResumedCopy, SupersedesTheOriginalWithinAnEpoch) {
   cluster_.advance_time(5s);
   cluster_.get_gateways()[0].get_process().resume();
   EXPECT_EQ(read_value(), std::nullopt);
+}
+
+TEST_P(ResumedCopy, SupersedesTheOriginalAfterAnotherOwnersFenceOfTheSameEpoch) {
+  const uint64_t epoch = send_fence(config_.replicas(0), 0, true).value().epoch();
+  switch_host(*replicas_[0]);
+  ASSERT_TRUE(send_fence(config_.replicas(0), epoch, true).value().is_granted());
+  ASSERT_OK(send_fence(config_.standbys(0), 0, true));
+  cluster_.advance_time(5s);
+  cluster_.get_gateways()[0].get_process().resume();
+  EXPECT_EQ(read_value(), std::nullopt);
+}
+
+TEST_P(ResumedCopy, SupersedesTheOriginalForAGatewayThatRelaysNoRecord) {
+  const uint64_t epoch = send_fence(config_.replicas(0), 0, true).value().epoch() + 1;
+  switch_host(*replicas_[0]);
+  for (int attempt_count = 0; attempt_count < 3; ++attempt_count) {
+    EXPECT_THAT(send_fence(config_.replicas(0), epoch, false), has_error(absl::StatusCode::kUnavailable));
+    cluster_.advance_time(1s);
+  }
 }
 
 TEST_P(ResumedCopy, SupersedesTheOriginalThatAManagerReadmits) {
@@ -281,6 +358,14 @@ TEST_F(ThreeCopies, CloneWaitsWhileItsOriginalMayBeInAMajority) {
   cluster_.get_network().heal_all();
   ASSERT_TRUE(wait_for_convergence());
   EXPECT_OK(write_value(3));
+}
+
+TEST_F(ThreeCopies, NamesakeOfAnAbsentReplicaAdmitsNoClone) {
+  start_clone_behind_partition();
+  start_namesake(*replicas_[1], *replicas_[2]);
+  cluster_.advance_time(30s);
+  EXPECT_FALSE(write_value(2).ok());
+  EXPECT_EQ(read_value(1), 1);
 }
 
 TEST_F(ThreeCopies, DetectsACloneThatIsAdmittedAtOnce) {
@@ -383,6 +468,41 @@ TEST_F(ThreeServers, NamesakeAtANewAddressReplacesAVoterOnlyAfterItsRemoval) {
   EXPECT_EQ(read_value(), 1);
 }
 
+TEST_F(ThreeServers, NamesakeThatTakesTheAddressOnAnotherHostReplacesAVoterOnlyAfterItsRemoval) {
+  SimulatedServer& replaced = cluster_.get_servers().back();
+  for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
+  replaced.get_device().restore_image({});
+  ++replaced.get_options().host_id;
+  for (SimulatedServer& server : cluster_.get_servers()) server.start();
+  EXPECT_FALSE(has_manager_after(40s));
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_server(replaced.get_name())));
+  EXPECT_TRUE(has_manager_after(40s));
+}
+
+TEST_F(ThreeServers, NamesakeOfAnAbsentVoterAdmitsNoConfirmedClone) {
+  replicas_[2]->crash();
+  replicas_[0]->crash();
+  cluster_.advance_time(10s);
+  ASSERT_OK(start_clone(*replicas_[0]).get_instance()->confirm_disk());
+  start_namesake(*replicas_[2], *replicas_[1]);
+  EXPECT_FALSE(has_manager_after(1min));
+}
+
+TEST_F(ThreeServers, NamesakesDoNotAnswerTheSearchOfAnOldDisk) {
+  const consensus::GroupId group_id = cluster_.get_directory_group_id();
+  const auto& images = cluster_.get_log_monitor().get_sole_voter_images();
+  const auto first = std::ranges::find(images, group_id, &LogMonitor::SoleVoterImage::group_id);
+  SimulatedServer& founder = *first->server;
+  for (SimulatedServer* server : replicas_) server->crash(CrashKind::kPowerLoss);
+  founder.get_device().restore_image(first->image);
+  start_server(founder);
+  for (SimulatedServer* server : replicas_) {
+    if (server != &founder) start_namesake(*server, founder);
+  }
+  cluster_.advance_time(1min);
+  EXPECT_FALSE(founder.find_group(group_id)->is_leader());
+}
+
 TEST_F(ThreeServers, ConfirmedVotersAtNewAddressesDoNotWaitForAReplacedDisk) {
   for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
   cluster_.get_servers().back().get_device().restore_image({});
@@ -394,6 +514,15 @@ TEST_F(ThreeServers, ConfirmedVotersAtNewAddressesDoNotWaitForAReplacedDisk) {
   ASSERT_FALSE(has_manager_after(40s));
   for (const size_t index : {0, 1}) ASSERT_OK(cluster_.get_servers()[index].get_instance()->confirm_disk());
   EXPECT_TRUE(has_manager_after(40s));
+  EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(ThreeServers, ConfirmedReplicaServesWithoutALinkToAPeer) {
+  replicas_[2]->crash();
+  cluster_.get_network().partition({&replicas_[0]->get_process()}, {&replicas_[1]->get_process()});
+  reboot_server(*replicas_[0]);
+  ASSERT_TRUE(cluster_.wait_until([&] { return replicas_[0]->is_serving(); }, 5s));
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
   EXPECT_EQ(read_value(), 1);
 }
 

@@ -128,7 +128,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A manager of version 0.3.0 deletes an attached volume](bug-old-manager-deletes-attached-volume.md)
 - [A manager of version 0.3.0 released the last intact copy of a block](bug-old-manager-discards-last-intact-copy.md)
 - [A backup of a confirmed voter forked its group](bug-old-voter-forks-group.md)
-- [A pool with one copy misses the IOPS that it was granted (open)](bug-one-copy-pool-misses-iops.md)
+- [A pool with one copy missed the IOPS that it was granted](bug-one-copy-pool-misses-iops.md)
 - [An outdated directory entry made a rebuild report a loss](bug-outdated-directory-reports-loss.md)
 - [The overcommit check excused a restart with less index memory](bug-overcommit-check-exemptions.md)
 - [An overlapping start hid an old disk](bug-overlapping-start-hides-old-disk.md)

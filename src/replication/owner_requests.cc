@@ -124,16 +124,18 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   write.is_reversible = true;
   bool may_be_stored = false;
   // The epoch is checked again under the permit, so that a fence waits only for the device and not for the queue.
-  const auto write_piece = [&](BlockRange piece) -> Task<Status> {
+  const auto write_piece = [&](BlockRange piece, shaper::Permit permit) -> Task<Status> {
     if (check_epoch(member, header) != ReplyStatus::kOk) co_return absl::CancelledError();
-    Status status = co_await member.write_blocks(slice_write(write, piece));
+    store::BlockWrite slice = slice_write(write, piece);
+    slice.handle_durable = [&] { permit.reset(); };
+    Status status = co_await member.write_blocks(std::move(slice));
     // A write on a failing device may be found complete after the restart.
     may_be_stored |= !absl::IsResourceExhausted(status);
     co_return status;
   };
   ShapedStore& store = member.get_shaped_store();
   const Status status =
-      co_await (write.data.empty() ? store.run_with_permit(get_io_class(header), true, 0, write_piece(write.blocks))
+      co_await (write.data.empty() ? store.run_with_permit(get_io_class(header), true, 0, write_piece(write.blocks, {}))
                                    : store.run_pieces(get_io_class(header), true, write.blocks, write_piece));
   if (!status.ok() && may_be_stored) co_return ReplyStatus::kFailed;
   co_return absl::IsCancelled(status) ? check_epoch(member, header) : to_reply_status(status);

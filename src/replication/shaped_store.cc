@@ -50,27 +50,27 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
     if (auto cached = cache_.find_blocks(object_id, blocks, whole.extents)) co_return *std::move(cached);
   }
   whole.extents.clear();
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(io_class, false, blocks, [&](BlockRange piece) -> Task<Status> {
-    Task<Result<store::BlockData>> read =
-        filter ? store_.read_prior_blocks(object_id, piece, filter) : store_.read_blocks(object_id, piece);
-    Result<store::BlockData> part = co_await read;
-    if (!part.ok()) co_return part.status();
-    FEDPOOL_CO_RETURN_IF_ERROR(check_for_lost_blocks(object_id, piece, *part));
-    if (piece == blocks) {
-      whole = *std::move(part);
-    } else {
-      insert_piece(whole, blocks, *part, piece);
-    }
-    co_return absl::OkStatus();
-  }));
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await run_pieces(io_class, false, blocks, [&](BlockRange piece, shaper::Permit /*permit*/) -> Task<Status> {
+        Task<Result<store::BlockData>> read =
+            filter ? store_.read_prior_blocks(object_id, piece, filter) : store_.read_blocks(object_id, piece);
+        Result<store::BlockData> part = co_await read;
+        if (!part.ok()) co_return part.status();
+        FEDPOOL_CO_RETURN_IF_ERROR(check_for_lost_blocks(object_id, piece, *part));
+        if (piece == blocks) {
+          whole = *std::move(part);
+        } else {
+          insert_piece(whole, blocks, *part, piece);
+        }
+        co_return absl::OkStatus();
+      }));
   if (is_tenant_read && shaper_.is_device_busy()) cache_.record_read(object_id, blocks, whole);
   co_return whole;
 }
 
 Task<Status> ShapedStore::run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
                                           Task<Status> operation) {
-  const Result<shaper::Permit> permit =
-      co_await shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write, is_repair_urgent_});
+  const Result<shaper::Permit> permit = co_await acquire_permit(io_class, is_write, byte_count);
   if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
   co_return co_await operation;
 }

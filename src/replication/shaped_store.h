@@ -24,15 +24,18 @@ class ShapedStore {
   // As BlockStore::read_blocks, but each piece is read at its own instant. Fails with kUnavailable on a full queue.
   Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeView view, BlockRange blocks);
 
-  // Awaits `operation(piece)`, a Task<Status>, under a permit for each piece of `blocks`. Returns the first failure.
+  // Awaits `operation(piece, permit)`, a Task<Status>, for each piece of `blocks`. Returns the first failure.
   template <typename Operation>
   Task<Status> run_pieces(shaper::IoClass io_class, bool is_write, BlockRange blocks, Operation operation) {
     const uint64_t piece_blocks = get_max_piece_blocks(io_class);
     return run_until_failure(scheduler_, divide_rounding_up(blocks.size(), piece_blocks), kMaxConcurrentPieces,
-                             [=, this](size_t index) {
+                             [=, this](size_t index) -> Task<Status> {
                                const uint64_t begin = blocks.begin + index * piece_blocks;
                                const BlockRange piece = blocks.intersect({begin, begin + piece_blocks});
-                               return run_with_permit(io_class, is_write, piece.size() * kBlockBytes, operation(piece));
+                               Result<shaper::Permit> permit =
+                                   co_await acquire_permit(io_class, is_write, piece.size() * kBlockBytes);
+                               if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
+                               co_return co_await operation(piece, *std::move(permit));
                              });
   }
 
@@ -41,6 +44,10 @@ class ShapedStore {
 
  private:
   static constexpr size_t kMaxConcurrentPieces = 16;
+
+  Task<Result<shaper::Permit>> acquire_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count) {
+    return shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write, is_repair_urgent_});
+  }
 
   Scheduler& scheduler_;
   store::BlockStore& store_;

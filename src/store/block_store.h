@@ -38,11 +38,13 @@ struct BlockWrite {
   BlockChecksums checksums;  // Of `data`; the caller has verified them.
   Version watermark;         // See BlockStore::get_watermark.
   bool is_repair = false;    // Also replace blocks of an equal version.
-  // Also wait until damage to the device can no longer pass for a torn write. This costs a second device write.
+  // Also wait until damage to the device can no longer pass for a torn write, which takes a further commit.
   bool is_only_copy = false;
   // Until `version` is released, the store retains the lower versions of the blocks, also those that it receives later.
   // A write of the same version without this flag makes its blocks irreversible. Excludes `is_repair`.
   bool is_reversible = false;
+  // Called, unless it is null, when only the wait of `is_only_copy` remains.
+  std::function<void()> handle_durable;
 };
 
 // Returns the versions that a write with `watermark` releases: those of its epoch, up to it.

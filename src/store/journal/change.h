@@ -13,7 +13,8 @@ struct Change {
   struct Completion {
     Condition finished;
     Status status;
-    bool needs_confirmation = false;  // See BlockWrite::is_only_copy.
+    bool needs_confirmation = false;        // See BlockWrite::is_only_copy.
+    bool is_awaiting_confirmation = false;  // `finished` is also notified when this is set.
   };
 
   JournalRecord record;

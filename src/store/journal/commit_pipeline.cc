@@ -24,6 +24,7 @@ constexpr size_t kBulkExtentDivisor = 4;
 constexpr size_t kExtentsPerClearedLeaf = 3;
 // This long after the last tail, another one confirms the commits, so that later damage is not taken for a torn write.
 constexpr Duration kConfirmationDelay = 250ms;
+constexpr Duration kMaxEmptyCommitDelay = 10ms;
 
 }  // namespace
 
@@ -67,15 +68,21 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
   if (!state.index.get_garbage().empty()) commit_timer_.post();
 }
 
-Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data, bool needs_confirmation) {
+Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data, bool needs_confirmation,
+                                           std::function<void()> handle_durable) {
   const auto completion = std::make_shared<Change::Completion>(Condition(scheduler_), Status(), needs_confirmation);
   const bool is_maintenance = std::holds_alternative<FlushRecord>(record) ||
                               std::holds_alternative<ReclaimRecord>(record) ||
                               std::holds_alternative<PageMoveRecord>(record);
+  has_overlapping_change_ |= !applied_changes_.empty();
   Change change{std::move(record), std::move(data), completion};
   is_maintenance ? maintenance_changes_.push_back(std::move(change)) : waiting_changes_.push_change(std::move(change));
   commit_timer_.post();
   co_await completion->finished.wait();
+  if (completion->is_awaiting_confirmation) {
+    if (handle_durable) handle_durable();
+    co_await completion->finished.wait();
+  }
   co_return std::move(completion->status);
 }
 
@@ -102,8 +109,6 @@ void CommitPipeline::advance_commits() {
   finish_confirmed_changes();
   if (!failure_.ok()) return fail_changes();
   reclaimer_.free_reusable_blocks();
-  // A commit has then just completed, so this stays within kMaxCommitsInFlight.
-  if (awaited_number_ > slot_confirming_number_) write_commit(commits_.emplace_back());
   while (can_start_commit()) {
     Commit& commit = commits_.emplace_back();
     commit.changes.reserve(std::min(waiting_changes_.size(), kMaxCommitBlocks));
@@ -117,6 +122,14 @@ void CommitPipeline::advance_commits() {
       break;
     }
     write_commit(commit);
+  }
+  // No commit with a tail has started since the awaited one completed, but packed ones may have.
+  if (awaited_number_ > confirming_number_ && commits_.size() < kMaxCommitsInFlight) {
+    if (scheduler_.get_time() < empty_commit_time_) {
+      empty_commit_timer_.start_at(empty_commit_time_);
+    } else {
+      write_commit(commits_.emplace_back());
+    }
   }
   if (get_cache().get_relocation_count() >= kMaxCommitChanges) maybe_write_confirmation();
   write_back_.start_write_backs();
@@ -317,7 +330,8 @@ void CommitPipeline::write_commit(Commit& commit) {
   add_relocations(commit);
   add_releases(commit);
   commit.layout = encoder_.encode_commit(commit.changes, options, writes_);
-  if (commit.layout.uses_tail_slot()) slot_confirming_number_ = *commit.layout.confirmed_number;
+  commit.start_time = scheduler_.get_time();
+  confirming_number_ = commit.layout.confirmed_number.value_or(confirming_number_);
   resolver_.attach_changes(commit.changes);
   commit.layout.needs_confirmation |= !commit.page_writes.empty();
   std::ranges::move(commit.page_writes, std::back_inserter(writes_));
@@ -349,35 +363,54 @@ void CommitPipeline::complete_commit(Commit& commit) {
   const uint64_t number = layout.mark.number;
   journal_.set_durable_commit(layout.mark);
   if (position_mirror_ != nullptr) *position_mirror_ = layout.mark.end_position;
-  reclaimer_.complete_commit(number,
-                             FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : layout.confirmed_number);
+  if (layout.confirmed_number) complete_tail(layout);
+  reclaimer_.complete_commit(number, FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : reusable_number_);
   if (layout.needs_confirmation) {
     reclaimer_.request_confirmation();
     last_tearable_number_ = number;
   }
-  if (layout.uses_tail_slot()) slot_confirmed_number_ = *layout.confirmed_number;
+  // The next commit is then likely to start soon, and confirms this one at no cost.
+  if (awaited_number_ <= confirming_number_ && std::exchange(has_overlapping_change_, false)) {
+    const TimePoint now = scheduler_.get_time();
+    empty_commit_time_ = now + std::min(kMaxEmptyCommitDelay, now - commit.start_time);
+  }
   for (Change& change : commit.changes) {
     if (failure_.ok()) apply_change(change, number);
     if (!change.completion) continue;
     applied_changes_.push_back(
         {change.completion->needs_confirmation ? last_tearable_number_ : 0, std::move(change.completion)});
     awaited_number_ = std::max(awaited_number_, applied_changes_.back().commit_number);
+    if (applied_changes_.back().commit_number > confirmed_number_) {
+      applied_changes_.back().completion->is_awaiting_confirmation = true;
+      applied_changes_.back().completion->finished.notify_all();
+    }
   }
   resolver_.remove_pending(commit.changes.size());
   if (defragmenter_ && commit.growth.data_blocks > commit.relocated_block_count) {
     defragmenter_->handle_write(commit.growth.data_blocks - commit.relocated_block_count);
   }
-  // A packed block extends the previous tail and does not supersede it.
-  if (!layout.confirmed_number) return;
-  if (durable_inline_tail_ != kNoAddress) allocator_.free_tail(durable_inline_tail_);
-  durable_inline_tail_ = layout.inline_tail;
+}
+
+// A packed block extends the previous tail and does not supersede it, so it causes no call.
+void CommitPipeline::complete_tail(const CommitLayout& layout) {
+  const auto free_previous_tail = [&] {
+    if (previous_inline_tail_ != kNoAddress) allocator_.free_tail(std::exchange(previous_inline_tail_, kNoAddress));
+  };
+  const bool keeps_previous_tail = !layout.uses_tail_slot() && awaited_number_ > slot_confirmed_number_;
+  free_previous_tail();
+  previous_inline_tail_ = std::exchange(durable_inline_tail_, layout.inline_tail);
+  if (!keeps_previous_tail) free_previous_tail();
+  reusable_number_ = keeps_previous_tail ? confirmed_number_ : *layout.confirmed_number;
+  confirmed_number_ = *layout.confirmed_number;
+  if (layout.uses_tail_slot()) slot_confirmed_number_ = confirmed_number_;
   confirmation_deadline_ = scheduler_.get_time() + kConfirmationDelay;
 }
 
 void CommitPipeline::finish_confirmed_changes() {
   for (; !applied_changes_.empty(); applied_changes_.pop_front()) {
     const auto& [commit_number, completion] = applied_changes_.front();
-    if (failure_.ok() && commit_number > slot_confirmed_number_) return;
+    if (failure_.ok() && commit_number > confirmed_number_) return;
+    completion->is_awaiting_confirmation = false;
     completion->status = failure_;
     completion->finished.notify_all();
   }

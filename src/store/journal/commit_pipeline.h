@@ -26,7 +26,8 @@ class CommitPipeline {
 
   // `data` belongs to a WriteRecord, whose runs are still empty. Cancellation does not withdraw the change.
   // With `needs_confirmation`, returns only once no damage to one block can make a recovery drop the change as torn.
-  Task<Status> submit_change(JournalRecord record, Buffer data = {}, bool needs_confirmation = false);
+  Task<Status> submit_change(JournalRecord record, Buffer data = {}, bool needs_confirmation = false,
+                             std::function<void()> handle_durable = {});
   // Adds `record` to a later commit, at the latest to the next confirmation.
   void defer_release(const ReleaseRecord& record);
   void set_aborted_version_finder(AbortedVersionFinder finder) { find_aborted_version_ = std::move(finder); }
@@ -45,9 +46,10 @@ class CommitPipeline {
     std::vector<DeviceWrite> page_writes;
     CommitLayout layout;
     size_t pending_write_count = 0;
+    TimePoint start_time;
   };
   struct AppliedChange {
-    uint64_t commit_number;  // A tail slot must confirm this commit.
+    uint64_t commit_number;  // A later tail must confirm this commit.
     std::shared_ptr<Change::Completion> completion;
   };
 
@@ -80,6 +82,7 @@ class CommitPipeline {
   void maybe_write_confirmation();
   Task<> run_write(Commit& commit, DeviceWrite write);
   void complete_commit(Commit& commit);
+  void complete_tail(const CommitLayout& layout);
   void finish_confirmed_changes();
   void apply_change(Change& change, uint64_t commit_number);
   void handle_background_result(const Status& status);
@@ -108,10 +111,16 @@ class CommitPipeline {
   std::deque<AppliedChange> applied_changes_;  // They finish in order.
   uint64_t awaited_number_ = 0;                // Their highest commit_number.
   uint64_t last_tearable_number_ = 0;          // The latest completed commit with CommitLayout::needs_confirmation.
-  // The latest commits that a started and a completed write of a tail slot confirm. An inline tail has only one copy.
-  uint64_t slot_confirming_number_ = 0;
-  uint64_t slot_confirmed_number_ = 0;
+  // The latest commits that a started and a completed tail confirm.
+  uint64_t confirming_number_ = 0;
+  uint64_t confirmed_number_ = 0;
+  uint64_t slot_confirmed_number_ = 0;  // The same for a completed tail slot.
+  // An inline tail has only one copy. While a change relies on it, the previous tail and what that needs stay intact.
+  uint64_t reusable_number_ = 0;
+  BlockAddress previous_inline_tail_ = kNoAddress;
   BlockAddress durable_inline_tail_ = kNoAddress;
+  bool has_overlapping_change_ = false;  // One has arrived while another awaited its confirmation.
+  TimePoint empty_commit_time_;          // Until then, awaited_number_ waits for a commit of further changes.
   Status failure_;
   uint64_t* position_mirror_ = nullptr;
 
@@ -119,6 +128,7 @@ class CommitPipeline {
   std::vector<DeviceWrite> writes_;
   std::vector<BlockRun> freed_runs_;
 
+  Timer empty_commit_timer_{scheduler_, [this] { advance_commits(); }};
   Timer confirmation_timer_;
   Timer failure_timer_;
   Checkpointer checkpointer_;

@@ -1,3 +1,4 @@
+#include "store/format/journal_page.h"
 #include "store/journal/journal_writer.h"
 #include "unit/store/store_harness.h"
 
@@ -158,6 +159,68 @@ TEST_F(StoreCorruptionTest, DamageRightAfterAnAcknowledgmentRollsBackNoOnlyCopyA
       device.restore_image(image);
     }
     ASSERT_OK(open());
+  }
+}
+
+TEST_F(StoreCorruptionTest, OnlyCopiesUnderLoadNeedNoEmptyCommitAndSurviveDamage) {
+  constexpr uint64_t kWriterCount = 6;
+  device.get_options().min_latency = device.get_options().max_latency = 1ms;
+  for (uint64_t round = 1; round <= 8; ++round) {
+    const bool uses_write_back = round > 4;
+    ASSERT_OK(open({.uses_write_back = uses_write_back}));
+    std::array<Version, kWriterCount> acknowledged{};
+    TaskScope writers;
+    uint64_t pair_count = 0;
+    const uint64_t writer_count = round % 2 == 0 ? 2 : kWriterCount;
+    // Each pair of writes starts shortly after the commit of the previous pair has completed.
+    Condition durable(process);
+    const auto write_blocks = [&](uint64_t index, Version version) -> Task<> {
+      BlockWrite block_write = make_write({2 * index, 2 * index + 2}, version);
+      block_write.is_only_copy = true;
+      block_write.handle_durable = [&] { durable.notify_all(); };
+      if ((co_await store->write_blocks(block_write)).ok()) acknowledged.at(index) = version;
+    };
+    const auto write_pairs = [&]() -> Task<> {
+      for (;; co_await sleep_for(process, 100us)) {
+        const Version version{round, ++pair_count};
+        for (const uint64_t offset : {0, 1})
+          writers.spawn(write_blocks((2 * pair_count + offset) % writer_count, version));
+        co_await durable.wait();
+      }
+    };
+    device.get_counters() = {};
+    writers.spawn(write_pairs());
+    ASSERT_TRUE(simulation.wait_until([&] { return pair_count >= 40 + round; }, 1s));
+    simulation.advance_time(500us);
+    if (!uses_write_back) EXPECT_LT(device.get_counters().write_count, pair_count * 3 / 2);
+    // The commit in flight is torn: it stores its data, but not its tail.
+    simulation::DiskImage image = device.get_image();
+    const std::array expected = acknowledged;
+    ASSERT_TRUE(simulation.wait_until([&] { return acknowledged != expected; }, 1s));
+    crash();
+    writers.cancel_all();
+    for (const uint64_t address : device.get_image().list_nonzero_blocks()) {
+      Buffer block = Buffer::allocate(kBlockBytes);
+      device.get_image().read_bytes(to_byte_count(address), {block.data(), block.size()});
+      if (!decode_page(block)) image.write_bytes(to_byte_count(address), block);
+    }
+    device.restore_image(image);
+    for (const uint64_t address : image.list_nonzero_blocks()) {
+      SCOPED_TRACE(testing::Message() << "round=" << round << " address=" << address);
+      device.corrupt_bytes(to_byte_count(address), kBlockBytes);
+      if (const Status status = open(); status.ok()) {
+        for (const Extent& extent : list_extents()) {
+          for (uint64_t block = extent.blocks.begin; block < extent.blocks.end; ++block) {
+            ASSERT_GE(extent.version, expected.at(block / 2));
+          }
+        }
+        ASSERT_EQ(store->get_used_bytes(), 2 * kWriterCount * kBlockBytes);
+      } else {
+        EXPECT_THAT(status, has_error(StatusCode::kDataLoss, "corrupt"));
+      }
+      crash();
+      device.restore_image(image);
+    }
   }
 }
 

@@ -96,6 +96,8 @@ class StorageServer final : public Server {
     co_await agent_->announce_stop();
   }
 
+  Task<> wait_for_repairs() override { return agent_->wait_for_repairs(); }
+
   Status confirm_disk() override {
     FEDPOOL_RETURN_IF_ERROR(witness_.confirm_disk());
     group_host_->handle_evidence_change();
@@ -205,7 +207,8 @@ class StorageServer final : public Server {
   }
 
   rpc::ResponseTask<proto::AnnounceStopRequest> handle_request(proto::AnnounceStopRequest request) {
-    context_->stop_announcements.add_server(ServerId{request.server_id()}, runtime_.get_time());
+    context_->stop_announcements.add_server(ServerId{request.server_id()}, Incarnation{request.incarnation()},
+                                            runtime_.get_time());
     co_return proto::AnnounceStopRequest::Response();
   }
 

@@ -37,6 +37,11 @@ bool has_same_state(const MemberView& view, const proto::MemberReport& report) {
          confirmation_id == get_confirmation_id(report.disk_evidence());
 }
 
+bool has_announced_stop(const ManagerContext& context, const health::PeerState& peer) {
+  return context.server.stop_announcements.contains_server(get_server_id(peer.server), peer.incarnation,
+                                                           context.get_time());
+}
+
 }  // namespace
 
 MemberSession::MemberSession(ManagerContext& context, const proto::ServerRef& server)
@@ -45,7 +50,7 @@ MemberSession::MemberSession(ManagerContext& context, const proto::ServerRef& se
       watch_(context.server.monitor.watch_peer(server, [this] { handle_peer_change(); })),
       has_work_(context.server.runtime) {
   view_.peer = watch_->get_state();
-  view_.is_stopping = context.server.stop_announcements.contains_server(get_server_id(server), context.get_time());
+  view_.is_stopping = has_announced_stop(context, view_.peer);
   calls_.spawn(run_calls());
 }
 
@@ -138,6 +143,7 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   view_.is_stopping = report.is_stopping();
   view_.is_slow = report.is_slow();
   if (report.has_free_metadata_bytes()) view_.free_metadata_bytes = report.free_metadata_bytes();
+  view_.unsold_bytes = report.unsold_bytes();
   view_.lacks_granted_space = report.lacks_granted_space();
   view_.disk_evidence = report.has_disk_evidence() ? std::optional(report.disk_evidence()) : std::nullopt;
   apply_grant_reports(report);
@@ -171,6 +177,7 @@ void MemberSession::handle_peer_change() {
   const bool has_restarted = previous.incarnation != view_.peer.incarnation;
   if (!previous.is_responsive && view_.peer.is_responsive)
     count_outage(context_.get_time() - previous.silent_since - previous.unobserved_time);
+  view_.is_stopping |= has_announced_stop(context_, view_.peer);
   if (has_restarted) {
     delivery_ = {};
     view_.rejections.clear();

@@ -8,5 +8,5 @@
   version divides a comparison.
 - **Rejected:** asking the store for the next boundary in a separate call. A release in between would extend a hole over data.
 - **Cost:** none.
-- **Tests:** `AbortedWrite.TrimOfASparseTebibyteDoesNotDelayARepair`,
+- **Tests:** `SparseTrim.DelaysNoRepairOnceItIsAborted`,
   `UndoLogTest.FirstPriorExtentSpansTheHolesAndTombstonesBelowALongTrim`, `tests/reproductions/aborted_trim_blocks_repair.py`.

@@ -49,6 +49,7 @@ VolumeSync::VolumeSync(Member& member, const SyncSources& sources, VolumeId volu
 }
 
 Task<Status> VolumeSync::sync_range(BlockRange blocks) {
+  if (commit_state_.is_committed(view_.first_skipped)) co_return absl::OkStatus();
   if (blocks.size() <= kRegionBlocks) {
     Result<MergedExtents> missing = co_await resolve_missing_extents(blocks, sources_.members);
     if (!missing.ok()) co_return missing.status();
@@ -87,17 +88,14 @@ Task<Status> VolumeSync::sync_prior_versions() {
 // A source on which `write` is irreversible still reports it. Its copy then makes it irreversible on the replica.
 Task<Status> VolumeSync::sync_below_write(VersionedRange write) {
   VolumeSync prior(member_, sources_, volume_id_, write.version);
-  for (BlockRange rest = write.blocks; !rest.empty() && !commit_state_.is_committed(write.version);
-       rest.begin += kRegionBlocks) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await prior.sync_range(rest.intersect({0, rest.begin + kRegionBlocks})));
-  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await prior.sync_range(write.blocks));
   postponed_status_.Update(prior.postponed_status_);
   co_return absl::OkStatus();
 }
 
 // Equal digests then do not suffice, because the equal versions may be void.
 bool VolumeSync::may_release_previous_contents() const {
-  return sources_.is_replica_leaving() && !commit_state_.get_seals().empty();
+  return sources_.is_replica_leaving() && !commit_state_.get_seals().empty() && view_.first_skipped == kMaxVersion;
 }
 
 // Returns false if the range must be divided. A standby lists just the writes that a replica missed, and once these
@@ -162,7 +160,8 @@ Task<Result<MergedExtents>> VolumeSync::select_newer_extents(BlockRange blocks, 
   for (const MergedExtent& listed : merge_highest_versions(blocks, reports)) {
     if (listed.version == Version{}) continue;
     co_await member_.get_context().sync_steps.admit_work(kLookupCpuTime);
-    const Result<ExtentList> local_extents = co_await member_.read_extents(volume_id_, listed.blocks);
+    const Result<ExtentList> local_extents =
+        co_await member_.read_extents(volume_id_, listed.blocks, {}, view_.first_skipped);
     if (!local_extents.ok()) co_return local_extents.status();
     reports.add_report(sources_.own_index, *local_extents);
     std::ranges::copy_if(merge_highest_versions(listed.blocks, reports), std::back_inserter(newer),

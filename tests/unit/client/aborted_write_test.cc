@@ -194,30 +194,55 @@ TEST_F(AbortedWrite, LongTrimLeavesEveryBlock) {
   for (uint64_t block = kBlock; block <= kBlockCount; block += 93) ASSERT_EQ(read_block(reader, block), 2);
 }
 
-TEST_F(AbortedWrite, TrimOfASparseTebibyteDoesNotDelayARepair) {
-  constexpr uint64_t kBlockCount = 1024 * kGiB / kBlockBytes;
-  create_shard(3, 1);
-  Gateway& writer = add_gateway();
-  commit_value(writer, 1);
-  writer.process.pause();
-  const uint64_t epoch = servers[0].instance->store->get_watermark({servers[0].grant_id, volume_id}).epoch;
-  const auto store_trim = [&](size_t index, BlockRange blocks, Version version) {
-    store::BlockWrite trim{{servers[index].grant_id, volume_id}, blocks, version};
-    trim.is_reversible = version.epoch == epoch;
-    ASSERT_OK(simulation.run_task(servers[index].instance->store->write_blocks(trim)));
-  };
-  for (const size_t index : {0, 1, 2}) store_trim(index, {kBlockCount / 2, kBlockCount}, {epoch - 1, 1});
-  store_trim(0, {kBlock, kBlockCount}, {epoch, 100});
+class SparseTrim : public AbortedWrite {
+ protected:
+  // Leaves an unacknowledged trim of 1 TiB on server 0, above the value 1, a hole and an earlier trim.
+  void SetUp() override {
+    constexpr uint64_t kBlockCount = 1024 * kGiB / kBlockBytes;
+    create_shard(3, 1);
+    Gateway& writer = add_gateway();
+    commit_value(writer, 1);
+    writer.process.pause();
+    const uint64_t epoch = servers[0].instance->store->get_watermark({servers[0].grant_id, volume_id}).epoch;
+    const auto store_trim = [&](size_t index, BlockRange blocks, Version version) {
+      store::BlockWrite trim{{servers[index].grant_id, volume_id}, blocks, version};
+      trim.is_reversible = version.epoch == epoch;
+      ASSERT_OK(simulation.run_task(servers[index].instance->store->write_blocks(trim)));
+    };
+    for (const size_t index : {0, 1, 2}) store_trim(index, {kBlockCount / 2, kBlockCount}, {epoch - 1, 1});
+    store_trim(0, {kBlock, kBlockCount}, {epoch, 100});
+  }
+
+  void expect_prompt_synchronization() {
+    commit_config(replication::begin_move(config, make_members({0, 1, 4})));
+    for (const size_t index : {0, 1, 4}) {
+      ASSERT_TRUE(
+          simulation.wait_until([&] { return servers[index].get_status().synced_number == config.number(); }, 1s));
+    }
+  }
+};
+
+TEST_F(SparseTrim, DelaysNoRepairOnceItIsAborted) {
   abort_write(1);
   stop_server(2);
-  commit_config(replication::begin_move(config, make_members({0, 1, 4})));
-  for (const size_t index : {0, 1, 4}) {
-    ASSERT_TRUE(
-        simulation.wait_until([&] { return servers[index].get_status().synced_number == config.number(); }, 1s));
-  }
+  ASSERT_NO_FATAL_FAILURE(expect_prompt_synchronization());
   converge_shard();
   stop_server(1);
   EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
+}
+
+TEST_F(SparseTrim, DelaysNoRepairWhileItIsUnsettled) {
+  stop_server(2);
+  ASSERT_NO_FATAL_FAILURE(expect_prompt_synchronization());
+  store::Store& store = *servers[4].instance->store;
+  const store::WriteFilter filter = [](Version version, uint64_t) {
+    return version.sequence == 100 ? store::WriteVisibility::kAborted : store::WriteVisibility::kVisible;
+  };
+  for (const uint64_t block : {kBlock, 1000 * kGiB / kBlockBytes}) {
+    const Extent prior = *simulation.run_task(
+        store.read_first_prior_extent({servers[4].grant_id, volume_id}, {block, block + 1}, filter));
+    EXPECT_EQ(prior.version.sequence, 1);
+  }
 }
 
 TEST_F(AbortedWrite, HandoversUnderASealDoNotAccumulateRetainedVersions) {

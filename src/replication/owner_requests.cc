@@ -141,11 +141,16 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   co_return absl::IsCancelled(status) ? check_epoch(member, header) : to_reply_status(status);
 }
 
+Version get_first_skipped(const RequestHeader& header) {
+  return (header.probe_flags & RequestHeader::kPriorVersions) != 0 ? header.version : kMaxVersion;
+}
+
 Task<Result<store::BlockData>> serve_probe(Member& member, const RequestHeader& header) {
   if ((header.flags & RequestHeader::kQuorumMissed) != 0) member.mark_quorum_missed();
-  Task<Result<ExtentList>> lookup = (header.probe_flags & RequestHeader::kStoredVersions) != 0
-                                        ? member.read_stored_extents(header.volume_id, header.blocks)
-                                        : member.read_extents(header.volume_id, header.blocks);
+  Task<Result<ExtentList>> lookup =
+      (header.probe_flags & RequestHeader::kStoredVersions) != 0
+          ? member.read_stored_extents(header.volume_id, header.blocks)
+          : member.read_extents(header.volume_id, header.blocks, {}, get_first_skipped(header));
   Result<ExtentList> extents = co_await lookup;
   if (!extents.ok()) co_return extents.status();
   co_return store::BlockData{*std::move(extents)};
@@ -232,8 +237,9 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
       status = co_await serve_write(*member, request);
     } else {
       Task<Result<store::BlockData>> read =
-          header.type == FrameType::kProbe ? serve_probe(*member, header)
-                                           : member->read_blocks(get_io_class(header), header.volume_id, header.blocks);
+          header.type == FrameType::kProbe
+              ? serve_probe(*member, header)
+              : member->read_blocks(get_io_class(header), header.volume_id, header.blocks, get_first_skipped(header));
       Result<store::BlockData> data = co_await read;
       status = data.ok() ? check_epoch(*member, header) : to_reply_status(data.status());
       if (status == ReplyStatus::kOk) blocks = *std::move(data);

@@ -49,6 +49,7 @@ struct RequestHeader {
   // The values of `probe_flags`.
   static constexpr uint16_t kIdle = 1;  // No write follows soon, so the member should release the committed ones.
   static constexpr uint16_t kStoredVersions = 2;  // The reply includes the aborted writes.
+  static constexpr uint16_t kPriorVersions = 4;   // Also in a read: the reply skips the writes from `version` on.
 
   FrameType type{};
   uint8_t flags = 0;
@@ -57,7 +58,7 @@ struct RequestHeader {
   uint64_t request_id = 0;
   GrantId grant_id{};
   uint64_t owner_id = 0;
-  Version version;  // The sequence is 0 except in a write.
+  Version version;  // The sequence is 0 except in a write, and with kPriorVersions.
   Version watermark;
   BlockRange blocks;
 };

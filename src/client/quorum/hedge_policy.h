@@ -12,6 +12,7 @@ struct RequestOptions {
   // The pool is above its promised rate, within its burst or not, so its own requests may delay this one.
   bool is_above_rate = false;
   double io_units = 1;
+  uint64_t skipped_sequence = 0;  // Unless it is 0, a read asks for what that write of the epoch has replaced.
 };
 
 // Decides, for one pool, which replica serves a read and when a request is also sent to another member.

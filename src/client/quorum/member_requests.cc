@@ -20,6 +20,8 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
       is_timed_(!options.is_above_rate && type != replication::FrameType::kProbe &&
                 blocks.size() * kBlockBytes <= kIoUnitBytes) {
   header_.blocks = blocks;
+  header_.version.sequence = options.skipped_sequence;
+  if (options.skipped_sequence != 0) header_.probe_flags |= replication::RequestHeader::kPriorVersions;
   if (options.is_above_budget) header_.flags |= replication::RequestHeader::kAboveBudget;
   if (ownership.get_runtime().is_polling_requested()) header_.flags |= replication::RequestHeader::kPolled;
 }

@@ -32,6 +32,18 @@ bool can_send_again(const SentWrite& write, const Ownership& ownership) {
          (FEDPOOL_PLANTED_BUG("unconditional_renewal") && is_renewal);
 }
 
+// Appends the extents of `part` to `whole`, and replaces their data. `whole.data` is empty or covers `blocks`.
+void append_contents(BlockContents& whole, BlockRange blocks, const BlockContents& part) {
+  whole.extents.insert(whole.extents.end(), part.extents.begin(), part.extents.end());
+  if (whole.data.empty() && part.data.empty()) return;
+  Buffer data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
+  replication::copy_blocks(whole.data, data, 0);
+  replication::copy_blocks(
+      part.data.empty() ? Buffer::allocate_zeroed(part.get_blocks().size() * kBlockBytes) : part.data, data,
+      part.get_blocks().begin - blocks.begin);
+  whole.data = std::move(data);
+}
+
 }  // namespace
 
 Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumRead::Mode mode,
@@ -60,8 +72,45 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
       co_await ownership.get_readable_condition().wait();
     }
   }
+  const auto is_pending = [&](const Extent& extent) {
+    return find_pending_write(ownership, extent.version) != nullptr;
+  };
+  if (std::ranges::any_of(contents->extents, is_pending) && !FEDPOOL_PLANTED_BUG("read_uncommitted_write")) {
+    co_await skip_pending_writes(ownership, *contents, mode, options);
+  }
   if (ownership.has_ended()) co_return make_epoch_ended_error();
   co_return contents;
+}
+
+ShardSession::PendingWrite* ShardSession::find_pending_write(const Ownership& ownership, Version version) {
+  if (version <= ownership.get_state().commit_state.get_watermark()) return nullptr;
+  const auto write =
+      std::ranges::find_if(pending_writes_, [&](const PendingWrite& other) { return other.version == version; });
+  return write == pending_writes_.end() ? nullptr : &*write;
+}
+
+Task<> ShardSession::skip_pending_writes(Ownership& ownership, BlockContents& contents, QuorumRead::Mode mode,
+                                         RequestOptions options) {
+  const BlockRange blocks = contents.get_blocks();
+  for (const Extent& extent : std::exchange(contents.extents, {})) {
+    const PendingWrite* write = find_pending_write(ownership, extent.version);
+    // The write of a closed connection must not take effect after this read.
+    if (write != nullptr && !write->may_be_read && write->origin.is_confirmed(fence_number_) &&
+        !write->origin.is_disconnected()) {
+      options.skipped_sequence = extent.version.sequence;
+      const Result<BlockContents> prior = co_await QuorumRead(ownership, extent.blocks, mode, options).read_contents();
+      const auto is_usable = [&](const Extent& other) {
+        return other.version < extent.version && !ownership.needs_rewrite(other.version);
+      };
+      if (prior.ok() && prior->get_blocks() == extent.blocks && std::ranges::all_of(prior->extents, is_usable)) {
+        append_contents(contents, blocks, *prior);
+        continue;
+      }
+    }
+    if (PendingWrite* returned = find_pending_write(ownership, extent.version)) returned->may_be_read = true;
+    contents.extents.push_back(extent);
+  }
+  if (std::ranges::all_of(contents.extents, &Extent::is_zero)) contents.data = {};
 }
 
 Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
@@ -70,6 +119,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
+  PendingWrite pending{.origin = origin, .version = sent.version};
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
   bool was_proof_late = false;
@@ -134,6 +184,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       sent.data = *std::move(whole_blocks);
     }
     sent.version = attempt.emplace(admission->ownership, sent.blocks, sent.data, options).get_version();
+    if (!pending.is_linked()) pending_writes_.push_back(pending);
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
     if (progress_.sent_write_count == 0) progress_.busy_time = gateway.runtime.get_time();

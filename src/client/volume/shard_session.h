@@ -43,11 +43,23 @@ class ShardSession {
   [[nodiscard]] std::optional<TimePoint> find_write_outage(TimePoint time) const;
 
  private:
+  // A write that has been sent and is not acknowledged.
+  struct PendingWrite : ListHook {
+    const RequestOrigin& origin;
+    const Version& version;  // Of its latest attempt.
+    bool may_be_read = false;
+  };
+
   // Both fail as QuorumRead::read_contents().
   Task<Result<BlockContents>> read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
                                             const RequestOptions& options);
   Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
                                            const RequestOptions& options);
+  PendingWrite* find_pending_write(const Ownership& ownership, Version version);
+  // Replaces the writes without a write quorum by what they have overwritten, where the members can show that. Those
+  // would not survive the loss of fewer racks than copies.
+  Task<> skip_pending_writes(Ownership& ownership, BlockContents& contents, QuorumRead::Mode mode,
+                             RequestOptions options);
   // Waits for the confirmation of `origin`, and extends the deadline of `options` by that time.
   Task<Status> wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number,
                                       const std::optional<RangeLock>& lock, RequestOptions& options);
@@ -57,6 +69,7 @@ class ShardSession {
 
   ShardLocator& locator_;
   RangeLock::Queue write_locks_;
+  IntrusiveList<PendingWrite> pending_writes_;
   EpochController epochs_;
   uint64_t numbered_epoch_ = 0;
   uint64_t fence_number_ = 0;     // Of numbered_epoch_.

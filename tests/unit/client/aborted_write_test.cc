@@ -366,6 +366,32 @@ TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
   EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
 }
 
+TEST_F(AbortedWrite, PendingWriteIsNotReadBeforeItSurvivesTheRemovalOfAMajority) {
+  create_shard(3, 0);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1, 3);
+  cut_links(writer, {0});
+  for (const uint64_t block : {kBlock + 1, kBlock + 3}) start_write(writer, block, 2);
+  simulation.advance_time(1s);
+  std::vector<uint8_t> expected(5 * kBlockBytes);
+  std::fill_n(expected.begin(), 4 * kBlockBytes, 1);
+  EXPECT_TRUE(std::ranges::equal(*simulation.run_task(writer.volume.read(0, expected.size())), expected));
+}
+
+TEST_F(AbortedWrite, PendingWriteStaysVisibleOnceItWasRead) {
+  create_shard(4, 0);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  cut_links(writer, {0});
+  start_write(writer, kBlock, 2);
+  simulation.advance_time(1s);
+  ASSERT_EQ(read_block(writer, kBlock), 1);
+  writer.is_client_closed = true;
+  ASSERT_EQ(read_block(writer, kBlock), 2);
+  writer.is_client_closed = false;
+  EXPECT_EQ(read_block(writer, kBlock), 2);
+}
+
 class DeposedWriter : public ShardFixture, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(OtherGatewayWrites, DeposedWriter, testing::Bool());
 

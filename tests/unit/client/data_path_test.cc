@@ -208,6 +208,8 @@ TEST_F(DataPath, WriteWithoutWriteQuorumFailsAndDoesNotBlockReads) {
   stop_server(2);
   start_write(gateway, 0, 2);
   simulation.advance_time(10ms);
+  EXPECT_EQ(read_block(gateway, 0), 1);
+  for (const size_t index : {0, 1}) make_writes_irreversible(index);
   EXPECT_EQ(read_block(gateway, 0), 2);
   EXPECT_FALSE(gateway.started_write_status);
   simulation.advance_time(30s);

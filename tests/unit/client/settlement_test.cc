@@ -61,6 +61,7 @@ class SettlementTest : public ShardFixture {
     if (copies == 2) {
       ASSERT_EQ(writer.started_write_status, absl::OkStatus());
     } else {
+      writer.is_client_closed = true;
       ASSERT_EQ(read_block(writer, kDeferredBlock), 2);
     }
     writer.process.pause();

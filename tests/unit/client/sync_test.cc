@@ -224,6 +224,8 @@ TEST_F(Sync, WriteThatIsReadWithoutAWriteQuorumMakesItsHoldersRequestASync) {
   cut_links(gateway, {2});
   start_write(gateway, 0, 2);
   simulation.advance_time(2ms);
+  EXPECT_EQ(read_block(gateway, 0), 1);
+  for (const size_t index : {0, 1}) make_writes_irreversible(index);
   ASSERT_EQ(read_block(gateway, 0), 2);
   EXPECT_TRUE(simulation.wait_until([&] { return servers[0].get_status().needs_sync; }, 5s));
 }

@@ -4,7 +4,7 @@
 - **How it showed:** A is cut off. An unacknowledged write of `v2` reaches B and C, and a read returns it. B and C are
   destroyed and removed, and a read returns `v1`.
 - **Cause:** reads need only a majority, and a pool survives the loss of all but one copy.
-- **Outcome:** open. No acknowledged write is affected.
+- **Outcome:** fixed for a read in the epoch of the pending write, and impossible after a crash of its gateway. No acknowledged write is affected.
 
 ## An argument that is no proof
 
@@ -22,8 +22,7 @@ requires that read. Losing `v2` is unavoidable, but returning `v1` without `pool
 over guarantee 2.
 
 The tester's script read through the gateway of the pending write, which knows that 1 is false. It could return `v1` if
-members kept overwritten versions. That removes one path and leaves the one above, so the script is kept as an open bug:
-`tests/reproductions/read_value_disappears_after_removal.py`.
+members kept overwritten versions. That removes one path and leaves the one above.
 
 ## The refusal was built and withdrawn
 
@@ -31,5 +30,16 @@ A [wait for `pool accept-loss`](bug-rebuild-trusts-outdated-replica.md#a-fix-tha
 does not require the read in history 3, but the fault model of 0.4.0 does: it tolerates the loss of fewer racks than copies after
 `server remove`. With that promise as the premise, the three histories are a proof.
 
-A second review accepted the proof for a gateway that has crashed. Members now keep overwritten versions, so the script's case can be
-fixed, and stays open.
+A second review accepted the [proof](../docs/internals/failed-writes.md#the-survivor-of-a-removed-majority) for a gateway that has crashed.
+
+## The live gateway
+
+- **Fix:** a read that meets a pending write without a write quorum asks the members for what it has replaced. If they cannot
+  show that, it returns the write, and so do all later reads.
+- **Exception:** it also returns the write if the client may have disconnected. The write could otherwise take effect after a
+  read of that client's next connection, which needs fewer faults than this bug.
+- **Left:** a later epoch stores the write again on a majority, also in the same gateway. After the write has failed, no outcome is
+  safe, because A may or may not have it. While it is pending, the gateway would have to prove that no other owner has read it.
+- **Cost:** a second round trip for such a read, and one header bit, which older servers ignore.
+- **Tests:** `AbortedWrite.PendingWrite*`, `read_value_disappears_after_removal.py`, and the expected failure
+  `read_value_of_crashed_gateway_disappears.py`.

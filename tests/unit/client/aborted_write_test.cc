@@ -1,5 +1,7 @@
 // A failed write that the next owner has not seen leaves its holders with the previous contents.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -390,6 +392,50 @@ TEST_F(AbortedWrite, PendingWriteStaysVisibleOnceItWasRead) {
   ASSERT_EQ(read_block(writer, kBlock), 2);
   writer.is_client_closed = false;
   EXPECT_EQ(read_block(writer, kBlock), 2);
+}
+
+TEST_F(AbortedWrite, SealWithoutItsListDoesNotRollBackADeferredWrite) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  cut_links(writer, {1});
+  ASSERT_OK(write_blocks(writer, kBlock, 2));
+  writer.process.pause();
+  // A server of version 0.4.0 keeps this much of a seal that defers the write.
+  const Version watermark = servers[0].instance->store->get_watermark({servers[0].grant_id, volume_id});
+  replication::CommitState state;
+  state.add_seal({watermark, {watermark.epoch + 1, 0}});
+  state.mark_incomplete({watermark.epoch + 1, 1});
+  proto::SealRequest request;
+  request.set_grant_id(to_number(servers[1].grant_id));
+  request.set_volume_id(to_number(volume_id));
+  request.set_epoch(watermark.epoch + 1);
+  *request.mutable_commit_state() = state.to_message();
+  Gateway& reader = add_gateway();
+  ASSERT_OK(simulation.run_task(reader.endpoint->call(config.replicas(1).server().address(), request, 1s)));
+  for (const size_t index : {2, 3}) stop_server(index);
+  EXPECT_THAT(read_block(reader, kBlock), testing::AnyOf(2, kFailedRead));
+}
+
+using KnownIssue = AbortedWrite;
+
+TEST_F(KnownIssue, FailedWriteInALongTailHidesItsBlock) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  write_only_to_first_server(writer, 9);
+  // Later trims of every second block have overtaken that write on the other replicas.
+  for (const size_t index : {1, 2}) {
+    store::Store& store = *servers[index].instance->store;
+    const store::ObjectId object_id{servers[index].grant_id, volume_id};
+    for (uint64_t block = 0; block < 600; block += 2) {
+      ASSERT_OK(simulation.run_task(
+          store.write_blocks({object_id, {block, block + 1}, {store.get_watermark(object_id).epoch, 100 + block}})));
+    }
+  }
+  abort_write(1);
+  for (const size_t index : {2, 3}) stop_server(index);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(add_gateway(), kBlock), 1), "Which is: -1");
 }
 
 class DeposedWriter : public ShardFixture, public testing::WithParamInterface<bool> {};

@@ -185,6 +185,27 @@ TEST_F(Corruption, UnsettledBlockDoesNotWaitForARemovedReplica) {
   EXPECT_EQ(read_block(gateway, kCorruptBlock), 4);
 }
 
+TEST_F(Corruption, SalvageSourceWithALowerVersionDoesNotRollBackALostWrite) {
+  Gateway& crashed = fill_shard(2);
+  cut_links(crashed, {1});
+  ASSERT_OK(write_blocks(crashed, kCorruptBlock, 3));
+  ASSERT_OK(write_blocks(crashed, 0, 1));
+  crashed.process.pause();
+  simulation.advance_time(5s);
+  corrupt_blocks(0, 3);
+  servers[1].process.pause();
+  stop_server(2);
+  commit_config(replication::set_standbys(
+      replication::record_disk_state(config, servers[2].grant_id, proto::ShardMember::REMOVED), {}));
+  servers[1].process.resume();
+  move_shard({0, 3});
+  *config.add_salvage_sources() = make_members({1})[0];
+  commit_config(replication::renew_config(config));
+  converge_shard();
+  simulation.advance_time(10s);
+  expect_one_lost_block(add_gateway());
+}
+
 TEST_F(Corruption, OnlyCopyOfAnUnacknowledgedWriteIsRepairedWithoutAGateway) {
   Gateway& crashed = fill_shard(3);
   cut_links(crashed, {1, 2, 3});

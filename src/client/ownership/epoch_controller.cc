@@ -37,7 +37,8 @@ Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoin
     const ScopedIncrement waiting(waiting_count_);
     is_extension_expected_ |= will_extend;
     state_.changed.notify_all();
-    if (!co_await epoch_opened_.wait_until(deadline)) {
+    if (!co_await epoch_opened_.wait_until(state_.locator.get_route()->get_check_time(deadline))) {
+      if (!state_.locator.get_route()->has_timed_out(deadline)) continue;
       co_return absl::DeadlineExceededError(
           fmt::format("shard {} is unavailable: {}", state_.locator.get_route()->get_config().shard_index(),
                       last_failure_.ok() ? "its fence is being renewed" : get_message(last_failure_)));
@@ -87,7 +88,7 @@ Task<> EpochController::run_epochs() {
 
 Task<bool> EpochController::acquire_epoch() {
   ownership_ = std::make_shared<Ownership>(state_);
-  const bool is_forced = takeover_timer_.has_expired();
+  const bool is_forced = takeover_timer_.has_expired(ownership_->get_route().estimate_write_delay());
   const Duration timeout = state_.gateway.endpoint.get_round_trip().extend_delay(
       compute_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), kFenceRoundTripCount);
   const FenceResult fence = co_await fence_members(*ownership_, {timeout, is_forced});
@@ -168,7 +169,7 @@ Task<> EpochController::wait_for_requests() {
   while (extension_count_ > 0) co_await requests_finished_.wait();
   // Writes that wait for a write quorum must not keep new reads waiting; they continue under the next epoch.
   Timer timeout(state_.gateway.runtime, [this] { ownership_->end_epoch(); });
-  timeout.start_after(kHandoverTimeout);
+  timeout.start_after(kHandoverTimeout + ownership_->get_route().estimate_write_delay());
   while (active_count_ > 0) co_await requests_finished_.wait();
 }
 

@@ -28,6 +28,7 @@ class FenceRound {
   FenceRound(Ownership& ownership, FenceOptions options)
       : ownership_(ownership), state_(ownership.get_state()), route_(ownership.get_route()), options_(options) {
     request_.set_wait_ms(ownership.get_runtime().get_random().add_jitter(kHandoverWait) / 1ms);
+    options_.timeout = route_.extend_timeout(options.timeout);
     request_.set_is_forced(options.is_forced);
     result_.tails.resize(route_.get_members().size());
   }
@@ -116,7 +117,7 @@ Task<bool> send_commit_state(Ownership& ownership, size_t member_index) {
   *request.mutable_commit_state() = state.commit_state.to_message();
   request.set_first_tail_block(kAllBlocks.end - 1);
   const auto response =
-      co_await ownership.get_route().call_member(state.gateway.endpoint, member_index, request, kSealTimeout);
+      co_await ownership.get_route().call_member(state.gateway.endpoint, member_index, request, ownership.get_route().extend_timeout(kSealTimeout));
   co_return response.ok() && response->is_granted();
 }
 
@@ -130,7 +131,7 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
   MemberSet sealed;
   MemberSet full;
   replication::MemberCalls calls(ownership.get_runtime(), route.get_all(), [&](size_t index) -> Task<> {
-    const Status status = (co_await route.call_member(state.gateway.endpoint, index, request, kSealTimeout)).status();
+    const Status status = (co_await route.call_member(state.gateway.endpoint, index, request, route.extend_timeout(kSealTimeout))).status();
     sealed[index] = status.ok();
     full[index] = absl::IsResourceExhausted(status);
     if (absl::IsFailedPrecondition(status)) ownership.end_epoch();

@@ -7,7 +7,7 @@ namespace fedpool::client {
 
 // How one tenant request is served.
 struct RequestOptions {
-  TimePoint deadline;
+  TimePoint deadline;  // See ShardRoute::has_timed_out().
   bool is_above_budget = false;
   // The pool is above its promised rate, within its burst or not, so its own requests may delay this one.
   bool is_above_rate = false;
@@ -43,9 +43,8 @@ class HedgeTimer {
  public:
   HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRoute& route, const RequestOptions& options);
 
-  [[nodiscard]] TimePoint get_next_time() const { return std::min(next_time_, options_.deadline); }
+  [[nodiscard]] TimePoint get_next_time() const { return std::min(next_time_, route_.get_check_time(options_.deadline)); }
   [[nodiscard]] Duration get_elapsed_time() const { return scheduler_.get_time() - start_time_; }
-  [[nodiscard]] bool is_past_deadline() const { return scheduler_.get_time() >= options_.deadline; }
   // The members on which the request should not count.
   [[nodiscard]] MemberSet get_late_members() const { return late_members_; }
   // Returns the members that should get no hedge for `pending`, because it would only lengthen their queues.

@@ -78,6 +78,7 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
   if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;
   finish_request(member_index, status == ReplyStatus::kOk);
   if (reply.header.is_standby_nearly_full != 0) ownership_.get_state().locator.report_silent_members();
+  refusing_[member_index] = status != ReplyStatus::kOk;
   without_space_[member_index] = status == ReplyStatus::kNoSpace;
   full_members_[member_index] =
       without_space_[member_index] || (status == ReplyStatus::kOverloaded && reply.header.is_standby_nearly_full != 0);

@@ -31,6 +31,8 @@ class MemberRequests : private ReplyReceiver {
   [[nodiscard]] MemberSet get_pending() const { return pending_; }
   [[nodiscard]] MemberSet get_succeeded() const { return succeeded_; }
   [[nodiscard]] MemberSet get_failed() const { return failed_; }
+  // The members whose latest reply was an error. reset_members() does not change it.
+  [[nodiscard]] MemberSet get_refusing() const { return refusing_; }
   // The members whose latest reply was kNoSpace. reset_members() does not change it.
   [[nodiscard]] MemberSet get_without_space() const { return without_space_; }
   // Those, and the standbys whose latest reply was a refusal while they were nearly full.
@@ -58,6 +60,7 @@ class MemberRequests : private ReplyReceiver {
   MemberSet pending_;
   MemberSet succeeded_;
   MemberSet failed_;
+  MemberSet refusing_;
   MemberSet without_space_;
   MemberSet full_members_;
   size_t unrefused_count_ = 0;

@@ -87,7 +87,7 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
                                                    route_.get_config().shard_index(), blocks_.begin));
     }
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
-    if (timer.is_past_deadline()) {
+    if (route_.has_timed_out(options_.deadline)) {
       co_return absl::DeadlineExceededError(
           fmt::format("shard {} has no read quorum{}", route_.get_config().shard_index(),
                       needs_all_versions_ ? " for a block that a failed write hides" : ""));
@@ -276,7 +276,7 @@ void QuorumRead::retry_members(HedgeTimer& timer) {
     ownership_.get_state().locator.search_config();
   }
   // Starts over without the reports of failed members: a version that only they hold has no majority.
-  MemberSet stale = failed | ~current_ | route_.find_unresponsive(kStallTime);
+  MemberSet stale = failed | ~current_ | route_.find_unreachable(kStallTime);
   if (!required_.empty() && timer.get_elapsed_time() >= kHolderTimeout) {
     stale |= missing_holders_ & data_requests_.get_pending() & timer.get_late_members();
   }

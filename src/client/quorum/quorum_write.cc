@@ -38,7 +38,8 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     if (route_.is_majority(requests_.get_succeeded()) && (is_delay_known || is_write_quorum_delayed(timer))) {
       FEDPOOL_COVER("client.readable_without_write_quorum");
       if (goal == Goal::kReadable || FEDPOOL_PLANTED_BUG("acknowledge_on_majority")) break;
-      if (!uncommitted_.is_readable) report_missed_quorum();
+      ownership_->get_state().commit_state.mark_incomplete(get_version());
+      if (!is_write_quorum_queued()) report_missed_quorum();
       ownership_->mark_readable(uncommitted_);
     }
     if (goal == Goal::kReadable && is_majority_full(timer)) {
@@ -47,7 +48,10 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     }
     send_requests(timer, timer.get_late_members() | ownership_->get_stalled_members());
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
-    if (timer.is_past_deadline()) co_return make_timeout_error();
+    if (route_.has_timed_out(options_.deadline, goal == Goal::kWriteQuorum)) {
+      if (uncommitted_.is_readable) report_missed_quorum();
+      co_return make_timeout_error();
+    }
     timer.advance(requests_.get_pending());
     maybe_duplicate_requests(timer);
     if (ownership_->get_state().locator.is_stalled(timer.get_elapsed_time()) && is_write_quorum_delayed(timer)) {
@@ -68,6 +72,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
 
 // The write may be read, and no later epoch need revisit it, so the members must complete its copies.
 void QuorumWrite::report_missed_quorum() {
+  if (std::exchange(has_reported_missed_quorum_, true)) return;
   ownership_->get_state().commit_state.mark_incomplete(get_version());
   send_probes(requests_.get_succeeded(), replication::RequestHeader::kQuorumMissed, /*probe_flags=*/0);
 }
@@ -94,6 +99,11 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   if (route_.is_write_quorum(requests_.get_succeeded() | requests_.get_pending())) {
     standbys &= ~timer.find_saturated_members(requests_.get_pending());
   }
+  // If most members are overloaded, so is probably this gateway's link. A hand-off would also need a new config.
+  if (const MemberSet overloaded = route_.find_overloaded(); overloaded.any() && is_write_quorum_queued(route_.get_standbys() & ~requests_.get_pending())) {
+    standbys &= route_.is_majority(overloaded) ? MemberSet() : ~overloaded;
+    if (standbys.none()) return;
+  }
   for (const size_t index : MemberIndices(standbys)) {
     if (route_.is_write_quorum(expected | MemberSet(standbys).reset(index))) standbys.reset(index);
   }
@@ -117,6 +127,12 @@ void QuorumWrite::maybe_duplicate_requests(HedgeTimer& timer) {
 bool QuorumWrite::is_write_quorum_delayed(const HedgeTimer& timer) const {
   const MemberSet unavailable = requests_.get_failed() | route_.find_unresponsive(kStallTime);
   return timer.get_elapsed_time() >= kMaxReadDelay || !route_.is_write_quorum(requests_.get_succeeded() | ~unavailable);
+}
+
+// Whether the write only waits for overloaded members. A report would cause a new config, and so more work for them.
+bool QuorumWrite::is_write_quorum_queued(MemberSet excluded) const {
+  const MemberSet unavailable = excluded | requests_.get_refusing() | route_.find_unreachable(kMaxReadDelay);
+  return route_.is_write_quorum(requests_.get_succeeded() | ~unavailable);
 }
 
 // Whether only a full member, or one that has answered nothing in this epoch, could complete a majority.

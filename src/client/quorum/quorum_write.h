@@ -31,6 +31,7 @@ class QuorumWrite {
   void send_requests(const HedgeTimer& timer, MemberSet late);
   void maybe_duplicate_requests(HedgeTimer& timer);
   [[nodiscard]] bool is_write_quorum_delayed(const HedgeTimer& timer) const;
+  [[nodiscard]] bool is_write_quorum_queued(MemberSet excluded = {}) const;
   [[nodiscard]] bool is_majority_full(const HedgeTimer& timer) const;
   [[nodiscard]] Status make_timeout_error() const;
 
@@ -42,6 +43,7 @@ class QuorumWrite {
   UncommittedWrite uncommitted_;
   Ownership::Wakeup wakeup_;
   MemberRequests requests_;
+  bool has_reported_missed_quorum_ = false;
 };
 
 Status make_write_quorum_error(const ShardRoute& route);

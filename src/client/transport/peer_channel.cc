@@ -11,6 +11,9 @@ constexpr Duration kBlockedSilence = 1s;
 constexpr Duration kReportLifetime = 200ms;
 constexpr size_t kBacklogBytes = 64 * kKiB;
 constexpr size_t kBlockedBytes = rpc::kMaxPendingWriteBytes / 2;
+// An overload outlasts the last late reply by this multiple of its duration.
+constexpr int kOverloadLifetimeFactor = 4;
+constexpr Duration kMaxOverloadLifetime = 25s;
 
 }  // namespace
 
@@ -48,7 +51,20 @@ void PeerChannel::record_reply() {
 }
 
 void PeerChannel::record_ping_reply() {
-  if (!ping_times_.empty()) ping_times_.pop_front();
+  if (ping_times_.empty()) return;
+  record_latency(scheduler_.get_time() - ping_times_.front());
+  ping_times_.pop_front();
+}
+
+void PeerChannel::record_latency(Duration latency) {
+  if (latency < kMinOverloadLatency) return;
+  const TimePoint now = scheduler_.get_time();
+  const TimePoint previous_time = std::exchange(late_reply_time_, now);
+  // After a single pause, all late replies arrive together.
+  if (previous_time < now - kOverloadLifetimeFactor * std::min(latency, kMaxOverloadSilence)) return;
+  const Duration added_time = std::min(latency, now - previous_time);
+  overload_latency_ = std::max(get_overload_latency(), latency);
+  overload_end_time_ = std::min(now + kMaxOverloadLifetime, std::max(now, overload_end_time_) + kOverloadLifetimeFactor * added_time);
 }
 
 void PeerChannel::record_close() {

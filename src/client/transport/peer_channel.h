@@ -12,6 +12,11 @@
 
 namespace fedpool::client {
 
+// A reply that takes this long shows an overload.
+inline constexpr Duration kMinOverloadLatency = 250ms;
+// An overload explains no longer silence.
+inline constexpr Duration kMaxOverloadSilence = 10s;
+
 // A gateway's link to one server, and what the replies tell about that server. Only a hint: safety never depends on it.
 class PeerChannel {
  public:
@@ -34,6 +39,8 @@ class PeerChannel {
   void record_reply();
   void record_ping_reply();
   void record_close();
+  // Records how long the server took to answer a request or a ping.
+  void record_latency(Duration latency);
   void set_expected_latency(Duration latency) {
     expected_latency_ = latency;
     report_time_ = scheduler_.get_time();
@@ -42,6 +49,12 @@ class PeerChannel {
   // Whether the link has failed since the last reply, or the server has left requests unanswered for `timeout`.
   // Pings such a server, so that its recovery is noticed.
   bool is_unresponsive(Duration timeout, TimePoint now);
+  // Returns the highest latency of the present overload of the server, its disk or the link, or zero without one. Only
+  // late replies show an overload; silence does not.
+  [[nodiscard]] Duration get_overload_latency() const {
+    return scheduler_.get_time() < overload_end_time_ ? overload_latency_ : Duration();
+  }
+  [[nodiscard]] bool is_overloaded() const { return get_overload_latency() > 0s; }
   // Whether further requests would only accumulate in the link.
   [[nodiscard]] bool is_blocked() const;
   // Whether frames wait for the next send of the event loop. False for a backlog, which would delay a further frame.
@@ -70,6 +83,9 @@ class PeerChannel {
   TimePoint next_ping_time_ = TimePoint::min();
   Duration expected_latency_{};
   TimePoint report_time_;
+  Duration overload_latency_{};
+  TimePoint late_reply_time_ = TimePoint::min();
+  TimePoint overload_end_time_ = TimePoint::min();
   RecentLatencies latencies_;
   std::deque<TimePoint> ping_times_;  // Of the unanswered pings, which a server answers in order.
 };

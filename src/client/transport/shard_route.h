@@ -12,6 +12,9 @@ namespace fedpool::client {
 // A member that has not answered for this long counts as stalled.
 inline constexpr Duration kStallTime = 50ms;
 
+// How often a request calls ShardRoute::has_timed_out() after its deadline.
+inline constexpr Duration kTimeoutPollInterval = 250ms;
+
 using replication::MemberIndices;
 using replication::MemberSet;
 
@@ -41,6 +44,21 @@ class ShardRoute : public replication::ShardQuorum {
     return members;
   }
 
+  [[nodiscard]] MemberSet find_overloaded() const;
+  // As find_unresponsive(), without the members whose overload explains their silence.
+  [[nodiscard]] MemberSet find_unreachable(Duration timeout) const;
+  // Returns `timeout`, or more if a majority of the members needs that in an overload.
+  [[nodiscard]] Duration extend_timeout(Duration timeout) const;
+  // Returns how long an overload may delay a write quorum, up to a limit. Zero if the quorum is not delayed or unreachable.
+  [[nodiscard]] Duration estimate_write_delay() const;
+  // Whether a request must fail. It outlives `deadline` while members answer late, and those that answer are a quorum.
+  [[nodiscard]] bool has_timed_out(TimePoint deadline, bool needs_write_quorum = false) const;
+  // Returns when has_timed_out(deadline) should be called next.
+  [[nodiscard]] TimePoint get_check_time(TimePoint deadline) const {
+    const TimePoint now = scheduler_.get_time();
+    return now < deadline ? deadline : now + kTimeoutPollInterval;
+  }
+
   // Returns those of `members` to which a message is about to be sent, and whose expected latency is within the limit.
   [[nodiscard]] MemberSet find_with_unsent_frames(MemberSet members, Duration max_latency = Duration::max()) const {
     for (const size_t index : MemberIndices(members)) {
@@ -58,6 +76,8 @@ class ShardRoute : public replication::ShardQuorum {
   }
 
  private:
+  [[nodiscard]] Duration get_overload_latency(MemberSet members) const;
+
   const Scheduler& scheduler_;
   const rpc::RoundTripEstimator& round_trip_;
   absl::InlinedVector<std::shared_ptr<PeerChannel>, 4> channels_;

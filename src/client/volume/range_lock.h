@@ -39,7 +39,12 @@ class RangeLock : public ListHook {
   // latency.
   Task<> wait_until(TimePoint deadline);
   // Requires is_granted().
-  void mark_durable() { resume_deferred_writes(State::kOverwritten); }
+  void mark_durable(TimePoint time) {
+    progress_time_ = time;
+    resume_deferred_writes(State::kOverwritten);
+  }
+  // Returns when a write that this one had to wait for last became durable.
+  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
  private:
   // kQueued is linked into queue_, and kDeferred into the deferred_writes_ of a later write.
@@ -57,6 +62,7 @@ class RangeLock : public ListHook {
   BlockRange blocks_;
   State state_ = State::kUnlinked;
   size_t predecessor_count_ = 0;
+  TimePoint progress_time_ = TimePoint::min();
   Queue deferred_writes_;
   Condition changed_;
 };

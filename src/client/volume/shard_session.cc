@@ -75,12 +75,15 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   bool was_proof_late = false;
   while (true) {
     if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte).is_granted()) {
-      co_await lock->wait_until(options.deadline);
+      co_await wait_for_lock(*lock, options);
       if (lock->is_overwritten()) co_return absl::OkStatus();
       if (!lock->is_granted())
         co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
     }
     if (!is_write_quorum_reachable()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum(options.deadline));
+    if (!throttle_.has_capacity()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_throttle(options.deadline));
+    std::optional running_write = throttle_.start_write();
+    options.deadline = throttle_.extend_deadline(options.deadline);
     Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline, was_proof_late);
     if (!admission.ok()) co_return admission.status();
     may_be_stored |= attempt && attempt->may_be_stored();
@@ -95,6 +98,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       extension.reset();
       if (absl::IsDeadlineExceeded(status)) {
         admission = status;
+        running_write.reset();
         // A later write must not pass one that may be stored, which would then take effect twice.
         if (!may_be_stored) lock.reset();
         status = co_await wait_for_silent_origin(origin, fence_number, lock, options);
@@ -130,16 +134,38 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     sent.version = attempt.emplace(admission->ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
-    if (progress_.sent_write_count == 0) progress_.busy_time = gateway.runtime.get_time();
+    const TimePoint send_time = gateway.runtime.get_time();
+    if (progress_.sent_write_count == 0) progress_.busy_time = send_time;
     const ScopedIncrement sent_write(progress_.sent_write_count);
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
     if (status.ok()) {
-      lock->mark_durable();
       progress_.success_time = gateway.runtime.get_time();
+      lock->mark_durable(progress_.success_time);
+      throttle_.record_success(progress_.success_time - send_time);
     }
     if (absl::IsDeadlineExceeded(status)) progress_.timeout_time = gateway.runtime.get_time();
     if (!absl::IsCancelled(status)) co_return status;
+    if (locator_.get_route()->find_overloaded().any()) {
+      throttle_.record_interruption(sent.version.epoch, gateway.runtime.get_time() - send_time);
+    }
   }
+}
+
+Task<> ShardSession::wait_for_lock(RangeLock& lock, RequestOptions& options) {
+  TimePoint progress_time = locator_.get_pool().gateway.runtime.get_time();
+  while (true) {
+    co_await lock.wait_until(locator_.get_route()->get_check_time(options.deadline));
+    if (lock.get_progress_time() > progress_time) {
+      options.deadline += lock.get_progress_time() - std::exchange(progress_time, lock.get_progress_time());
+    }
+    if (lock.is_granted() || lock.is_overwritten() || has_write_timed_out(options.deadline)) co_return;
+  }
+}
+
+Task<Status> ShardSession::wait_for_throttle(TimePoint deadline) {
+  const auto has_timed_out = [&] { return has_write_timed_out(deadline); };
+  if (co_await throttle_.wait_for_capacity(has_timed_out)) co_return absl::OkStatus();
+  co_return make_write_quorum_error(*locator_.get_route());
 }
 
 Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions options) {
@@ -231,13 +257,13 @@ Task<Status> ShardSession::queue_for_write_quorum(TimePoint deadline) {
 
 bool ShardSession::is_write_quorum_reachable() const {
   const ShardRoute& route = *locator_.get_route();
-  return route.is_write_quorum(~route.find_unresponsive(kUnreachableSilence));
+  return route.is_write_quorum(~route.find_unreachable(kUnreachableSilence));
 }
 
 // A write that cannot be acknowledged is not sent, so that it leaves the stored data and the watermark alone.
 Task<Status> ShardSession::wait_for_write_quorum(TimePoint deadline) {
   Runtime& runtime = locator_.get_pool().gateway.runtime;
-  for (Duration interval = kMinPollInterval; runtime.get_time() < deadline;
+  for (Duration interval = kMinPollInterval; !has_write_timed_out(deadline);
        interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await sleep_for(runtime, interval);
     if (is_write_quorum_reachable()) co_return absl::OkStatus();

@@ -4,6 +4,7 @@
 #include "client/volume.h"
 #include "client/volume/range_lock.h"
 #include "client/volume/recent_writers.h"
+#include "client/volume/write_throttle.h"
 #include "runtime/mutex.h"
 
 namespace fedpool::client {
@@ -38,6 +39,9 @@ class ShardSession {
   [[nodiscard]] bool is_write_quorum_reachable() const;
   // Returns once a write quorum is reachable and all earlier calls have returned.
   Task<Status> queue_for_write_quorum(TimePoint deadline);
+  [[nodiscard]] bool has_write_timed_out(TimePoint deadline) const {
+    return locator_.get_route()->has_timed_out(throttle_.extend_deadline(deadline), /*needs_write_quorum=*/true);
+  }
   [[nodiscard]] bool has_queued_writes() const { return queued_write_count_ > 0; }
   // Returns from when, at the earliest `time`, no write has succeeded, provided that one is stalled or has timed out.
   [[nodiscard]] std::optional<TimePoint> find_write_outage(TimePoint time) const;
@@ -48,12 +52,15 @@ class ShardSession {
                                             const RequestOptions& options);
   Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
                                            const RequestOptions& options);
+  // Waits as RangeLock::wait_until(), and extends the deadline of `options` while earlier writes become durable.
+  Task<> wait_for_lock(RangeLock& lock, RequestOptions& options);
   // Waits for the confirmation of `origin`, and extends the deadline of `options` by that time.
   Task<Status> wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number,
                                       const std::optional<RangeLock>& lock, RequestOptions& options);
   // Returns a value of the gateway's fence_count that includes the fence of `ownership`.
   uint64_t get_fence_number(const Ownership& ownership);
   Task<Status> wait_for_write_quorum(TimePoint deadline);
+  Task<Status> wait_for_throttle(TimePoint deadline);
 
   ShardLocator& locator_;
   RangeLock::Queue write_locks_;
@@ -66,6 +73,7 @@ class ShardSession {
   WriteProgress& progress_ = locator_.get_write_progress();
   Mutex write_quorum_queue_{locator_.get_pool().gateway.runtime};
   size_t queued_write_count_ = 0;
+  WriteThrottle throttle_{locator_.get_pool().gateway.runtime};
 };
 
 }  // namespace fedpool::client

@@ -132,7 +132,7 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
               is_write ? find_session(cost.shard_index)->find_write_outage(request.start_time) : std::nullopt) {
         write_outage_time = write_outage_time.value_or(*outage_time);
         timeout = std::min(timeout, *outage_time + request_timeout_ - runtime.get_time());
-        if (timeout <= 0s) {
+        if (find_session(cost.shard_index)->has_write_timed_out(runtime.get_time() + timeout)) {
           budget.refund_ticket(std::move(ticket));
           co_return absl::DeadlineExceededError(fmt::format("shard {} completes no write", cost.shard_index));
         }

@@ -1,0 +1,57 @@
+#include "client/transport/shard_route.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr Duration kMaxWriteDelay = 15s;
+// An overload may hide another obstacle, such as a disk that completes no write.
+constexpr Duration kMaxDeadlineExtension = 10min;
+
+}  // namespace
+
+MemberSet ShardRoute::find_overloaded() const {
+  MemberSet members;
+  for (size_t index = 0; index < channels_.size(); ++index) members[index] = channels_[index]->is_overloaded();
+  return members;
+}
+
+MemberSet ShardRoute::find_unreachable(Duration timeout) const {
+  MemberSet members = find_unresponsive(timeout);
+  for (const size_t index : MemberIndices(members)) {
+    const Duration latency = std::min(channels_[index]->get_overload_latency(), kMaxOverloadSilence);
+    members[index] = channels_[index]->is_unresponsive(timeout + latency, scheduler_.get_time());
+  }
+  return members;
+}
+
+Duration ShardRoute::extend_timeout(Duration timeout) const {
+  const MemberSet overloaded = find_overloaded();
+  if (overloaded.none()) return timeout;
+  const MemberSet reachable = get_all() & ~find_unreachable(timeout);
+  return is_majority(reachable & ~overloaded) ? timeout : std::max(timeout, 2 * get_overload_latency(reachable));
+}
+
+Duration ShardRoute::estimate_write_delay() const {
+  const MemberSet overloaded = find_overloaded();
+  if (overloaded.none()) return 0s;
+  const MemberSet reachable = get_all() & ~find_unreachable(kMinOverloadLatency);
+  if (!is_write_quorum(reachable) || is_write_quorum(reachable & ~overloaded)) return 0s;
+  return std::min(2 * get_overload_latency(reachable), kMaxWriteDelay);
+}
+
+Duration ShardRoute::get_overload_latency(MemberSet members) const {
+  Duration latency{};
+  for (const size_t index : MemberIndices(members)) latency = std::max(latency, channels_[index]->get_overload_latency());
+  return latency;
+}
+
+bool ShardRoute::has_timed_out(TimePoint deadline, bool needs_write_quorum) const {
+  const TimePoint now = scheduler_.get_time();
+  if (now < deadline) return false;
+  const MemberSet overloaded = find_overloaded();
+  if (overloaded.none() || now >= deadline + kMaxDeadlineExtension) return true;
+  const MemberSet answering = overloaded | ~find_unresponsive(kTimeoutPollInterval);
+  return needs_write_quorum ? !is_write_quorum(answering) : !is_majority(answering);
+}
+
+}  // namespace fedpool::client

@@ -109,6 +109,19 @@ TEST_F(RequestQueue, WritesWithoutAQuorumDelayNoReadAndFailTogether) {
   EXPECT_EQ(failure_count, kWriteCount);
 }
 
+TEST_F(RequestQueue, WritesOfOneBlockDoNotTimeOutWhileEarlierOnesComplete) {
+  constexpr size_t kWriteCount = 1000;
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  simulation.get_network().get_conditions().min_latency = simulation.get_network().get_conditions().max_latency = 10ms;
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_OK(simulation.run_task(run_until_failure(gateway.process, kWriteCount, kWriteCount, [&](size_t index) {
+    return gateway.volume.write(index, Buffer::allocate_zeroed(1), gateway);
+  })));
+  EXPECT_GT((simulation.get_time() - start_time) / 1s, 30);
+}
+
 TEST_F(RequestQueue, BlockStatusRequestsArePaced) {
   constexpr size_t kRequestCount = 2000;
   create_shard(3, 1);

@@ -7,6 +7,7 @@
 
 #include "admin/manager_attempt.h"
 #include "base/credential_identity.h"
+#include "base/log.h"
 #include "base/names.h"
 #include "base/quantity.h"
 #include "base/server_ref.h"
@@ -22,6 +23,8 @@ namespace {
 constexpr Duration kManagerTimeout = 20s;
 constexpr Duration kCreationTimeout = 50s;
 constexpr Duration kCreationAttemptTimeout = 30s;
+constexpr Duration kAttachmentTimeout = 20s;  // Beyond kManagerTimeout.
+constexpr Duration kAttachmentPollInterval = 1s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kLayoutWindowSize = 32;
 
@@ -59,13 +62,25 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
       status = co_await client.run_attempts(attempt, deadline - runtime.get_time());
     }
   }
+  // A deletion waits until the manager knows every attachment.
+  while (absl::IsOutOfRange(status)) {
+    if (runtime.get_time() >= deadline + kAttachmentTimeout) co_return absl::FailedPreconditionError(status.message());
+    co_await sleep_for(runtime, kAttachmentPollInterval);
+    status = co_await client.run_attempts(attempt, kManagerTimeout);
+  }
+  if constexpr (requires { response->warning(); }) {
+    if (status.ok() && !response->warning().empty()) log_warning("{}", response->warning());
+  }
   if (status.ok()) co_return response;
-  // The manager has committed the change, but could not confirm it.
-  if (absl::IsUnknown(status)) co_return absl::UnavailableError(status.message());
   if (!absl::IsUnavailable(status)) co_return status;
   co_return absl::UnavailableError(
       fmt::format("no manager of pool '{}' confirmed the change, which may still take effect: {}", pool.name(),
                   get_message(status)));
+}
+
+// kUnknown means that the manager has committed the change, but could not confirm it.
+Status translate_manager_status(const Status& status) {
+  return absl::IsUnknown(status) ? absl::UnavailableError(status.message()) : status;
 }
 
 // Replaces the advice to restart or remove the silent voters of a pool if all of them are removed already.
@@ -118,7 +133,9 @@ template <typename Request>
 Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  co_return co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request));
+  auto response = co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request));
+  FEDPOOL_CO_RETURN_IF_ERROR(translate_manager_status(response.status()));
+  co_return response;
 }
 
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
@@ -201,7 +218,7 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
   proto::DeletePoolRequest deletion;
   deletion.set_is_forced(is_forced);
   const Status status = (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion)).status();
-  if (!absl::IsUnavailable(status)) co_return status;
+  if (!absl::IsUnavailable(status)) co_return translate_manager_status(status);
   if (!is_forced) {
     co_return absl::UnavailableError(get_message(status) +
                                      "; if all of its voters are removed, delete it with --force");
@@ -367,12 +384,14 @@ Task<Result<proto::PoolCredential>> AdminClient::issue_credential(std::string po
 }
 
 Task<Status> AdminClient::revoke_credential(std::string pool_name, std::string label) {
-  // The manager accepts an unknown identity, but a mistyped label must not pass for a revocation.
+  // A mistyped label must not pass for a revocation.
   const Result<std::vector<std::string>> labels = co_await list_credentials(pool_name);
   if (!labels.ok()) co_return labels.status();
   proto::RevokeCredentialRequest request;
   request.set_identity(make_identity(pool_name, label));
-  FEDPOOL_CO_RETURN_IF_ERROR((co_await call_manager(pool_name, request)).status());
+  // The call may have been repeated after a manager had applied it.
+  const Status status = (co_await call_manager(pool_name, request)).status();
+  if (!status.ok() && !absl::IsNotFound(status)) co_return status;
   if (std::ranges::binary_search(*labels, label)) co_return absl::OkStatus();
   co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, label));
 }

@@ -32,6 +32,8 @@ double get_iops_limit(const proto::Bid& bid);
 uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity);
 // Whether growth can still get `byte_count`, for which it takes neither the reserve nor the space of standby data.
 bool has_capacity(const proto::Bid& bid, uint64_t byte_count);
+// Returns the highest `byte_count` for has_capacity(), or 0.
+uint64_t get_unsold_bytes(const proto::Bid& bid);
 // Returns the IOPS that a repair can still get.
 double get_repair_iops(const proto::Bid& bid);
 // Returns those that growth can.

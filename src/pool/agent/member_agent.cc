@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "consensus/voter_maintainer.h"
 #include "replication/volume_layout.h"
+#include "runtime/parallel.h"
 
 namespace fedpool::pool {
 namespace {
@@ -124,9 +125,39 @@ Task<> MemberAgent::announce_stop() {
   const TimePoint deadline = runtime.get_time() + kTimeout;
   context_.is_stopping = true;
   schedule_reports();
+  std::set<Address> voter_addresses;
+  for (const auto& [pool_id, member] : pools_) {
+    const proto::PoolRoster roster = context_.layout_store.load_roster(pool_id);
+    for (const proto::ServerRef& voter : roster.voters()) voter_addresses.insert(voter.address());
+  }
+  proto::AnnounceStopRequest request;
+  request.set_server_id(context_.server.get_local_server().server_id());
+  request.set_incarnation(to_number(context_.server.monitor.get_local_state().incarnation));
+  auto next_address = voter_addresses.begin();
+  co_await run_in_parallel(runtime, voter_addresses.size(), voter_addresses.size(), [&](size_t /*index*/) -> Task<> {
+    (co_await context_.server.endpoint.call(*next_address++, request, kTimeout)).IgnoreError();
+  });
   const auto is_announced = [](const auto& entry) { return entry.second.has_announced_stop(); };
   while (!std::ranges::all_of(pools_, is_announced) && runtime.get_time() < deadline) {
     co_await sleep_for(runtime, kPollInterval);
+  }
+}
+
+Task<> MemberAgent::wait_for_repairs() {
+  constexpr Duration kManagerTimeout = 30s;
+  constexpr Duration kReportInterval = 1s;
+  Runtime& runtime = context_.server.runtime;
+  const TimePoint deadline = runtime.get_time() + kManagerTimeout;
+  const auto is_needed = [&](const auto& entry) {
+    return entry.second.is_repair_source().value_or(runtime.get_time() < deadline);
+  };
+  do {
+    schedule_reports();
+    co_await sleep_for(runtime, kReportInterval);
+  } while (std::ranges::any_of(pools_, is_needed));
+  for (const auto& [pool_id, pool] : pools_) {
+    log_warning("the disk of this removed server keeps data of pool {}; check the pool's events before you erase it",
+                pool.get_pool_name());
   }
 }
 
@@ -362,6 +393,7 @@ ResponseTask<proto::GetDrainStatusRequest> MemberAgent::handle_request(proto::Ge
   proto::GetDrainStatusRequest::Response response;
   response.set_is_draining(deferred_drains_.is_empty() ? context_.ledger.is_draining() : is_drain_requested_);
   response.set_is_disk_stalled(get_disk_condition() == proto::DISK_CONDITION_STALLED);
+  response.set_stall_duration_s(context_.shaper.get_device_health().stall_duration / 1s);
   response.set_is_drained(is_drained());
   response.set_group_count(context_.server.group_host.get_group_count());
   if (response.is_draining() && response.group_count() > 0) {

@@ -86,5 +86,71 @@ TEST_F(LargeFleetLookup, FindsAReplicaThatHasMovedToAnUnknownServer) {
   expect_read_without(silent_servers);
 }
 
+TEST(IsolatedVoters, DoNotServeALayoutFromBeforeAConfirmedChange) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    LoadedCluster cluster({.seed = seed, .rack_count = 8, .servers_per_rack = 1});
+    const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .volume_bytes = kMiB / 4});
+    ASSERT_OK(cluster.run_task(cluster.get_admin().create_volume("db", "other", kMiB / 4)));
+    cluster.advance_time(20s);
+    ASSERT_OK(cluster.read_block(pool_id, 0));
+    SimulatedGateway& gateway = cluster.get_gateways().front();
+    ProcessList isolated = {&gateway.get_process()};
+    for (SimulatedServer* voter : list_voters(cluster, pool_id)) {
+      if (voter != cluster.find_manager(pool_id) && voter->get_instance()->get_ledger().get_grants().empty())
+        isolated.push_back(&voter->get_process());
+    }
+    cluster.get_network().isolate(isolated);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().resize_volume("db", "other", kMiB / 2)));
+    const auto volume = cluster.run_task(gateway.open_volume("db", "other"));
+    EXPECT_TRUE(!volume.ok() || (*volume)->get_size_bytes() == kMiB / 2) << "seed=" << seed;
+  }
+}
+
+TEST(RepeatedRevocation, SucceedsAcrossAManagerRestart) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().issue_credential("db", "host")));
+  cluster.advance_time(20s);
+  cluster.get_network().isolate({&cluster.get_plain_member(pool_id).get_process()});
+  std::optional<Status> status;
+  TaskScope revocation;
+  revocation.spawn([&]() -> Task<> { status = co_await cluster.get_admin().revoke_credential("db", "host"); });
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_pool_layout(pool_id).credentials().empty(); }, 10s));
+  ASSERT_FALSE(status.has_value());
+  restart_server(*cluster.find_manager(pool_id));
+  cluster.get_network().heal_all();
+  cluster.advance_time(30s);
+  EXPECT_EQ(status, absl::OkStatus());
+}
+
+TEST(FormerReplicas, AreNoMajorityOfTheirShard) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  cluster.advance_time(20s);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  SimulatedServer& stopped = cluster.get_server(config.replicas(0).server().name());
+  SimulatedServer& drained = cluster.get_server(config.replicas(1).server().name());
+  stopped.crash();
+  for (const bool is_draining : {true, false}) {
+    cluster.advance_time(1min);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().set_drain(drained.get_name(), is_draining)));
+  }
+  ASSERT_OK(set_target(cluster, {.capacity_bytes = 256 * kMiB, .iops = 100}));
+  cluster.advance_time(5s);
+  ASSERT_FALSE(drained.get_instance()->get_ledger().get_grants().empty());
+  SimulatedGateway& gateway = cluster.get_gateways().front();
+  ProcessList others = {&cluster.get_admin_process()};
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (&server != &stopped && &server != &drained) others.push_back(&server.get_process());
+  }
+  ASSERT_OK(cluster.read_block(pool_id, 0));
+  cluster.get_network().isolate(others);
+  stopped.start();
+  cluster.advance_time(1min);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().resize_volume("db", kDefaultVolumeName, 2 * kMiB)));
+  const auto volume = cluster.run_task(gateway.open_volume("db", kDefaultVolumeName));
+  EXPECT_TRUE(!volume.ok() || (*volume)->get_size_bytes() == 2 * kMiB);
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

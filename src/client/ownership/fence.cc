@@ -29,7 +29,6 @@ class FenceRound {
   FenceRound(Ownership& ownership, FenceOptions options)
       : ownership_(ownership), state_(ownership.get_state()), route_(ownership.get_route()), options_(options) {
     request_.set_wait_ms(ownership.get_runtime().get_random().add_jitter(kHandoverWait) / 1ms);
-    options_.timeout = route_.extend_timeout(options.timeout);
     request_.set_is_forced(options.is_forced);
     result_.tails.resize(route_.get_members().size());
   }
@@ -42,6 +41,7 @@ class FenceRound {
     const auto has_quorum = [&] { return route_.is_read_quorum(result_.granted, result_.current); };
     const auto is_decided = [&] { return ownership_.has_ended() || has_quorum() || !route_.is_majority(~taken_); };
     co_await calls.wait_until(is_decided, start_time + options_.timeout);
+    co_await calls.wait_until([&] { return is_decided() || (calls.get_pending() & route_.find_overloaded()).none(); }, start_time + call_timeout_);
     if (has_quorum()) {
       // With an answer from every member, no seal is necessary.
       const Duration delay =
@@ -65,7 +65,7 @@ class FenceRound {
     proto::FenceRequest request = request_;
     while (true) {
       *request.mutable_commit_state() = state_.commit_state.to_message();
-      const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request, options_.timeout);
+      const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request, call_timeout_);
       if (absl::IsNotFound(response.status())) ownership_.record_deletion(index);
       if (!response.ok()) co_return ownership_.set_current(index, false);
       route_.get_channel(index).record_reply();
@@ -103,6 +103,7 @@ class FenceRound {
   OwnerState& state_;
   const ShardRoute& route_;
   FenceOptions options_;
+  Duration call_timeout_ = route_.extend_timeout(options_.timeout);
   proto::FenceRequest request_ = make_fence_request(ownership_);
   MemberSet taken_;  // Has granted the same epoch to another gateway.
   FenceResult result_;

@@ -5,7 +5,7 @@ namespace {
 
 using replication::ReplyStatus;
 
-static_assert(replication::kMaxMembers <= ReplyReceiver::kTimedFlag);
+static_assert(replication::kMaxMembers <= ReplyReceiver::kPromptFlag);
 constexpr Duration kMaxTimedSendDelay = 100us;
 
 }  // namespace
@@ -51,9 +51,10 @@ void MemberRequests::duplicate_requests(MemberSet members, const BlockChecksums&
 void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const BlockChecksums& checksums,
                                 const Buffer& data) {
   header_.request_id = first_request_id_ + member_index;
-  if (is_timed_ && ownership_.get_state().gateway.router.get_receiver_age(first_request_id_) < kMaxTimedSendDelay) {
-    header_.request_id |= kTimedFlag;
-  }
+  const Duration send_delay = ownership_.get_state().gateway.router.get_receiver_age(first_request_id_);
+  if (is_timed_ && send_delay < kMaxTimedSendDelay) header_.request_id |= kTimedFlag;
+  if (send_delay < kStallTime) header_.request_id |= kPromptFlag;
+  if (header_.type == replication::FrameType::kWrite) ownership_.get_route().get_channel(member_index).record_sent_write();
   header_.grant_id = ownership_.get_route().get_grant_id(member_index);
   header_.flags &= ~(replication::RequestHeader::kNoCopy | replication::RequestHeader::kNeedsFence);
   if (ownership_.get_resumed_members()[member_index]) header_.flags |= replication::RequestHeader::kNeedsFence;
@@ -79,6 +80,9 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
   if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;
   finish_request(member_index, status == ReplyStatus::kOk);
   if (reply.header.is_standby_nearly_full != 0) ownership_.get_state().locator.report_silent_members();
+  if (header_.type == replication::FrameType::kWrite && (status == ReplyStatus::kOk || status == ReplyStatus::kSuperseded)) {
+    ownership_.get_route().get_channel(member_index).record_finished_write();
+  }
   refusing_[member_index] = status != ReplyStatus::kOk;
   without_space_[member_index] = status == ReplyStatus::kNoSpace;
   full_members_[member_index] =

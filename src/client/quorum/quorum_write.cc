@@ -99,9 +99,9 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   if (route_.is_write_quorum(requests_.get_succeeded() | requests_.get_pending())) {
     standbys &= ~timer.find_saturated_members(requests_.get_pending());
   }
-  // If most members are overloaded, so is probably this gateway's link. A hand-off would also need a new config.
-  if (const MemberSet overloaded = route_.find_overloaded(); overloaded.any() && is_write_quorum_queued(route_.get_standbys() & ~requests_.get_pending())) {
-    standbys &= route_.is_majority(overloaded) ? MemberSet() : ~overloaded;
+  // If the links to most members are congested, the cause is probably at this gateway.
+  if (const MemberSet congested = route_.find_congested(); congested.any() && is_write_quorum_queued(route_.get_standbys() & ~requests_.get_pending())) {
+    standbys &= route_.is_majority(congested) ? MemberSet() : ~congested;
     if (standbys.none()) return;
   }
   for (const size_t index : MemberIndices(standbys)) {

@@ -58,8 +58,8 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
     channel->second->record_reply();
     if (request_id == 0) channel->second->record_ping_reply();
     const uint64_t latency_ns = std::min<uint64_t>(reply->header.expected_latency_ns, Duration(1h).count());
-    if (request_id != 0) {
-      channel->second->set_expected_latency(Duration(latency_ns));
+    if (request_id != 0) channel->second->set_expected_latency(Duration(latency_ns));
+    if ((request_id & ReplyReceiver::kPromptFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->record_latency(get_receiver_age(request_id));
     }
     if ((request_id & ReplyReceiver::kTimedFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
@@ -68,7 +68,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
   }
   const auto receiver = receivers_by_number_.find(request_id >> ReplyReceiver::kTagBits);
   if (receiver == receivers_by_number_.end()) return;
-  receiver->second->handle_reply(request_id % ReplyReceiver::kTimedFlag, *std::move(reply));
+  receiver->second->handle_reply(request_id % ReplyReceiver::kPromptFlag, *std::move(reply));
 }
 
 void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {

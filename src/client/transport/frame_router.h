@@ -21,6 +21,8 @@ class ReplyReceiver : public ListHook {
   // Set in the identifier of a request that is sent at once. Its channel then records its latency, even if the receiver
   // no longer exists.
   static constexpr uint64_t kTimedFlag = 1 << (kTagBits - 1);
+  // Set in the identifier of a request that is sent so soon that the receiver's age shows whether the reply is late.
+  static constexpr uint64_t kPromptFlag = kTimedFlag / 2;
 
   virtual ~ReplyReceiver() = default;
 

@@ -52,7 +52,9 @@ void PeerChannel::record_reply() {
 
 void PeerChannel::record_ping_reply() {
   if (ping_times_.empty()) return;
-  record_latency(scheduler_.get_time() - ping_times_.front());
+  const Duration latency = scheduler_.get_time() - ping_times_.front();
+  if (latency >= kMinOverloadLatency) congestion_end_time_ = scheduler_.get_time() + kMaxOverloadLifetime;
+  record_latency(latency);
   ping_times_.pop_front();
 }
 

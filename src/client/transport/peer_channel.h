@@ -41,6 +41,10 @@ class PeerChannel {
   void record_close();
   // Records how long the server took to answer a request or a ping.
   void record_latency(Duration latency);
+  void record_sent_write() { write_wait_start_time_ = std::min(write_wait_start_time_, scheduler_.get_time()); }
+  void record_finished_write() { write_wait_start_time_ = TimePoint::max(); }
+  // Whether the server has finished no write for `timeout`, although one was sent.
+  [[nodiscard]] bool are_writes_stalled(Duration timeout) const { return scheduler_.get_time() - timeout >= write_wait_start_time_; }
   void set_expected_latency(Duration latency) {
     expected_latency_ = latency;
     report_time_ = scheduler_.get_time();
@@ -55,6 +59,8 @@ class PeerChannel {
     return scheduler_.get_time() < overload_end_time_ ? overload_latency_ : Duration();
   }
   [[nodiscard]] bool is_overloaded() const { return get_overload_latency() > 0s; }
+  // Whether the overload also delays pings, which pass no disk.
+  [[nodiscard]] bool is_congested() const { return is_overloaded() && scheduler_.get_time() < congestion_end_time_; }
   // Whether further requests would only accumulate in the link.
   [[nodiscard]] bool is_blocked() const;
   // Whether frames wait for the next send of the event loop. False for a backlog, which would delay a further frame.
@@ -84,6 +90,8 @@ class PeerChannel {
   Duration expected_latency_{};
   TimePoint report_time_;
   Duration overload_latency_{};
+  TimePoint congestion_end_time_ = TimePoint::min();
+  TimePoint write_wait_start_time_ = TimePoint::max();
   TimePoint late_reply_time_ = TimePoint::min();
   TimePoint overload_end_time_ = TimePoint::min();
   RecentLatencies latencies_;

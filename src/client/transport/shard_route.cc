@@ -4,7 +4,7 @@ namespace fedpool::client {
 namespace {
 
 constexpr Duration kMaxWriteDelay = 15s;
-// An overload may hide another obstacle, such as a disk that completes no write.
+// An overload may hide another obstacle, such as an unreadable block.
 constexpr Duration kMaxDeadlineExtension = 10min;
 
 }  // namespace
@@ -12,6 +12,12 @@ constexpr Duration kMaxDeadlineExtension = 10min;
 MemberSet ShardRoute::find_overloaded() const {
   MemberSet members;
   for (size_t index = 0; index < channels_.size(); ++index) members[index] = channels_[index]->is_overloaded();
+  return members;
+}
+
+MemberSet ShardRoute::find_congested() const {
+  MemberSet members;
+  for (size_t index = 0; index < channels_.size(); ++index) members[index] = channels_[index]->is_congested();
   return members;
 }
 
@@ -50,8 +56,12 @@ bool ShardRoute::has_timed_out(TimePoint deadline, bool needs_write_quorum) cons
   if (now < deadline) return false;
   const MemberSet overloaded = find_overloaded();
   if (overloaded.none() || now >= deadline + kMaxDeadlineExtension) return true;
-  const MemberSet answering = overloaded | ~find_unresponsive(kTimeoutPollInterval);
-  return needs_write_quorum ? !is_write_quorum(answering) : !is_majority(answering);
+  MemberSet answering = overloaded | ~find_unresponsive(kTimeoutPollInterval);
+  if (!needs_write_quorum) return !is_majority(answering);
+  for (const size_t index : MemberIndices(get_all() & ~overloaded)) {
+    if (channels_[index]->are_writes_stalled(kMaxOverloadSilence)) answering.reset(index);
+  }
+  return !is_write_quorum(answering);
 }
 
 }  // namespace fedpool::client

@@ -45,6 +45,7 @@ class ShardRoute : public replication::ShardQuorum {
   }
 
   [[nodiscard]] MemberSet find_overloaded() const;
+  [[nodiscard]] MemberSet find_congested() const;
   // As find_unresponsive(), without the members whose overload explains their silence.
   [[nodiscard]] MemberSet find_unreachable(Duration timeout) const;
   // Returns `timeout`, or more if a majority of the members needs that in an overload.

@@ -125,6 +125,14 @@ INSTANTIATE_TEST_SUITE_P(Bottlenecks, Saturation, testing::ValuesIn(kSaturationC
 using SaturationWithoutQuorum = Saturation;
 INSTANTIATE_TEST_SUITE_P(ReplicaLink, SaturationWithoutQuorum, testing::Values(kSaturationCases.front()));
 
+TEST_P(SaturationWithoutQuorum, DoesNotHideAStalledDisk) {
+  start_load();
+  Timer stall_timer(cluster.get_simulation(), [&] { cluster.get_servers()[1].get_device().set_stalled(true); });
+  stall_timer.start_after(kOverloadDuration - 27s);
+  run_overload();
+  EXPECT_FALSE(status.ok());
+}
+
 TEST_P(SaturationWithoutQuorum, FailsWritesAfterTheTimeout) {
   start_load();
   run_overload();

@@ -41,7 +41,8 @@ class FenceRound {
     const auto has_quorum = [&] { return route_.is_read_quorum(result_.granted, result_.current); };
     const auto is_decided = [&] { return ownership_.has_ended() || has_quorum() || !route_.is_majority(~taken_); };
     co_await calls.wait_until(is_decided, start_time + options_.timeout);
-    co_await calls.wait_until([&] { return is_decided() || (calls.get_pending() & route_.find_overloaded()).none(); }, start_time + call_timeout_);
+    co_await calls.wait_until([&] { return is_decided() || (calls.get_pending() & route_.find_overloaded()).none(); },
+                              start_time + call_timeout_);
     if (has_quorum()) {
       // With an answer from every member, no seal is necessary.
       const Duration delay =
@@ -121,8 +122,8 @@ Task<bool> send_commit_state(Ownership& ownership, size_t member_index) {
   proto::FenceRequest request = make_fence_request(ownership);
   *request.mutable_commit_state() = state.commit_state.to_message();
   request.set_first_tail_block(kAllBlocks.end - 1);
-  const auto response =
-      co_await ownership.get_route().call_member(state.gateway.endpoint, member_index, request, ownership.get_route().extend_timeout(kSealTimeout));
+  const auto response = co_await ownership.get_route().call_member(state.gateway.endpoint, member_index, request,
+                                                                   ownership.get_route().extend_timeout(kSealTimeout));
   co_return response.ok() && response->is_granted();
 }
 
@@ -136,7 +137,9 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
   MemberSet sealed;
   MemberSet full;
   replication::MemberCalls calls(ownership.get_runtime(), route.get_all(), [&](size_t index) -> Task<> {
-    const Status status = (co_await route.call_member(state.gateway.endpoint, index, request, route.extend_timeout(kSealTimeout))).status();
+    const Status status =
+        (co_await route.call_member(state.gateway.endpoint, index, request, route.extend_timeout(kSealTimeout)))
+            .status();
     sealed[index] = status.ok();
     full[index] = absl::IsResourceExhausted(status);
     if (absl::IsFailedPrecondition(status)) ownership.end_epoch();

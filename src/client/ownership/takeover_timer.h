@@ -13,7 +13,9 @@ class TakeoverTimer {
   explicit TakeoverTimer(GatewayContext& gateway) : gateway_(gateway) {}
 
   // `write_delay` is the further time that the owner's writes may need.
-  [[nodiscard]] bool has_expired(Duration write_delay = {}) const { return gateway_.runtime.get_time() - write_delay >= expiry_time_; }
+  [[nodiscard]] bool has_expired(Duration write_delay = {}) const {
+    return gateway_.runtime.get_time() - write_delay >= expiry_time_;
+  }
   void record_fence(const FenceResult& fence, bool was_forced);
   // Records that another gateway has deposed this one during a settlement.
   void record_interrupted_settlement() { ++interruption_count_; }

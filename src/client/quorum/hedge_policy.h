@@ -43,7 +43,9 @@ class HedgeTimer {
  public:
   HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRoute& route, const RequestOptions& options);
 
-  [[nodiscard]] TimePoint get_next_time() const { return std::min(next_time_, route_.get_check_time(options_.deadline)); }
+  [[nodiscard]] TimePoint get_next_time() const {
+    return std::min(next_time_, route_.get_check_time(options_.deadline));
+  }
   [[nodiscard]] Duration get_elapsed_time() const { return scheduler_.get_time() - start_time_; }
   // The members on which the request should not count.
   [[nodiscard]] MemberSet get_late_members() const { return late_members_; }

@@ -66,7 +66,8 @@ void PeerChannel::record_latency(Duration latency) {
   if (previous_time < now - kOverloadLifetimeFactor * std::min(latency, kMaxOverloadSilence)) return;
   const Duration added_time = std::min(latency, now - previous_time);
   overload_latency_ = std::max(get_overload_latency(), latency);
-  overload_end_time_ = std::min(now + kMaxOverloadLifetime, std::max(now, overload_end_time_) + kOverloadLifetimeFactor * added_time);
+  overload_end_time_ =
+      std::min(now + kMaxOverloadLifetime, std::max(now, overload_end_time_) + kOverloadLifetimeFactor * added_time);
 }
 
 void PeerChannel::record_close() {

@@ -44,7 +44,9 @@ class PeerChannel {
   void record_sent_write() { write_wait_start_time_ = std::min(write_wait_start_time_, scheduler_.get_time()); }
   void record_finished_write() { write_wait_start_time_ = TimePoint::max(); }
   // Whether the server has finished no write for `timeout`, although one was sent.
-  [[nodiscard]] bool are_writes_stalled(Duration timeout) const { return scheduler_.get_time() - timeout >= write_wait_start_time_; }
+  [[nodiscard]] bool are_writes_stalled(Duration timeout) const {
+    return scheduler_.get_time() - timeout >= write_wait_start_time_;
+  }
   void set_expected_latency(Duration latency) {
     expected_latency_ = latency;
     report_time_ = scheduler_.get_time();

@@ -47,7 +47,8 @@ Duration ShardRoute::estimate_write_delay() const {
 
 Duration ShardRoute::get_overload_latency(MemberSet members) const {
   Duration latency{};
-  for (const size_t index : MemberIndices(members)) latency = std::max(latency, channels_[index]->get_overload_latency());
+  for (const size_t index : MemberIndices(members))
+    latency = std::max(latency, channels_[index]->get_overload_latency());
   return latency;
 }
 

@@ -50,7 +50,8 @@ class ShardRoute : public replication::ShardQuorum {
   [[nodiscard]] MemberSet find_unreachable(Duration timeout) const;
   // Returns `timeout`, or more if a majority of the members needs that in an overload.
   [[nodiscard]] Duration extend_timeout(Duration timeout) const;
-  // Returns how long an overload may delay a write quorum, up to a limit. Zero if the quorum is not delayed or unreachable.
+  // Returns how long an overload may delay a write quorum, up to a limit. Zero if the quorum is not delayed or
+  // unreachable.
   [[nodiscard]] Duration estimate_write_delay() const;
   // Whether a request must fail. It outlives `deadline` while members answer late, and those that answer are a quorum.
   [[nodiscard]] bool has_timed_out(TimePoint deadline, bool needs_write_quorum = false) const;

@@ -45,7 +45,8 @@ void RangeLock::leave_queue() {
   BlockRange delayed_blocks = blocks_;  // A write may wait for this one through a chain of others.
   for (auto lock = std::next(queue_.iterator_to(*this)); lock != queue_.end(); ++lock) {
     if (!lock->blocks_.overlaps(delayed_blocks)) continue;
-    delayed_blocks = {std::min(delayed_blocks.begin, lock->blocks_.begin), std::max(delayed_blocks.end, lock->blocks_.end)};
+    delayed_blocks = {std::min(delayed_blocks.begin, lock->blocks_.begin),
+                      std::max(delayed_blocks.end, lock->blocks_.end)};
     lock->progress_time_ = std::max(lock->progress_time_, progress_time_);
     for (RangeLock& deferred : lock->deferred_writes_) deferred.progress_time_ = lock->progress_time_;
     if (lock->blocks_.overlaps(blocks_) && --lock->predecessor_count_ == 0) lock->changed_.notify_all();

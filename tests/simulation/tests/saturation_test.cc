@@ -89,7 +89,8 @@ class Saturation : public testing::TestWithParam<SaturationCase> {
   }
 
   SharedLink link{GetParam().limit * 1e3};
-  SimulatedCluster cluster{{.rack_count = GetParam().rack_count, .servers_per_rack = 1, .hardware = {.emulates_device = true}}};
+  SimulatedCluster cluster{
+      {.rack_count = GetParam().rack_count, .servers_per_rack = 1, .hardware = {.emulates_device = true}}};
   Status status;
   size_t running_client_count = 0;
 };

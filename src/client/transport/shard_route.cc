@@ -60,7 +60,11 @@ bool ShardRoute::has_timed_out(TimePoint deadline, bool needs_write_quorum) cons
   MemberSet answering = overloaded | ~find_unresponsive(kTimeoutPollInterval);
   if (!needs_write_quorum) return !is_majority(answering);
   for (const size_t index : MemberIndices(get_all() & ~overloaded)) {
-    if (channels_[index]->are_writes_stalled(kMaxOverloadSilence)) answering.reset(index);
+    const PeerChannel& channel = *channels_[index];
+    // A server reports at least the time for which its disk has been stalled.
+    if (channel.are_writes_stalled(kMaxOverloadSilence) || channel.get_expected_latency() >= kMaxOverloadSilence) {
+      answering.reset(index);
+    }
   }
   return !is_write_quorum(answering);
 }

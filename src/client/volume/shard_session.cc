@@ -16,6 +16,8 @@ constexpr Duration kMaxPollInterval = 50ms;
 constexpr Duration kConfirmationTimeout = 1s;
 // Replaces it for a write whose proof has once come after the end of the epoch. Well below a request's timeout.
 constexpr Duration kExtendedConfirmationTimeout = 8s;
+// Replaces that if it was too short. The requests of other gateways wait meanwhile, so it is still below their timeout.
+constexpr Duration kMaxConfirmationTimeout = 20s;
 // A write that cannot release its blocks then closes its connection, if another connection waits for them.
 constexpr Duration kMaxLockedSilence = 10s;
 
@@ -73,6 +75,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
   bool was_proof_late = false;
+  Duration confirmation_timeout = kConfirmationTimeout;
   while (true) {
     if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte).is_granted()) {
       co_await wait_for_lock(*lock, options);
@@ -100,12 +103,12 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     const uint64_t conflict_number = conflict_number_;
     const uint64_t fence_number = std::max(conflict_number, get_fence_number(*admission->ownership));
     if (!origin.is_confirmed(fence_number)) {
-      Status status = co_await origin.wait_for_confirmation(
-          fence_number, gateway.fence_count, was_proof_late ? kExtendedConfirmationTimeout : kConfirmationTimeout);
+      Status status = co_await origin.wait_for_confirmation(fence_number, gateway.fence_count, confirmation_timeout);
       extension.reset();
       if (absl::IsDeadlineExceeded(status)) {
         admission = status;
         running_write.reset();
+        confirmation_timeout = was_proof_late ? kMaxConfirmationTimeout : kExtendedConfirmationTimeout;
         // A later write must not pass one that may be stored, which would then take effect twice.
         if (!may_be_stored) lock.reset();
         status = co_await wait_for_silent_origin(origin, fence_number, lock, options);
@@ -141,8 +144,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
     const TimePoint send_time = gateway.runtime.get_time();
-    if (progress_.sent_write_count == 0) progress_.busy_time = send_time;
-    const ScopedIncrement sent_write(progress_.sent_write_count);
+    const ScopedIncrement sent_write = count_sent_write();
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
     if (status.ok()) {
       progress_.success_time = gateway.runtime.get_time();
@@ -168,9 +170,18 @@ Task<> ShardSession::wait_for_lock(RangeLock& lock, RequestOptions& options) {
   }
 }
 
+ScopedIncrement ShardSession::count_sent_write() {
+  if (progress_.sent_write_count == 0) progress_.busy_time = locator_.get_pool().gateway.runtime.get_time();
+  return ScopedIncrement(progress_.sent_write_count);
+}
+
 Task<Status> ShardSession::wait_for_throttle(TimePoint deadline) {
   const auto has_timed_out = [&] { return has_write_timed_out(deadline); };
+  const Runtime& runtime = locator_.get_pool().gateway.runtime;
+  // The write counts as sent, so that those behind it in the budget's queue notice an outage.
+  const ScopedIncrement sent_write = count_sent_write();
   if (co_await throttle_.wait_for_capacity(has_timed_out)) co_return absl::OkStatus();
+  progress_.timeout_time = runtime.get_time();
   co_return make_write_quorum_error(*locator_.get_route());
 }
 

@@ -60,6 +60,7 @@ class ShardSession {
   // Returns a value of the gateway's fence_count that includes the fence of `ownership`.
   uint64_t get_fence_number(const Ownership& ownership);
   Task<Status> wait_for_write_quorum(TimePoint deadline);
+  [[nodiscard]] ScopedIncrement count_sent_write();
   Task<Status> wait_for_throttle(TimePoint deadline);
 
   ShardLocator& locator_;

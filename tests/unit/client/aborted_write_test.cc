@@ -1,5 +1,7 @@
 // A failed write that the next owner has not seen leaves its holders with the previous contents.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -358,6 +360,23 @@ TEST_P(DeposedWriter, SendsItsWriteAgainUnlessTheOtherGatewayHasWrittenTheBlock)
   ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
   EXPECT_EQ(writer.started_write_status->ok(), !GetParam());
   EXPECT_EQ(read_block(other, 0), GetParam() ? 3 : 2);
+}
+
+using KnownIssueOfDeposedWriter = ShardFixture;
+
+TEST_F(KnownIssueOfDeposedWriter, SecondSettlementOfAReaderClosesTheConnection) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  ASSERT_OK(write_blocks(writer, 0, 1));
+  servers[2].process.pause();
+  const simulation::PartitionId partition = cut_links(writer, {0, 1, 2, 3});
+  start_write(writer, 0, 2);
+  ASSERT_EQ(read_block(add_gateway(), 0), 1);
+  servers[2].process.resume();
+  simulation.advance_time(10s);
+  simulation.get_network().heal(partition);
+  ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(*writer.started_write_status), "ABORTED");
 }
 
 TEST_F(AbortedWrite, MembersReleaseTheirVersionsOnceTheSealsAreDropped) {

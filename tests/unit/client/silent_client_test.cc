@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -150,6 +152,34 @@ TEST_P(DistantClient, WritesBesideABusyGateway) {
   }
   simulation.advance_time(1s);
   ASSERT_OK(simulation.run_task(first.volume.write(1, Buffer::allocate_zeroed(512), origin), 2 * round_trip + 1s));
+}
+
+struct VeryDistantClient : ShardFixture {
+  // Returns whether a write completes within four round trips, while another gateway reads without an error.
+  bool try_write(Duration round_trip) {
+    create_shard(3, 1);
+    Gateway& first = add_gateway();
+    Gateway& second = add_gateway();
+    const DistantOrigin origin(first.process, round_trip);
+    bool is_written = false;
+    TaskScope tasks;
+    tasks.spawn([&]() -> Task<> {
+      for (;; co_await sleep_for(second.process, 20ms)) EXPECT_OK(co_await second.volume.read(0, kBlockBytes));
+    });
+    tasks.spawn([&]() -> Task<> {
+      is_written = (co_await first.volume.write(0, Buffer::allocate_zeroed(kBlockBytes), origin)).ok();
+    });
+    return simulation.wait_until([&] { return is_written; }, 4 * round_trip);
+  }
+};
+
+TEST_F(VeryDistantClient, WritesBesideABusyGateway) { EXPECT_TRUE(try_write(19s)); }
+
+using KnownIssueOfDistantClient = VeryDistantClient;
+
+TEST_F(KnownIssueOfDistantClient, RoundTripAboveTheRequestTimeoutStarves) {
+  const bool is_written = try_write(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
 }
 
 }  // namespace

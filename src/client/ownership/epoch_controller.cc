@@ -30,19 +30,20 @@ EpochController::EpochController(ShardLocator& locator, VolumeId volume_id)
 
 EpochController::~EpochController() { state_.gateway.router.remove_owner(state_.owner_id); }
 
-Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoint deadline, bool will_extend) {
+Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoint deadline, bool is_write,
+                                                                        bool will_extend) {
   // An epoch serves the requests that waited for it even if another gateway waits too, so that both make progress.
   const uint64_t arrival_epoch_count = served_epoch_count_;
   while (!has_open_epoch() || (is_release_requested_ && served_epoch_count_ == arrival_epoch_count)) {
     const ScopedIncrement waiting(waiting_count_);
     is_extension_expected_ |= will_extend;
     state_.changed.notify_all();
-    if (!co_await epoch_opened_.wait_until(state_.locator.get_route()->get_check_time(deadline))) {
-      if (!state_.locator.get_route()->has_timed_out(deadline)) continue;
+    if (state_.locator.get_route()->has_timed_out(deadline, is_write)) {
       co_return absl::DeadlineExceededError(
           fmt::format("shard {} is unavailable: {}", state_.locator.get_route()->get_config().shard_index(),
                       last_failure_.ok() ? "its fence is being renewed" : get_message(last_failure_)));
     }
+    if (!co_await epoch_opened_.wait_until(state_.locator.get_route()->get_check_time(deadline))) continue;
     if (absl::IsNotFound(last_failure_)) co_return last_failure_;
   }
   co_return Admission{ownership_, ScopedIncrement(active_count_, &requests_finished_)};

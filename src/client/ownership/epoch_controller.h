@@ -21,7 +21,7 @@ class EpochController {
 
   // Fails with kDeadlineExceeded, or with kNotFound if the volume or the pool is deleted. Each call checks anew.
   // With `will_extend`, the caller calls extend_epoch() after its admission.
-  Task<Result<Admission>> admit_request(TimePoint deadline, bool will_extend = false);
+  Task<Result<Admission>> admit_request(TimePoint deadline, bool is_write = false, bool will_extend = false);
   // Requires an admission. While the result exists, no timeout of this gateway or another ends the epoch.
   [[nodiscard]] ScopedIncrement extend_epoch();
 

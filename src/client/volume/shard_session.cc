@@ -87,7 +87,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (!throttle_.has_capacity()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_throttle(options.deadline));
     std::optional running_write = throttle_.start_write();
     options.deadline = throttle_.extend_deadline(options.deadline);
-    Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline, was_proof_late);
+    Result<EpochController::Admission> admission =
+        co_await epochs_.admit_request(options.deadline, /*is_write=*/true, was_proof_late);
     if (!admission.ok()) co_return admission.status();
     std::optional<ScopedIncrement> extension;
     if (was_proof_late) extension.emplace(epochs_.extend_epoch());

@@ -128,9 +128,9 @@ INSTANTIATE_TEST_SUITE_P(ReplicaLink, SaturationWithoutQuorum, testing::Values(k
 
 TEST_P(SaturationWithoutQuorum, DoesNotHideAStalledDisk) {
   start_load();
-  Timer stall_timer(cluster.get_simulation(), [&] { cluster.get_servers()[1].get_device().set_stalled(true); });
-  stall_timer.start_after(kOverloadDuration - 27s);
   run_overload();
+  cluster.get_servers()[1].get_device().set_stalled(true);
+  EXPECT_TRUE(cluster.wait_until([&] { return running_client_count == 0; }, 27s));
   EXPECT_FALSE(status.ok());
 }
 

@@ -42,6 +42,8 @@ class FenceRound {
     const auto has_quorum = [&] { return route_.is_read_quorum(result_.granted, result_.current); };
     const auto is_decided = [&] { return ownership_.has_ended() || has_quorum() || !route_.is_majority(~taken_); };
     co_await calls.wait_until(is_decided, start_time + options_.timeout);
+    co_await calls.wait_until([&] { return is_decided() || (calls.get_pending() & route_.find_overloaded()).none(); },
+                              start_time + call_timeout_);
     if (has_quorum()) {
       // With an answer from every member, no seal is necessary.
       const Duration delay =
@@ -65,7 +67,7 @@ class FenceRound {
     proto::FenceRequest request = request_;
     while (true) {
       *request.mutable_commit_state() = state_.commit_state.to_message();
-      const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request, options_.timeout);
+      const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request, call_timeout_);
       if (absl::IsNotFound(response.status())) ownership_.record_deletion(index);
       if (!response.ok()) co_return ownership_.set_current(index, false);
       route_.get_channel(index).record_reply();
@@ -105,6 +107,7 @@ class FenceRound {
   OwnerState& state_;
   const ShardRoute& route_;
   FenceOptions options_;
+  Duration call_timeout_ = route_.extend_timeout(options_.timeout);
   proto::FenceRequest request_ = make_fence_request(ownership_);
   MemberSet taken_;  // Has granted the same epoch to another gateway.
   FenceResult result_;
@@ -122,8 +125,8 @@ Task<bool> send_commit_state(Ownership& ownership, size_t member_index) {
   proto::FenceRequest request = make_fence_request(ownership);
   *request.mutable_commit_state() = state.commit_state.to_message();
   request.set_first_tail_block(kAllBlocks.end - 1);
-  const auto response =
-      co_await ownership.get_route().call_member(state.gateway.endpoint, member_index, request, kSealTimeout);
+  const auto response = co_await ownership.get_route().call_member(state.gateway.endpoint, member_index, request,
+                                                                   ownership.get_route().extend_timeout(kSealTimeout));
   co_return response.ok() && response->is_granted();
 }
 
@@ -137,7 +140,9 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
   MemberSet sealed;
   MemberSet full;
   replication::MemberCalls calls(ownership.get_runtime(), route.get_all(), [&](size_t index) -> Task<> {
-    const Status status = (co_await route.call_member(state.gateway.endpoint, index, request, kSealTimeout)).status();
+    const Status status =
+        (co_await route.call_member(state.gateway.endpoint, index, request, route.extend_timeout(kSealTimeout)))
+            .status();
     sealed[index] = status.ok();
     full[index] = absl::IsResourceExhausted(status);
     if (absl::IsFailedPrecondition(status)) ownership.end_epoch();

@@ -16,6 +16,8 @@ constexpr Duration kMaxPollInterval = 50ms;
 constexpr Duration kConfirmationTimeout = 1s;
 // Replaces it for a write whose proof has once come after the end of the epoch. Well below a request's timeout.
 constexpr Duration kExtendedConfirmationTimeout = 8s;
+// Replaces that if it was too short. The requests of other gateways wait meanwhile, so it is still below their timeout.
+constexpr Duration kMaxConfirmationTimeout = 20s;
 // A write that cannot release its blocks then closes its connection, if another connection waits for them.
 constexpr Duration kMaxLockedSilence = 10s;
 
@@ -30,6 +32,18 @@ bool can_send_again(const SentWrite& write, const Ownership& ownership) {
       replication::get_config_number(write.version.epoch) != replication::get_config_number(ownership.get_epoch());
   return !write.has_conflict || FEDPOOL_PLANTED_BUG("restamp_after_fence") ||
          (FEDPOOL_PLANTED_BUG("unconditional_renewal") && is_renewal);
+}
+
+// Appends the extents of `part` to `whole`, and replaces their data. `whole.data` is empty or covers `blocks`.
+void append_contents(BlockContents& whole, BlockRange blocks, const BlockContents& part) {
+  whole.extents.insert(whole.extents.end(), part.extents.begin(), part.extents.end());
+  if (whole.data.empty() && part.data.empty()) return;
+  Buffer data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
+  replication::copy_blocks(whole.data, data, 0);
+  replication::copy_blocks(
+      part.data.empty() ? Buffer::allocate_zeroed(part.get_blocks().size() * kBlockBytes) : part.data, data,
+      part.get_blocks().begin - blocks.begin);
+  whole.data = std::move(data);
 }
 
 }  // namespace
@@ -60,8 +74,45 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
       co_await ownership.get_readable_condition().wait();
     }
   }
+  const auto is_pending = [&](const Extent& extent) {
+    return find_pending_write(ownership, extent.version) != nullptr;
+  };
+  if (std::ranges::any_of(contents->extents, is_pending) && !FEDPOOL_PLANTED_BUG("read_uncommitted_write")) {
+    co_await skip_pending_writes(ownership, *contents, mode, options);
+  }
   if (ownership.has_ended()) co_return make_epoch_ended_error();
   co_return contents;
+}
+
+ShardSession::PendingWrite* ShardSession::find_pending_write(const Ownership& ownership, Version version) {
+  if (version <= ownership.get_state().commit_state.get_watermark()) return nullptr;
+  const auto write =
+      std::ranges::find_if(pending_writes_, [&](const PendingWrite& other) { return other.version == version; });
+  return write == pending_writes_.end() ? nullptr : &*write;
+}
+
+Task<> ShardSession::skip_pending_writes(Ownership& ownership, BlockContents& contents, QuorumRead::Mode mode,
+                                         RequestOptions options) {
+  const BlockRange blocks = contents.get_blocks();
+  for (const Extent& extent : std::exchange(contents.extents, {})) {
+    const PendingWrite* write = find_pending_write(ownership, extent.version);
+    // The write of a closed connection must not take effect after this read.
+    if (write != nullptr && !write->may_be_read && write->origin.is_confirmed(fence_number_) &&
+        !write->origin.is_disconnected()) {
+      options.skipped_sequence = extent.version.sequence;
+      const Result<BlockContents> prior = co_await QuorumRead(ownership, extent.blocks, mode, options).read_contents();
+      const auto is_usable = [&](const Extent& other) {
+        return other.version < extent.version && !ownership.needs_rewrite(other.version);
+      };
+      if (prior.ok() && prior->get_blocks() == extent.blocks && std::ranges::all_of(prior->extents, is_usable)) {
+        append_contents(contents, blocks, *prior);
+        continue;
+      }
+    }
+    if (PendingWrite* returned = find_pending_write(ownership, extent.version)) returned->may_be_read = true;
+    contents.extents.push_back(extent);
+  }
+  if (std::ranges::all_of(contents.extents, &Extent::is_zero)) contents.data = {};
 }
 
 Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
@@ -70,18 +121,24 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
+  PendingWrite pending{.origin = origin, .version = sent.version};
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
   bool was_proof_late = false;
+  Duration confirmation_timeout = kConfirmationTimeout;
   while (true) {
     if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte).is_granted()) {
-      co_await lock->wait_until(options.deadline);
+      co_await wait_for_lock(*lock, options);
       if (lock->is_overwritten()) co_return absl::OkStatus();
       if (!lock->is_granted())
         co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
     }
     if (!is_write_quorum_reachable()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum(options.deadline));
-    Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline, was_proof_late);
+    if (!throttle_.has_capacity()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_throttle(options.deadline));
+    std::optional running_write = throttle_.start_write();
+    options.deadline = throttle_.extend_deadline(options.deadline);
+    Result<EpochController::Admission> admission =
+        co_await epochs_.admit_request(options.deadline, /*is_write=*/true, was_proof_late);
     if (!admission.ok()) co_return admission.status();
     std::optional<ScopedIncrement> extension;
     if (was_proof_late) extension.emplace(epochs_.extend_epoch());
@@ -97,11 +154,12 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     const uint64_t conflict_number = conflict_number_;
     const uint64_t fence_number = std::max(conflict_number, get_fence_number(*admission->ownership));
     if (!origin.is_confirmed(fence_number)) {
-      Status status = co_await origin.wait_for_confirmation(
-          fence_number, gateway.fence_count, was_proof_late ? kExtendedConfirmationTimeout : kConfirmationTimeout);
+      Status status = co_await origin.wait_for_confirmation(fence_number, gateway.fence_count, confirmation_timeout);
       extension.reset();
       if (absl::IsDeadlineExceeded(status)) {
         admission = status;
+        running_write.reset();
+        confirmation_timeout = was_proof_late ? kMaxConfirmationTimeout : kExtendedConfirmationTimeout;
         // A later write must not pass one that may be stored, which would then take effect twice.
         if (!may_be_stored) lock.reset();
         status = co_await wait_for_silent_origin(origin, fence_number, lock, options);
@@ -134,18 +192,49 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       sent.data = *std::move(whole_blocks);
     }
     sent.version = attempt.emplace(admission->ownership, sent.blocks, sent.data, options).get_version();
+    if (!pending.is_linked()) pending_writes_.push_back(pending);
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
-    if (progress_.sent_write_count == 0) progress_.busy_time = gateway.runtime.get_time();
-    const ScopedIncrement sent_write(progress_.sent_write_count);
+    const TimePoint send_time = gateway.runtime.get_time();
+    const ScopedIncrement sent_write = count_sent_write();
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
     if (status.ok()) {
-      lock->mark_durable();
       progress_.success_time = gateway.runtime.get_time();
+      lock->mark_durable(progress_.success_time);
+      throttle_.record_success(progress_.success_time - send_time);
     }
     if (absl::IsDeadlineExceeded(status)) progress_.timeout_time = gateway.runtime.get_time();
     if (!absl::IsCancelled(status)) co_return status;
+    if (locator_.get_route()->find_overloaded().any()) {
+      throttle_.record_interruption(sent.version.epoch, gateway.runtime.get_time() - send_time);
+    }
   }
+}
+
+Task<> ShardSession::wait_for_lock(RangeLock& lock, RequestOptions& options) {
+  TimePoint progress_time = locator_.get_pool().gateway.runtime.get_time();
+  while (true) {
+    co_await lock.wait_until(locator_.get_route()->get_check_time(options.deadline));
+    if (lock.get_progress_time() > progress_time) {
+      options.deadline += lock.get_progress_time() - std::exchange(progress_time, lock.get_progress_time());
+    }
+    if (lock.is_granted() || lock.is_overwritten() || has_write_timed_out(options.deadline)) co_return;
+  }
+}
+
+ScopedIncrement ShardSession::count_sent_write() {
+  if (progress_.sent_write_count == 0) progress_.busy_time = locator_.get_pool().gateway.runtime.get_time();
+  return ScopedIncrement(progress_.sent_write_count);
+}
+
+Task<Status> ShardSession::wait_for_throttle(TimePoint deadline) {
+  const auto has_timed_out = [&] { return has_write_timed_out(deadline); };
+  const Runtime& runtime = locator_.get_pool().gateway.runtime;
+  // The write counts as sent, so that those behind it in the budget's queue notice an outage.
+  const ScopedIncrement sent_write = count_sent_write();
+  if (co_await throttle_.wait_for_capacity(has_timed_out)) co_return absl::OkStatus();
+  progress_.timeout_time = runtime.get_time();
+  co_return make_write_quorum_error(*locator_.get_route());
 }
 
 Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions options) {
@@ -237,13 +326,13 @@ Task<Status> ShardSession::queue_for_write_quorum(TimePoint deadline) {
 
 bool ShardSession::is_write_quorum_reachable() const {
   const ShardRoute& route = *locator_.get_route();
-  return route.is_write_quorum(~route.find_unresponsive(kUnreachableSilence));
+  return route.is_write_quorum(~route.find_unreachable(kUnreachableSilence));
 }
 
 // A write that cannot be acknowledged is not sent, so that it leaves the stored data and the watermark alone.
 Task<Status> ShardSession::wait_for_write_quorum(TimePoint deadline) {
   Runtime& runtime = locator_.get_pool().gateway.runtime;
-  for (Duration interval = kMinPollInterval; runtime.get_time() < deadline;
+  for (Duration interval = kMinPollInterval; !has_write_timed_out(deadline);
        interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await sleep_for(runtime, interval);
     if (is_write_quorum_reachable()) co_return absl::OkStatus();

@@ -46,7 +46,8 @@ def read_block(client, index):
 class ShardFleet(Fleet):
     """Three racks of four servers. `block_index` has INITIAL_WRITE, on replica_a, replica_b and replica_c.
 
-    standby_a, standby_b and standby_c are in the racks of these. replica_b and replica_c are no voters of the pool.
+    standby_a, standby_b and standby_c are in the racks of these. replica_b is no voter of the pool, nor is
+    replica_c if the placement allows that.
     """
 
     def __init__(self, gateway_count):
@@ -57,12 +58,13 @@ class ShardFleet(Fleet):
         client = connect_volume("g0")
         members = self.find_members(client)
         self.voters = self.get_json("pool show p")["voters"]
-        self.block_index, replicas = next(
+        candidates = (
             (index, replicas)
             for index, standbys in members.items()
             for replicas in itertools.permutations(standbys)
-            if len(replicas) == 3 and not set(replicas[1:]) & set(self.voters)
+            if len(replicas) == 3 and replicas[1] not in self.voters
         )
+        self.block_index, replicas = min(candidates, key=lambda candidate: candidate[1][2] in self.voters)
         self.replica_a, self.replica_b, self.replica_c = replicas
         self.standby_a, self.standby_b, self.standby_c = (members[self.block_index][name] for name in replicas)
         self.members = [*replicas, self.standby_a, self.standby_b, self.standby_c]

@@ -1,5 +1,7 @@
 // A replica that reboots while half of its shard and half of its pool's voters are absent.
 
+#include <gtest/gtest-spi.h>
+
 #include "replication/epoch.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
@@ -142,6 +144,18 @@ TEST_F(ReadOnlyResumption, GatewayLeavesItsReadOnlyRouteAfterAConfirmation) {
 TEST_F(ReadOnlyResumption, OutdatedRouteStopsAtTheLimitOfReadOnlyEpochs) {
   const auto planted_bug = enable_planted_bug("keep_read_only_route");
   EXPECT_EQ(alternate_gateways_after_confirmation(), 128);
+}
+
+TEST_F(ReadOnlyResumption, KnownIssueLastWriteThatTheRebootedReplicaLacksWaits) {
+  disconnect_first_gateway({replicas_[1]});
+  ASSERT_OK(write_value(1, 2));
+  cluster_.get_network().isolate({&cluster_.get_gateways()[0].get_process()});
+  stop_servers(first_half_);
+  reboot_server(*replicas_[1]);
+  ASSERT_EQ(read_value(0, 1), 1);
+  const std::optional<int> value = read_value(1, 1);
+  EXPECT_EQ(value.value_or(2), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
 }
 
 TEST_F(ReadOnlyResumption, OldDiskHidesNoAcknowledgedWrite) {

@@ -27,7 +27,8 @@ unforced `pool delete` is refused like `volume delete`, which also protects a cl
 a pool whose voters are all removed is unconfirmed while a member may remain (`VoterlessPool`).
 
 **What remains.** `deleted_pool_serves_attachment.py` needs exit code 0 from `pool delete` after the processes of all replicas were
-killed. So the command succeeds, with a warning, if the host of every replica refuses connections. No client can be served then. If S
+killed. So the command succeeds, with a warning, if the host of every replica refuses connections. [A firewall can cause that too](bug-pool-delete-takes-rejecting-firewall-for-stop.md).
+If S
 returns alone, it has the same state with and without the deletion, and must serve in the second case.
 
 **Cost.** One more call to each member, and its disk write. A member that has just failed delays the command by up to 2
@@ -39,8 +40,7 @@ there is no manager, an attachment fails, where only its requests did.
 `tests/reproductions/stale_members_serve_deleted_volume.py` required exit code 0 from the forced deletion. It now repeats an
 unconfirmed creation until it succeeds, and then checks the read. `stopped_replicas_serve_deleted_pool.py` shows what remains.
 
-**Open.** An independent reviewer found that an unconfirmed `pool delete` frees the name. Its repetition reports that the pool does not
-exist, a new pool of that name is confirmed, and S serves the deleted data under it (`unconfirmed_deletion_frees_pool_name.py`).
+An unconfirmed `pool delete` at first [freed the name](bug-unconfirmed-deletion-frees-pool-name.md).
 
 An independent tester showed a further cost: `volume list`, `volume show` and `credential list` fail with two of three racks down. We
 kept that, because the remaining rack may have missed a confirmed change.

@@ -85,15 +85,23 @@ Status translate_manager_status(const Status& status) {
 }
 
 // Whether a server that is not removed may hold a replica of `pool`. The directory's entry may omit the members.
-Task<bool> may_have_members(membership::FleetClient& fleet, directory::DirectoryClient& directory,
-                            proto::PoolRef pool) {
-  if ((co_await directory.fetch_layout(pool.name())).ok()) co_return true;
+// Fails if such a server is down, because it could later serve its data as that of a new pool with the same name.
+Task<Result<bool>> may_have_members(membership::FleetClient& fleet, directory::DirectoryClient& directory,
+                                    proto::PoolRef pool) {
   const auto may_be_member = [&](const proto::ServerRecord& record) {
     return pool.members().empty() ? !membership::is_alive(record)
                                   : std::ranges::count(pool.members(), record.server().name()) > 0;
   };
   const Result<std::vector<proto::ServerRecord>> servers = co_await fleet.list_servers();
-  co_return !servers.ok() || std::ranges::any_of(*servers, may_be_member);
+  FEDPOOL_CO_RETURN_IF_ERROR(servers.status());
+  for (const proto::ServerRecord& record : *servers) {
+    if (!may_be_member(record) || membership::is_alive(record)) continue;
+    co_return absl::FailedPreconditionError(
+        fmt::format("{} is down and could serve the deleted data of pool {}; restart or remove it",
+                    record.server().name(), pool.name()));
+  }
+  if (std::ranges::any_of(*servers, may_be_member)) co_return true;
+  co_return (co_await directory.fetch_layout(pool.name())).ok();
 }
 
 // Replaces the advice to restart or remove the silent voters of a pool if all of them are removed already.
@@ -240,14 +248,16 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
   }
   const auto contact = co_await fleet_.get_cluster_record();
   if (!contact.ok()) co_return status;
-  const bool has_members = co_await may_have_members(fleet_, directory_, *pool);
+  const Result<bool> has_members = co_await may_have_members(fleet_, directory_, *pool);
+  if (!has_members.ok())
+    co_return absl::UnavailableError(get_message(status) + "; " + get_message(has_members.status()));
   proto::DeleteVoterlessPoolRequest request;
   request.set_name(pool_name);
   request.set_expected_pool_id(pool->pool_id());
   request.set_is_forced(true);
   const auto response = co_await endpoint_.call(contact->server().address(), request, kServerTimeout);
   if (!response.ok()) co_return status;
-  if (!has_members) co_return absl::OkStatus();
+  if (!*has_members) co_return absl::OkStatus();
   co_return absl::UnavailableError(
       fmt::format("the deletion of pool {} is recorded but not confirmed: a member that is not removed may serve its "
                   "data until it reaches the directory",

@@ -37,6 +37,8 @@ class StateMachine {
   virtual void stop_leading() = 0;
   // The set of voters or one of their addresses has changed.
   virtual void handle_voter_change() {}
+  // `leader` is the first since this replica found no majority of the voters responsive. Follows start_leading().
+  virtual void handle_quorum_return(const proto::ServerRef& /*leader*/) {}
   // Returns the voters according to a source outside the group. See RaftNode::needs_search.
   virtual Task<std::vector<proto::ServerRef>> find_published_voters() { co_return std::vector<proto::ServerRef>(); }
 };

@@ -288,6 +288,11 @@ void GroupReplica::notify_state_machine() {
     leadership_->is_started = true;
     state_machine_->start_leading(leadership_->term);
   }
+  if (const auto& leader = node_.get_leader(); !leader) {
+    has_lost_quorum_ |= !node_.has_responsive_majority();
+  } else if (is_current() && std::exchange(has_lost_quorum_, false)) {
+    state_machine_->handle_quorum_return(*leader);
+  }
 }
 
 // A follower watches only its leader, so an idle group costs five server pairs.

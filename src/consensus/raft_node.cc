@@ -102,13 +102,16 @@ void RaftNode::apply_evidence(const proto::DiskEvidence& evidence) {
 
 bool RaftNode::awaits_confirmation() const { return recovery_ && !has_disk_verdict_ && !hard_state_.is_incomplete(); }
 
+bool RaftNode::has_responsive_majority() const {
+  return includes_majority(log_.get_config(), [&](ServerId server_id) { return detector_.is_responsive(server_id); });
+}
+
 std::vector<proto::ServerRef> RaftNode::list_unconfirmed_voters() const {
-  const auto is_responsive = [&](ServerId server_id) { return detector_.is_responsive(server_id); };
-  if (!includes_majority(log_.get_config(), is_responsive)) return {};
+  if (!has_responsive_majority()) return {};
   std::vector<proto::ServerRef> voters = list_voters(log_.get_config());
   std::erase_if(voters, [&](const proto::ServerRef& voter) {
     const ServerId server_id = get_server_id(voter);
-    return !is_responsive(server_id) ||
+    return !detector_.is_responsive(server_id) ||
            !(server_id == local_id_ ? awaits_confirmation() : unconfirmed_peer_ids_.contains(server_id));
   });
   return voters;

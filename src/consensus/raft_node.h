@@ -74,6 +74,7 @@ class RaftNode {
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
   // The voters whose recovery the operator can end by confirming their disks, if that may give the group a quorum.
   [[nodiscard]] std::vector<proto::ServerRef> list_unconfirmed_voters() const;
+  [[nodiscard]] bool has_responsive_majority() const;
   // The commit index in the latest append that this replica has received.
   [[nodiscard]] uint64_t get_leader_commit_index() const { return leader_commit_index_; }
   // The group no longer needs this replica. The caller should delete it, and pass get_dismissal_position() in the hard

@@ -130,7 +130,7 @@ Task<ServerIds> poll_members(ManagerContext& context, uint64_t awaited_revision,
   }
 }
 
-// Whether the host of each replica refuses connections, which a partition does not cause.
+// Whether the host of each replica refuses connections. A firewall that rejects them has the same effect as a stop.
 Task<bool> are_all_replicas_stopped(const ManagerContext& context) {
   std::vector<Address> addresses;
   for (const auto& [server_id, member] : context.observations.members) {
@@ -182,7 +182,8 @@ Task<Confirmation> confirm_pool_deletion(ManagerContext& context) {
     } else if (is_final) {
       if (!co_await are_all_replicas_stopped(context)) co_return status;
       co_return fmt::format(
-          "no replica of pool {} runs; those that return serve its data until they reach the other servers",
+          "every replica of pool {} refuses connections; those that run or return serve its data until they reach the "
+          "other servers",
           context.state.get_header().name());
     }
   }

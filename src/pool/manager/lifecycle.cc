@@ -37,6 +37,7 @@ constexpr Duration kPlacementTimeout = 20s;
 // Concurrent creations can make one auction miss, so a creation fails only after several.
 constexpr uint32_t kMaxCreationMissCount = 4;
 constexpr Duration kReleaseTimeout = 5s;
+constexpr Duration kConfirmationRetryDelay = 500ms;
 // The group outlives the deletion by this, so that a retried request still gets the outcome.
 constexpr Duration kGroupRetentionTime = 1s;
 constexpr size_t kTombstoneWindowSize = 64;
@@ -231,7 +232,7 @@ Task<Status> Lifecycle::free_name() {
 Task<> Lifecycle::maintain_registration() {
   Runtime& runtime = context_.server.runtime;
   rpc::RetryPolicy retry = context_.server.make_retry_policy(rpc::Priority::kBackground);
-  while (!is_in_phase(PoolHeader::DELETING)) {
+  while (context_.state.get_header().failure_code() == 0 && !is_deletion_confirmed_) {
     if (make_registration() == registered_) {
       co_await context_.changed.wait_for(runtime.get_random().add_jitter(kRegistrationCheckInterval));
       co_await sleep_for(runtime, kRegistrationBatchDelay);
@@ -245,7 +246,9 @@ Task<> Lifecycle::maintain_registration() {
     if (absl::IsNotFound(registration_status_)) {
       // The deletion was among the commits that a rebuilt group has lost.
       co_await commit_until_applied([&] { return make_deletion_command(context_.state, absl::OkStatus()); });
-    } else if (registration_status_.ok()) {
+      co_return;
+    }
+    if (registration_status_.ok()) {
       retry.reset();
     } else {
       co_await retry.wait();
@@ -253,8 +256,23 @@ Task<> Lifecycle::maintain_registration() {
   }
 }
 
+// A majority of a shard that has missed the deletion would serve its data as that of a new pool with the same name.
+Task<> Lifecycle::wait_for_deletion_confirmation() {
+  while (true) {
+    deletion_confirmation_ = co_await confirm_pool_deletion(context_);
+    if (deletion_confirmation_.ok()) break;
+    is_confirmation_requested_ = false;
+    context_.changed.notify_all();
+    do {
+      co_await sleep_for(context_.server.runtime, kConfirmationRetryDelay);
+    } while (!is_confirmation_requested_ && has_silent_majority(context_));
+  }
+  is_deletion_confirmed_ = true;
+}
+
 Task<> Lifecycle::finish_deletion() {
   Runtime& runtime = context_.server.runtime;
+  if (context_.state.get_header().failure_code() == 0) co_await wait_for_deletion_confirmation();
   const TimePoint deadline = context_.get_time() + kReleaseTimeout;
   std::vector<Address> member_addresses;
   for (const auto& [server_id, member] : context_.observations.members) {
@@ -277,8 +295,6 @@ Task<> Lifecycle::finish_deletion() {
                           [&](const auto& entry) { return entry.second.is_silent() || !is_released(entry); })) {
     co_await distribute_tombstones(std::move(member_addresses));
   }
-  if (context_.state.get_header().failure_code() == 0)
-    deletion_confirmation_ = co_await confirm_pool_deletion(context_);
   is_deleted_ = true;
   context_.changed.notify_all();
   do {
@@ -311,14 +327,24 @@ Task<Status> Lifecycle::wait_for_creation(uint64_t request_id) {
 Task<Confirmation> Lifecycle::delete_pool() {
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await context_.log.commit_command([&] { return make_deletion_command(context_.state, absl::OkStatus()); }));
-  while (!is_deleted_) co_await context_.changed.wait();
+  is_confirmation_requested_ = true;
+  while (!is_deleted_ && is_confirmation_requested_) co_await context_.changed.wait();
   co_return deletion_confirmation_;
+}
+
+Status Lifecycle::check_deletion_progress() const {
+  if (deletion_confirmation_.ok()) return absl::OkStatus();
+  return absl::FailedPreconditionError("a deletion still holds the name: " +
+                                       get_message(deletion_confirmation_.status()));
 }
 
 void Lifecycle::add_health(proto::PoolStatus& status) const {
   if (context_.needs_recovery()) {
     add_reason(status, proto::POOL_STATE_DEGRADED,
                "the pool's group was rebuilt, and waits for the layout from every server" + recovery_blocked_reason_);
+  }
+  if (const Status progress = check_deletion_progress(); !progress.ok()) {
+    add_reason(status, proto::POOL_STATE_UNAVAILABLE, get_message(progress));
   }
   if (!registration_status_.ok()) {
     status.add_warnings("the directory entry is not current: " + get_message(registration_status_));

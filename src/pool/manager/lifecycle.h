@@ -10,7 +10,7 @@ namespace fedpool::pool {
 // resumes it:
 //   CREATING  registers the name, and waits until the reconciler has placed every shard;
 //   ACTIVE    serves tenants;
-//   DELETING  frees the name, waits until the reconciler has released the reachable grants, and ends the group.
+//   DELETING  frees the name once no majority of a shard has its grants, and ends the group.
 // A creation that fails continues as a deletion.
 class Lifecycle {
  public:
@@ -21,8 +21,10 @@ class Lifecycle {
 
   // Returns once the pool is ACTIVE, or holds nothing.
   Task<Status> wait_for_creation(uint64_t request_id);
-  // Returns once the name and the reachable grants are free.
+  // Returns once the name and the reachable grants are free. An unconfirmed deletion keeps the name, and continues.
   Task<Confirmation> delete_pool();
+  // Fails with kFailedPrecondition while a deletion is unconfirmed.
+  [[nodiscard]] Status check_deletion_progress() const;
 
   [[nodiscard]] proto::PoolRef make_pool_ref() const;
   void add_health(proto::PoolStatus& status) const;
@@ -43,6 +45,7 @@ class Lifecycle {
   Task<Status> free_name();
   [[nodiscard]] Registration make_registration() const;
   Task<> maintain_registration();
+  Task<> wait_for_deletion_confirmation();
   Task<> finish_deletion();
   Task<> distribute_tombstones(std::vector<Address> addresses);
   [[nodiscard]] bool is_in_phase(proto::PoolHeader::Phase phase) const { return context_.state.get_phase() == phase; }
@@ -52,7 +55,9 @@ class Lifecycle {
   Status registration_status_;
   Registration registered_;
   bool is_deleted_ = false;
-  Confirmation deletion_confirmation_ = "";
+  bool is_deletion_confirmed_ = false;
+  bool is_confirmation_requested_ = false;   // A request waits for the next deletion_confirmation_.
+  Confirmation deletion_confirmation_ = "";  // Of the latest attempt.
   rpc::RetryPolicy retry_ = context_.server.make_retry_policy(rpc::Priority::kBackground);
   TaskScope tasks_;
 };

@@ -29,6 +29,8 @@ class Manager {
   // Call after `command` is applied.
   void handle_command(const proto::PoolCommand& command);
   void handle_voter_change();
+  // Call if a voter had no quorum until it found this manager.
+  void handle_quorum_return();
   [[nodiscard]] const Observations& get_observations() const { return context_.observations; }
   void add_health(proto::PoolStatus& status, const ShardScan& scan) const;
   // If false, add_health() says nothing about the shards.

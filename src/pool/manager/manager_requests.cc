@@ -76,6 +76,7 @@ Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
   bool awaits_eviction = false;
   const auto make_checked_command = [&]() -> Result<proto::PoolCommand> {
     if (state.get_phase() == proto::PoolHeader::DELETING) {
+      FEDPOOL_RETURN_IF_ERROR(lifecycle_.check_deletion_progress());
       return absl::NotFoundError("pool " + state.get_header().name() + " is deleted");
     }
     if (context_.needs_recovery()) return absl::UnavailableError("the pool is recovering from the loss of its quorum");
@@ -125,7 +126,8 @@ Task<Status> Manager::wait_until_detached(std::optional<std::string> volume_name
     const std::vector<proto::Attachment> attachments = gateways_.list_attachments(context_.get_time(), volume_id);
     if (attachments.empty() && context_.get_time() >= attachments_known_time_) {
       update_silent_majority();
-      if (!gateways_.has_unknown_attachments()) co_return absl::OkStatus();
+      // During the silence, the caller's check of the quorum decides.
+      if (has_silent_majority_ || !gateways_.has_unknown_attachments()) co_return absl::OkStatus();
       co_return absl::OutOfRangeError(fmt::format(
           "a client may have attached while a majority of a shard of pool {} was silent; repeat the command "
           "{} s after its return, or delete with --force",

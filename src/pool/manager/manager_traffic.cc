@@ -165,10 +165,18 @@ Task<> Manager::shift_grants() {
   }
 }
 
-// A gateway may have attached at a silent majority, and return later than that majority.
+// A gateway may have attached at a silent majority, and return later than that majority. The unknown session is
+// committed during the silence already, because a successor may see none of it.
 void Manager::update_silent_majority() {
   const bool is_silent = !context_.state.get_snapshot().volumes().empty() && has_silent_majority(context_);
-  if (!std::exchange(has_silent_majority_, is_silent) || is_silent) return;
+  if (!std::exchange(has_silent_majority_, is_silent) && !is_silent) return;
+  gateways_.assume_unknown_attachments(context_.get_time());
+  attachments_changed_.notify_all();
+}
+
+// Without a manager, nobody has watched the shards. A voter that finds this manager later was only cut off itself.
+void Manager::handle_quorum_return() {
+  if (context_.get_time() >= attachments_known_time_) return;
   gateways_.assume_unknown_attachments(context_.get_time());
   attachments_changed_.notify_all();
 }
@@ -204,7 +212,11 @@ Task<> Manager::record_attachments() {
 }
 
 ResponseTask<proto::RelayAttachmentsRequest> Manager::handle_request(proto::RelayAttachmentsRequest request) {
-  if (gateways_.update_attachments(context_.get_time(), request.session())) attachments_changed_.notify_all();
+  if (request.has_lost_quorum()) {
+    handle_quorum_return();
+  } else if (gateways_.update_attachments(context_.get_time(), request.session())) {
+    attachments_changed_.notify_all();
+  }
   co_return proto::RelayAttachmentsRequest::Response();
 }
 

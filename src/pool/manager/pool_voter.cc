@@ -76,6 +76,17 @@ void PoolVoter::handle_voter_change() {
   if (manager_) manager_->handle_voter_change();
 }
 
+// The new manager may have restarted, and then knows nothing of the time without a quorum.
+void PoolVoter::handle_quorum_return(const proto::ServerRef& leader) {
+  if (manager_) return manager_->handle_quorum_return();
+  tasks_.spawn([this, address = leader.address()]() -> Task<> {
+    proto::RelayAttachmentsRequest request;
+    request.set_pool_id(to_number(pool_id_));
+    request.set_has_lost_quorum(true);
+    (co_await server_.endpoint.call(address, request)).IgnoreError();
+  });
+}
+
 Task<Result<proto::PoolRef>> PoolVoter::find_directory_entry() {
   return server_.directory.find_pool_by_id(pool_id_,
                                            /*was_registered=*/state_.get_phase() == proto::PoolHeader::ACTIVE);

@@ -25,6 +25,7 @@ class PoolVoter final : public consensus::StateMachine {
   void start_leading(uint64_t term) override;
   void stop_leading() override { manager_.reset(); }
   void handle_voter_change() override;
+  void handle_quorum_return(const proto::ServerRef& leader) override;
   Task<std::vector<proto::ServerRef>> find_published_voters() override;
 
   [[nodiscard]] const consensus::Group& get_group() const { return group_; }

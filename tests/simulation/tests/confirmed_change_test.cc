@@ -44,7 +44,133 @@ TEST_F(ShardMajority, BlocksDeletionsWhileItServesBehindAPartition) {
   EXPECT_THAT(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName, /*is_forced=*/true)), is_unconfirmed());
   EXPECT_TRUE(cluster_.run_task(admin_.list_volumes("db")).value().empty());
   EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db", /*is_forced=*/true)), is_unconfirmed());
-  EXPECT_TRUE(cluster_.run_task(admin_.list_pools()).value().empty());
+  EXPECT_THAT(cluster_.run_task(admin_.get_pool("db")).value().reasons(),
+              testing::Contains("the pool is being deleted"));
+}
+
+class UnconfirmedPoolDeletion : public ShardMajority {
+ protected:
+  UnconfirmedPoolDeletion() {
+    for (const int index : {0, 1}) replicas_[index]->crash();
+    cluster_.advance_time(10s);
+    EXPECT_THAT(delete_pool(), is_unconfirmed());
+    cluster_.advance_time(3min);
+  }
+
+  Status delete_pool() { return cluster_.run_task(admin_.delete_pool("db", /*is_forced=*/true)); }
+  Status create_pool() { return cluster_.run_task(admin_.create_pool("db", PoolOptions().to_target())).status(); }
+};
+
+TEST_F(UnconfirmedPoolDeletion, KeepsTheNameUntilAReplicaReturns) {
+  EXPECT_THAT(delete_pool(), is_unconfirmed());
+  ASSERT_THAT(create_pool(), has_error(StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
+  replicas_[0]->start();
+  cluster_.advance_time(10s);
+  EXPECT_OK(create_pool());
+}
+
+TEST_F(UnconfirmedPoolDeletion, KeepsTheNameAcrossManagersUntilTheReplicasAreRemoved) {
+  const Result<proto::PoolStatus> pool = cluster_.run_task(admin_.get_pool("db"));
+  ASSERT_OK(pool.status());
+  SimulatedServer& manager = cluster_.get_server(pool->manager());
+  manager.crash();
+  cluster_.advance_time(3s);
+  manager.start();
+  cluster_.advance_time(1min);
+  EXPECT_THAT(delete_pool(), is_unconfirmed());
+  ASSERT_OK(cluster_.run_task(admin_.remove_servers({replicas_[0]->get_name(), replicas_[1]->get_name()})));
+  cluster_.advance_time(10s);
+  EXPECT_OK(create_pool());
+}
+
+TEST(VoterlessPool, KeepsItsNameUntilItsSilentMembersAreRemoved) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 64 * kMiB, .iops = 20'000});
+  cluster.advance_time(20s);
+  const proto::PoolStatus pool = cluster.get_pool_status(pool_id);
+  std::vector<std::string> voter_names;
+  std::ranges::transform(pool.voters(), std::back_inserter(voter_names), &proto::ServerRef::name);
+  const auto member = std::ranges::find_if(
+      pool.members(), [&](const std::string& name) { return std::ranges::count(voter_names, name) == 0; });
+  ASSERT_NE(member, pool.members().end());
+  cluster.get_server(*member).crash();
+  for (const std::string& name : voter_names) cluster.get_server(name).crash();
+  cluster.advance_time(1min);
+  cluster.refresh_join_addresses();
+  admin::AdminClient& admin = cluster.get_admin();
+  ASSERT_OK(cluster.run_task(admin.remove_servers(voter_names)));
+  EXPECT_THAT(cluster.run_task(admin.delete_pool("db", /*is_forced=*/true)),
+              has_error(StatusCode::kUnavailable, *member + " is down"));
+  ASSERT_OK(cluster.run_task(admin.remove_server(*member)));
+  cluster.advance_time(2min);
+  EXPECT_OK(cluster.run_task(admin.delete_pool("db", /*is_forced=*/true)));
+}
+
+class ChangeOfManager : public ShardMajority {
+ protected:
+  // The gateway's attachment stays unreported until expect_refused_deletion().
+  PartitionId attach_behind_partition(ProcessList processes) {
+    processes.push_back(&gateway_.get_process());
+    const PartitionId partition_id = cluster_.get_network().isolate(processes);
+    cluster_.advance_time(1min);
+    cluster_.run_task(gateway_.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
+    gateway_.get_process().pause();
+    cluster_.advance_time(1min);
+    return partition_id;
+  }
+
+  void expect_refused_deletion() {
+    cluster_.advance_time(10s);
+    Timer resumption(cluster_.get_simulation(), [&] { gateway_.get_process().resume(); });
+    resumption.start_after(10s);
+    EXPECT_THAT(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName)),
+                has_error(StatusCode::kFailedPrecondition, "is attached"));
+  }
+
+  // Returns three of the six voters.
+  std::vector<SimulatedServer*> list_voters_without_replica() {
+    std::vector<SimulatedServer*> servers;
+    const proto::PoolStatus pool = cluster_.get_pool_status(pool_id_);
+    for (const proto::ServerRef& voter : pool.voters()) {
+      SimulatedServer* server = &cluster_.get_server(voter.name());
+      if (std::ranges::count(replicas_, server) == 0) servers.push_back(server);
+    }
+    return servers;
+  }
+
+  SimulatedGateway& gateway_ = cluster_.get_gateways().front();
+};
+
+TEST_F(ChangeOfManager, DelaysADeletionAfterThePredecessorSawASilentMajority) {
+  const PartitionId partition_id =
+      attach_behind_partition({&replicas_[0]->get_process(), &replicas_[1]->get_process()});
+  SimulatedServer& manager = cluster_.get_server(cluster_.run_task(admin_.get_pool("db")).value().manager());
+  manager.crash();
+  cluster_.get_network().heal(partition_id);
+  for (const int index : {0, 1}) {
+    replicas_[index]->crash();
+    replicas_[index]->start();
+  }
+  manager.start();
+  expect_refused_deletion();
+}
+
+TEST_F(ChangeOfManager, DelaysADeletionAfterTheVotersHadNoQuorum) {
+  const std::vector<SimulatedServer*> voters = list_voters_without_replica();
+  for (SimulatedServer* voter : voters) voter->crash();
+  cluster_.advance_time(1min);
+  cluster_.run_task(gateway_.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
+  gateway_.get_process().pause();
+  cluster_.advance_time(1s);
+  for (SimulatedServer* voter : voters) voter->start();
+  expect_refused_deletion();
+}
+
+TEST_F(ChangeOfManager, DoesNotDelayADeletionAfterTheCrashOfOneServer) {
+  cluster_.get_server(cluster_.get_pool_status(pool_id_).manager()).crash();
+  const TimePoint start_time = cluster_.get_simulation().get_time();
+  EXPECT_OK(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName)));
+  EXPECT_LT(cluster_.get_simulation().get_time() - start_time, 15s);
 }
 
 TEST_F(ShardMajority, BlocksAPoolDeletionForAClientThatAttachesBehindAPartition) {

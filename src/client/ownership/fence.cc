@@ -21,7 +21,7 @@ proto::FenceRequest make_fence_request(const Ownership& ownership) {
   request.set_owner_id(state.owner_id);
   request.set_gateway_id(state.gateway.gateway_id);
   request.set_read_only_members(ownership.get_route().get_relocations().read_only.to_ulong());
-  replication::attach_resumptions(request, state.resumptions);
+  *request.mutable_resumptions() = state.resumptions;
   return request;
 }
 
@@ -42,6 +42,8 @@ class FenceRound {
     const auto has_quorum = [&] { return route_.is_read_quorum(result_.granted, result_.current); };
     const auto is_decided = [&] { return ownership_.has_ended() || has_quorum() || !route_.is_majority(~taken_); };
     co_await calls.wait_until(is_decided, start_time + options_.timeout);
+    co_await calls.wait_until([&] { return is_decided() || (calls.get_pending() & route_.find_overloaded()).none(); },
+                              start_time + call_timeout_);
     if (has_quorum()) {
       // With an answer from every member, no seal is necessary.
       const Duration delay =
@@ -65,15 +67,17 @@ class FenceRound {
     proto::FenceRequest request = request_;
     while (true) {
       *request.mutable_commit_state() = state_.commit_state.to_message();
-      const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request, options_.timeout);
+      const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request, call_timeout_);
       if (absl::IsNotFound(response.status())) ownership_.record_deletion(index);
       if (!response.ok()) co_return ownership_.set_current(index, false);
       route_.get_channel(index).record_reply();
+      if (replication::merge_resumptions(state_.resumptions, response->resumptions(), route_)) {
+        // A member may have seen this epoch without the new entry, so it is not proposed again.
+        state_.highest_epoch = std::max(state_.highest_epoch, ownership_.get_epoch());
+        ownership_.end_epoch();
+      }
       if (!response->is_granted()) co_return handle_refusal(index, *response);
-      const bool has_new_resumption =
-          replication::merge_resumptions(state_.resumptions, response->resumptions(), route_);
-      if (state_.resumption_tokens.update_token(route_.get_grant_id(index), response->resumption_token()) ||
-          has_new_resumption) {
+      if (state_.resumption_tokens.update_token(route_.get_grant_id(index), response->resumption_token())) {
         co_return ownership_.end_epoch();
       }
       const std::optional<ExtentList> page = replication::decode_extents(to_bytes(response->tail()));
@@ -103,6 +107,7 @@ class FenceRound {
   OwnerState& state_;
   const ShardRoute& route_;
   FenceOptions options_;
+  Duration call_timeout_ = route_.extend_timeout(options_.timeout);
   proto::FenceRequest request_ = make_fence_request(ownership_);
   MemberSet taken_;  // Has granted the same epoch to another gateway.
   FenceResult result_;
@@ -120,8 +125,8 @@ Task<bool> send_commit_state(Ownership& ownership, size_t member_index) {
   proto::FenceRequest request = make_fence_request(ownership);
   *request.mutable_commit_state() = state.commit_state.to_message();
   request.set_first_tail_block(kAllBlocks.end - 1);
-  const auto response =
-      co_await ownership.get_route().call_member(state.gateway.endpoint, member_index, request, kSealTimeout);
+  const auto response = co_await ownership.get_route().call_member(state.gateway.endpoint, member_index, request,
+                                                                   ownership.get_route().extend_timeout(kSealTimeout));
   co_return response.ok() && response->is_granted();
 }
 
@@ -135,7 +140,9 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
   MemberSet sealed;
   MemberSet full;
   replication::MemberCalls calls(ownership.get_runtime(), route.get_all(), [&](size_t index) -> Task<> {
-    const Status status = (co_await route.call_member(state.gateway.endpoint, index, request, kSealTimeout)).status();
+    const Status status =
+        (co_await route.call_member(state.gateway.endpoint, index, request, route.extend_timeout(kSealTimeout)))
+            .status();
     sealed[index] = status.ok();
     full[index] = absl::IsResourceExhausted(status);
     if (absl::IsFailedPrecondition(status)) ownership.end_epoch();

@@ -158,7 +158,7 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
 
 Task<Status> Settlement::request_settlement(Ownership& ownership, BlockRange blocks, TimePoint deadline) {
   Runtime& runtime = ownership.get_runtime();
-  if (runtime.get_time() >= deadline) {
+  if (ownership.get_route().has_timed_out(deadline)) {
     const uint32_t shard_index = ownership.get_route().get_config().shard_index();
     if (blocks.empty()) {
       co_return absl::ResourceExhaustedError(

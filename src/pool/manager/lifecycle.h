@@ -41,6 +41,7 @@ class Lifecycle {
   Task<> finish_creation(Status outcome);
   Task<> commit_until_applied(PoolLog::CommandFactory make_command);
   Task<Status> register_pool(bool was_registered);
+  Task<> commit_registered_position();
   Task<Status> claim_name();
   Task<Status> free_name();
   [[nodiscard]] Registration make_registration() const;
@@ -54,6 +55,7 @@ class Lifecycle {
   std::string recovery_blocked_reason_;
   Status registration_status_;
   Registration registered_;
+  proto::DirectoryPosition registered_position_;
   bool is_deleted_ = false;
   bool is_deletion_confirmed_ = false;
   bool is_confirmation_requested_ = false;   // A request waits for the next deletion_confirmation_.

@@ -1,5 +1,7 @@
 // A failed write that the next owner has not seen leaves its holders with the previous contents.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -194,30 +196,55 @@ TEST_F(AbortedWrite, LongTrimLeavesEveryBlock) {
   for (uint64_t block = kBlock; block <= kBlockCount; block += 93) ASSERT_EQ(read_block(reader, block), 2);
 }
 
-TEST_F(AbortedWrite, TrimOfASparseTebibyteDoesNotDelayARepair) {
-  constexpr uint64_t kBlockCount = 1024 * kGiB / kBlockBytes;
-  create_shard(3, 1);
-  Gateway& writer = add_gateway();
-  commit_value(writer, 1);
-  writer.process.pause();
-  const uint64_t epoch = servers[0].instance->store->get_watermark({servers[0].grant_id, volume_id}).epoch;
-  const auto store_trim = [&](size_t index, BlockRange blocks, Version version) {
-    store::BlockWrite trim{{servers[index].grant_id, volume_id}, blocks, version};
-    trim.is_reversible = version.epoch == epoch;
-    ASSERT_OK(simulation.run_task(servers[index].instance->store->write_blocks(trim)));
-  };
-  for (const size_t index : {0, 1, 2}) store_trim(index, {kBlockCount / 2, kBlockCount}, {epoch - 1, 1});
-  store_trim(0, {kBlock, kBlockCount}, {epoch, 100});
+class SparseTrim : public AbortedWrite {
+ protected:
+  // Leaves an unacknowledged trim of 1 TiB on server 0, above the value 1, a hole and an earlier trim.
+  void SetUp() override {
+    constexpr uint64_t kBlockCount = 1024 * kGiB / kBlockBytes;
+    create_shard(3, 1);
+    Gateway& writer = add_gateway();
+    commit_value(writer, 1);
+    writer.process.pause();
+    const uint64_t epoch = servers[0].instance->store->get_watermark({servers[0].grant_id, volume_id}).epoch;
+    const auto store_trim = [&](size_t index, BlockRange blocks, Version version) {
+      store::BlockWrite trim{{servers[index].grant_id, volume_id}, blocks, version};
+      trim.is_reversible = version.epoch == epoch;
+      ASSERT_OK(simulation.run_task(servers[index].instance->store->write_blocks(trim)));
+    };
+    for (const size_t index : {0, 1, 2}) store_trim(index, {kBlockCount / 2, kBlockCount}, {epoch - 1, 1});
+    store_trim(0, {kBlock, kBlockCount}, {epoch, 100});
+  }
+
+  void expect_prompt_synchronization() {
+    commit_config(replication::begin_move(config, make_members({0, 1, 4})));
+    for (const size_t index : {0, 1, 4}) {
+      ASSERT_TRUE(
+          simulation.wait_until([&] { return servers[index].get_status().synced_number == config.number(); }, 1s));
+    }
+  }
+};
+
+TEST_F(SparseTrim, DelaysNoRepairOnceItIsAborted) {
   abort_write(1);
   stop_server(2);
-  commit_config(replication::begin_move(config, make_members({0, 1, 4})));
-  for (const size_t index : {0, 1, 4}) {
-    ASSERT_TRUE(
-        simulation.wait_until([&] { return servers[index].get_status().synced_number == config.number(); }, 1s));
-  }
+  ASSERT_NO_FATAL_FAILURE(expect_prompt_synchronization());
   converge_shard();
   stop_server(1);
   EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
+}
+
+TEST_F(SparseTrim, DelaysNoRepairWhileItIsUnsettled) {
+  stop_server(2);
+  ASSERT_NO_FATAL_FAILURE(expect_prompt_synchronization());
+  store::Store& store = *servers[4].instance->store;
+  const store::WriteFilter filter = [](Version version, uint64_t) {
+    return version.sequence == 100 ? store::WriteVisibility::kAborted : store::WriteVisibility::kVisible;
+  };
+  for (const uint64_t block : {kBlock, 1000 * kGiB / kBlockBytes}) {
+    const Extent prior = *simulation.run_task(
+        store.read_first_prior_extent({servers[4].grant_id, volume_id}, {block, block + 1}, filter));
+    EXPECT_EQ(prior.version.sequence, 1);
+  }
 }
 
 TEST_F(AbortedWrite, HandoversUnderASealDoNotAccumulateRetainedVersions) {
@@ -341,6 +368,76 @@ TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
   EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
 }
 
+TEST_F(AbortedWrite, PendingWriteIsNotReadBeforeItSurvivesTheRemovalOfAMajority) {
+  create_shard(3, 0);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1, 3);
+  cut_links(writer, {0});
+  for (const uint64_t block : {kBlock + 1, kBlock + 3}) start_write(writer, block, 2);
+  simulation.advance_time(1s);
+  std::vector<uint8_t> expected(5 * kBlockBytes);
+  std::fill_n(expected.begin(), 4 * kBlockBytes, 1);
+  EXPECT_TRUE(std::ranges::equal(*simulation.run_task(writer.volume.read(0, expected.size())), expected));
+}
+
+TEST_F(AbortedWrite, PendingWriteStaysVisibleOnceItWasRead) {
+  create_shard(4, 0);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  cut_links(writer, {0});
+  start_write(writer, kBlock, 2);
+  simulation.advance_time(1s);
+  ASSERT_EQ(read_block(writer, kBlock), 1);
+  writer.is_client_closed = true;
+  ASSERT_EQ(read_block(writer, kBlock), 2);
+  writer.is_client_closed = false;
+  EXPECT_EQ(read_block(writer, kBlock), 2);
+}
+
+TEST_F(AbortedWrite, SealWithoutItsListDoesNotRollBackADeferredWrite) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  cut_links(writer, {1});
+  ASSERT_OK(write_blocks(writer, kBlock, 2));
+  writer.process.pause();
+  // A server of version 0.4.0 keeps this much of a seal that defers the write.
+  const Version watermark = servers[0].instance->store->get_watermark({servers[0].grant_id, volume_id});
+  replication::CommitState state;
+  state.add_seal({watermark, {watermark.epoch + 1, 0}});
+  state.mark_incomplete({watermark.epoch + 1, 1});
+  proto::SealRequest request;
+  request.set_grant_id(to_number(servers[1].grant_id));
+  request.set_volume_id(to_number(volume_id));
+  request.set_epoch(watermark.epoch + 1);
+  *request.mutable_commit_state() = state.to_message();
+  Gateway& reader = add_gateway();
+  ASSERT_OK(simulation.run_task(reader.endpoint->call(config.replicas(1).server().address(), request, 1s)));
+  for (const size_t index : {2, 3}) stop_server(index);
+  EXPECT_THAT(read_block(reader, kBlock), testing::AnyOf(2, kFailedRead));
+}
+
+using KnownIssue = AbortedWrite;
+
+TEST_F(KnownIssue, FailedWriteInALongTailHidesItsBlock) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  write_only_to_first_server(writer, 9);
+  // Later trims of every second block have overtaken that write on the other replicas.
+  for (const size_t index : {1, 2}) {
+    store::Store& store = *servers[index].instance->store;
+    const store::ObjectId object_id{servers[index].grant_id, volume_id};
+    for (uint64_t block = 0; block < 600; block += 2) {
+      ASSERT_OK(simulation.run_task(
+          store.write_blocks({object_id, {block, block + 1}, {store.get_watermark(object_id).epoch, 100 + block}})));
+    }
+  }
+  abort_write(1);
+  for (const size_t index : {2, 3}) stop_server(index);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(add_gateway(), kBlock), 1), "Which is: -1");
+}
+
 class DeposedWriter : public ShardFixture, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(OtherGatewayWrites, DeposedWriter, testing::Bool());
 
@@ -358,6 +455,23 @@ TEST_P(DeposedWriter, SendsItsWriteAgainUnlessTheOtherGatewayHasWrittenTheBlock)
   ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
   EXPECT_EQ(writer.started_write_status->ok(), !GetParam());
   EXPECT_EQ(read_block(other, 0), GetParam() ? 3 : 2);
+}
+
+using KnownIssueOfDeposedWriter = ShardFixture;
+
+TEST_F(KnownIssueOfDeposedWriter, SecondSettlementOfAReaderClosesTheConnection) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  ASSERT_OK(write_blocks(writer, 0, 1));
+  servers[2].process.pause();
+  const simulation::PartitionId partition = cut_links(writer, {0, 1, 2, 3});
+  start_write(writer, 0, 2);
+  ASSERT_EQ(read_block(add_gateway(), 0), 1);
+  servers[2].process.resume();
+  simulation.advance_time(10s);
+  simulation.get_network().heal(partition);
+  ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(*writer.started_write_status), "ABORTED");
 }
 
 TEST_F(AbortedWrite, MembersReleaseTheirVersionsOnceTheSealsAreDropped) {

@@ -369,8 +369,12 @@ void CommitPipeline::complete_commit(Commit& commit) {
     reclaimer_.request_confirmation();
     last_tearable_number_ = number;
   }
-  // The next commit is then likely to start soon, and confirms this one at no cost.
-  if (awaited_number_ <= confirming_number_ && std::exchange(has_overlapping_change_, false)) {
+  // After concurrent changes, the next commit is likely to start soon, and confirms this one at no cost.
+  const auto is_awaited = [](const Change& change) {
+    return change.completion && change.completion->needs_confirmation;
+  };
+  if (awaited_number_ <= confirming_number_ &&
+      (std::exchange(has_overlapping_change_, false) || std::ranges::count_if(commit.changes, is_awaited) > 1)) {
     const TimePoint now = scheduler_.get_time();
     empty_commit_time_ = now + std::min(kMaxEmptyCommitDelay, now - commit.start_time);
   }

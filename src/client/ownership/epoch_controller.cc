@@ -30,18 +30,20 @@ EpochController::EpochController(ShardLocator& locator, VolumeId volume_id)
 
 EpochController::~EpochController() { state_.gateway.router.remove_owner(state_.owner_id); }
 
-Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoint deadline, bool will_extend) {
+Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoint deadline, bool is_write,
+                                                                        bool will_extend) {
   // An epoch serves the requests that waited for it even if another gateway waits too, so that both make progress.
   const uint64_t arrival_epoch_count = served_epoch_count_;
   while (!has_open_epoch() || (is_release_requested_ && served_epoch_count_ == arrival_epoch_count)) {
     const ScopedIncrement waiting(waiting_count_);
     is_extension_expected_ |= will_extend;
     state_.changed.notify_all();
-    if (!co_await epoch_opened_.wait_until(deadline)) {
+    if (state_.locator.get_route()->has_timed_out(deadline, is_write)) {
       co_return absl::DeadlineExceededError(
           fmt::format("shard {} is unavailable: {}", state_.locator.get_route()->get_config().shard_index(),
                       last_failure_.ok() ? "its fence is being renewed" : get_message(last_failure_)));
     }
+    if (!co_await epoch_opened_.wait_until(state_.locator.get_route()->get_check_time(deadline))) continue;
     if (absl::IsNotFound(last_failure_)) co_return last_failure_;
   }
   co_return Admission{ownership_, ScopedIncrement(active_count_, &requests_finished_)};
@@ -91,7 +93,7 @@ Task<bool> EpochController::acquire_epoch() {
   // The holders may have lost these seals or left, and another owner may have found the sealed versions valid.
   if (ownership_->get_epoch() != fenced_epoch_ + 1) state_.commit_state.discard_unconfirmed_seals();
   const bool has_discarded_seals = state_.commit_state.get_seals() != known_seals;
-  const bool is_forced = takeover_timer_.has_expired();
+  const bool is_forced = takeover_timer_.has_expired(ownership_->get_route().estimate_write_delay());
   const Duration timeout = state_.gateway.endpoint.get_round_trip().extend_delay(
       compute_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), kFenceRoundTripCount);
   FenceResult fence = co_await fence_members(*ownership_, {timeout, is_forced});
@@ -177,7 +179,7 @@ Task<> EpochController::wait_for_requests() {
   while (extension_count_ > 0) co_await requests_finished_.wait();
   // Writes that wait for a write quorum must not keep new reads waiting; they continue under the next epoch.
   Timer timeout(state_.gateway.runtime, [this] { ownership_->end_epoch(); });
-  timeout.start_after(kHandoverTimeout);
+  timeout.start_after(kHandoverTimeout + ownership_->get_route().estimate_write_delay());
   while (active_count_ > 0) co_await requests_finished_.wait();
 }
 

@@ -16,6 +16,8 @@ constexpr Duration kMaxPollInterval = 50ms;
 constexpr Duration kConfirmationTimeout = 1s;
 // Replaces it for a write whose proof has once come after the end of the epoch. Well below a request's timeout.
 constexpr Duration kExtendedConfirmationTimeout = 8s;
+// Replaces that if it was too short. The requests of other gateways wait meanwhile, so it is still below their timeout.
+constexpr Duration kMaxConfirmationTimeout = 20s;
 // A write that cannot release its blocks then closes its connection, if another connection waits for them.
 constexpr Duration kMaxLockedSilence = 10s;
 
@@ -123,15 +125,20 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
   bool was_proof_late = false;
+  Duration confirmation_timeout = kConfirmationTimeout;
   while (true) {
     if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte).is_granted()) {
-      co_await lock->wait_until(options.deadline);
+      co_await wait_for_lock(*lock, options);
       if (lock->is_overwritten()) co_return absl::OkStatus();
       if (!lock->is_granted())
         co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
     }
     if (!is_write_quorum_reachable()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum(options.deadline));
-    Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline, was_proof_late);
+    if (!throttle_.has_capacity()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_throttle(options.deadline));
+    std::optional running_write = throttle_.start_write();
+    options.deadline = throttle_.extend_deadline(options.deadline);
+    Result<EpochController::Admission> admission =
+        co_await epochs_.admit_request(options.deadline, /*is_write=*/true, was_proof_late);
     if (!admission.ok()) co_return admission.status();
     std::optional<ScopedIncrement> extension;
     if (was_proof_late) extension.emplace(epochs_.extend_epoch());
@@ -147,11 +154,12 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     const uint64_t conflict_number = conflict_number_;
     const uint64_t fence_number = std::max(conflict_number, get_fence_number(*admission->ownership));
     if (!origin.is_confirmed(fence_number)) {
-      Status status = co_await origin.wait_for_confirmation(
-          fence_number, gateway.fence_count, was_proof_late ? kExtendedConfirmationTimeout : kConfirmationTimeout);
+      Status status = co_await origin.wait_for_confirmation(fence_number, gateway.fence_count, confirmation_timeout);
       extension.reset();
       if (absl::IsDeadlineExceeded(status)) {
         admission = status;
+        running_write.reset();
+        confirmation_timeout = was_proof_late ? kMaxConfirmationTimeout : kExtendedConfirmationTimeout;
         // A later write must not pass one that may be stored, which would then take effect twice.
         if (!may_be_stored) lock.reset();
         status = co_await wait_for_silent_origin(origin, fence_number, lock, options);
@@ -187,16 +195,46 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (!pending.is_linked()) pending_writes_.push_back(pending);
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
-    if (progress_.sent_write_count == 0) progress_.busy_time = gateway.runtime.get_time();
-    const ScopedIncrement sent_write(progress_.sent_write_count);
+    const TimePoint send_time = gateway.runtime.get_time();
+    const ScopedIncrement sent_write = count_sent_write();
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
     if (status.ok()) {
-      lock->mark_durable();
       progress_.success_time = gateway.runtime.get_time();
+      lock->mark_durable(progress_.success_time);
+      throttle_.record_success(progress_.success_time - send_time);
     }
     if (absl::IsDeadlineExceeded(status)) progress_.timeout_time = gateway.runtime.get_time();
     if (!absl::IsCancelled(status)) co_return status;
+    if (locator_.get_route()->find_overloaded().any()) {
+      throttle_.record_interruption(sent.version.epoch, gateway.runtime.get_time() - send_time);
+    }
   }
+}
+
+Task<> ShardSession::wait_for_lock(RangeLock& lock, RequestOptions& options) {
+  TimePoint progress_time = locator_.get_pool().gateway.runtime.get_time();
+  while (true) {
+    co_await lock.wait_until(locator_.get_route()->get_check_time(options.deadline));
+    if (lock.get_progress_time() > progress_time) {
+      options.deadline += lock.get_progress_time() - std::exchange(progress_time, lock.get_progress_time());
+    }
+    if (lock.is_granted() || lock.is_overwritten() || has_write_timed_out(options.deadline)) co_return;
+  }
+}
+
+ScopedIncrement ShardSession::count_sent_write() {
+  if (progress_.sent_write_count == 0) progress_.busy_time = locator_.get_pool().gateway.runtime.get_time();
+  return ScopedIncrement(progress_.sent_write_count);
+}
+
+Task<Status> ShardSession::wait_for_throttle(TimePoint deadline) {
+  const auto has_timed_out = [&] { return has_write_timed_out(deadline); };
+  const Runtime& runtime = locator_.get_pool().gateway.runtime;
+  // The write counts as sent, so that those behind it in the budget's queue notice an outage.
+  const ScopedIncrement sent_write = count_sent_write();
+  if (co_await throttle_.wait_for_capacity(has_timed_out)) co_return absl::OkStatus();
+  progress_.timeout_time = runtime.get_time();
+  co_return make_write_quorum_error(*locator_.get_route());
 }
 
 Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions options) {
@@ -288,13 +326,13 @@ Task<Status> ShardSession::queue_for_write_quorum(TimePoint deadline) {
 
 bool ShardSession::is_write_quorum_reachable() const {
   const ShardRoute& route = *locator_.get_route();
-  return route.is_write_quorum(~route.find_unresponsive(kUnreachableSilence));
+  return route.is_write_quorum(~route.find_unreachable(kUnreachableSilence));
 }
 
 // A write that cannot be acknowledged is not sent, so that it leaves the stored data and the watermark alone.
 Task<Status> ShardSession::wait_for_write_quorum(TimePoint deadline) {
   Runtime& runtime = locator_.get_pool().gateway.runtime;
-  for (Duration interval = kMinPollInterval; runtime.get_time() < deadline;
+  for (Duration interval = kMinPollInterval; !has_write_timed_out(deadline);
        interval = std::min(2 * interval, kMaxPollInterval)) {
     co_await sleep_for(runtime, interval);
     if (is_write_quorum_reachable()) co_return absl::OkStatus();

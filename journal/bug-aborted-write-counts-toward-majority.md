@@ -8,4 +8,4 @@
 - **Fix:** a higher version that is aborted counts as no copy.
 - **Tests:** `tests/reproductions/aborted_write_counts_toward_majority.py`.
 - **Follow-up:** one of those reads [then failed](bug-full-replicas-hide-deferred-block.md).
-- **Open:** The set-up of both scripts fails in about a third of the runs.
+- **Open:** the set-up of both scripts sometimes fails with "A and B are not full". The cause is unknown: 12 further runs passed.

@@ -10,4 +10,5 @@
 - **Test:** `LostBlock.RepairEndsWithMoreLostBlocksThanAMemberPersists`.
 - **Open:** a move still waits if the corrupt version is unsettled (`tests/reproductions/move_waits_for_unsettled_block.py`).
   The absent member may show that it was never acknowledged. A marker would have to record that, and the repair would need the
-  disk state of each salvage source before it accepts an older version. This was not built.
+  disk state of each salvage source before it accepts an older version. This was not built. Without that record, a repair would roll back
+  a write whose other holder is removed, which `Corruption.SalvageSourceWithALowerVersionDoesNotRollBackALostWrite` forbids.

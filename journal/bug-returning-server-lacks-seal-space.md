@@ -7,5 +7,6 @@
   for the server's other replicas. A destination with the same shortage is replaced too, except in a repair.
 - **Cost:** those moves, and a field in a member's report.
 - **Measured:** 21 moves made the pool healthy after 15 s. Two of four runs, on an overloaded host, missed the 30 s of the
-  script: one only by its p99, and one because the returned server was silent, for an unknown reason.
+  script: one only by its p99, and one because the returned server was silent, for an unknown reason. Four later runs passed, three
+  of them on an overloaded host.
 - **Tests:** `MetadataSpace.ReplicaWithoutSpaceForItsSealsMoves`, `tests/reproductions/returning_server_lacks_seal_space.py`.

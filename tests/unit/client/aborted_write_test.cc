@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "simulation/runtime/planted_bug.h"
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -215,6 +216,16 @@ class SparseTrim : public AbortedWrite {
     store_trim(0, {kBlock, kBlockCount}, {epoch, 100});
   }
 
+  // Whether the new replica has what the trim has replaced in `block`.
+  bool has_prior_version(uint64_t block) {
+    const store::WriteFilter filter = [](Version version, uint64_t) {
+      return version.sequence == 100 ? store::WriteVisibility::kAborted : store::WriteVisibility::kVisible;
+    };
+    const Result<Extent> prior = simulation.run_task(servers[4].instance->store->read_first_prior_extent(
+        {servers[4].grant_id, volume_id}, {block, block + 1}, filter));
+    return prior.value().version.sequence == 1;
+  }
+
   void expect_prompt_synchronization() {
     commit_config(replication::begin_move(config, make_members({0, 1, 4})));
     for (const size_t index : {0, 1, 4}) {
@@ -236,15 +247,14 @@ TEST_F(SparseTrim, DelaysNoRepairOnceItIsAborted) {
 TEST_F(SparseTrim, DelaysNoRepairWhileItIsUnsettled) {
   stop_server(2);
   ASSERT_NO_FATAL_FAILURE(expect_prompt_synchronization());
-  store::Store& store = *servers[4].instance->store;
-  const store::WriteFilter filter = [](Version version, uint64_t) {
-    return version.sequence == 100 ? store::WriteVisibility::kAborted : store::WriteVisibility::kVisible;
-  };
-  for (const uint64_t block : {kBlock, 1000 * kGiB / kBlockBytes}) {
-    const Extent prior = *simulation.run_task(
-        store.read_first_prior_extent({servers[4].grant_id, volume_id}, {block, block + 1}, filter));
-    EXPECT_EQ(prior.version.sequence, 1);
-  }
+  for (const uint64_t block : {kBlock, 1000 * kGiB / kBlockBytes}) EXPECT_TRUE(has_prior_version(block));
+}
+
+TEST_F(SparseTrim, DetectsSkippedPriorVersions) {
+  const auto planted_bug = simulation::enable_planted_bug("skip_prior_versions");
+  stop_server(2);
+  ASSERT_NO_FATAL_FAILURE(expect_prompt_synchronization());
+  EXPECT_FALSE(has_prior_version(kBlock));
 }
 
 TEST_F(AbortedWrite, HandoversUnderASealDoNotAccumulateRetainedVersions) {
@@ -435,6 +445,20 @@ TEST_F(KnownIssue, FailedWriteInALongTailHidesItsBlock) {
   }
   abort_write(1);
   for (const size_t index : {2, 3}) stop_server(index);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(add_gateway(), kBlock), 1), "Which is: -1");
+}
+
+TEST_F(KnownIssue, FullReplicaHidesANewBlock) {
+  create_shard(3, 1);
+  store::Store& store = *servers[2].instance->store;
+  const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 7));
+  store::BlockWrite filler{{GrantId{}, volume_id}, {0, 1}, {1, 1}, data, compute_block_checksums(data)};
+  while (simulation.run_task(store.write_blocks(filler)).ok())
+    filler.blocks = {filler.blocks.end, filler.blocks.end + 1};
+  Gateway& writer = add_gateway();
+  ASSERT_OK(write_blocks(writer, kBlock, 1));
+  writer.process.pause();
+  stop_server(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(add_gateway(), kBlock), 1), "Which is: -1");
 }
 

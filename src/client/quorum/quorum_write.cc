@@ -132,7 +132,8 @@ bool QuorumWrite::is_write_quorum_delayed(const HedgeTimer& timer) const {
 
 // Whether the write only waits for overloaded members. A report would cause a new config, and so more work for them.
 bool QuorumWrite::is_write_quorum_queued(MemberSet excluded) const {
-  const MemberSet unavailable = excluded | requests_.get_refusing() | route_.find_unreachable(kMaxReadDelay);
+  const MemberSet unavailable = excluded | requests_.get_refusing() | route_.find_unreachable(kMaxReadDelay) |
+                                route_.find_with_stalled_writes(kMaxReadDelay);
   return route_.is_write_quorum(requests_.get_succeeded() | ~unavailable);
 }
 

@@ -60,7 +60,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
     const uint64_t latency_ns = std::min<uint64_t>(reply->header.expected_latency_ns, Duration(1h).count());
     if (request_id != 0) channel->second->set_expected_latency(Duration(latency_ns));
     if ((request_id & ReplyReceiver::kPromptFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
-      channel->second->record_latency(get_receiver_age(request_id));
+      channel->second->record_request_latency(get_receiver_age(request_id));
     }
     if ((request_id & ReplyReceiver::kTimedFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->get_latencies().add_sample(get_receiver_age(request_id), scheduler_.get_time());

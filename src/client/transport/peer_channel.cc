@@ -58,6 +58,17 @@ void PeerChannel::record_ping_reply() {
   ping_times_.pop_front();
 }
 
+// The latency of a queue that advances grows gradually.
+void PeerChannel::record_request_latency(Duration latency) {
+  if (latency < get_overload_latency() + kMaxOverloadSilence) return record_latency(latency);
+  stall_end_time_ = scheduler_.get_time() + kMaxOverloadLifetime;
+}
+
+// A server reports at least the duration of the stall as its expected latency.
+bool PeerChannel::is_disk_stalled() const {
+  return expected_latency_ >= kMaxOverloadSilence && (!is_overloaded() || scheduler_.get_time() < stall_end_time_);
+}
+
 void PeerChannel::record_latency(Duration latency) {
   if (latency < kMinOverloadLatency) return;
   const TimePoint now = scheduler_.get_time();

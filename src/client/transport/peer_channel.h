@@ -39,8 +39,8 @@ class PeerChannel {
   void record_reply();
   void record_ping_reply();
   void record_close();
-  // Records how long the server took to answer a request or a ping.
-  void record_latency(Duration latency);
+  // Records how long the server took to complete a request.
+  void record_request_latency(Duration latency);
   void record_sent_write() { write_wait_start_time_ = std::min(write_wait_start_time_, scheduler_.get_time()); }
   void record_finished_write() { write_wait_start_time_ = TimePoint::max(); }
   // Whether the server has finished no write for `timeout`, although one was sent.
@@ -61,6 +61,8 @@ class PeerChannel {
     return scheduler_.get_time() < overload_end_time_ ? overload_latency_ : Duration();
   }
   [[nodiscard]] bool is_overloaded() const { return get_overload_latency() > 0s; }
+  // Whether the server's disk has recently stopped for longer than an overload explains.
+  [[nodiscard]] bool is_disk_stalled() const;
   // Whether the overload also delays pings, which pass no disk.
   [[nodiscard]] bool is_congested() const { return is_overloaded() && scheduler_.get_time() < congestion_end_time_; }
   // Whether further requests would only accumulate in the link.
@@ -76,6 +78,7 @@ class PeerChannel {
   RecentLatencies& get_latencies() { return latencies_; }
 
  private:
+  void record_latency(Duration latency);
   [[nodiscard]] Duration get_silence(TimePoint now) const;
 
   Scheduler& scheduler_;
@@ -92,6 +95,7 @@ class PeerChannel {
   Duration expected_latency_{};
   TimePoint report_time_;
   Duration overload_latency_{};
+  TimePoint stall_end_time_ = TimePoint::min();
   TimePoint congestion_end_time_ = TimePoint::min();
   TimePoint write_wait_start_time_ = TimePoint::max();
   TimePoint late_reply_time_ = TimePoint::min();

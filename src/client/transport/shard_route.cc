@@ -30,6 +30,15 @@ MemberSet ShardRoute::find_unreachable(Duration timeout) const {
   return members;
 }
 
+MemberSet ShardRoute::find_with_stalled_writes(Duration timeout) const {
+  MemberSet members;
+  for (size_t index = 0; index < channels_.size(); ++index) {
+    const PeerChannel& channel = *channels_[index];
+    members[index] = channel.is_disk_stalled() || (!channel.is_overloaded() && channel.are_writes_stalled(timeout));
+  }
+  return members;
+}
+
 Duration ShardRoute::extend_timeout(Duration timeout) const {
   const MemberSet overloaded = find_overloaded();
   if (overloaded.none()) return timeout;
@@ -57,16 +66,9 @@ bool ShardRoute::has_timed_out(TimePoint deadline, bool needs_write_quorum) cons
   if (now < deadline) return false;
   const MemberSet overloaded = find_overloaded();
   if (overloaded.none() || now >= deadline + kMaxDeadlineExtension) return true;
-  MemberSet answering = overloaded | ~find_unresponsive(kTimeoutPollInterval);
+  const MemberSet answering = overloaded | ~find_unresponsive(kTimeoutPollInterval);
   if (!needs_write_quorum) return !is_majority(answering);
-  for (const size_t index : MemberIndices(get_all() & ~overloaded)) {
-    const PeerChannel& channel = *channels_[index];
-    // A server reports at least the time for which its disk has been stalled.
-    if (channel.are_writes_stalled(kMaxOverloadSilence) || channel.get_expected_latency() >= kMaxOverloadSilence) {
-      answering.reset(index);
-    }
-  }
-  return !is_write_quorum(answering);
+  return !is_write_quorum(answering & ~find_with_stalled_writes(kMaxOverloadSilence));
 }
 
 }  // namespace fedpool::client

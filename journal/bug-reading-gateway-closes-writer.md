@@ -15,7 +15,8 @@ and that settlement has aborted the write, no read can have returned it, and the
 read and overwritten them.
 
 **Left open.** The connection still closes if the seal was dropped, or a second settlement stored the block, before the writer
-returned. The members then keep nothing that tells a rewrite from a tenant's write.
+returned. The members then keep nothing that tells a rewrite from a tenant's write. Each block would have to keep the version
+of its last tenant write, which needs a new disk format. That was not built. `KnownIssueOfDeposedWriter` shows the case.
 
 **Cost.** 18 bytes per seal with a rewrite.
 

@@ -9,5 +9,5 @@
   does not count. The three seeds and two others then complete.
 - **Cost:** the skipped replica catches up from the standby, so more requests are late just after such a load: up to 13% in the
   next second, against 1%.
-- **Left:** servers that get 1 ms of processor time per second still fail requests after 25 s. That was not attempted.
+- **Left:** servers that get 1 ms of processor time per second needed a [further fix](bug-slow-link-amplifies-writes.md).
 - **Test:** `SharedGateway.HedgedWritesDoNotAccumulateOnASlowLink`.

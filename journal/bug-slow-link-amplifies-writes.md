@@ -1,8 +1,27 @@
-# Writes fail on a slow link to a replica without a standby (open)
+# An overload failed requests with every server up
 
-- **Found by:** an independent tester.
-- **How it showed:** with 10 Mbit/s to one of three servers, 23% to 58% of the writes got `EIO`.
-- **Cause:** probably that a write with only a majority after 500 ms requests a new config. The fences, the
-  synchronization and the repeated writes then share the link.
-- **Fix:** [the bound on its queue](bug-saturated-link-fails-writes.md) does not cover this; nothing else was attempted.
-- **Tests:** `tests/reproductions/slow_link_amplifies_writes.py`.
+- **Found by:** an independent tester, on a slow link. The developers had seen it on starved processors.
+- **How it showed:** with 10 Mbit/s to one of three servers, 23% to 68% of the writes got `EIO`. In simulation, 36 of 54 cases
+  failed requests: slow links, slow disks and starved processors, at queue depths of 128 and 1,024.
+- **Cause:** a write with only a majority after 500 ms requested a new config. That ended the epoch, so each unfinished write was
+  stored again by the settlement, sent again, and copied by the synchronization. The 25 s also counted the time in queues that
+  advanced.
+- **Fix:** the gateway tells late members from silent ones ([rules](../docs/internals/gateway.md#overload)).
+
+| Step, each with those above | Simulated, one seed, 60 s of load |
+|---|---|
+| No new config for a late member; timeouts that an overload extends | No error in the 54 cases. At 10 Mbit/s, 4,386 writes instead of 409 |
+| No hedges over congested links | 590 writes instead of 153 behind a gateway's slow link |
+| A throttle after interrupted writes | 1,300 instead of 291 with two gateways |
+| Handovers wait for late writes | 626 instead of 143 with two gateways and a slow disk |
+
+- **Rejected:** letting a settlement's rewrites wait for the late member. Deep queues got worse, and reads waited for a minority.
+- **Wrong guesses:** the first version took a request's age for its latency, so retries made a full disk look overloaded. It also
+  withheld hedges from busy disks, which failed `write_overload_is_relieved`. And a disk that completes a few writes every 20 s
+  answers late, but is stalled: `reads_wait_behind_stalled_writes` failed now and then, through three corrections that missed this.
+- **Cost:** a request can take 10 minutes to fail, and a takeover 15 s longer, while members are overloaded. If a gateway dies
+  with a write on only a majority, its last copy may wait for the next owner.
+- **Left open:** requests still failed in simulation in two cases. One is a queue of a minute or more together with a restart or a
+  second gateway. The other is two gateways on servers that run for 1 ms every 3 s.
+- **Tests:** `Saturation`, `SaturationWithoutQuorum`, `RequestQueue.WritesOfOneBlockDoNotTimeOutWhileEarlierOnesComplete`,
+  `tests/reproductions/slow_link_amplifies_writes.py`.

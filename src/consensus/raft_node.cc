@@ -218,7 +218,8 @@ bool RaftNode::is_log_complete() const {
 void RaftNode::maybe_finish_recovery() {
   if (recovery_ && FEDPOOL_PLANTED_BUG("consensus.skip_recovery")) finish_recovery();
   if (!recovery_ || !is_log_complete()) return;
-  const bool has_leader_log = leader_ && log_.get_last_position() >= leader_position_;
+  // The removed voters and an earlier session of this replica may have deposed a leader that has lost its majority.
+  const bool has_leader_log = leader_ && !has_lost_majority() && log_.get_last_position() >= leader_position_;
   if (!has_leader_log && !recovery_->is_conclusive(log_.get_last_position(), log_.get_config())) return;
   finish_recovery();
 }

@@ -325,6 +325,27 @@ TEST_P(RebuildFromOneRack, KeepsTheVolumeOfAnAcknowledgedWrite) {
 
 INSTANTIATE_TEST_SUITE_P(CreateOrResize, RebuildFromOneRack, testing::Bool());
 
+TEST(HalfOfTheVoters, TakesNoLogOfALeaderWithoutAQuorumAsEvidence) {
+  LoadedCluster cluster({.rack_count = 10, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  cluster.advance_time(20s);
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  ASSERT_EQ(voters.size(), 6);
+  ASSERT_EQ(voters[0], cluster.find_manager(pool_id));
+  std::vector<ServerId> lost_ids;
+  for (SimulatedServer* server : std::span(voters).last(3)) {
+    lost_ids.push_back(ServerId{server->find_group(get_group_id(pool_id))->get_local_server().server_id()});
+    server->crash();
+  }
+  reboot_server(*voters[1]);
+  ASSERT_TRUE(cluster.wait_until([&] { return voters[1]->is_serving(); }, 5s, 0s));
+  for (SimulatedServer* server : std::span(voters).first(3)) {
+    for (const ServerId server_id : lost_ids) server->get_instance()->get_membership().remove_server(server_id);
+  }
+  cluster.advance_time(20s);
+  expect_one_group(cluster, get_group_id(pool_id), 1);
+}
+
 // The parameter tells whether a fourth voter is lost too, or has only rebooted.
 using Rebuild = testing::TestWithParam<bool>;
 INSTANTIATE_TEST_SUITE_P(LostOrRebooted, Rebuild, testing::Bool());

@@ -135,8 +135,12 @@ TEST(FormerReplicas, AreNoMajorityOfTheirShard) {
     cluster.advance_time(1min);
     ASSERT_OK(cluster.run_task(cluster.get_admin().set_drain(drained.get_name(), is_draining)));
   }
-  ASSERT_OK(set_target(cluster, {.capacity_bytes = 256 * kMiB, .iops = 100}));
-  cluster.advance_time(5s);
+  // Placement is random, so the pool grows until the former replica is a member of another shard.
+  for (uint64_t capacity_mib = 256; capacity_mib <= 512; capacity_mib += 64) {
+    ASSERT_OK(set_target(cluster, {.capacity_bytes = capacity_mib * kMiB, .iops = 100}));
+    cluster.advance_time(5s);
+    if (!drained.get_instance()->get_ledger().get_grants().empty()) break;
+  }
   ASSERT_FALSE(drained.get_instance()->get_ledger().get_grants().empty());
   SimulatedGateway& gateway = cluster.get_gateways().front();
   ProcessList others = {&cluster.get_admin_process()};

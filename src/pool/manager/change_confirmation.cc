@@ -37,7 +37,7 @@ ServerNames find_missing_majorities(const ManagerContext& context, const ServerI
     // A majority of empty disks is outside the fault model, and must not keep a lost pool from being deleted.
     const replication::MemberSet replaced = quorum.select_members([&](const proto::ShardMember& member) {
       const auto view = context.observations.members.find(get_server_id(member.server()));
-      return view != context.observations.members.end() && view->second.peer.is_replaced;
+      return view != context.observations.members.end() && view->second.peer.is_disk_lost;
     });
     if ((missing & ~replaced).none()) continue;
     for (const size_t index : replication::MemberIndices(missing)) {

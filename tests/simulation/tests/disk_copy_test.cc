@@ -368,6 +368,14 @@ TEST_F(ThreeCopies, NamesakeOfAnAbsentReplicaAdmitsNoClone) {
   EXPECT_EQ(read_value(1), 1);
 }
 
+TEST_F(ThreeCopies, NamesakesOfASilentMajorityPermitNoUnforcedDeletion) {
+  cluster_.get_network().isolate({&replicas_[0]->get_process(), &replicas_[1]->get_process()});
+  for (const size_t index : {0, 1}) start_namesake(*replicas_[index], *replicas_[2]);
+  cluster_.advance_time(1min);
+  EXPECT_THAT(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)),
+              has_error(absl::StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
+}
+
 TEST_F(ThreeCopies, DetectsACloneThatIsAdmittedAtOnce) {
   const auto planted_bug = enable_planted_bug("pool.admit_clone_at_once");
   start_clone_behind_partition();

@@ -1,0 +1,9 @@
+# Namesakes on other hosts ended the guard against deletions
+
+- **Found by:** an independent tester, in the fix for [a namesake](bug-namesake-on-another-host.md).
+- **How it showed:** a shard's majority served behind a partition, and new servers took its names. `volume delete` succeeded
+  without `--force`.
+- **Cause:** the confirmation of changes still took any namesake in the rack for an empty disk.
+- **Fix:** it requires the same host too.
+- **Cost:** after a majority is replaced by other hosts, changes are unconfirmed until `server remove`.
+- **Tests:** `ThreeCopies.NamesakesOfASilentMajorityPermitNoUnforcedDeletion`, `tests/reproductions/namesake_ends_delete_guard.py`.

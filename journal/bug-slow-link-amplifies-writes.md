@@ -19,9 +19,14 @@
 - **Wrong guesses:** the first version took a request's age for its latency, so retries made a full disk look overloaded. It also
   withheld hedges from busy disks, which failed `write_overload_is_relieved`. And a disk that completes a few writes every 20 s
   answers late, but is stalled: `reads_wait_behind_stalled_writes` failed now and then, through three corrections that missed this.
+- **Bugs of the fix,** found by an independent tester and corrected: late pings hid a stalled disk
+  (`stalled_disk_hangs_writes_past_timeout`), hedges stayed off after a congestion (`past_congestion_delays_failover`), and two
+  long pauses passed for an overload (`two_server_pauses_delay_takeover`).
 - **Cost:** a request can take 10 minutes to fail, and a takeover 15 s longer, while members are overloaded. If a gateway dies
   with a write on only a majority, its last copy may wait for the next owner.
 - **Left open:** requests still failed in simulation in two cases. One is a queue of a minute or more together with a restart or a
-  second gateway. The other is two gateways on servers that run for 1 ms every 3 s.
+  second gateway. The other is two gateways on servers that run for 1 ms every 3 s. On real processes, `measure_overload.py`
+  had no error at 1 ms per second, and 1,135 at 1 ms per 3 s (one run each, on a loaded host). A gateway on a slow link can also
+  lose its connection beside a reader on a second gateway (`slow_gateway_link_closes_connection`), as it did before; no fix was tried.
 - **Tests:** `Saturation`, `SaturationWithoutQuorum`, `RequestQueue.WritesOfOneBlockDoNotTimeOutWhileEarlierOnesComplete`,
   `tests/reproductions/slow_link_amplifies_writes.py`.

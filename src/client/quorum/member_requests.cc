@@ -83,8 +83,7 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
   if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;
   finish_request(member_index, status == ReplyStatus::kOk);
   if (reply.header.is_standby_nearly_full != 0) ownership_.get_state().locator.report_silent_members();
-  if (header_.type == replication::FrameType::kWrite &&
-      (status == ReplyStatus::kOk || status == ReplyStatus::kSuperseded)) {
+  if (header_.type == replication::FrameType::kWrite && status == ReplyStatus::kOk) {
     ownership_.get_route().get_channel(member_index).record_finished_write();
   }
   refusing_[member_index] = status != ReplyStatus::kOk;

@@ -100,10 +100,9 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
     standbys &= ~timer.find_saturated_members(requests_.get_pending());
   }
   // If the links to most members are congested, the cause is probably at this gateway.
-  if (const MemberSet congested = route_.find_congested();
-      congested.any() && is_write_quorum_queued(route_.get_standbys() & ~requests_.get_pending())) {
-    standbys &= route_.is_majority(congested) ? MemberSet() : ~congested;
-    if (standbys.none()) return;
+  if (route_.is_majority(route_.find_congested()) &&
+      is_write_quorum_queued(route_.get_standbys() & ~requests_.get_pending())) {
+    return;
   }
   for (const size_t index : MemberIndices(standbys)) {
     if (route_.is_write_quorum(expected | MemberSet(standbys).reset(index))) standbys.reset(index);

@@ -14,6 +14,9 @@ constexpr size_t kBlockedBytes = rpc::kMaxPendingWriteBytes / 2;
 // An overload outlasts the last late reply by this multiple of its duration.
 constexpr int kOverloadLifetimeFactor = 4;
 constexpr Duration kMaxOverloadLifetime = 25s;
+constexpr Duration kMaxLateReplyInterval = 5s;
+// A timely reply this long after the last late one shows that the link has no queue.
+constexpr Duration kCongestionRecoveryTime = 1s;
 
 }  // namespace
 
@@ -70,11 +73,14 @@ bool PeerChannel::is_disk_stalled() const {
 }
 
 void PeerChannel::record_latency(Duration latency) {
-  if (latency < kMinOverloadLatency) return;
   const TimePoint now = scheduler_.get_time();
+  if (latency < kMinOverloadLatency) {
+    if (late_reply_time_ < now - kCongestionRecoveryTime) congestion_end_time_ = TimePoint::min();
+    return;
+  }
   const TimePoint previous_time = std::exchange(late_reply_time_, now);
   // After a single pause, all late replies arrive together.
-  if (previous_time < now - kOverloadLifetimeFactor * std::min(latency, kMaxOverloadSilence)) return;
+  if (previous_time < now - std::min(kOverloadLifetimeFactor * latency, kMaxLateReplyInterval)) return;
   const Duration added_time = std::min(latency, now - previous_time);
   overload_latency_ = std::max(get_overload_latency(), latency);
   overload_end_time_ =

@@ -4,6 +4,7 @@ namespace fedpool::client {
 namespace {
 
 constexpr Duration kMaxWriteDelay = 15s;
+constexpr Duration kOverloadedWriteTimeout = 20s;
 // An overload may hide another obstacle, such as an unreadable block.
 constexpr Duration kMaxDeadlineExtension = 10min;
 
@@ -34,7 +35,8 @@ MemberSet ShardRoute::find_with_stalled_writes(Duration timeout) const {
   MemberSet members;
   for (size_t index = 0; index < channels_.size(); ++index) {
     const PeerChannel& channel = *channels_[index];
-    members[index] = channel.is_disk_stalled() || (!channel.is_overloaded() && channel.are_writes_stalled(timeout));
+    members[index] = channel.is_disk_stalled() ||
+                     channel.are_writes_stalled(channel.is_overloaded() ? kOverloadedWriteTimeout : timeout);
   }
   return members;
 }

@@ -48,7 +48,7 @@ class ShardRoute : public replication::ShardQuorum {
   [[nodiscard]] MemberSet find_congested() const;
   // As find_unresponsive(), without the members whose overload explains their silence.
   [[nodiscard]] MemberSet find_unreachable(Duration timeout) const;
-  // Returns the members whose disk has stalled, or that have finished no write for `timeout` without an overload.
+  // Returns the members whose disk has stalled, or that have finished no write for `timeout`, or longer in an overload.
   [[nodiscard]] MemberSet find_with_stalled_writes(Duration timeout) const;
   // Returns `timeout`, or more if a majority of the members needs that in an overload.
   [[nodiscard]] Duration extend_timeout(Duration timeout) const;

@@ -91,9 +91,12 @@ void Manager::update_roster() {
       context_.observations.members | std::views::values |
       std::views::transform([](const MemberView& member) -> const proto::ServerRef& { return member.peer.server; });
   proto::PoolRoster& roster = context_.roster;
+  const auto is_unchanged = [](const proto::ServerRef& left, const proto::ServerRef& right) {
+    return is_same_ref(left, right) && left.host_id() == right.host_id();
+  };
   const uint64_t term = context_.log.get_stamp().term();
-  if (roster.term() == term && std::ranges::equal(roster.voters(), voters, is_same_ref) &&
-      std::ranges::equal(roster.members(), members, is_same_ref))
+  if (roster.term() == term && std::ranges::equal(roster.voters(), voters, is_unchanged) &&
+      std::ranges::equal(roster.members(), members, is_unchanged))
     return;
   roster.set_term(term);
   roster.mutable_voters()->Assign(voters.begin(), voters.end());

@@ -75,13 +75,13 @@ void destroy_servers(LoadedCluster& cluster, const std::vector<SimulatedServer*>
 class DirectoryRebuild : public testing::TestWithParam<bool> {};
 
 TEST_P(DirectoryRebuild, DoesNotUndoAMissedDeletionWithoutATombstone) {
-  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
+  LoadedCluster cluster({.rack_count = 10, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
   cluster.advance_time(20s);
   SimulatedServer& absent = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name());
   std::vector<SimulatedServer*> destroyed = list_voters(cluster, cluster.get_directory_group_id());
   std::erase(destroyed, &absent);
-  destroyed.resize(3);
+  destroyed.resize(4);
   if (!GetParam()) destroy_servers(cluster, destroyed);
   absent.crash();
   ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)));

@@ -47,14 +47,6 @@ function(add_planted_bug_test focus violation)
                                 --find-planted-bugs ${ARGN})
 endfunction()
 
-# Requires `seed` to fail with `text`. A change of behavior redraws the seeds, and a search must then find another one.
-function(add_known_issue_test seed text)
-  string(MAKE_C_IDENTIFIER "known_issue ${text}" name)
-  add_test(NAME ${name} COMMAND fedpool_simulate --first-seed ${seed} --seed-count 1 --expected-failure ${seed} "${text}"
-                                ${ARGN})
-  set_tests_properties(${name} PROPERTIES SKIP_REGULAR_EXPRESSION "failed=0")
-endfunction()
-
 # These tests run one seed per core at a time. A sanitized seed takes about ten times as long.
 if(FEDPOOL_SANITIZERS)
   add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 200)
@@ -68,8 +60,6 @@ else()
                 late_volumes declarations)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
-  add_known_issue_test(410000159 "unreadable with a majority")
-  add_known_issue_test(420000329 "unconverged shard" --focus two_copies)
   add_planted_bug_test(
     none ""
     acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery

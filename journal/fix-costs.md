@@ -36,3 +36,9 @@ All ranges overlap. The jobs use three copies, so they lack the [second write of
 
 Three more runs each at c4b7725 gave -9% for random writes, +1% for random reads, -2% in IOPS at depth 1, -5% for sequential writes
 and -14% for sequential reads.
+
+## With the handling of overloads
+
+Three runs each at a8b9d14 had a contended host, on which both versions reached a fifth of the random rates above. The medians changed by -16% for
+random writes, +3% for random reads, +11% in IOPS at depth 1, +7% for sequential writes and +25% for sequential reads. All ranges
+overlap, so this does not show what [those fixes](bug-slow-link-amplifies-writes.md) cost.

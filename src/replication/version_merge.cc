@@ -112,10 +112,8 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
   };
   MergedExtents merged =
       merge_versions(blocks, reports, [&](Version version) { return commit_state.is_void(version); }, judge_void);
-  // A replica with an old disk may have stored this version, or have aborted it under a higher epoch.
   for (MergedExtent& extent : merged) {
-    extent.is_undecided |=
-        (quorum.get_read_only_replicas() & ~extent.holders).any() && !commit_state.is_settled(extent.version);
+    extent.is_undecided |= is_missing_on_read_only_replica(extent, quorum) && !commit_state.is_settled(extent.version);
   }
   return merged;
 }

@@ -35,6 +35,11 @@ struct MergedExtent : Extent {
   bool is_undecided = false;
 };
 
+// An old disk may then hide that the replica has stored the version, or has aborted it under a higher epoch.
+[[nodiscard]] inline bool is_missing_on_read_only_replica(const MergedExtent& extent, const ShardQuorum& quorum) {
+  return (quorum.get_read_only_replicas() & ~extent.holders).any();
+}
+
 // Covers a range completely. Never-written blocks appear as zero extents with the zero version.
 using MergedExtents = absl::InlinedVector<MergedExtent, 4>;
 

@@ -82,6 +82,8 @@ struct UnsettledRanges {
   std::vector<BlockRange> tail;
   std::vector<BlockRange> void_ranges;
   ExtentList long_trims;  // A part of `tail`.
+  // The long trims that a read-only replica lacks. A read would find each of their blocks undecided.
+  std::vector<BlockRange> undecided_ranges;
 };
 
 UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceResult& fence) {
@@ -93,6 +95,7 @@ UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceRes
   std::vector<BlockRange> tail;
   std::vector<BlockRange> void_ranges;
   ExtentList long_trims;
+  std::vector<BlockRange> undecided_ranges;
   for (const replication::MergedExtent& extent : merge_highest_versions(kAllBlocks, tails)) {
     // Without a new seal, a version that a write quorum holds stays valid.
     const bool is_committed = (is_fence_complete && route.is_write_quorum(extent.holders)) ||
@@ -101,15 +104,19 @@ UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceRes
       // It is overwritten only so that its seal can be dropped.
       if (is_fence_complete) void_ranges.push_back(extent.blocks);
     } else if (!is_committed && !commit_state.is_settled(extent.version)) {
+      const bool is_long_trim = extent.is_zero && extent.blocks.size() > store::kMaxTransferBlocks;
+      if (is_long_trim && replication::is_missing_on_read_only_replica(extent, route)) {
+        undecided_ranges.push_back(extent.blocks);
+        continue;
+      }
       tail.push_back(extent.blocks);
-      if (extent.is_zero && extent.blocks.size() > store::kMaxTransferBlocks &&
-          !commit_state.aborts_any_block({extent.version, extent.blocks})) {
+      if (is_long_trim && !commit_state.aborts_any_block({extent.version, extent.blocks})) {
         long_trims.push_back(extent);
       }
     }
   }
   return {merge_overlapping_ranges(std::move(tail)), merge_overlapping_ranges(std::move(void_ranges)),
-          std::move(long_trims)};
+          std::move(long_trims), std::move(undecided_ranges)};
 }
 
 }  // namespace
@@ -118,9 +125,11 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
   const Runtime& runtime = ownership->get_runtime();
   if (sent_writes_.empty()) own_epochs_.clear();
   own_epochs_.insert(ownership->get_epoch());
-  auto [ranges, void_ranges, long_trims] = list_unsettled_ranges(*ownership, fence);
+  auto [ranges, void_ranges, long_trims, undecided_ranges] = list_unsettled_ranges(*ownership, fence);
   long_trims_ = std::move(long_trims);
   SealPlan plan{.complete_versions = find_complete_versions(*ownership), .tail_ranges = ranges};
+  std::ranges::copy(undecided_ranges, std::back_inserter(plan.tail_ranges));
+  std::ranges::sort(plan.tail_ranges);
   std::vector<BlockRange> requested_ranges = merge_overlapping_ranges(std::exchange(requested_ranges_, {}));
 
   // A rewrite that fails ends its epoch. The next one seals what it left behind.
@@ -134,6 +143,7 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
     ownership->get_state().space_shortage_time = runtime.get_time();
   };
   deferred_ranges_ = lacks_space ? std::exchange(ranges, {}) : std::vector<BlockRange>();
+  std::ranges::copy(undecided_ranges, std::back_inserter(deferred_ranges_));
   const size_t rewrite_count = FEDPOOL_PLANTED_BUG("no_restamp_on_read") ? 0 : ranges.size();
   for (const SentWrite& write : sent_writes_) {
     if (std::ranges::find(ranges, write.blocks) == ranges.end()) ranges.push_back(write.blocks);

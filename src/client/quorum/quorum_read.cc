@@ -173,7 +173,7 @@ void QuorumRead::maybe_resolve_versions(const HedgeTimer& timer) {
 bool QuorumRead::can_store_again(const MergedExtent& extent) const {
   const OwnerState& state = ownership_.get_state();
   if (!state.commit_state.is_awaiting_read({extent.version, extent.blocks})) return false;
-  if ((route_.get_read_only_replicas() & ~extent.holders).any()) return false;
+  if (replication::is_missing_on_read_only_replica(extent, route_)) return false;
   MemberSet with_space;  // A full member accepts zeros and overwrites.
   for (const size_t index : MemberIndices(reported_)) {
     with_space[index] = extent.is_zero || !find_extent(replies_[index].extents, extent.blocks.begin).is_zero;

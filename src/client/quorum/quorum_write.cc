@@ -90,9 +90,12 @@ void QuorumWrite::send_probes(MemberSet members, uint8_t flags, uint16_t probe_f
 }
 
 void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
-  for (const size_t index : MemberIndices(requests_.get_unsent() & ~route_.get_standbys())) {
+  // A rewrite that ends before it reaches a read-only replica would leave its blocks undecided.
+  const MemberSet first = route_.get_read_only_replicas() & ~requests_.get_succeeded() & ~requests_.get_refusing();
+  for (const size_t index : MemberIndices(requests_.get_unsent() & (first.any() ? first : ~route_.get_standbys()))) {
     requests_.send_request(index, checksums_, data_);
   }
+  if (first.any()) return;
   MemberSet standbys = requests_.get_unsent() & ~route_.get_former_members();
   const MemberSet expected = requests_.get_succeeded() | (requests_.get_pending() & ~late);
   if (standbys.none() || route_.is_write_quorum(expected)) return;

@@ -40,6 +40,9 @@ constexpr uint64_t get_next_read_only_epoch(uint64_t epoch, size_t arbiter_index
 }
 // Read-only fences use up epochs faster, and must not pass a level that the absent members have not seen.
 constexpr bool is_below_read_only_limit(uint64_t epoch) { return epoch % kEpochsPerLevel < kEpochsPerLevel / 2; }
+constexpr bool are_read_only_epochs_scarce(uint64_t epoch) {
+  return is_below_read_only_limit(epoch) && epoch % kEpochsPerLevel >= kEpochsPerLevel / 4;
+}
 
 // Returns a version that is above those of all lower epochs and below those of `epoch`.
 constexpr Version get_epoch_start(uint64_t epoch) { return {epoch, 0}; }

@@ -187,6 +187,15 @@ bool can_grant_epoch(Member& member, const proto::FenceRequest& request) {
   return request.epoch() > state.epoch || request.owner_id() == state.owner_id;
 }
 
+// An ordinary fence after a read-only one skips a generation, in vain if it finds no majority. Once read-only epochs
+// are scarce, that takes the advice of a verified voter besides the arbiter, which every such majority has.
+bool may_advise_next_generation(const Member& member, const VolumeState& state, uint64_t requested_epoch) {
+  if (!are_read_only_epochs_scarce(requested_epoch)) return true;
+  const MemberSet voters = member.get_quorum()->get_voters();
+  const bool is_arbiter = requested_epoch <= state.epoch + 1 && state.epoch % kMaxArbiterCount == member.get_index();
+  return !member.is_unverified() && voters[member.get_index()] && (!is_arbiter || voters.count() == 1);
+}
+
 // Asks a connected owner to hand over, and returns whether the requested epoch can then be granted.
 Task<bool> wait_for_handover(Member& member, const VolumeState& state, const proto::FenceRequest& request) {
   const TimePoint deadline = get_wait_deadline(member, request.wait_ms());
@@ -293,8 +302,10 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   }
   proto::FenceRequest::Response response;
   if (is_read_only_epoch(request.epoch()) && request.read_only_members() == 0) {
-    if (!attach_newer_config(member, request.config(), response))
-      response.set_epoch(get_next_generation(request.epoch()));
+    if (attach_newer_config(member, request.config(), response)) co_return response;
+    const bool may_skip = member.is_active() && may_advise_next_generation(member, state, request.epoch());
+    if (!may_skip && request.epoch() > state.epoch) co_return make_inactive_error(member.get_grant_id());
+    response.set_epoch(may_skip ? get_next_generation(request.epoch()) : state.epoch);
     co_return response;
   }
   bool is_granted = co_await wait_for_handover(member, state, request);

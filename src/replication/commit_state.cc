@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/epoch.h"
 #include "replication/version_merge.h"
 #include "replication/version_ranges.h"
 #include "replication/wire.h"
@@ -57,6 +58,12 @@ bool CommitState::is_awaiting_read(VersionedRange write) const {
   // Each rewrite that fails adds an element, so half of the list remains for find_bypassed_writes().
   return aborted_writes_.size() < kMaxAbortedWritesCount / 2 && may_be_deferred(write.version) &&
          !aborts_any_block(write);
+}
+
+bool CommitState::has_read_only_deferral() const {
+  return std::ranges::any_of(aborted_writes_, [](const AbortedWrites& writes) {
+    return writes.has_deferred_blocks && is_read_only_epoch(writes.versions.through.epoch);
+  });
 }
 
 size_t CommitState::count_seal_records() const {

@@ -161,6 +161,15 @@ Task<> sync_under_config(Member& member, uint64_t config_number, VerificationPro
   }
 }
 
+// A confirmed replica needs no recovery, but lacks the versions that were deferred while it was read-only.
+bool may_lack_deferred_versions(Member& member) {
+  return get_resumption_epoch(member.get_resumptions(), member.get_grant_id()) >
+             get_base_epoch(member.get_config_number()) &&
+         std::ranges::any_of(member.list_stored_volumes(), [&](VolumeId volume_id) {
+           return member.get_volume_state(volume_id).commit_state.has_read_only_deferral();
+         });
+}
+
 }  // namespace
 
 Task<> run_replica_sync(Member& member) {
@@ -171,7 +180,7 @@ Task<> run_replica_sync(Member& member) {
     TaskScope sync;
     if (member.is_active()) sync.spawn(run_hidden_block_check(member));
     if (member.is_active() && !member.is_standby() && !member.is_read_only() &&
-        (is_sync_pending(quorum->get_config()) || member.is_unverified())) {
+        (is_sync_pending(quorum->get_config()) || member.is_unverified() || may_lack_deferred_versions(member))) {
       sync.spawn(sync_under_config(member, quorum->get_config().number(), progress));
     }
     while (member.get_quorum() == quorum) co_await member.get_change_condition().wait();
